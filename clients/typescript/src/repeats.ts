@@ -18,9 +18,9 @@ import { Moment, type Clock } from "./clock.js";
 export type Takes = "nothing" | "part" | "all";
 
 /** Nodes know an edit's id for at least a minute. The rest is for the way there. */
-const REPEAT_EDITS_FOR_MS = 50_000;
+export const REPEAT_EDITS_FOR_MS = 50_000;
 /** An edit that leaves later than this may meet what its caller could not have meant. */
-const LATE_AFTER_MS = 1000;
+export const LATE_AFTER_MS = 1000;
 /** For how long after it has left a node may take a decrease without `only_seen`: 2 s for the way, and 1 s to get the list. */
 export const DECREASE_LANDS_WITHIN_MS = 3000;
 /** A list that was read only for `only_seen` serves the decreases that follow this closely. */
@@ -41,6 +41,11 @@ export interface FirstCopy {
 export function needsOnlySeen({ takes, made, seen }: FirstCopy, mayBeRepeat: boolean): boolean {
   const isLate = made.ageMs > LATE_AFTER_MS && seen !== undefined;
   return (takes === "all" && mayBeRepeat) || (takes !== "nothing" && isLate);
+}
+
+/** Whether it is a decrease that may meet what was added since it was made, with no token to tell that by. */
+export function isLateAndUnlimited({ takes, made, seen }: FirstCopy): boolean {
+  return takes === "part" && seen === undefined && made.ageMs > LATE_AFTER_MS;
 }
 
 export function isTooOldToRepeat({ made }: FirstCopy): boolean {
@@ -75,7 +80,7 @@ export function splitHandovers(token: string): { plain: string; handovers: Map<s
   return { plain: plain.join(","), handovers };
 }
 
-/** The edits that a caller may make again: those that ended in doubt, and those whose ids it gave. */
+/** The edits that a caller may make again: those that take something away, ended in doubt, or have ids that it gave. */
 export class FirstCopies {
   /** Oldest first. */
   readonly #copies = new Map<string, { id: string; copy: FirstCopy }>();

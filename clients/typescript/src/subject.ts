@@ -3,7 +3,7 @@
 import { Failed, Refused } from "./errors.js";
 import type { Answer, Body } from "./node.js";
 import { NOTHING_SENT, Past, type Carried, type Place } from "./past.js";
-import { GLANCE_LASTS_MS, splitHandovers, type FirstCopy, type Handover, type Takes } from "./repeats.js";
+import { GLANCE_LASTS_MS, isLateAndUnlimited, splitHandovers, type FirstCopy, type Handover, type Takes } from "./repeats.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { Watch } from "./watch.js";
 
@@ -45,6 +45,11 @@ const ID_AHEAD =
 const halfway = (call: Call) => (performance.now() + call.until) / 2;
 const joined = (...tokens: string[]) => tokens.filter(Boolean).join(",") || undefined;
 
+/** Whether it answers a repeated ordered operation, and with a later list than the first answer had. */
+function hasLaterList({ list, outcome }: Answer & { list?: { position: number }; outcome?: { position: number } }): boolean {
+  return list !== undefined && outcome !== undefined && list.position > outcome.position;
+}
+
 export abstract class Subject {
   readonly #cluster: Cluster;
   readonly #kind: "list" | "counter";
@@ -83,12 +88,18 @@ export abstract class Subject {
       call.handedOver = this.#handovers.get(call.id);
       call.own = this.token;
       // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
-      const terms = call.first ?? call.handedOver ?? this.#past.placeEdit();
+      const made = call.isGiven ? this.#cluster.clock.momentOf(call.id) : call.made;
+      const terms = call.first ?? call.handedOver ?? this.#past.placeEdit(made);
       const { token, sent } = await this.#tokenToSend(call);
       call.own = token;
       call.first ??= await this.#firstCopy(call, takes, terms, fields);
+      if (call.isGiven) {
+        if (isLateAndUnlimited(call.first)) throw new Failed("invalid", NOTHING_SEEN);
+        this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
+      }
       try {
         const answer = await this.#send<Edited>(call, sent, `/${verb}`, { ...fields, token }, "id");
+        if (takes !== "nothing") this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
         this.#past.takeEditOf(call.first.writer);
         return { id: answer.id };
       } catch (failure) {
@@ -142,7 +153,7 @@ export abstract class Subject {
   }
 
   async #firstCopy(call: Call, takes: Takes, place: Place | Handover, fields: Body): Promise<FirstCopy> {
-    const { firstCopies, clock } = this.#cluster;
+    const { clock } = this.#cluster;
     if (takes === "all" && !call.isGiven) call.found = await this.#find(call, fields.item);
     const seen = "hasManyShown" in place ? await this.#seenBefore(call, takes, place) : place.seen;
     const first = { writer: place.writer, number: place.number, made: call.made, takes, seen };
@@ -156,7 +167,6 @@ export abstract class Subject {
       if (clock.isAhead(call.id)) throw new Failed("invalid", ID_AHEAD);
       const [byId, byDevice] = [clock.momentOf(call.id), call.handedOver?.made];
       first.made = byDevice && byDevice.ageMs > byId.ageMs ? byDevice : byId;
-      firstCopies.remember(this.#path, call.id, first);
     }
     return first;
   }
@@ -174,6 +184,7 @@ export abstract class Subject {
 
   async #send<A>(call: Call, sent: number, rest: string, body: Body | undefined, expected: string): Promise<A> {
     const answer = await this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected));
+    if (call.isGiven && hasLaterList(answer)) this.#past.noteReplay();
     // With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
     await this.#past.answered(call.onlySeen ? NOTHING_SENT : sent, answer.token, "list" in answer);
     return answer;

@@ -14,7 +14,7 @@ use trellis_api::{
 use crate::call::{self, Takes};
 use crate::clock::parse_id;
 use crate::past::{self, Place};
-use crate::terms::{FirstCopy, GLANCE_LASTS, Handover, ID_AHEAD, NOTHING_SEEN, Terms, joined};
+use crate::terms::{FirstCopy, GLANCE_LASTS, Handover, ID_AHEAD, LATE_AFTER, NOTHING_SEEN, Terms, joined};
 use crate::{CallExt, Error, Session};
 
 /// Dropping its future stops its retries, but an attempt that has left may still take effect.
@@ -56,7 +56,7 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         }
         error
     };
-    let mut first = given_edit.and_then(|id| client.first_copies().get(&session.list, id));
+    let mut first = given_edit.and_then(|id| client.first_copies().get(session.subject(), id));
     if first.is_none() && given_edit.is_some_and(|id| client.clock.is_ahead(id)) {
         return Err(not_sent(Error::refused(ErrorCode::Invalid, ID_AHEAD)));
     }
@@ -66,20 +66,25 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         Some(FirstCopy { writer, number, made, seen })
     });
     // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
-    let place = (call.is_edit() && first.is_none()).then(|| session.past.place_edit());
+    let place =
+        (call.is_edit() && first.is_none()).then(|| session.past.place_edit(terms.made.age(Instant::now())));
     let (token, sent) = session.token_to_send(terms.deadline).await.map_err(not_sent)?;
+    let takes = call::takes(&call);
     if let Some(Place { writer, number, shown }) = place {
-        let takes = call::takes(&call);
         if let Some((_, item)) = call::unlimited_removal(&call).filter(|_| !terms.is_given) {
             terms.found = session.find(&token, item, &terms).await?;
         }
         let seen = seen_before(&session, takes, shown, &token, &terms).await.map_err(not_sent)?;
-        let copy = first.insert(FirstCopy { writer, number, made: terms.made, seen });
-        if let Some(id) = given {
-            client.first_copies().remember(&session.list, id, copy.clone(), &client.clock);
-        }
+        first = Some(FirstCopy { writer, number, made: terms.made, seen });
     }
     if let Some(first) = &first {
+        if let Some(id) = given {
+            // It may meet what was added since it was made, and has no token to tell that by.
+            if takes == Takes::Part && first.seen.is_none() && first.made.age(Instant::now()) > LATE_AFTER {
+                return Err(not_sent(Error::refused(ErrorCode::Invalid, NOTHING_SEEN)));
+            }
+            client.first_copies().remember(session.subject(), id, first.clone(), &client.clock);
+        }
         call.number(&first.writer, first.number);
         (terms.made, terms.seen) = (first.made, first.seen.clone());
     }
@@ -88,10 +93,18 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     let mut result = session.send(terms, call).await;
     match &mut result {
         Ok(answer) => {
+            if given.is_some() && has_later_list(answer) {
+                session.past.note_replay();
+            }
             let shows_list =
                 matches!(answer, Answer::Shown(_) | Answer::Decided(Decided { list: Some(_), .. }));
             session.past.answered(sent, call::token_mut(answer).map_or("", |token| token), shows_list).await;
             if let Some(first) = &first {
+                if let Answer::Edited(edited) = answer
+                    && let Some(id) = parse_id(&edited.id).filter(|_| takes != Takes::Nothing)
+                {
+                    client.first_copies().remember(session.subject(), id, first.clone(), &client.clock);
+                }
                 session.past.take_edit_of(&first.writer);
             }
         }
@@ -105,9 +118,14 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         let own_terms = Handover { id, writer, number, made_millis: Some(made.unix_millis()), seen };
         let handover = session.past.handover(id).unwrap_or(own_terms);
         *token = format!("{own},{handover}").trim_start_matches(',').into();
-        client.first_copies().remember(&session.list, id, first, &client.clock);
+        client.first_copies().remember(session.subject(), id, first, &client.clock);
     }
     result
+}
+
+/// Whether it answers a repeated ordered operation, and with a later list than the first answer had.
+fn has_later_list(answer: &Answer) -> bool {
+    matches!(answer, Answer::Decided(Decided { list: Some(list), outcome: Some(outcome), .. }) if list.position > outcome.position)
 }
 
 /// The token for the edit's copies that leave again, or late. `own` is the session's.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use uuid::Uuid;
 
-use crate::terms::Handover;
+use crate::terms::{Handover, LATE_AFTER, REPEAT_EDITS_FOR};
 use crate::{Error, Sent, Tokens};
 
 /// Every concurrent answer leaves a token, and every later request would carry them all: after a stall, the square
@@ -38,6 +38,8 @@ struct State {
     resumed: Option<Arc<str>>,
     /// A request that left before this mark may lack what `resumed` covers.
     resumed_mark: Sent,
+    /// When a replay began, and what had been shown by then.
+    replay: Option<(Instant, Shown)>,
     /// The edits in doubt that came with them.
     handovers: Vec<Handover>,
     writer: Option<Arc<str>>,
@@ -54,7 +56,7 @@ pub(crate) struct Place {
 }
 
 /// What the caller knew of the list when it made an edit.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Shown {
     Nothing,
     /// No list, but the caller gave this token.
@@ -115,19 +117,22 @@ impl Past {
         self.state().lose(sent);
     }
 
-    pub fn place_edit(&self) -> Place {
+    /// The caller is making old calls again. The edits among them never saw the lists that are shown from now on.
+    pub fn note_replay(&self) {
+        let mut state = self.state();
+        if state.replay.as_ref().is_none_or(|(began, _)| began.elapsed() > REPEAT_EDITS_FOR) {
+            state.replay = Some((Instant::now(), state.shown()));
+        }
+    }
+
+    /// `age` is the time since the caller first made the edit.
+    pub fn place_edit(&self, age: Duration) -> Place {
         let mut state = self.state();
         state.edits += 1;
         let writer =
             state.writer.get_or_insert_with(|| format!("{:016x}", rand::random::<u64>()).into()).clone();
-        let shown = match state.shown.len() {
-            0 => state.resumed.clone().map_or(Shown::Nothing, Shown::Resumed),
-            1 => Shown::Lists(state.shown[0].0.clone()),
-            2..=MAX_TOKENS_SENT => {
-                Shown::Lists(Vec::from_iter(state.shown.iter().map(|it| &*it.0)).join(",").into())
-            }
-            _ => Shown::Many,
-        };
+        let replay = state.replay.as_ref().filter(|(began, _)| age > began.elapsed() + LATE_AFTER);
+        let shown = replay.map_or_else(|| state.shown(), |(_, shown)| shown.clone());
         Place { writer, number: state.edits, shown }
     }
 
@@ -206,6 +211,17 @@ impl Past {
 }
 
 impl State {
+    fn shown(&self) -> Shown {
+        match self.shown.len() {
+            0 => self.resumed.clone().map_or(Shown::Nothing, Shown::Resumed),
+            1 => Shown::Lists(self.shown[0].0.clone()),
+            2..=MAX_TOKENS_SENT => {
+                Shown::Lists(Vec::from_iter(self.shown.iter().map(|it| &*it.0)).join(",").into())
+            }
+            _ => Shown::Many,
+        }
+    }
+
     fn take(&mut self, sent: Sent, token: &str, shows_list: bool) {
         self.tokens.answered(sent, token);
         if shows_list {
@@ -223,6 +239,7 @@ impl State {
     /// The session now knows of edits that neither the lists it was shown nor its own writer's numbers cover.
     fn outgrow_shown(&mut self) {
         self.shown.clear();
+        self.replay = None;
         self.resumed = Some(self.tokens.send().0.into());
         self.resumed_mark = self.tokens.mark();
     }
@@ -230,7 +247,7 @@ impl State {
     fn lose(&mut self, sent: Sent) {
         self.tokens.drop_sent(sent);
         self.drop_shown(sent);
-        self.resumed = None;
+        (self.resumed, self.replay) = (None, None);
     }
 
     fn drop_shown(&mut self, sent: Sent) {
@@ -292,10 +309,10 @@ mod tests {
         past.answered(before, "added", false).await;
         past.take_edit_of("another writer");
         past.answered(before, "older", true).await;
-        assert_eq!(past.place_edit().shown, Shown::Lists("added,older".into()));
+        assert_eq!(past.place_edit(Duration::ZERO).shown, Shown::Lists("added,older".into()));
         let after = past.state().tokens.mark();
         past.answered(after, "newer", true).await;
-        assert_eq!(past.place_edit().shown, Shown::Lists("newer".into()));
+        assert_eq!(past.place_edit(Duration::ZERO).shown, Shown::Lists("newer".into()));
     }
 
     #[tokio::test]
@@ -304,9 +321,12 @@ mod tests {
         past.answered(Sent::default(), "old", true).await;
         let doomed = past.state().tokens.mark();
         past.lose(doomed);
-        assert!(past.token().is_empty() && past.place_edit().shown == Shown::Nothing);
+        assert!(past.token().is_empty() && past.place_edit(Duration::ZERO).shown == Shown::Nothing);
         past.answered(doomed, "new", true).await;
         past.lose(doomed);
-        assert_eq!((past.token(), past.place_edit().shown), ("new".into(), Shown::Lists("new".into())));
+        assert_eq!(
+            (past.token(), past.place_edit(Duration::ZERO).shown),
+            ("new".into(), Shown::Lists("new".into()))
+        );
     }
 }

@@ -12,7 +12,7 @@ use trellis_api::{
 
 use crate::call;
 use crate::past::Past;
-use crate::terms::{Terms, joined};
+use crate::terms::{Subject, Terms, joined};
 use crate::{Client, Error, Operation, Route, Sent, Submission, Watch};
 
 /// Each operation sees all those of the session that were answered before it was awaited.
@@ -128,6 +128,10 @@ impl Session {
     /// The list now, and again whenever it changes.
     pub fn watch(&self) -> Watch {
         Watch::new(self.clone())
+    }
+
+    pub(crate) fn subject(&self) -> Subject {
+        (self.list.clone(), self.is_of_counter)
     }
 
     fn list(&self) -> String {

@@ -150,9 +150,11 @@ pub(crate) fn joined(first: &str, second: &str) -> Option<Arc<str>> {
     Some(format!("{first},{second}").trim_matches(',')).filter(|both| !both.is_empty()).map(Into::into)
 }
 
-type Name = (Arc<str>, Uuid);
+/// A name, and whether it is a counter's. A list may have the same name, and the same ids.
+pub(crate) type Subject = (Arc<str>, bool);
+type Name = (Subject, Uuid);
 
-/// The edits that a caller may make again: those that ended in doubt, and those whose ids it gave.
+/// The edits that a caller may make again: those that take something away, ended in doubt, or have ids that it gave.
 #[derive(Default)]
 pub(crate) struct FirstCopies {
     by_name: HashMap<Name, FirstCopy>,
@@ -160,12 +162,12 @@ pub(crate) struct FirstCopies {
 }
 
 impl FirstCopies {
-    pub fn get(&self, list: &Arc<str>, id: Uuid) -> Option<FirstCopy> {
-        self.by_name.get(&(list.clone(), id)).cloned()
+    pub fn get(&self, subject: Subject, id: Uuid) -> Option<FirstCopy> {
+        self.by_name.get(&(subject, id)).cloned()
     }
 
     /// Forgets an edit only once the time in its id is enough to stop a repeat, or no node can have taken that id.
-    pub fn remember(&mut self, list: &Arc<str>, id: Uuid, copy: FirstCopy, clock: &Clock) {
+    pub fn remember(&mut self, subject: Subject, id: Uuid, copy: FirstCopy, clock: &Clock) {
         while let Some(name) = self.oldest_first.front() {
             let now = Instant::now();
             let (age, by_id) = (self.by_name[name].made.age(now), clock.moment_of(name.1).age(now));
@@ -175,8 +177,8 @@ impl FirstCopies {
             self.by_name.remove(name);
             self.oldest_first.pop_front();
         }
-        if self.by_name.insert((list.clone(), id), copy).is_none() {
-            self.oldest_first.push_back((list.clone(), id));
+        if self.by_name.insert((subject.clone(), id), copy).is_none() {
+            self.oldest_first.push_back((subject, id));
         }
     }
 }

@@ -34,7 +34,7 @@ export async function post(url, body) {
   return (await send(url, request, String(Math.random()))).json();
 }
 
-/** A UUIDv7. A browser sends a request again by itself if a connection closes, and without an id an edit would count twice. */
+/** A UUIDv7. A browser sends a request again by itself if a connection closes, and without an id it would take effect twice. */
 export function newId() {
   const random = [...crypto.getRandomValues(new Uint8Array(9))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
   const time = Date.now().toString(16).padStart(12, "0");

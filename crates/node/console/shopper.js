@@ -88,7 +88,7 @@ export class Shopper {
     const [sent, began, isEdit] = [[...this.#tokens], performance.now(), EDITS.includes(verb)];
     let line;
     try {
-      const body = { ...fields, ...(isEdit && { id: newId() }), token: sent.join(",") };
+      const body = { ...fields, id: newId(), token: sent.join(",") };
       const answer = await post(`${listUrl(this.member, this.list)}/${verb}`, body);
       sent.forEach((token) => this.#tokens.delete(token));
       this.#tokens.add(answer.token);

@@ -66,10 +66,11 @@ class Node:
 
     def ask(self, path: str, body: Json | None, expected: str, timeout: float) -> Json:
         """The answer, which has a token, the field `expected`, and the id of the body if that has one."""
-        until = time.monotonic() + timeout
+        # The caller counts a copy's time from now, so the node must too, however long it takes to connect.
+        until, sent = time.monotonic() + timeout, self._clock.millis_at(self._address)
         connection = self._connection(timeout)
         try:
-            response, is_labelled = self._send(connection, path, body, _Reader(connection.sock, until))
+            response, is_labelled = self._send(connection, path, body, sent, _Reader(connection.sock, until))
             answer = _parse(response.read(), expected, is_labelled)
             if body and "id" in body and answer.get("id") != plain_id(body["id"]):
                 raise Failed("unknown", f"{self._address} answered another request")
@@ -86,11 +87,11 @@ class Node:
         return answer
 
     def events(self, path: str, timeout: float) -> "Events":
-        until = time.monotonic() + timeout
+        until, sent = time.monotonic() + timeout, self._clock.millis_at(self._address)
         connection = self._connection(timeout)
         sock = connection.sock
         try:
-            response, is_labelled = self._send(connection, path, None, reader := _Reader(sock, until))
+            response, is_labelled = self._send(connection, path, None, sent, reader := _Reader(sock, until))
             if response.status != 200:
                 _parse(response.read(), "error", is_labelled)
             reader.until = None
@@ -112,14 +113,14 @@ class Node:
         return Failed("unknown", f"{self._address} did not answer ({error})")
 
     def _send(
-        self, connection: http.client.HTTPConnection, path: str, body: Json | None, reader: "_Reader"
+        self, connection: http.client.HTTPConnection, path: str, body: Json | None, sent: int, reader: "_Reader"
     ) -> tuple[http.client.HTTPResponse, bool]:
         """The response, and whether it has the request's label."""
         reader.limit_next_wait()
         connection.response_class = cast(type[http.client.HTTPResponse], reader.response)
         payload = None if body is None else json.dumps(body).encode()
         label, asked = secrets.token_hex(8), Moment.now()
-        headers = {**self._headers, "Trellis-Request": label, "Trellis-Sent": str(self._clock.millis_at(self._address))}
+        headers = {**self._headers, "Trellis-Request": label, "Trellis-Sent": str(sent)}
         connection.request("GET" if body is None else "POST", self._root + path, payload, headers)
         response = connection.getresponse()
         echo, millis = response.getheader("Trellis-Request"), response.getheader("Trellis-Time", "")

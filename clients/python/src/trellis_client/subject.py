@@ -60,15 +60,22 @@ class Subject:
             call.first = self._cluster.first_copies.get().get(self._path, call.id)
             call.handed_over, call.own = self._handovers.get(call.id), self.token
             # Edits are numbered in the order in which they were made, so this comes before any wait.
-            terms = call.first or call.handed_over or self._past.get().place_edit()
+            made = self._cluster.clock.moment_of(call.id) if call.is_given else call.made
+            terms = call.first or call.handed_over or self._past.get().place_edit(made)
             call.own, sent = self._token_to_send(call)
             call.first = terms if isinstance(terms, FirstCopy) else self._first_copy(call, takes, terms, fields)
+            if call.is_given:
+                if call.first.is_late_and_unlimited():
+                    raise Failed("invalid", NOTHING_SEEN)
+                self._cluster.first_copies.get().remember(self._path, call.id, call.first)
             try:
                 answer = self._send(call, sent, f"/{verb}", {**fields, "token": call.own}, "id")
             except Failed:
                 if call.in_doubt:
                     self._cluster.first_copies.get().remember(self._path, call.id, call.first)
                 raise
+            if takes != "nothing":
+                self._cluster.first_copies.get().remember(self._path, call.id, call.first)
             self._past.get().take_edit_of(call.first.writer)
             return Edited(answer["id"])
 
@@ -121,9 +128,7 @@ class Subject:
         if clock.is_ahead(call.id):
             raise Failed("invalid", ID_AHEAD)
         made = place.earlier_of(clock.moment_of(call.id)) if isinstance(place, Handover) else clock.moment_of(call.id)
-        first = FirstCopy(place.writer, place.number, made, takes, seen)
-        self._cluster.first_copies.get().remember(self._path, call.id, first)
-        return first
+        return FirstCopy(place.writer, place.number, made, takes, seen)
 
     def _seen_before(self, call: Call, takes: Takes, place: Place) -> str | None:
         """The token for the edit's copies that leave again, or late."""
@@ -144,6 +149,8 @@ class Subject:
     def _send(self, call: Call, sent: int, rest: str, body: Json | None, expected: str) -> Json:
         with self._carrying(sent):
             answer = self._cluster.send(call, self._path + rest, body, expected)
+        if call.is_given and _has_later_list(answer):
+            self._past.get().note_replay()
         # With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
         self._past.get().answered(NOTHING_SENT if call.only_seen else sent, answer["token"], "list" in answer)
         return answer
@@ -199,6 +206,11 @@ class Subject:
         """The token from a request of which the caller is told nothing."""
         token: str = self._cluster.send(Call(self.name, "read", until), self._path + rest, body, expected)["token"]
         return token
+
+
+def _has_later_list(answer: Json) -> bool:
+    """Whether it answers a repeated ordered operation, and with a later list than the first answer had."""
+    return "list" in answer and "outcome" in answer and answer["list"]["position"] > answer["outcome"]["position"]
 
 
 def _halfway(call: Call) -> float:

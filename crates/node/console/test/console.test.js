@@ -120,6 +120,20 @@ test("an edit that the browser sends twice counts once", async (context) => {
   await eventually(async () => (await items(ann)()).filter((row) => row.startsWith("rice")), ["rice | Ann has it | 1"]);
 });
 
+test("a claim that the browser sends twice is still won", async (context) => {
+  const page = await open(context, `http://${demo.nodes[0].http}/`);
+  const ann = page.locator("#ann");
+  await eventually(async () => (await items(ann)()).length > 0, true);
+  await page.route(/\/claim$/, async (route) => {
+    await route.fetch();
+    await route.fulfill({ response: await route.fetch() });
+  });
+  await add(ann, "salt");
+  await ann.getByText("Added salt").waitFor();
+  await press(ann, "Claim salt");
+  await ann.getByText("Won salt").waitFor();
+});
+
 test("any node serves it, a list is shown live and as text, and the plots follow the traffic", async (context) => {
   const page = await open(context, `http://${demo.nodes[3].http.replace("127.0.0.1", "localhost")}/console`);
   const [card, name, markup] = [page.locator("#browser"), "a list/with?marks", "<img src=x onerror=alert(1)>"];
