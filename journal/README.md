@@ -111,6 +111,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
 - [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
+- [A replayed claim let the `remove` after it take a later add](bug-replay-widened-a-remove.md)
+- [An old disk behind a cut served seats that it had given up](bug-old-disk-served-seats-it-had-left.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
@@ -128,6 +130,12 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
+- [Rust took a counter's edit for a list's](bug-list-and-counter-shared-terms.md)
+- [A slow handshake shortened Python's wait for a decrease](bug-slow-handshake-shortened-a-wait.md)
+- [The console told a winner that she had lost](bug-console-resent-a-claim.md)
+- [An answered `remove`, made again under its id, took a later add](bug-answered-remove-made-again.md)
+- [A late decrease under a stored id took a later add](bug-late-decrease-under-a-stored-id.md)
 - [A session was called lost while its edit waited inside a claim](bug-session-lost-while-its-edit-was-in-a-claim.md)
 - [The simulator missed a turn, and blamed a sound token](bug-simulator-missed-a-turn.md)
 - [An accepted loss gave up claims that the logs still had](bug-accepted-loss-gave-up-logged-claims.md)

@@ -24,11 +24,11 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 ## Clients
 
-- A `remove` that was answered gets a new number if it is made again under its id, so at a lagging node it could take the session's later add.
-- A late decrease under a given id lacks `only_seen` if there is no token, as with `trellis change --id`.
+- Rust's `Pipeline` and `Client::call` have no session, so a late decrease under a given id leaves without `only_seen` unless the caller sets it.
+- [The miss after a brief claim](bug-remove-after-a-brief-claim.md) may also happen without a stored id, after a failover.
+- TypeScript rounds a counter above 2^53.
 - Rust stamps a copy when it leaves, but judges its age when it is queued. A client that is paused in between could send it late.
 - A node that is paused while a decrease waits for its list may take it [after the library's 3 s](bug-late-first-copy-of-a-decrease.md).
-- The console's claims and checkouts have no id, so a browser's second copy can misreport them.
 - Over HTTP, an `unknown` for an answer that there was no room to send names no id.
 - A `trellis checkout` that ends in doubt does not name the round that its repeat needs.
 - After a session has settled another's edit, many concurrent reads could make a repeat's token too long for a request.

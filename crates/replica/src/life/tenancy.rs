@@ -308,13 +308,16 @@ impl Replica {
             return false;
         }
         let have = self.streams.have();
+        // Only this node may know that its disk has lost edits. That must outlast it, as the edits that it has must.
+        let has_heard = |losses: u64| !self.losses.is_unaccepted() || losses == self.losses.digest();
         let has_all = |seat: &Seat| {
-            let source = self.sources.get(self.tenancy.node(*seat));
-            source.is_some_and(|source| source.progress.seated && source.progress.have.covers(&have))
+            let theirs = self.sources.get(self.tenancy.node(*seat)).map(|source| &source.progress);
+            theirs.is_some_and(|it| it.seated && it.have.covers(&have) && has_heard(it.losses))
         };
         self.strays.len() == 0
             && !self.damage.withholds_progress(self.id)
             && !self.checkpoints.is_salvaging()
+            && !self.checkpoints.salvage.has_gaps()
             && self.tenancy.seats().iter().filter(has_all).count() >= self.majority()
     }
 }

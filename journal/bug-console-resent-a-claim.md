@@ -1,0 +1,23 @@
+# The console told a winner that she had lost
+
+Status: fixed.
+
+## How it showed
+
+Found by a tester of the clients, in Chromium. A connection closed after the node had answered, and the browser sent the claim again. The demo's shopper read "Lost milk to Ann", though she was Ann.
+
+## Cause
+
+The console gave ids only to edits, so the second copy was a second claim.
+
+## Fix
+
+Every request of a shopper has an id.
+
+## Test
+
+"a claim that the browser sends twice is still won", in `crates/node/console/test/console.test.js`.
+
+## Cost
+
+A browser whose clock is far off can no longer claim, as it could not edit before.
