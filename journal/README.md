@@ -105,6 +105,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
 - [A remove in a hole makes its list as large as its shard is old](bug-remove-in-a-hole-names-every-origin.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
+- [The repeat of a `remove` brings back what its first copy took](bug-repeat-brings-back-what-was-removed.md)
 - [A second copy of an add can move a quantity near zero](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
 - [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)

@@ -41,5 +41,5 @@ lets an edit return only if a removal with both kinds of copy may have taken it.
 
 ## Cost
 
-An edit that a session saw removed can return, as above. A removal with `only_seen` takes 2 bytes more for a minute, and about 4 for each
+An edit that a session saw removed [can return](bug-repeat-brings-back-what-was-removed.md), as above. A removal with `only_seen` takes 2 bytes more for a minute, and about 4 for each
 origin in which its replica was ahead of its token. Rows have a new form; those that are stored already keep their meaning. Speed was not measured.

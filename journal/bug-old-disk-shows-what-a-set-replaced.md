@@ -21,7 +21,7 @@ beside an edit of the same item that is neither agreed, nor covered by the token
 ## Test
 
 `tests/cases/edits-06-old-disk-shows-what-a-set-replaced`, and two stories with `save` and `retire` in `crates/lattice/tests/lattice/histories.rs`.
-The random histories there no longer judge a view that the node would refuse.
+They demand that the list is wrong and that the node would refuse it. Every other view of an old disk there is judged.
 
 ## Cost
 

@@ -7,6 +7,7 @@
 //! with its arguments. Replica `d` is an old disk that is cut off. Ann and Bob send ids, the library numbers its ids, and the phone sends numbers alone.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rand::prelude::*;
@@ -76,6 +77,8 @@ struct World {
     made_on_old_disks: Mask,
     /// The rows that some collection was free to forget.
     collected: Mask,
+    /// The same for each collection, with its turn.
+    collections: Vec<(usize, Mask)>,
     shown: HashMap<Mask, i64>,
     /// The receipts, and then the quantity in the end.
     results: Vec<i64>,
@@ -121,7 +124,7 @@ fn milk(replica: &Replica) -> i64 {
 }
 
 impl World {
-    fn run(moves: &[String]) -> Self {
+    fn after(moves: &[String]) -> Self {
         let states = [30, 10, 20].map(|origin| State { it: Replica::new(list::KIND, origin), mask: 0 });
         let mut world = Self {
             reports: states.clone().map(|state| (state, Known::default())),
@@ -135,6 +138,7 @@ impl World {
             from_empty_disks: 0,
             made_on_old_disks: 0,
             collected: 0,
+            collections: Vec::new(),
             shown: HashMap::new(),
             results: Vec::new(),
             origins: 0,
@@ -142,6 +146,11 @@ impl World {
             counts: Counts::default(),
         };
         moves.iter().for_each(|next| world.make(&next.split(' ').collect::<Vec<_>>()));
+        world
+    }
+
+    fn run(moves: &[String]) -> Self {
+        let mut world = Self::after(moves);
         world.heal();
         let end = world.check(&world.states[0].clone());
         world.results.push(end);
@@ -224,21 +233,33 @@ impl World {
         let shown = milk(&state.it);
         let before = self.shown.insert(state.mask, shown);
         if before != Some(shown) {
-            let known: Vec<Row> =
-                self.history.iter().filter(|row| row.dot & state.mask != 0).copied().collect();
-            // What a first copy took may be forgotten before such a repeat comes.
-            let too_late = |row: &Row| {
-                let is_late =
-                    row.dot & self.from_empty_disks != 0 && self.copies(row.name) & self.collected != 0;
-                Row { only_seen: row.only_seen && (row.kind == Kind::Change || !is_late), ..*row }
-            };
-            let is_allowed =
-                allows(&known, shown) || allows(&Vec::from_iter(known.iter().map(too_late)), shown);
-            assert!(is_allowed, "it shows {shown}, which is not allowed");
+            assert!(self.allows(state, shown), "it shows {shown}, which is not allowed");
             let may_differ = state.mask & self.from_empty_disks != 0;
             assert!(before.is_none() || may_differ, "the same edits show as {before:?} and as {shown}");
         }
         shown
+    }
+
+    /// The phone's repeat is too late once its number and all lower ones are collected. If a lower one is missing, the
+    /// collection may have kept or forgotten what the first copy took, and either is allowed.
+    fn allows(&self, state: &State, shown: i64) -> bool {
+        let known = || self.history.iter().filter(|row| row.dot & state.mask != 0);
+        let rows = |needs_lower_numbers: bool| {
+            let is_too_late = |row: &Row| {
+                let Name(writer, number) = row.name;
+                let lowest = if needs_lower_numbers { 1 } else { number };
+                writer == PHONE as u64 && self.were_collected_before(row, lowest..=number, state)
+            };
+            Vec::from_iter(known().map(|row| Row { is_too_late: is_too_late(row), ..*row }))
+        };
+        allows(&rows(true), shown) || allows(&rows(false), shown)
+    }
+
+    /// Whether the state has taken a collection that lacked this copy, and was free to forget these numbers of its writer.
+    fn were_collected_before(&self, copy: &Row, numbers: RangeInclusive<u64>, state: &State) -> bool {
+        let missed_it = |turn: usize| turn <= state.it.turn as usize && self.log[turn].mask & copy.dot == 0;
+        let has_all = |old: Mask| numbers.clone().all(|it| self.copies(Name(copy.name.0, it)) & old != 0);
+        self.collections.iter().any(|(turn, old)| missed_it(*turn) && has_all(*old))
     }
 
     /// Also checks what it would show with each of the entries that it has yet to take.
@@ -290,8 +311,7 @@ impl World {
             return;
         }
         let before = self.state(place(at)).clone();
-        let has_own_past = (1..name.1).all(|number| self.copies(Name(name.0, number)) & before.mask != 0);
-        let has_past = request.token.mask & !before.mask == 0 && has_own_past;
+        let has_past = self.has_past(before.mask, request.token.mask, name);
         // Without its past, an edit would mean something else under another writer.
         let flags = if flags == ["replayed"] && !has_past { &[] } else { flags };
         self.send(&request, place(at), flags);
@@ -303,6 +323,11 @@ impl World {
                 "an edit did not do as it said"
             );
         }
+    }
+
+    /// Whether a replica that `had` these rows has all that an edit's token covers, and its writer's lower numbers.
+    fn has_past(&self, had: Mask, token: Mask, Name(writer, number): Name) -> bool {
+        token & !had == 0 && (1..number).all(|lower| self.copies(Name(writer, lower)) & had != 0)
     }
 
     /// An old disk's edit cannot tell the parts of a sum apart. Nor can its decrease know what its session saw, once that
@@ -387,6 +412,8 @@ impl World {
             true => State { it: Replica::new(list::KIND, self.new_origin().0), mask: 0 },
             false => self.state(at).clone(),
         };
+        let is_behind = state.it.turn < token.it.turn || !state.it.ever_seen().covers(&token.it.seen);
+        let lacked_past = lacks_object || is_behind || !self.has_past(state.mask, token.mask, name);
         let edit = request.edit();
         let named = self.requests.iter().filter(|it| it.name != name && it.is_named_by(&token.it));
         let named: Vec<_> = named.map(|it| it.name).collect();
@@ -417,6 +444,8 @@ impl World {
                     had,
                     saw: if only_seen { token.mask } else { had },
                     only_seen,
+                    lacked_past,
+                    is_too_late: false,
                     named: if kind == Kind::Change { 0 } else { named },
                 });
                 let is_late_copy = (lacks_object || at == OLD_DISK) && self.copies(name) != dot;
@@ -427,13 +456,11 @@ impl World {
                 if !lacks_object {
                     *self.state(at) = state.clone();
                 }
-                if at == OLD_DISK {
-                    // Otherwise its node refuses the read.
-                    let lacks_retirement =
-                        state.it.seen().retirements() < self.log.last().unwrap().it.seen().retirements();
-                    if !(lacks_retirement && state.it.object.may_show_what_was_taken()) {
-                        self.check(&state);
-                    }
+                if flags.contains(&"unreadable") {
+                    assert!(!self.allows(&state, milk(&state.it)), "the list is right after all");
+                    assert!(state.it.object.may_show_what_was_taken(), "a node would show a wrong list");
+                } else if at == OLD_DISK {
+                    self.check(&state);
                 } else {
                     self.hear(at, &state);
                 }
@@ -476,6 +503,8 @@ impl World {
             saw,
             only_seen: false,
             named: 0,
+            lacked_past: false,
+            is_too_late: false,
         });
         self.enter(at, ["a", "b", "c"][at], |state| {
             let mut outcome = Vec::new();
@@ -503,7 +532,9 @@ impl World {
         let seen = self.reports.iter().map(|(_, aged)| aged.it.clone()).reduce(|a, b| a.meet(&b)).unwrap();
         let stable =
             Cut { seen, turn: states.iter().map(|it| it.it.turn).min().unwrap(), unfolded, ..Cut::default() };
-        self.collected |= self.reports.iter().fold(Mask::MAX, |all, (_, aged)| all & aged.mask);
+        let old = self.reports.iter().fold(Mask::MAX, |all, (_, aged)| all & aged.mask);
+        self.collected |= old;
+        self.collections.push((self.log.len(), old));
         let mut has_folded = false;
         self.enter_with(&states, to, |State { it, .. }| {
             if let Some(cut) = it.object.cut(&stable, |dot| stable.seen.has(dot)) {
@@ -530,8 +561,12 @@ impl World {
     }
 }
 
+fn moves_of(story: &str) -> Vec<String> {
+    story.split("; ").map(str::to_owned).collect()
+}
+
 fn tell(story: &str) -> Vec<i64> {
-    World::run(&story.split("; ").map(str::to_owned).collect::<Vec<_>>()).results
+    World::run(&moves_of(story)).results
 }
 
 /// With the receipts, and then the quantity in the end.
@@ -631,7 +666,6 @@ const STORIES: &[(&str, &[i64])] = &[
     ("phone +2 a; checkout a; phone -1 c; heal; tidy; bob =1 d; again 0 d", &[2, 1]),
     ("phone +2 a; checkout a; read phone a; phone -1 c; heal; tidy; bob =1 d; again 0 d", &[2, 0]),
     ("phone =3 b; tidy; read library b; library =1 b; again 1 a empty; forget library; library -1 a", &[0]),
-    ("phone =3 b; tidy; library =1 b; again 1 a empty; forget library; library -1 a", &[2]),
     ("phone =3 c; forget phone; read ann c; ann =1 a; again 0 a; phone -1 a", &[0]),
     // The first copy of a set took a decrease that its repeat left, so there was no overdraft.
     (
@@ -676,15 +710,28 @@ const STORIES: &[(&str, &[i64])] = &[
     ("library -1 a replayed; forget library; library =3 b only_seen; bob +1 c", &[4]),
     // What the repeat's replica had is older than its answer, and stays removed.
     ("bob +5 a; heal; ann remove a; again 1 c", &[0]),
+    // A decrease takes from what a repeat brings back, if it follows a blind one, or a set of its own writer.
+    (
+        "ann -1 b; ann +5 a; sync a c; library +2 a; library +5 a; library -1 b; again 3 b; bob remove c; sync b abc; \
+         ann -1 c only_seen; again 5 b",
+        &[9],
+    ),
+    ("phone =1 c only_seen; library =3 a; library =3 b; first 0 b; sync a abc; library -2 b", &[1]),
+    // A late first copy takes no later add, also if its repeat was answered at an empty disk.
+    ("ann remove c only_seen empty; bob +2 a; first 0 a", &[2]),
+    // A repeat that comes after its edit was collected brings nothing back.
+    ("ann +2 c; phone =3 c; heal; tidy; again 1 d", &[3]),
+    ("ann +2 c; phone remove c; heal; tidy; again 1 a empty", &[0]),
     // The token names a retirement that the replica has yet to take.
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob =3 b only_seen", &[3]),
     ("ann +5 a; settle a; restart a; retire a; read bob a; ann +1 b; bob remove b only_seen", &[1]),
     ("ann +5 a; settle a; restart a; retire a; read bob a; bob -2 b only_seen", &[3]),
     // An old disk cannot spell that retirement out, and another replica has yet to take it.
     ("bob -1 a; restart a; tidy; retire b; ann +1 b; ann =1 d only_seen", &[1]),
-    ("bob -1 a; save a; restart a; tidy; retire b; ann +1 b; ann =1 d only_seen", &[1]),
-    ("bob +5 a; save a; restart a; tidy; retire b; read ann b; ann =3 d only_seen", &[3]),
     ("bob +5 a; restart a; tidy; retire b; read ann b; ann remove d; bob +1 a; settle a", &[1]),
+    // If it has the retired edit too, its own list is wrong until the heal, and its node must refuse to show that.
+    ("bob -1 a; save a; restart a; tidy; retire b; ann +1 b; ann =1 d only_seen unreadable", &[1]),
+    ("bob +5 a; save a; restart a; tidy; retire b; read ann b; ann =3 d only_seen unreadable", &[3]),
 ];
 
 #[test]
@@ -702,6 +749,29 @@ fn every_story_ends_as_promised() {
 fn known_issue_a_late_first_copy_hides_an_add_until_it_meets_its_repeat() {
     let results = tell("ann +5 a; heal; ann remove c only_seen; bob +2 a; first 1 a; checkout a");
     assert_eq!(results, [2, 0], "the receipt lacks the later add");
+}
+
+/// See journal/bug-repeat-brings-back-what-was-removed.md.
+#[test]
+#[should_panic(expected = "the removed add is back")]
+fn known_issue_a_repeat_brings_back_what_its_first_copy_removed() {
+    assert_eq!(tell(A_REPEAT_THAT_COMES_LAST), [0], "the removed add is back");
+}
+
+#[test]
+#[should_panic(expected = "the replaced set is back")]
+fn known_issue_a_repeat_at_an_empty_disk_brings_back_what_all_replicas_had() {
+    let results = tell("phone =3 b; tidy; library =1 b; again 1 a empty; forget library; library -1 a");
+    assert_eq!(results, [0], "the replaced set is back");
+}
+
+const A_REPEAT_THAT_COMES_LAST: &str = "library +5 a; phone remove a; again 1 c";
+
+/// After the first the add must be gone. In the second it was made after the removal was answered, and must stay.
+#[test]
+fn two_histories_of_a_repeated_removal_leave_the_same_rows_and_call_for_different_quantities() {
+    let rows = |story| World::after(&moves_of(story)).states.map(|state| state.it.bytes());
+    assert_eq!(rows(A_REPEAT_THAT_COMES_LAST), rows("phone remove c only_seen; library +5 a; first 0 a"));
 }
 
 /// See journal/bug-late-first-copy-of-a-decrease.md.

@@ -33,6 +33,10 @@ pub struct Row {
     pub only_seen: bool,
     /// Of a removal: the edits that its token named, each by its [bit](Name::bit).
     pub named: Mask,
+    /// Its replica lacked some of what its token covered, or a lower number of its writer.
+    pub lacked_past: bool,
+    /// It came after another copy was collected, and changes nothing of what that one took.
+    pub is_too_late: bool,
 }
 
 pub const FIRST_ID: u64 = 100;
@@ -60,8 +64,8 @@ fn knows(row: &Row, edit: &Edit) -> bool {
 
 /// A removal without `only_seen` takes nothing that a copy with it did not have. That may have been added after the answer.
 fn narrowed(removal: &Row, history: &[Row]) -> Row {
-    let repeats =
-        history.iter().filter(|row| row.name == removal.name && row.only_seen && !removal.only_seen);
+    let is_repeat = |row: &&Row| row.name == removal.name && row.only_seen && !row.is_too_late;
+    let repeats = history.iter().filter(|row| !removal.only_seen && is_repeat(row));
     Row { saw: repeats.fold(removal.saw, |saw, repeat| saw & repeat.had), ..*removal }
 }
 
@@ -84,28 +88,23 @@ fn standing(history: &[Row]) -> Vec<Edit> {
         .collect()
 }
 
-/// As its replica had it, and as it turns out once every repeat of a removal has come.
-fn pasts_of(decrease: &Row, history: &[Row]) -> [Vec<Row>; 2] {
+/// A replica that has all of a decrease's past judges it at once, by the copies of removals that it has. Otherwise it is
+/// judged as that past arrives, and so with every repeat of those removals.
+fn past_of(decrease: &Row, history: &[Row]) -> Vec<Row> {
     let is_past = |row: &&Row| {
         row.dot & decrease.had != 0 || row.name.0 == decrease.name.0 && row.name.1 < decrease.name.1
     };
-    let as_had = |row: &Row| Row {
-        only_seen: row.only_seen && (row.kind == Kind::Change || row.dot & decrease.had != 0),
-        ..*row
+    let as_judged = |row: &Row| match row.kind {
+        Kind::Change => *row,
+        _ if decrease.lacked_past => narrowed(row, history),
+        _ => Row { only_seen: row.only_seen && row.dot & decrease.had != 0, ..*row },
     };
-    let in_the_end = |row: &Row| if row.kind == Kind::Change { *row } else { narrowed(row, history) };
-    let past = || history.iter().filter(is_past);
-    [past().map(as_had).collect(), past().map(in_the_end).collect()]
+    history.iter().filter(is_past).map(as_judged).collect()
 }
 
 /// The least and the most that a decrease may still take, since it dies with what it decreased.
 fn worth(decrease: &Row, history: &[Row], alive: &[Edit]) -> (i64, i64) {
-    let [one, other] = pasts_of(decrease, history).map(|past| worth_after(decrease, &past, alive));
-    (one.0.min(other.0), one.1.max(other.1))
-}
-
-fn worth_after(decrease: &Row, past: &[Row], alive: &[Edit]) -> (i64, i64) {
-    let then = standing(past);
+    let then = standing(&past_of(decrease, history));
     let found: Vec<Row> = then.iter().filter(|edit| knows(decrease, edit)).map(|edit| edit[0]).collect();
     let increases = |is_kept| {
         let rows = found.iter().filter(|row| alive.iter().any(|edit| edit[0].name == row.name) == is_kept);
@@ -127,8 +126,7 @@ fn bounded_worth(decrease: &Row, history: &[Row], alive: &[Edit]) -> (i64, i64) 
     if !decrease.only_seen || least >= most {
         return (least, most);
     }
-    let then = pasts_of(decrease, history).map(|past| most_shown(decrease, &past));
-    let shown = then.into_iter().fold(most_shown(decrease, history), i64::max);
+    let shown = most_shown(decrease, &past_of(decrease, history)).max(most_shown(decrease, history));
     (least, most.min(shown))
 }
 
@@ -162,8 +160,28 @@ fn totals(amounts: &[i64], past: &[u32]) -> BTreeSet<i64> {
     ends.into_iter().map(|(_, total)| total).collect()
 }
 
-/// Whether the item may show this where these rows are known. One copy of each edit counts, any one.
+/// Whether a replica that had a decrease's past may still be unsure of it: if an earlier removal or decrease lacked its
+/// own past, or if the decrease comes after every copy of its writer's removal, also of those that the replica lacks.
+fn has_unsure_past(decrease: &Row, history: &[Row]) -> bool {
+    past_of(decrease, history).iter().any(|row| match row.kind {
+        Kind::Change => row.amount < 0 && row.lacked_past,
+        _ => row.lacked_past || row.name.0 == decrease.name.0,
+    })
+}
+
+/// Whether the item may show this where these rows are known. A decrease with an unsure past may count as if it lacked it.
 pub fn allows(history: &[Row], quantity: i64) -> bool {
+    let is_unsure = |row: &&Row| row.amount < 0 && !row.lacked_past && has_unsure_past(row, history);
+    let unsure: Vec<Mask> = history.iter().filter(is_unsure).map(|row| row.dot).collect();
+    (0..1_u64 << unsure.len()).any(|choice| {
+        let chosen: Mask = (0..unsure.len()).filter(|at| choice >> at & 1 == 1).map(|at| unsure[at]).sum();
+        let judged = |row: &Row| Row { lacked_past: row.lacked_past || row.dot & chosen != 0, ..*row };
+        allows_as_judged(&Vec::from_iter(history.iter().map(judged)), quantity)
+    })
+}
+
+/// One copy of each edit counts, any one.
+fn allows_as_judged(history: &[Row], quantity: i64) -> bool {
     let edits = standing(history);
     let largest = edits.iter().filter(|edit| edit[0].kind == Kind::Set).map(|edit| edit[0].amount).max();
     let is_winner = |at: &usize| edits[*at][0].kind == Kind::Set && Some(edits[*at][0].amount) == largest;
@@ -219,6 +237,8 @@ fn it_leaves_one_answer_for_concurrent_changes_and_for_an_overdraft() {
         saw,
         only_seen: false,
         named: 0,
+        lacked_past: false,
+        is_too_late: false,
     };
     let allowed = |history: &[Row]| (0..20).filter(|quantity| allows(history, *quantity)).collect::<Vec<_>>();
     assert_eq!(allowed(&[change(0, 5, 0), change(1, -3, 0), change(2, 7, 0b10)]), [9]);
