@@ -117,7 +117,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
-- [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
 - [Two harmed disks can stop a shard that has lost nothing](bug-two-harmed-disks-stop-a-shard.md)
 - [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
 
@@ -137,6 +136,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [The console told a winner that she had lost](bug-console-resent-a-claim.md)
 - [An answered `remove`, made again under its id, took a later add](bug-answered-remove-made-again.md)
 - [A late decrease under a stored id took a later add](bug-late-decrease-under-a-stored-id.md)
+- [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
 - [A session was called lost while its edit waited inside a claim](bug-session-lost-while-its-edit-was-in-a-claim.md)
 - [The simulator missed a turn, and blamed a sound token](bug-simulator-missed-a-turn.md)
 - [An accepted loss gave up claims that the logs still had](bug-accepted-loss-gave-up-logged-claims.md)

@@ -20,15 +20,24 @@ When a write of the log fails, each page that it begins but does not fill is put
 At first a page was zeroed also if the write began in its middle. A second tester showed that this destroyed the confirmed edits before it, if the error would have passed.
 Twice in one stripe, and before a kill, that lost 16 of 34 adds. Now the node stops there as it used to, and its next start mends that page from parity.
 
+A review of that change found two such pages that no start mended, so that the node again stopped at every start. Both were shown on ext4.
+
+- The log ends in the page, and parity cannot mend it, but no frame in it is needed any more. A start now goes on in a new segment if it cannot read that page.
+- A spare ends in the page, and is to grow. Its contents mean nothing, so it now grows from the start of that page.
+
+The second tester also found that a bad sector in the store's catalog stopped a running node at its next checkpoint. The catalog is all in memory, and is now written to a new file when that happens.
+
 ## What is open
 
-That tester also found that a bad sector in the store's catalog stops a running node at its next checkpoint. No fix has been tried. A restart mends it, and nothing is lost.
+A running node still stops if the page at the log's end goes bad and has left the kernel's cache (`known_issue_a_running_log_goes_on_though_the_page_at_its_end_goes_bad`).
+A restart mends it, and nothing is lost. Writing that page from memory was not tried: it would write confirmed bytes again, on a disk that has just failed.
 
 ## Test
 
 `disks-09-bad-sector-fails-a-write`, which imitates the kernel. Both testers' runs on ext4 pass too.
-Its variant `passing` fails with the first form of the fix, and `catalog` is expected to fail.
+Its variant `passing` fails with the first form of the fix, and `catalog` without the last. In `crates/storage/tests/log.rs`:
+`the_log_goes_on_though_it_ends_inside_a_bad_page_that_it_does_not_need` and `a_spare_grows_though_it_ends_inside_a_bad_page`.
 
 ## Cost
 
-None for a write that succeeds.
+None for a write that succeeds. A start reads one more page.

@@ -23,7 +23,7 @@ that spans two attempts also spans the controls between them. Without a control 
 
 Three siblings:
 
-- One unreadable page in `tail` and one in the last frame still passed for a torn write. The node now refuses to start.
+- One unreadable page in `tail` and one in the last frame still passed for a torn write. The node then refused to start. Since [each slot has two copies](bug-last-write-damaged.md), it mends both, and refuses only if neither copy can be read.
 - A small file that could not be read counted as one that says nothing, so a node could forget a loss that it had accepted. All are now read
   when the folder is opened, and a later read that fails is answered from memory.
 - A failure to look up a file counted as its absence, when asking whether a folder has data and when copying shards that are to be given up.
@@ -31,7 +31,8 @@ Three siblings:
 ## Test
 
 `disks-08-passing-read-errors`, and `a_last_frame_that_cannot_be_read_does_not_pass_for_a_torn_write_if_the_tail_cannot_be_read_either`.
-The last two siblings were found by reading, and the last has no test. The errors are injected above the kernel, so no test shows that a control bypasses its cache.
+The last two siblings were found by reading. In `crates/storage/tests/folder.rs`, the last has `a_folder_is_not_taken_over_as_empty_while_its_files_cannot_be_looked_up` and
+`a_shard_does_not_pass_for_absent_or_copied_while_it_cannot_be_looked_up`. The errors are injected above the kernel, so no test shows that a control bypasses its cache.
 The simulated disk has only lasting read errors, and takes no controls.
 
 ## Cost
@@ -47,11 +48,10 @@ mended from parity. More are reported as damage and repaired from peers, so what
 The store keeps the old file as `*.damaged`, but does not read it again. To stop here too would make two bad sectors side by side a case for an operator.
 A small file with no copy that alone cannot be read still counts as damaged.
 
-A tester who attacked the fix showed, on ext4, that two bad sectors can be enough to stop a node which used to repair them. Both stops are kept, since going on would destroy data if the errors pass.
+A tester who attacked the fix showed, on ext4, two ways in which two bad sectors stopped a node that used to repair them. One sector in the last frame and one in
+`tail` no longer do (`bad_sectors_in_the_last_frame_and_the_tail_are_mended`).
 
-- One is in the last frame, and one in the older slot of `tail`. A slot that cannot be read may as well be the newer one, and know of a later frame in that page
-  (`known_issue_bad_sectors_in_the_last_frame_and_the_older_slot_of_the_tail_are_mended`).
-- They take both pages of a small shard's file (`disks-09-bad-sector-fails-a-write:small-file`). Other files could serve as its control, but then errors that hit
-  only the shards' files would cost all of a small shard, as `disks-08-passing-read-errors` forbids.
-
-The way out of the first stop, a copy with zeros, [can lose the last write without a word](bug-last-write-damaged.md).
+The other stop is kept: the two sectors take both pages of a small shard's file (`disks-09-bad-sector-fails-a-write:small-file`). No control can end it for free.
+Errors that hit just those two pages and will pass give the same answer to every read as two bad sectors. Whatever lets the node go on after the one, be it another shard's file as the control or a third page
+of padding, also makes it give up the whole shard after the other, with the edits that only it has. That would trade a stop for lost data.
+It would be safe only if the store took rows back from `*.damaged`, which is not built.

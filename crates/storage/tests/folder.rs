@@ -268,3 +268,72 @@ fn a_kept_copy_is_a_data_folder_and_never_replaces_an_earlier_one() {
     assert_ne!(kept, other);
     assert_eq!(start(&open(&kept, "demo", "west-1").unwrap()), start(&folder));
 }
+
+/// Runs `check` on a used folder in a child process. Once that has made the file `armed`, each lookup of a path
+/// that fits `pattern` gives `EIO`.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn while_lookups_fail(pattern: &str, check: fn(&Path)) {
+    const SOURCE: &str = r#"
+        #include <errno.h>
+        #include <fnmatch.h>
+        #include <stdlib.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int statx(int folder, const char *volatile path, int flags, unsigned mask, void *found) {
+            if (path && !fnmatch(getenv("FAILING_PATHS"), path, 0) && !access("armed", F_OK)) return errno = EIO, -1;
+            return syscall(SYS_statx, folder, path, flags, mask, found);
+        }
+    "#;
+    if let Some(path) = std::env::var_os("FAILING_FOLDER") {
+        return check(Path::new(&path));
+    }
+    let temporary = tempfile::tempdir().unwrap();
+    let [path, source, library] = ["data", "fail.c", "fail.so"].map(|name| temporary.path().join(name));
+    drop(used_folder(&path));
+    fs::write(&source, SOURCE).unwrap();
+    assert!(
+        Command::new("cc")
+            .args(["-shared", "-fPIC", "-o"])
+            .args([&library, &source])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    child
+        .args(["--exact", std::thread::current().name().unwrap()])
+        .env("FAILING_PATHS", pattern)
+        .current_dir(&temporary);
+    let output = child.envs([("FAILING_FOLDER", &path), ("LD_PRELOAD", &library)]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && said.contains(" 1 passed"), "{said}");
+    assert_eq!(
+        start(&open(&path, "demo", "west-1").unwrap()),
+        (true, vec![(Reading::Replay, "eggs".into())])
+    );
+}
+
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn a_folder_is_not_taken_over_as_empty_while_its_files_cannot_be_looked_up() {
+    while_lookups_fail("*/data/[ls]*", |path| {
+        fs::write("armed", "").unwrap();
+        let other = Identity { cluster: "demo".into(), node: "east-1".into() };
+        let refusal = DataFolder::open_or_take_over(path, &other).err();
+        assert!(matches!(refusal, Some(FolderError::OtherNode { .. })), "{refusal:?}");
+    });
+}
+
+/// A node drops given-up shards once they are copied, or if it has none.
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn a_shard_does_not_pass_for_absent_or_copied_while_it_cannot_be_looked_up() {
+    for pattern in ["*/data/store", "*/data/store/shard-*"] {
+        while_lookups_fail(pattern, |path| {
+            let folder = open(path, "demo", "west-1").unwrap();
+            fs::write("armed", "").unwrap();
+            assert!(folder.stores_any_of(&[0]).is_err() && folder.keep_copy_of(&[0]).is_err());
+            fs::remove_file("armed").unwrap();
+        });
+    }
+}

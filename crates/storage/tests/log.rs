@@ -130,7 +130,12 @@ impl Disk for Borrowed<'_> {
     fn read(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
         self.0.read(name, offset, buffer)
     }
+    /// As on a real file system, a write that begins inside a sector must first read that.
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        match self.0.read(name, offset - offset % PAGE, &mut vec![0; (offset % PAGE) as usize]) {
+            Err(error) if error.raw_os_error().is_some() => return Err(error),
+            _ => {}
+        }
         self.0.write(name, offset, bytes)
     }
     fn sync(&mut self, name: &str) -> std::io::Result<()> {
@@ -510,49 +515,128 @@ fn a_last_frame_that_cannot_be_read_does_not_pass_for_a_torn_write_if_the_tail_c
     }
 }
 
-/// A log that has just synced batch 9, the place of that, and where the tail's older and newer slots begin.
-fn just_synced() -> (SimulatedDisk, (String, u64), [u64; 2]) {
-    let tail = |disk: &mut SimulatedDisk| {
-        let (_, length) = disk.list().unwrap().into_iter().find(|(name, _)| name == "tail").unwrap();
-        let mut bytes = vec![0; length as usize];
-        disk.read("tail", 0, &mut bytes).unwrap();
-        bytes
-    };
-    let (mut log, _) = recover_with_parity(SimulatedDisk::new(1));
-    commit(&mut log, 0, 1..9);
-    let before = tail(log.disk_mut());
-    log.append(0, 9, &batch(9));
+/// A log that has just synced its last batch, and the page in which that begins.
+fn just_synced(last: u64) -> (SimulatedDisk, (String, u64)) {
+    let (mut log, _) = recover_with_parity(SimulatedDisk::new(last));
+    commit(&mut log, 0, 1..last);
+    log.append(0, last, &batch(last));
     assert!(log.write().unwrap());
     log.sync().unwrap();
     let mut disk = log.into_disk();
-    let (after, place) = (tail(&mut disk), place_of_bytes(&mut disk, &9u64.to_le_bytes()));
-    let second = (after.len() as u64).div_ceil(PAGE) / 2 * PAGE;
-    let is_first_older = before[..second as usize] == after[..second as usize];
-    (disk, place, if is_first_older { [0, second] } else { [second, 0] })
+    let (name, at) = place_of_bytes(&mut disk, &last.to_le_bytes());
+    (disk, (name, at / PAGE * PAGE))
 }
 
-#[test]
-#[should_panic(expected = "EndUnknown")]
-fn known_issue_bad_sectors_in_the_last_frame_and_the_older_slot_of_the_tail_are_mended() {
-    let (mut disk, (name, at), [older, _]) = just_synced();
-    disk.spoil_sectors("tail", older..older + 1);
-    let end = at + batch(9).len() as u64;
-    disk.spoil_sectors(&name, end..end + 1);
-    assert_eq!(recover_with_parity(disk).1, replayed(1..=9));
+fn pages_of_tail(disk: &mut SimulatedDisk) -> Vec<(String, u64)> {
+    pages(disk).into_iter().filter(|(name, _)| name == "tail").collect()
+}
+
+fn make_unreadable(disk: &mut SimulatedDisk, (name, offset): &(String, u64)) {
+    disk.spoil_sectors(name, *offset..offset + PAGE);
 }
 
 /// As in a copy of the folder that has zeros for what could not be read.
+fn make_zeros(disk: &mut SimulatedDisk, (name, offset): &(String, u64)) {
+    disk.garble(name, *offset..offset + PAGE, |_, _| 0);
+}
+
+fn is_mended_beside_any_page_of_the_tail(harm: fn(&mut SimulatedDisk, &(String, u64))) {
+    for last in 1..30 {
+        let (mut sound, of_frame) = just_synced(last);
+        for of_tail in pages_of_tail(&mut sound) {
+            let mut disk = sound.clone();
+            harm(&mut disk, &of_frame);
+            harm(&mut disk, &of_tail);
+            assert_eq!(recover_with_parity(disk).1, replayed(1..=last), "{of_tail:?}");
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "passes for a torn write")]
-fn known_issue_zeros_in_the_last_frame_and_the_newer_slot_of_the_tail_are_reported() {
-    let (mut disk, (name, at), [_, newer]) = just_synced();
-    disk.garble("tail", newer..newer + PAGE, |_, _| 0);
-    disk.garble(&name, at / PAGE * PAGE..(at / PAGE + 1) * PAGE, |_, _| 0);
-    let readings = recover_with_parity(disk).1;
-    assert!(
-        readings.contains(&(Reading::Replay, 9)) || readings.contains(&DAMAGE),
-        "it passes for a torn write"
-    );
+fn bad_sectors_in_the_last_frame_and_the_tail_are_mended() {
+    is_mended_beside_any_page_of_the_tail(make_unreadable);
+}
+
+#[test]
+fn zeros_in_the_last_frame_and_the_tail_are_mended() {
+    is_mended_beside_any_page_of_the_tail(make_zeros);
+}
+
+#[test]
+fn the_last_frame_never_passes_for_a_torn_write_however_much_of_the_tail_is_lost_with_it() {
+    for last in 1..12 {
+        let (mut sound, (name, at)) = just_synced(last);
+        let tail = pages_of_tail(&mut sound);
+        // From its header on, so that nothing shows that it was begun.
+        sound.garble(&name, at.saturating_sub(PAGE)..at + 8 * PAGE, |_, _| 0);
+        for lost in 0..1 << tail.len() {
+            let mut disk = sound.clone();
+            (0..tail.len())
+                .filter(|nth| lost >> nth & 1 == 1)
+                .for_each(|nth| make_zeros(&mut disk, &tail[nth]));
+            let (log, readings) = recover_with_parity(disk);
+            assert!(
+                readings.contains(&(Reading::Replay, last)) || readings.contains(&DAMAGE),
+                "{last} {lost:b}"
+            );
+            assert_eq!(recover_with_parity(log.into_disk()).1.contains(&DAMAGE), readings.contains(&DAMAGE));
+        }
+    }
+}
+
+#[test]
+fn a_lost_tail_is_a_hole_at_the_end_and_the_log_goes_on_behind_it() {
+    for last in 1..30 {
+        let (mut disk, _) = just_synced(last);
+        disk.remove("tail").unwrap();
+        let (mut log, readings) = recover_with_parity(disk);
+        assert_eq!(readings, [replayed(1..=last), vec![DAMAGE]].concat());
+        commit(&mut log, 0, [100]);
+        log.disk_mut().lose_power();
+        assert_eq!(recover_with_parity(log.into_disk()).1, [readings, replayed([100])].concat());
+    }
+}
+
+/// Parity cannot mend two pages, but if they were released they make no hole either.
+#[test]
+fn the_log_goes_on_though_it_ends_inside_a_bad_page_that_it_does_not_need() {
+    for last in 2..30 {
+        let (mut log, _) = recover_with_parity(SimulatedDisk::new(last));
+        commit(&mut log, 0, 1..=last);
+        log.release(0, last + 1);
+        log.seal().unwrap();
+        let mut disk = log.into_disk();
+        pages(&mut disk)
+            .iter()
+            .filter(|it| it.0.ends_with(".log"))
+            .for_each(|it| make_unreadable(&mut disk, it));
+        let (mut log, readings) = recover_with_parity(Borrowed(&mut disk));
+        assert_eq!(readings, []);
+        commit(&mut log, 0, [100]);
+        disk.lose_power();
+        assert_eq!(recover_with_parity(disk).1, replayed([100]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "Input/output error")]
+fn known_issue_a_running_log_goes_on_though_the_page_at_its_end_goes_bad() {
+    let mut disk = SimulatedDisk::new(1);
+    let (mut log, _) = recover_with_parity(Borrowed(&mut disk));
+    for number in 1..10 {
+        let disk = &mut *log.disk_mut().0;
+        pages(disk).iter().filter(|it| it.0.ends_with(".log")).for_each(|it| make_unreadable(disk, it));
+        commit(&mut log, 0, [number]);
+    }
+}
+
+#[test]
+fn a_spare_grows_though_it_ends_inside_a_bad_page() {
+    let (mut disk, spare) =
+        (recover_with_parity(SimulatedDisk::new(1)).0.into_disk(), "0000000000000001.spare");
+    disk.write(spare, 0, &[1; 100]).unwrap();
+    disk.spoil_sectors(spare, 99..100);
+    settle(&mut recover_with_parity(Borrowed(&mut disk)).0);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::file::uncache;
 use super::{is_unreadable, pieces};
 
 /// The least that the kernel reads, and so the least that one bad sector takes with it.
-const PAGE: u64 = 4096;
+pub(crate) const PAGE: u64 = 4096;
 /// How many pages away a control may be. A longer stretch is more likely one part of a volume that is out of reach.
 const REACH: u64 = 8;
 /// Against a disk that fails at random. A retry may take seconds on a bad sector, and a control is cheap.

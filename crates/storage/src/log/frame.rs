@@ -13,6 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Frames start at multiples of this.
 pub(super) const ALIGNMENT: usize = 8;
 const HEADER_BYTES: usize = 24;
+/// No frame is shorter.
+pub(super) const MIN_FRAME_BYTES: u64 = (HEADER_BYTES + ALIGNMENT) as u64;
 const CHECKED_FROM: usize = 16;
 
 fn word(bytes: &[u8], at: usize) -> Option<u64> {

@@ -10,7 +10,9 @@ use super::{LAST_POSITION, LogError};
 use crate::disk::{Disk, read_or_zeros};
 
 pub(super) const NAME: &str = "head";
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
+/// The same, but without [`Head::has_whole_tail`].
+const PREVIOUS_FORMAT: u64 = 1;
 const COPY_BYTES: usize = 56;
 const SECOND_COPY: u64 = 4096;
 const NONE: u64 = u64::MAX;
@@ -22,6 +24,9 @@ pub(super) struct Head {
     /// Everything before this position was synced, so a log that ends sooner is damaged, not torn.
     pub(super) reached: u64,
     pub(super) salvage: Option<Stretch>,
+    /// All of the tail has been written, and only commits have changed it since. A crash can tear a slot during a start too,
+    /// and a full disk or an older build may have left one out. Only if this is set does a missing slot mean damage.
+    pub(super) has_whole_tail: bool,
 }
 
 /// From the earliest damage to where the log went on after it. What follows was written by runs that had
@@ -82,7 +87,8 @@ impl Head {
 
     fn encode(&self) -> Vec<u8> {
         let (from, until) = self.salvage.map_or((NONE, NONE), |it| (it.from, it.until.unwrap_or(NONE)));
-        let words = [FORMAT, self.start, self.reached, from, until, self.salvage.map_or(0, |it| it.intact)];
+        let format = if self.has_whole_tail { FORMAT } else { PREVIOUS_FORMAT };
+        let words = [format, self.start, self.reached, from, until, self.salvage.map_or(0, |it| it.intact)];
         let mut bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes.repeat(2)
@@ -104,6 +110,6 @@ impl Head {
             && reached <= LAST_POSITION
             && salvage
                 .is_none_or(|it| it.from <= LAST_POSITION && it.until.is_none_or(|until| until <= reached));
-        Ok(sane.then_some(Self { start, reached, salvage }))
+        Ok(sane.then_some(Self { start, reached, salvage, has_whole_tail: format == FORMAT }))
     }
 }

@@ -160,8 +160,11 @@ impl<D: Disk> Log<D> {
             write_found_no_room: false,
         };
         // Both slots, so that they have their room before the disk fills up.
-        log.write_tail()?;
-        log.write_tail()?;
+        if log.write_tail()? & log.write_tail()? {
+            log.disk.sync_names()?;
+            log.head.has_whole_tail = true;
+            log.head.save(&mut log.disk)?;
+        }
         log.measure_room()?;
         Ok(log)
     }
@@ -334,15 +337,18 @@ impl<D: Disk> Log<D> {
         Ok(())
     }
 
-    fn write_tail(&mut self) -> Result<(), LogError> {
-        let Some(tail) = self.open.tail() else { return Ok(()) };
-        let offset = self.options.stripes.tail_offset(self.next_tail_slot);
-        // A disk that had no room for the file at the start does without.
-        if unless_out_of_room(self.disk.write(TAIL, offset, &tail.encode(self.options.salt)))?.is_some() {
-            self.disk.sync(TAIL)?;
-            self.next_tail_slot ^= 1;
+    /// Returns whether it wrote both copies of the slot. A disk that had no room for them at the start does without.
+    fn write_tail(&mut self) -> Result<bool, LogError> {
+        let Some(tail) = self.open.tail() else { return Ok(false) };
+        let [first, second] = self.options.stripes.tail_offsets(self.next_tail_slot);
+        let bytes = tail.encode(self.options.salt);
+        if unless_out_of_room(self.disk.write(TAIL, first, &bytes))?.is_none() {
+            return Ok(false);
         }
-        Ok(())
+        let has_both = unless_out_of_room(self.disk.write(TAIL, second, &bytes))?.is_some();
+        self.disk.sync(TAIL)?;
+        self.next_tail_slot ^= 1;
+        Ok(has_both)
     }
 
     fn needs_new_segment(&self, frame_bytes: u64) -> bool {
@@ -368,7 +374,7 @@ impl<D: Disk> Log<D> {
     fn current_head(&self) -> Head {
         let start = self.needed_from();
         let salvage = self.head.salvage.filter(|stretch| stretch.from >= start);
-        Head { start, reached: self.synced_end, salvage }
+        Head { start, reached: self.synced_end, salvage, ..self.head }
     }
 
     fn measure_room(&mut self) -> Result<(), LogError> {

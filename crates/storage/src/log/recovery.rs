@@ -2,6 +2,7 @@
 //!
 //! Only one frame is ever unsynced. So an unreadable stretch is a torn tail exactly when nothing was written
 //! after it: no intact frame, no later segment, and no note in the head, the tail or the last batches that the log got further.
+//! A slot of the tail that is lost may have been such a note.
 //! Anything else, unless parity mends it, is damage. The stretch from there to the log's end goes into the head, and stays there until the
 //! hosts have released all that was recovered, so every restart until then reads the log the same way.
 //! What is written after that stretch is replayed as usual: a node forgets once for each damage, not at every
@@ -12,11 +13,11 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::frame::{ALIGNMENT, Frame};
+use super::frame::{ALIGNMENT, Frame, MIN_FRAME_BYTES};
 use super::head::{self, Head, Stretch};
 use super::last_batches::LastBatches;
 use super::segments::{Segment, Segments};
-use super::stripe::{Finding, OpenStripe, Stripes, TAIL, Trailer};
+use super::stripe::{Finding, OpenStripe, Stripes, TAIL, Tail, Trailer};
 use super::{LAST_POSITION, Log, LogError, LogOptions, unless_out_of_room};
 use crate::disk::{Disk, has_bad_sector, is_unreadable, read_or_zeros, write_again};
 
@@ -52,15 +53,26 @@ impl<D: Disk> Log<D> {
         let files = disk.list()?;
         let mut segments = Segments::from_files(&files);
         let mut head = load_head(&mut disk, &files, &mut segments)?;
-        let (tail, is_tail_unreadable) =
-            Trailer::load_tail(&mut disk, &files, options.stripes, options.salt)?;
+        let Tail { newest: tail, lacks_a_slot, is_unreadable: is_tail_unreadable } =
+            Tail::load(&mut disk, &files, options.stripes, options.salt)?;
         head.reached = head.reached.max(tail.as_ref().map_or(0, Trailer::end));
         let last_batches = LastBatches::load(&mut disk, options.salt)?;
         head.reached = head.reached.max(last_batches.as_ref().map_or(0, |(saved_at, _)| *saved_at));
+        if let Some(last) = segments.written.back().filter(|_| is_tail_unreadable)
+            && may_hide_a_frame(&mut disk, last, options.stripes, head.reached)?
+        {
+            return Err(LogError::EndUnknown);
+        }
+        let mut mended_early = 0;
+        if std::mem::take(&mut head.has_whole_tail) && lacks_a_slot {
+            // The lost slot may have been the only proof of one more frame. So that counts as synced, and is a hole unless
+            // it is found. After a loss of power it is found, since a commit writes a slot only once its frame is synced.
+            let mut files = Files { disk: &mut disk, options, tail: tail.clone(), mended_pages: 0 };
+            let found_end = Reader::new(head, &mut |_, _| {}).read(&mut files, &mut segments)?.position;
+            head.reached = found_end.max(tail.as_ref().map_or(found_end, Trailer::end) + MIN_FRAME_BYTES);
+            mended_early = files.mended_pages;
+        }
         if let Some(last) = segments.written.back() {
-            if is_tail_unreadable && may_hide_a_frame(&mut disk, last, options.stripes, head.reached)? {
-                return Err(LogError::EndUnknown);
-            }
             // The last run may have ended on a failed sync, and what is replayed now may be acknowledged to a repeat.
             // This comes before the reading, since memory may drop such bytes at any moment.
             let unsynced = options.stripes.offset_of(head.reached.saturating_sub(last.start));
@@ -94,7 +106,7 @@ impl<D: Disk> Log<D> {
             Some(last) => files.reopen(last, end)?,
             None => OpenStripe::new(options.stripes, end),
         };
-        recovery.mended_pages = files.mended_pages;
+        recovery.mended_pages = mended_early + files.mended_pages;
 
         // The trailers that `reopen` has wiped must be gone before anything is written in their stripes.
         let last = segments.written.back();
@@ -107,10 +119,12 @@ impl<D: Disk> Log<D> {
             head.reached = end.max(*from).max(last.map_or(0, |last| last.start)) + ALIGNMENT as u64;
             (*until, *shown) = (Some(head.reached), intact);
         }
-        let resumable = last.is_some_and(|last| {
-            head.salvage.is_none_or(|stretch| !stretch.reaches(last.start + 1))
-                && end - last.start <= options.stripes.capacity(last.length)
-        });
+        let resumable = match last {
+            Some(last) if head.salvage.is_none_or(|stretch| !stretch.reaches(last.start + 1)) => {
+                can_append(&mut disk, last, options.stripes, end)?
+            }
+            _ => false,
+        };
         disk.sync_names()?;
         head.save(&mut disk)?;
         if options.stripes.has_parity {
@@ -164,6 +178,13 @@ fn may_hide_a_frame(
     Ok(Frame::is_begun(&first, position) && has_bad_sector(disk, &last.name, offset..last.length)?)
 }
 
+/// Whether the segment can take a frame at `end`. A write that begins inside a bad page fails, and would at every start.
+fn can_append(disk: &mut impl Disk, last: &Segment, stripes: Stripes, end: u64) -> io::Result<bool> {
+    let offset = stripes.offset_of(end - last.start);
+    let begun_page = offset - offset % stripes.page_bytes as u64..offset;
+    Ok(end - last.start <= stripes.capacity(last.length) && !has_bad_sector(disk, &last.name, begun_page)?)
+}
+
 /// Copies unreadable stretches to files of their own, since their segments will be used again.
 fn keep_remains(
     disk: &mut impl Disk,
@@ -202,6 +223,7 @@ fn load_head(
         start: first.start,
         reached: first.start,
         salvage: Stretch::open(first.start),
+        has_whole_tail: false,
     }))
 }
 

@@ -8,6 +8,7 @@ use std::io;
 
 use super::LAST_POSITION;
 use crate::disk::Disk;
+use crate::disk::doubt::PAGE;
 
 const SEGMENT_SUFFIX: &str = ".log";
 const SPARE_SUFFIX: &str = ".spare";
@@ -123,7 +124,9 @@ impl Segments {
             return Ok(None);
         };
         let step = PREPARED_IN_A_STEP.min(bytes - spare.length);
-        disk.write(&spare.name, spare.length, &vec![0; step as usize])?;
+        // A write that begins inside a bad page fails, and would at every start.
+        let begun = spare.length % PAGE;
+        disk.write(&spare.name, spare.length - begun, &vec![0; (begun + step) as usize])?;
         spare.length += step;
         Ok(Some(&spare.name))
     }

@@ -21,7 +21,8 @@ use crate::disk::{Disk, is_unreadable};
 /// Without it, damage to the last frame would pass for a torn write. It is written and synced after each sync of the log,
 /// and before the frame counts as synced. So it covers all that was acknowledged, and never a torn write.
 ///
-/// It has two slots that are written in turn, so that a loss of power can tear only the newer.
+/// It has two slots that are written in turn, so that a loss of power can tear only the newer. Nothing in one slot says whether
+/// the other was newer, so each has two copies, and no one bad page raises that question.
 pub(crate) const TAIL: &str = "tail";
 const HEADER_BYTES: usize = 24;
 
@@ -43,9 +44,9 @@ impl Stripes {
         HEADER_BYTES + 4 * self.pages + self.page_bytes
     }
 
-    /// Where [`TAIL`] has its slot number 0 or 1.
-    pub(super) fn tail_offset(self, slot: usize) -> u64 {
-        (slot * self.trailer_bytes().next_multiple_of(self.page_bytes)) as u64
+    /// Where [`TAIL`] has the copies of its slot number 0 or 1. The other slot lies between them.
+    pub(super) fn tail_offsets(self, slot: usize) -> [u64; 2] {
+        [slot, slot + 2].map(|nth| (nth * self.trailer_bytes().next_multiple_of(self.page_bytes)) as u64)
     }
 
     /// No page has both data and a part of a trailer, or it would take both with it.
@@ -125,25 +126,6 @@ impl Trailer {
         })
     }
 
-    /// The newest slot that is intact, and whether any could not be read.
-    pub(super) fn load_tail(
-        disk: &mut impl Disk,
-        files: &[(String, u64)],
-        stripes: Stripes,
-        salt: u64,
-    ) -> io::Result<(Option<Self>, bool)> {
-        let (mut bytes, mut intact, mut has_failed) = (vec![0; stripes.trailer_bytes()], Vec::new(), false);
-        for offset in [0, 1].map(|slot| stripes.tail_offset(slot)) {
-            if files.iter().any(|(name, length)| name == TAIL && *length >= offset + bytes.len() as u64) {
-                match disk.read(TAIL, offset, &mut bytes) {
-                    Err(error) if is_unreadable(&error) => has_failed = true,
-                    read => intact.extend(read.map(|()| Self::decode(&bytes, stripes, salt))?),
-                }
-            }
-        }
-        Ok((intact.into_iter().max_by_key(Self::end), has_failed))
-    }
-
     /// Holds the stripe's data against the checksums, and rebuilds a page if it alone is wrong.
     pub(super) fn mend(&self, data: &mut [u8]) -> Finding {
         let (data, page_bytes) = (&mut data[..self.covered], self.parity.len());
@@ -162,6 +144,42 @@ impl Trailer {
         }
         data[wrong * page_bytes..][..page.len()].copy_from_slice(&page);
         Finding::Mended(wrong * page_bytes)
+    }
+}
+
+/// What a start finds in [`TAIL`].
+#[derive(Default)]
+pub(super) struct Tail {
+    pub(super) newest: Option<Trailer>,
+    /// Some slot has no intact copy.
+    pub(super) lacks_a_slot: bool,
+    /// And a read of that slot has failed, so it may yet come back.
+    pub(super) is_unreadable: bool,
+}
+
+impl Tail {
+    pub(super) fn load(
+        disk: &mut impl Disk,
+        files: &[(String, u64)],
+        stripes: Stripes,
+        salt: u64,
+    ) -> io::Result<Self> {
+        let length = files.iter().find(|(name, _)| name == TAIL).map_or(0, |(_, length)| *length);
+        let is_in_file = |offset: &u64| offset + stripes.trailer_bytes() as u64 <= length;
+        let (mut bytes, mut tail) = (vec![0; stripes.trailer_bytes()], Self::default());
+        for slot in [0, 1] {
+            let (mut intact, mut has_failed) = (Vec::new(), false);
+            for offset in stripes.tail_offsets(slot).into_iter().filter(is_in_file) {
+                match disk.read(TAIL, offset, &mut bytes) {
+                    Err(error) if is_unreadable(&error) => has_failed = true,
+                    read => intact.extend(read.map(|()| Trailer::decode(&bytes, stripes, salt))?),
+                }
+            }
+            tail.lacks_a_slot |= intact.is_empty();
+            tail.is_unreadable |= intact.is_empty() && has_failed;
+            tail.newest = tail.newest.into_iter().chain(intact).max_by_key(Trailer::end);
+        }
+        Ok(tail)
     }
 }
 

@@ -105,7 +105,15 @@ impl Catalog {
             *state = State::write(&*self.disk, [state.slots.clone(), vec![None; number]].concat())?;
         }
         let slot = encode(Some(pointer), number, state.slots.len());
-        state.file.write((number * SLOT_BYTES) as u64, &slot)?;
+        let offset = (number * SLOT_BYTES) as u64;
+        match state.file.write(offset, &slot) {
+            // The kernel must read a page to change a part of it, so a bad sector fails this write until the file is replaced.
+            Err(error) if is_unreadable(&error) => {
+                *state = State::write(&*self.disk, state.slots.clone())?;
+                state.file.write(offset, &slot)?;
+            }
+            written => written?,
+        }
         state.slots[number] = Some(pointer);
         let file = state.file.clone();
         drop(state);
