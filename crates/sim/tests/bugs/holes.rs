@@ -1055,7 +1055,30 @@ fn known_issue_a_loss_goes_unreported_if_rot_takes_the_row_the_base_and_the_log(
     );
 }
 
-/// The same without the zebra. South is left with the same disk, so an alarm for that loss would sound here too.
+/// The edit is in no checkpoint yet, and nothing follows the hole that could count it.
+#[test]
+#[should_panic(expected = "the backup passes for whole")]
+fn known_issue_a_loss_goes_unreported_if_rot_takes_the_end_of_the_log() {
+    tell(
+        "
+        with log holes
+        ann@west add milk 1       -> ok
+        wait 2000
+        cut south
+        wait 3000
+        cat@south add zebra 1     -> ok
+        wait 200
+        crash south
+        erase zebra south
+        heal
+        wait 20000
+        cat@west read             -> session_lost
+        backup falls short
+    ",
+    );
+}
+
+/// The row, the base and the log again, but without the zebra. South is left with the same disk, so an alarm for that loss would sound here too.
 #[test]
 fn a_backup_is_whole_if_rot_takes_a_row_the_base_and_the_log_but_no_edit() {
     tell(
