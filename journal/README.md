@@ -53,6 +53,7 @@ Start with the first two.
 | [checking-a-benchmark](checking-a-benchmark.md) | Checking every answer at over a million a second |
 | [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
 | [widening-the-simulator](widening-the-simulator.md) | The real store and map, rot, leaping clocks and an operator, and what each finds |
+| [narrowing-the-simulators-allowances](narrowing-the-simulators-allowances.md) | Five things that the simulator excused, what fails without each, and what they hid |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
 | [pinning-rules](pinning-rules.md) | A story, told by message, for each rule that safety rests on; invariants in production; mutation testing |
 | [leads](leads.md) | What testers suspect from reading, or saw once, and had no time to show |
@@ -183,6 +184,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A new leader skipped a claim that was held on a lost list](bug-held-claim-on-a-lost-list.md)
 - [A decrease outlived its add while a removal hid it](bug-hidden-decrease-outlived-its-add.md)
 - [Closing an idle connection lost the frame that was on its way](bug-idle-connection-lost-a-frame.md)
+- [Right ids are refused as too far ahead](bug-right-ids-refused-as-ahead.md)
 - [Ids from ahead: edits were refused for them, and outcomes kept for a day](bug-ids-from-ahead.md)
 - [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)
 - [A late repeat of a decrease swallowed its session's next add](bug-late-repeat-swallowed-an-add.md)

@@ -23,6 +23,14 @@ Three ways to do without the operator were worked out and not built:
 - **Count a second hole only if its log had come as far as the entry.** A disk that is both old and damaged would then pass for sound.
 - **Believe a leader's note that it had not committed the entry.** That takes a new record in the log. And the entry may be of an offer that was decided in one round trip, and the last sign of it.
 
+## An offer in three holes
+
+Open. Two witnesses held an offer that was never decided, and holes take it from both. A third witness's log cannot tell what it held. The fourth has only restarted, and denies the offer, as an old disk would.
+The shard then waits for `accept-loss`. The fourth replica would take a true word, and that would end the wait, but its status does not offer it: it counts as one that has forgotten while the shard awaits acceptance.
+If the fourth cannot tell either, nothing shows that the offer was not decided, and the wait is right.
+
+A review of the simulator's allowances found it. The story is `known_issue_a_shard_goes_on_though_three_holes_meet_an_offer_that_was_never_decided`. No fix was tried.
+
 ## Test
 
 In `crates/sim/tests/bugs/logs.rs`, `known_issue_a_shard_goes_on_though_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed` and the three stories after it.

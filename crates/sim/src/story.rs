@@ -25,6 +25,7 @@
 //! | `choke BYTES NODE…` | every lane to and from them carries so much a second, while heartbeats pass |
 //! | `crawl MILLISECONDS NODE…` | each job of their stores takes up to so long |
 //! | `skew SECONDS NODE…` | their clocks are so far ahead, until `mend` |
+//! | `leap NODE…` | their monotonic clocks leap a minute |
 //! | `scans MILLISECONDS NODE…`, `narrow BYTES NODE…` | each scan takes about so long; the bulk lane to them carries so much a second |
 //! | `position NODE N` | a read of the first list there, without a token, shows that position |
 //! | `agreed NODE` | the first list has taken a turn there, so that its next claim need not carry all its edits |
@@ -85,12 +86,7 @@ const TELLINGS: u64 = 8;
 
 /// Panics unless the story comes true, after printing the trace of the telling that did not.
 pub fn tell(story: &str) {
-    tell_times(TELLINGS, story)
-}
-
-/// The same for a story that is too long for the usual number of tellings.
-pub fn tell_times(times: u64, story: &str) {
-    let tellings = std::env::var("TELLINGS").map_or(times, |it| it.parse().expect("TELLINGS is a number"));
+    let tellings = std::env::var("TELLINGS").map_or(TELLINGS, |it| it.parse().expect("TELLINGS is a number"));
     for seed in 0..tellings {
         let told = catch_unwind(|| tell_once(story, seed, Detail::Silent));
         if !matches!(told, Ok(Ok(()))) {
@@ -453,6 +449,7 @@ impl Teller {
         let world = &mut self.world;
         match verb {
             "crash" => drop(world.begin(Trouble::Node(node, Ailment::Down))?),
+            "leap" => world.leap_uptime(node, ms(60_000)),
             "pause" => drop(world.begin(Trouble::Node(node, Ailment::Paused))?),
             "stall" => drop(world.begin(Trouble::Node(node, Ailment::StalledDisk))?),
             "overwork" => drop(world.begin(Trouble::Node(node, Ailment::Overworked))?),

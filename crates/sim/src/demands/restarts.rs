@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use trellis_mesh::NodeId;
-use trellis_replica::{ShardId, ShardStatus};
+use trellis_replica::{ShardId, ShardStatus, Tenant};
 
 use super::{LOOK_EVERY, TIME_TO_DECIDE, TIME_TO_NOTICE};
 use crate::dice::ms;
@@ -19,8 +19,9 @@ const TIME_TO_REJOIN: Duration = ms(5000);
 const TIME_TO_INHERIT: Duration = ms(6000);
 
 impl World {
-    /// [`review_outages`](Self::review_outages) goes by the replicas' own word. One that failed to rejoin would make an
-    /// outage of the next restarts, and get the operator's help. So each must count in time, if enough peers do.
+    /// [`review_outages`](Self::review_outages) takes a restarted replica's word that it does not count yet. One that failed
+    /// to rejoin would make an outage of the next restarts, and get the operator's help. So each must count in time, if
+    /// enough peers do.
     pub fn demand_rejoining(&mut self) -> Checked {
         let earlier = std::mem::take(&mut self.could_rejoin_since);
         for shard in self.map.shard_ids() {
@@ -57,29 +58,53 @@ impl World {
         waiting.into_iter().map(|(node, _)| node).filter(has_enough).collect()
     }
 
-    /// Notes the shards in which a majority does not count, until all that are left of them have settled.
+    /// Notes the shards in which a majority is down or rejoining, until enough have settled to let the rest rejoin.
     pub fn review_outages(&mut self) {
+        // Of three regions, a replica needs both of the others.
+        let minority = self.shape.regions - self.shape.majority();
         for shard in self.map.shard_ids() {
-            let nodes = || self.map.tenants(shard).iter().map(|tenant| tenant.node);
-            let statuses: Vec<_> = nodes()
-                .filter(|node| !self.is_gone(*node))
-                .map(|node| self.shard_status(node, shard))
-                .collect();
-            let counting = statuses.iter().flatten().filter(|it| it.rejoined).count();
-            // Of three regions, a replica needs both of the others.
-            if counting <= self.shape.regions - self.shape.majority() {
+            let (mut counting, mut settled) = (0, 0);
+            for tenant in self.map.tenants(shard) {
+                let Some(status) = self.status_in_seat(tenant, shard) else { continue };
+                let life = (shard, tenant.node, self.machine(tenant.node).life, tenant.since);
+                if status.rejoined {
+                    self.have_counted.insert(life);
+                }
+                // Or else the operator would rescue a store that doubts sound disks.
+                let is_founder = self.machine(tenant.node).life == 1 && tenant.since == 0;
+                let must_count = (is_founder || self.have_counted.contains(&life))
+                    && !self.has_cause_for_doubt(tenant.node);
+                counting += usize::from(status.rejoined || must_count);
+                settled += usize::from(status.settled);
+            }
+            if counting <= minority {
                 self.outages.insert(shard);
-            } else if statuses.iter().all(|it| it.as_ref().is_some_and(|it| it.settled)) {
+            } else if settled > minority {
                 self.outages.remove(&shard);
             }
         }
     }
 
-    /// As `trellis vouch` does it: for each node that waits, unless the node knows better.
+    /// What a tenant says, if it runs and knows that it has its seat. Its map may be behind on the other seats.
+    fn status_in_seat(&self, tenant: &Tenant, shard: ShardId) -> Option<ShardStatus> {
+        let machine = self.machine(tenant.node);
+        let mut believed = machine.process()?.map.tenants(shard).iter();
+        let is_seated = believed.any(|it| (it.node, it.since) == (tenant.node, tenant.since));
+        self.own_status(tenant.node, shard)
+            .filter(|_| is_seated && machine.twin_of.is_none() && !self.is_gone(tenant.node))
+    }
+
+    /// Whether the world has given a running node a reason to rejoin anew: it has harmed its disk, or run a copy of it.
+    fn has_cause_for_doubt(&self, node: NodeId) -> bool {
+        let machine = self.machine(node);
+        let was_cloned = self.shape.nodes().any(|other| self.machine(other).copy_of == Some(node));
+        machine.has_forgotten || machine.has_lost_rows || was_cloned
+    }
+
+    /// As `trellis vouch` does it: for each node that waits in such a shard, unless the node knows better.
     pub(super) fn vouch_if_the_contract_asks_for_it(&mut self) {
-        if !self.outages.iter().any(|shard| self.lacks_an_answer_for_good(*shard)) {
-            return;
-        }
+        let stopped: Vec<_> =
+            self.outages.iter().copied().filter(|shard| self.lacks_an_answer_for_good(*shard)).collect();
         for node in self.shape.nodes() {
             let shards: Vec<_> = self.statuses(node).flat_map(|it| it.shards).collect();
             let is_obstacle = |it: &ShardStatus| {
@@ -87,8 +112,9 @@ impl World {
                     || it.damage.holes + it.damage.objects > 0
                     || it.damage.is_lost
             };
-            let needs_word =
-                |it: &ShardStatus| it.awaits_word && !self.could_rejoin(it.shard).contains(&node);
+            let needs_word = |it: &ShardStatus| {
+                it.awaits_word && stopped.contains(&it.shard) && !self.could_rejoin(it.shard).contains(&node)
+            };
             if shards.iter().any(needs_word) && !shards.iter().any(is_obstacle) {
                 self.trace.counts.add("world: words that a shard needed", 1);
                 self.vouch_for(node);

@@ -35,8 +35,6 @@ pub struct LogHoles {
     lost: BTreeMap<(ShardId, Fact), usize>,
     /// Some entry is in no log any more.
     has_lost_an_entry: bool,
-    /// Some hold is in no log any more.
-    has_lost_a_hold: bool,
     /// The regions in which a log has lost all sign of how far it had come.
     open_ended: BTreeSet<usize>,
     /// Every replica has had an entry. Before that, a log with a hole looks like one that has lost everything.
@@ -62,9 +60,9 @@ struct Contents {
 
 impl World {
     /// An operator who ended every wait would hide a repair that is stuck. So it takes an entry that is in no log any
-    /// more, such a hold beside a log that cannot tell how far it had come, or a majority of those. No outcome is lost, but the replicas cannot know that.
+    /// more, or a majority that cannot tell how far it had come. No outcome is lost, but the replicas cannot know that.
     pub fn may_logs_need_acceptance(&self, shard: ShardId) -> bool {
-        let LogHoles { has_lost_an_entry, has_lost_a_hold, open_ended, .. } = &self.log_holes;
+        let LogHoles { has_lost_an_entry, open_ended, .. } = &self.log_holes;
         // An heir may have got nothing from its predecessor.
         let may_lack_base = |node| self.may_rot(node, shard) && self.machine(node).has_lost_rows;
         let cannot_tell = self.map.tenants(shard).iter().filter(|tenant| {
@@ -75,12 +73,7 @@ impl World {
         // An entry that was not committed may have been in nothing but a base that has rotted.
         let mut entries = self.log_holes.entries.iter().filter(|((of, _), _)| *of == shard);
         let has_rotted = entries.any(|(_, nodes)| nodes.iter().copied().all(may_lack_base));
-        // A witness that cannot tell what it held may have completed the offer's quorum. No replica rejoins then.
-        let mut statuses = self.map.tenants(shard).iter().map(|it| self.shard_status(it.node, shard));
-        let awaits_hold =
-            *has_lost_a_hold && statuses.all(|it| it.is_some_and(|it| !it.rejoined && it.has_forgotten));
         *has_lost_an_entry
-            || awaits_hold && !open_ended.is_empty()
             || has_rotted
             || !open_ended.is_empty() && cannot_tell.count() >= self.shape.majority()
     }
@@ -296,8 +289,7 @@ impl World {
             match fact {
                 Fact::Edit(dot) => self.excuse_edit(shard, dot),
                 Fact::Entry { .. } => self.log_holes.has_lost_an_entry = true,
-                Fact::Hold(_) => self.log_holes.has_lost_a_hold = true,
-                Fact::Reached => {}
+                Fact::Hold(_) | Fact::Reached => {}
             }
         }
     }

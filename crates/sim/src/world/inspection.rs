@@ -132,7 +132,7 @@ impl World {
     }
 
     /// The same, whatever its map.
-    pub(super) fn own_status(&self, node: NodeId, shard: ShardId) -> Option<ShardStatus> {
+    pub fn own_status(&self, node: NodeId, shard: ShardId) -> Option<ShardStatus> {
         let process = self.machine(node).process()?;
         process.hosts[shard.host(self.shape.hosts)].status().shards.into_iter().find(|it| it.shard == shard)
     }

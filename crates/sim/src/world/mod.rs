@@ -88,8 +88,10 @@ pub struct World {
     pub map_delay: Duration,
     /// The nodes with forgetful disks, until they are settled.
     pub forgetful: BTreeSet<NodeId>,
-    /// The shards in which a majority has been down or rejoining at once, until the rest are settled.
+    /// The shards in which a majority has been down or rejoining at once, until enough are settled to let the rest rejoin.
     pub outages: BTreeSet<ShardId>,
+    /// The replicas that have been seen to count, each with its machine's life and the `since` of its tenancy.
+    pub have_counted: BTreeSet<(ShardId, NodeId, u64, u64)>,
     /// Since when each life of a replica that does not count has had all that it needs to rejoin.
     pub could_rejoin_since: BTreeMap<(ShardId, NodeId, u64), Duration>,
     pub last_frame_at: Duration,
@@ -166,6 +168,7 @@ impl World {
             map_delay: ms(100),
             forgetful: BTreeSet::new(),
             outages: BTreeSet::new(),
+            have_counted: BTreeSet::new(),
             could_rejoin_since: BTreeMap::new(),
             log_holes: Default::default(),
             last_frame_at: Duration::ZERO,

@@ -567,40 +567,37 @@ fn a_session_is_told_of_its_lost_edit_though_more_lists_lost_one_than_the_record
         (1..LISTS).map(|n| format!("{node}{n}@{node}:{n} add {item} 1 -> ok\n")).collect()
     };
     let (spread, unspread) = (others("west", "tea"), others("south", "zebra"));
-    trellis_sim::tell_times(
-        1,
-        &format!(
-            "
-            with tiny limits       # so that even one ended incarnation is retired
-            with {LISTS} lists
-            with no cache
-            with checkpoints every 500
-            ann@north add eggs 6   -> ok
-            wait 1000
-            bob@west claim tea     -> absent
-            wait 70000
-            crash north
-            heal
-            settle
-            bob@west claim tea session  -> absent
-            wait 70000
-            bob@west claim tea session  -> absent
-            wait 5000
-            {spread}
-            wait 2000
-            cut south
-            wait 3000
-            cat@south add zebra 1  -> ok
-            {unspread}
-            wait 5000
-            crash south
-            rot-rows zebra south
-            heal
-            wait 400000
-            cat@west read          -> session_lost
+    tell(&format!(
         "
-        ),
-    );
+        with tiny limits       # so that even one ended incarnation is retired
+        with {LISTS} lists
+        with no cache
+        with checkpoints every 500
+        ann@north add eggs 6   -> ok
+        wait 1000
+        bob@west claim tea     -> absent
+        wait 70000
+        crash north
+        heal
+        settle
+        bob@west claim tea session  -> absent
+        wait 70000
+        bob@west claim tea session  -> absent
+        wait 5000
+        {spread}
+        wait 2000
+        cut south
+        wait 3000
+        cat@south add zebra 1  -> ok
+        {unspread}
+        wait 5000
+        crash south
+        rot-rows zebra south
+        heal
+        wait 400000
+        cat@west read          -> session_lost
+    "
+    ));
 }
 
 /// West's row has the removal and the retirement, but no replica has a current base that says what was retired.
@@ -697,32 +694,29 @@ fn a_session_is_not_lost_while_a_held_claim_has_its_edit() {
 #[should_panic(expected = "bob@north claim milk")]
 fn known_issue_a_hole_in_one_list_keeps_a_bare_majority_from_ordering_the_others() {
     let more_than_a_log_keeps = "ann@west claim tea session -> absent\n".repeat(2200);
-    trellis_sim::tell_times(
-        1,
-        &format!(
-            "
-            with 2 lists
-            with no cache
-            with checkpoints every 150
-            ann@west add milk 1     -> ok
-            cat@west:1 add honey 1  -> ok
-            wait 2000
-            cut central north
-            wait 3000
-            dora@west:1 claim honey session  -> won 1
-            {more_than_a_log_keeps}
-            wait 2000
-            cut south east
-            wait 3000
-            rot-rows honey west
-            await west damaged
-            reconnect
-            cut south east
-            wait 30000
-            bob@north claim milk    -> won 1, unheard south east
+    tell(&format!(
         "
-        ),
-    );
+        with 2 lists
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1     -> ok
+        cat@west:1 add honey 1  -> ok
+        wait 2000
+        cut central north
+        wait 3000
+        dora@west:1 claim honey session  -> won 1
+        {more_than_a_log_keeps}
+        wait 2000
+        cut south east
+        wait 3000
+        rot-rows honey west
+        await west damaged
+        reconnect
+        cut south east
+        wait 30000
+        bob@north claim milk    -> won 1, unheard south east
+    "
+    ));
 }
 
 #[test]
@@ -958,28 +952,25 @@ fn a_backup_is_not_whole_if_rot_takes_an_edit_that_was_stored_ahead_of_its_strea
 #[should_panic(expected = "the backup is not whole")]
 fn known_issue_edits_may_be_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_name() {
     let others = (1000..2400).map(|n| format!("n{n}@south:{n} add tea 1 -> ok\n")).collect::<String>();
-    trellis_sim::tell_times(
-        1,
-        &format!(
-            "
-            with 3000 lists
-            with no cache
-            with checkpoints every 150
-            ann@west add milk 1    -> ok
-            wait 2000
-            cut south
-            wait 3000
-            {others}
-            wait 3000
-            crash south
-            rot-rows milk south
-            heal
-            wait 60000
-            dan@south read         -> milk 1
-            backup
+    tell(&format!(
         "
-        ),
-    );
+        with 3000 lists
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1    -> ok
+        wait 2000
+        cut south
+        wait 3000
+        {others}
+        wait 3000
+        crash south
+        rot-rows milk south
+        heal
+        wait 60000
+        dan@south read         -> milk 1
+        backup
+    "
+    ));
 }
 
 /// The same, but east restarts before the stream arrives, and its log has not kept the names.
@@ -1114,35 +1105,32 @@ fn a_session_is_not_called_lost_over_a_surviving_edit_however_many_lists_lost_on
     };
     let spread = adds("west", "tea", &Vec::from_iter(1..LISTS));
     let (spared, hit) = (adds("south", "bread", &spared), adds("south", "zebra", &hit));
-    trellis_sim::tell_times(
-        1,
-        &format!(
-            "
-            with tiny limits       # so that even one ended incarnation is retired
-            with {LISTS} lists
-            with no cache
-            with checkpoints every 500
-            ann@west add milk 1    -> ok
-            {spread}
-            wait 2000
-            cut south
-            wait 3000
-            cat@south add eggs 1   -> ok
-            {spared}
-            wait 3000
-            {hit}
-            wait 3000
-            zed@south:1 add jam 1  -> ok
-            wait 5000
-            crash south
-            rot-rows zebra south
-            heal
-            wait 400000
-            dan@west read          -> eggs 1, milk 1
-            cat@south read         -> eggs 1, milk 1
+    tell(&format!(
         "
-        ),
-    );
+        with tiny limits       # so that even one ended incarnation is retired
+        with {LISTS} lists
+        with no cache
+        with checkpoints every 500
+        ann@west add milk 1    -> ok
+        {spread}
+        wait 2000
+        cut south
+        wait 3000
+        cat@south add eggs 1   -> ok
+        {spared}
+        wait 3000
+        {hit}
+        wait 3000
+        zed@south:1 add jam 1  -> ok
+        wait 5000
+        crash south
+        rot-rows zebra south
+        heal
+        wait 400000
+        dan@west read          -> eggs 1, milk 1
+        cat@south read         -> eggs 1, milk 1
+    "
+    ));
 }
 
 /// Central has the eggs, but cannot merge them before the tea, and so answers without them.
@@ -1184,27 +1172,24 @@ fn a_remove_beside_no_hole_leaves_its_list_small_in_an_old_shard() {
 fn a_remove_in_an_old_shard(mishap: &str) {
     let restart = |n| format!("crash east\n mend east\n wait 500\n s{n}@east:1 add tea 1 -> ok\n wait 500\n");
     let restarts = (0..40).map(restart).collect::<String>();
-    trellis_sim::tell_times(
-        2,
-        &format!(
-            "
-            with 2 lists
-            with no cache
-            with checkpoints every 150
-            ann@west add milk 1    -> ok
-            {restarts}
-            wait 2000
-            cut north
-            crash north
-            {mishap}
-            mend north
-            wait 3000
-            bob@north remove eggs  -> ok
-            heal
-            settle
-            wait 90000
-            weigh west under 250
+    tell(&format!(
         "
-        ),
-    );
+        with 2 lists
+        with no cache
+        with checkpoints every 150
+        ann@west add milk 1    -> ok
+        {restarts}
+        wait 2000
+        cut north
+        crash north
+        {mishap}
+        mend north
+        wait 3000
+        bob@north remove eggs  -> ok
+        heal
+        settle
+        wait 90000
+        weigh west under 250
+    "
+    ));
 }

@@ -505,3 +505,57 @@ fn a_restart_beside_an_empty_disk_is_no_founding_that_believes_wrong_clocks() {
     ",
     );
 }
+
+/// East's clock is two days behind, and the other four are right.
+fn a_claim_at_the_one_slow_clock(mishap: &str) {
+    tell(&format!(
+        "
+        ann@east add milk 1  -> ok
+        skew -172800 east
+        wait 3000
+        {mishap}
+        ann@east claim milk  -> won 1
+    "
+    ));
+}
+
+#[test]
+fn one_slow_clock_gets_no_right_id_refused() {
+    a_claim_at_the_one_slow_clock("");
+}
+
+/// East drops the regions' votes on the time, and goes by its own clock until it has new ones.
+#[test]
+#[should_panic(expected = "but it was: invalid")]
+fn known_issue_one_slow_clock_gets_a_right_id_refused_just_after_a_leap() {
+    a_claim_at_the_one_slow_clock("leap east");
+}
+
+/// Three clocks were two days behind. Two of those regions are cut off, and the third is put right.
+fn a_claim_after_most_clocks_were_slow(mishap: &str) {
+    tell(&format!(
+        "
+        ann@west add milk 1  -> ok
+        skew -172800 north south east
+        wait 3000
+        cut south east
+        {mishap}
+        wait 1000
+        mend north
+        wait 20000
+        ann@west claim milk  -> won 1, unheard south east
+    "
+    ));
+}
+
+#[test]
+fn a_majority_whose_clocks_are_right_again_takes_right_ids() {
+    a_claim_after_most_clocks_were_slow("");
+}
+
+/// No reading of a clock is relayed, so at west the three slow votes stand.
+#[test]
+#[should_panic(expected = "but it was: invalid")]
+fn known_issue_right_ids_are_refused_while_a_clock_that_was_put_right_is_reached_only_by_a_relay() {
+    a_claim_after_most_clocks_were_slow("cut west from north");
+}

@@ -711,36 +711,33 @@ fn no_loss_is_reported_while_a_majority_refills_however_long_that_takes() {
     const LISTS: usize = 150;
     let others: String = (1..LISTS).map(|n| format!("n{n}@west:{n} add tea 1 -> ok\n")).collect();
     let nothing_is_lost = "wait 1000\nexpect east not lost\n".repeat(45);
-    trellis_sim::tell_times(
-        2,
-        &format!(
-            "
-            with log holes
-            with {LISTS} lists
-            annie@west add milk 1    -> ok
-            {others}
-            n1@west:1 claim tea      -> won 1
-            wait 1000
-            checkpoint west central north south east
-            annie@west claim milk    -> won 1
-            wait 1500
-            checkpoint east
-            wait 600
-            crash west central north south east
-            erase annie south
-            rot-rows milk east
-            ruin west central north
-            drop Raft.RequestPreVote Raft.RequestVote from west central north east
-            narrow 600 west central north
-            mend west central north south east
-            gus@east read
-            {nothing_is_lost}
-            heal
-            wait 15000
-            eve@east claim milk      -> lost to annie
+    tell(&format!(
         "
-        ),
-    );
+        with log holes
+        with {LISTS} lists
+        annie@west add milk 1    -> ok
+        {others}
+        n1@west:1 claim tea      -> won 1
+        wait 1000
+        checkpoint west central north south east
+        annie@west claim milk    -> won 1
+        wait 1500
+        checkpoint east
+        wait 600
+        crash west central north south east
+        erase annie south
+        rot-rows milk east
+        ruin west central north
+        drop Raft.RequestPreVote Raft.RequestVote from west central north east
+        narrow 600 west central north
+        mend west central north south east
+        gus@east read
+        {nothing_is_lost}
+        heal
+        wait 15000
+        eve@east claim milk      -> lost to annie
+    "
+    ));
 }
 
 /// South has the only whole row, and the last claim in its log. It has yet to hear that the claim is committed.
@@ -1481,8 +1478,52 @@ fn accept_loss_ends_the_wait_for_a_hold_that_is_in_no_log_beside_two_that_cannot
         wait 8000
         eve@south claim milk  -> no_majority
         expect south not rejoined
-        settle                 # the simulated operator accepts the loss
+        accept-loss west central north south east
+        settle
         fay@south claim milk  -> won 1
     ",
     );
+}
+
+/// The same, but only north cannot tell. South denies the offer, as it would if its disk were an old one.
+fn holes_meet_an_offer_that_was_never_decided(harm: &str, then: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        bob@west add milk 1    -> ok
+        wait 1000
+        drop Raft.Append
+        drop Report to west
+        drop Offer to north south central
+        annie@east claim milk session
+        cat@east:1 add eggs 1  -> ok
+        dan@west:1 add jam 1   -> ok
+        wait 300
+        crash west central north south east
+        erase annie west east
+        {harm}
+        heal
+        wait 15000
+        {then}
+        fay@south claim milk   -> won 1
+    "
+    ));
+}
+
+#[test]
+fn an_offer_that_two_holes_take_stops_no_shard_if_two_witnesses_deny_it() {
+    holes_meet_an_offer_that_was_never_decided("", "");
+}
+
+#[test]
+#[should_panic(expected = "but it was: no_majority")]
+fn known_issue_a_shard_goes_on_though_three_holes_meet_an_offer_that_was_never_decided() {
+    holes_meet_an_offer_that_was_never_decided("erase * north", "");
+}
+
+#[test]
+fn accept_loss_ends_the_wait_for_an_offer_that_was_never_decided() {
+    let then = "accept-loss west central north south east \n wait 15000";
+    holes_meet_an_offer_that_was_never_decided("erase * north", then);
 }

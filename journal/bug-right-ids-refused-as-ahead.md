@@ -1,0 +1,29 @@
+# Right ids are refused as too far ahead
+
+Status: open. Nothing is lost, but the claim gets `invalid`, which tells its sender not to try again.
+
+## How it showed
+
+A review of [the simulator's allowances](narrowing-the-simulators-allowances.md) found it. No seed or story had [the limit on ids from ahead](bug-ids-from-ahead.md).
+With it, 280 of 1,500 seeds `--with clock-leaps` refused a right id. Most did so while most clocks were far behind, or just after, which is as documented.
+But about 30 did though most clocks had never been so slow. And in one a connected majority with right clocks refused claims for as long as it was watched.
+
+## Cause
+
+A replica judges the id whenever it can order, and takes its clock for a majority's then. Twice it is not:
+
+- When a node's monotonic clock leaps, it drops all regions' votes on the time, and goes by its own wall clock until it has new ones. It can still order meanwhile.
+- A region's vote stands until that region is heard directly. If three clocks were slow, two of those regions are cut off, and the third is reached only through a relay, the slow votes stay a majority after that one is put right.
+
+## Fix
+
+None was tried. For the first, the replica could wait until it has a majority's votes. The second needs a rule for how old a vote may be, when it is used to refuse an id.
+
+## Test
+
+In `crates/sim/tests/bugs/ids.rs`, `known_issue_one_slow_clock_gets_a_right_id_refused_just_after_a_leap` and `known_issue_right_ids_are_refused_while_a_clock_that_was_put_right_is_reached_only_by_a_relay`.
+Each has a twin without the leap or the relay, which passes.
+
+## Cost
+
+None yet.
