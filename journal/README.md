@@ -115,6 +115,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [A replayed claim let the `remove` after it take a later add](bug-replay-widened-a-remove.md)
 - [An old disk behind a cut served seats that it had given up](bug-old-disk-served-seats-it-had-left.md)
+- [A lost turn without a claim makes `accept-loss` give up logged claims](bug-lost-turn-takes-logged-claims.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
@@ -131,6 +132,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [`trellis node remove` said that an awaited disk held nothing](bug-remove-called-an-awaited-disk-empty.md)
+- [A crash just after `accept-loss` lost the claims that had followed it](bug-lineage-began-again-at-another-turn.md)
 - [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
 - [Rust took a counter's edit for a list's](bug-list-and-counter-shared-terms.md)
 - [A slow handshake shortened Python's wait for a decrease](bug-slow-handshake-shortened-a-wait.md)

@@ -37,8 +37,8 @@ the asker begins another lineage. As at a first loss, it takes the logged turns 
 `disks-13-kill-just-after-an-accepted-loss` fails with the part that was undone.
 `known_issue_a_row_from_before_an_earlier_loss_does_not_begin_that_lineage_again` in `repair/object.rs` shows what is open. No scripted cluster has shown that second cause, only the random one.
 
-The first case failed once with this fix, on a very busy machine, and then passed 15 times. The cause is not known. The whole row may have missed a turn of the leader's own,
-which no log would then have kept. The case now waits for that turn, and checks that only the claim is missing.
+The first case failed once with this fix, on a very busy machine, and then passed 15 times. The whole row had probably missed a turn of the leader's own,
+which no log then kept: a later tester got the same second winner that way in 4 of 4 runs, and found nothing else in 43. The case waits for that turn, and [another](bug-lost-turn-takes-logged-claims.md) shows the bug.
 
 ## Cost
 

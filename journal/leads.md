@@ -4,9 +4,7 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 ## Ordered operations and losses
 
-- **Seen once:** a second winner and a backup that passed for whole, when east was killed in a restore's first second, west was then emptied, and central started on a snapshot from before its first start.
-  East probably has no trace of the later run. That would be a majority of old disks without a sign, which is outside the guarantees, but it was not confirmed.
-- **Seen once:** a second winner in `disks-11`, with [its fix](bug-second-loss-of-a-list.md), on a badly overloaded machine. Its set-up may have been at fault, but it is not traced. That entry has another risk, from reading.
+- With four stores rotted and one whole but behind, a backup exited with 1 after 64 s, rather than with 3. That was seen twice.
 - A restored founder that restarts between the survey and its entry may lose its mark, and its shards then wait for `accept-loss`.
 - In an accepted loss, two replicas with different copies of the logs could begin one lineage at different turns. 58 runs showed no sign of it. No model has that rule.
 - A decided offer that only a lagging replica still holds is refuted by the witnesses that have released it, and so is given up in an accepted loss.
@@ -17,7 +15,6 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 ## Edits
 
-- **Seen once:** an upgrade from `57ba3db` changed two long items in spite of the documented rest. Both had gaps in a writer's numbers, which probably kept them [unsummed](bug-upgrade-changes-an-outcome.md).
 - A removal that waits for a destroyed node's edit is forgotten, so the item may return if that disk turns up.
 - A collection keeps adds for standing decreases that are not settled, but not for [hidden ones](bug-hidden-decrease-outlived-its-add.md).
 - A fresh token from an edit at an empty disk could get `token_too_old` elsewhere.
@@ -41,3 +38,8 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 - A new node that starts on a full disk may not save its first small files again once there is room.
 - A token from two restores back gets `invalid` rather than `session_lost`, if the secret has changed too.
 - Not tried at all: an interrupted `init`, expired certificates, a slow start under TLS, and removing a node that has a gap in its log.
+
+## Traced, and outside the guarantees
+
+- A second winner in a restore: east was killed in its first second, west was emptied, and central started on a snapshot from before its first start.
+  That happened in 10 of 47 runs, exactly when east's log had no trace of central's later run. It is a majority of harmed disks with no sign left. With both disks emptied, all 14 runs refused.

@@ -106,7 +106,9 @@ impl Follower<'_> {
         let (plain, number) = split_number(name);
         let is_meant =
             |it: &&MemberStatus| it.name == plain && number.is_none_or(|number| number == it.number);
-        let awaited = status.awaited.iter().filter(|it| split_number(it).0 == plain);
+        // A machine is renamed when a new one takes its name.
+        let is_renamed = |name: &str| number.is_some_and(|number| name.ends_with(&format!(".old-{number}")));
+        let awaited = status.awaited.iter().filter(|it| split_number(it).0 == plain || is_renamed(it));
         let awaited = Vec::from_iter(awaited.map(|it| awaiting(it))).join(" ");
         let (line, is_over) = match status.members.iter().find(is_meant) {
             None if !awaited.is_empty() => (format!("{name} is removed. {awaited}"), true),

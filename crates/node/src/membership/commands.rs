@@ -149,7 +149,14 @@ impl MemberCommand {
                 }
             }
         };
-        bring_about(node, change).await?;
+        bring_about(node, change.clone()).await?;
+        // This node's map may be old, and show the change as made although it has since been undone.
+        if !has_majority {
+            if !latest(node).await.1 {
+                return Err(not_taken());
+            }
+            bring_about(node, change).await?;
+        }
         Ok(ClusterStatus::at(node))
     }
 }
@@ -216,7 +223,11 @@ async fn bring_about(node: &Node, change: Change) -> Result<(), Error> {
         }
         Message::Wish(change.clone()).send_to_stewards(node);
     }
+    Err(not_taken())
+}
+
+fn not_taken() -> Error {
     let message = "the cluster map has not taken this change, though it still may; \
                    it needs a majority of the regions, so see `trellis status`, and ask again";
-    Err(Error::new(ErrorCode::Unknown, message))
+    Error::new(ErrorCode::Unknown, message)
 }

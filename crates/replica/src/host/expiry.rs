@@ -154,8 +154,8 @@ impl Expiry {
         self.horizon.as_millis() as u64
     }
 
-    /// The horizon, without any leap ahead since which the cluster has run for less than a month. The leap may be time spent
-    /// down, or the correction of clocks that were slow. So only running time shows that a date from before it is a month old.
+    /// The horizon, without a leap ahead until the cluster has run for as long again, or for a month. The leap may be time spent
+    /// down, or the correction of clocks that were slow. So it alone does not show that a date from before it is a month old.
     pub fn lasting_horizon(&self) -> u64 {
         let span = self.life * LIVES_TO_LAST;
         let lasting =
@@ -395,6 +395,18 @@ mod tests {
             node.run(27 * HOUR, 0, 0);
             assert!(looks_a_month_old(&node, dated));
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "a writer of 18 days ago looks a month old")]
+    fn known_issue_a_writer_is_forgotten_early_if_all_clocks_were_17_days_slow_at_the_founding() {
+        let mut node = Node::found();
+        node.now -= 17 * 24 * HOUR;
+        node.run(2 * HOUR, 0, 0);
+        let dated = node.expiry.latest();
+        node.now += 17 * 24 * HOUR;
+        node.run(18 * 24 * HOUR, 0, 0);
+        assert!(!looks_a_month_old(&node, dated), "a writer of 18 days ago looks a month old");
     }
 
     #[test]

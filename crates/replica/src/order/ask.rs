@@ -254,7 +254,11 @@ impl<O: Object> Visit<'_, O> {
                 }
             }
         }
-        if self.replica.can_order(self.cx) { None } else { wait_until(ELECTION_PATIENCE) }
+        if self.replica.can_order(self.cx) && !self.has_unstored_lineage() {
+            None
+        } else {
+            wait_until(ELECTION_PATIENCE)
+        }
     }
 
     /// The seats that may have acknowledged edits which no report will name.

@@ -167,7 +167,7 @@ impl<O: Object> Visit<'_, O> {
             limit: (round_trip * 3 / 2).max(LEAST_PATIENCE),
             well: self.replica.seats_at_least(self.cx, Health::Well),
         };
-        let can_propose = self.replica.can_propose() && !self.lacks_a_turn();
+        let can_propose = self.replica.can_propose() && !self.lacks_a_turn() && !self.has_unstored_lineage();
         if can_propose {
             self.propose_held(&mut desk, patience);
         }

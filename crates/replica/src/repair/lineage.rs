@@ -25,21 +25,35 @@ pub fn lineage_of(turn: u64) -> u64 {
     turn / TURNS_PER_LINEAGE
 }
 
+/// A lineage that this replica has begun since it started.
+pub struct Begun {
+    lineage: u64,
+    at: Duration,
+    /// The generation of the checkpoint that keeps its first turn.
+    stored_by: u64,
+}
+
 impl<O: Object> Visit<'_, O> {
     /// Replicas that do this at once have heard each other, so they start from the same turn and come to the same.
-    ///
-    /// So does one that begins it again after a crash. It must, or it would skip the turns that the logs have of it.
     pub(super) fn begin_lineage(&mut self) {
         let head = &mut self.slot.head;
         (head.turn, head.tip, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, None, head.position);
         (self.slot.heard_after, self.slot.changed) = (head.turn, true);
-        let begun = (lineage_of(head.turn), self.cx.now());
+        let (lineage, at) = (lineage_of(head.turn), self.cx.now());
+        let begun = Begun { lineage, at, stored_by: self.replica.want_checkpoint(self.cx) };
         self.replica.damage.lineages_begun.insert(self.slot.key.clone(), begun);
+    }
+
+    /// Whether the object's lineage began here, and is not on disk yet. No turn may build on it until it is, here or at a peer.
+    /// After a crash it could begin from another turn, since the holds that it took may have ended.
+    pub fn has_unstored_lineage(&self) -> bool {
+        let begun = self.replica.damage.lineages_begun.get(&self.slot.key);
+        begun.is_some_and(|it| self.replica.checkpoints.stored < it.stored_by)
     }
 
     /// How long ago this replica began the object's present lineage, if it did so since it started.
     pub(super) fn lineage_age(&self) -> Option<Duration> {
-        let (lineage, at) = *self.replica.damage.lineages_begun.get(&self.slot.key)?;
+        let Begun { lineage, at, .. } = *self.replica.damage.lineages_begun.get(&self.slot.key)?;
         (lineage == lineage_of(self.slot.head.turn)).then(|| self.cx.since(at))
     }
 

@@ -245,7 +245,7 @@ pub struct Damage {
     /// Since when this replica has known of damage without a break.
     since: Option<Duration>,
     /// The last lineage that it began for each object, and when. It outlasts the damage, for peers whose repairs end later.
-    lineages_begun: BTreeMap<Key, (u64, Duration)>,
+    lineages_begun: BTreeMap<Key, lineage::Begun>,
     /// By id. A hole that is partly repaired may be in several parts.
     holes: BTreeMap<u64, Vec<Hole>>,
     /// When a hole was last found, narrowed or closed.
@@ -617,16 +617,16 @@ impl<O: Object> Shard<O> {
     }
 
     pub fn tick_repair(&mut self, cx: &mut Context) {
+        // Until then a crash would lose the copies in memory, and the edits in the log that build on them.
+        if self.replica.checkpoints.stored < self.replica.checkpoints.repaired_by {
+            self.checkpoint(cx);
+        }
         if !self.replica.damage.exists() {
             let Damage { comparison, holes_changed, lag, lineages_begun, .. } =
                 std::mem::take(&mut self.replica.damage);
             self.replica.damage =
                 Damage { comparison, holes_changed, lag, lineages_begun, ..Damage::default() };
             return;
-        }
-        // Until then a crash would lose the copies in memory, and the edits in the log that build on them.
-        if self.replica.checkpoints.stored < self.replica.checkpoints.repaired_by {
-            self.checkpoint(cx);
         }
         // The peers can name the objects of such a hole after all, so the search for names goes on.
         let Replica { damage: Damage { holes, orphaned_holes, .. }, losses, .. } = &mut self.replica;

@@ -236,6 +236,9 @@ impl<O: Object> Visit<'_, O> {
 
     /// `stored` is what the store has been read for, if it has.
     pub fn serve(&mut self, to: NodeId, mut fetch: Box<Fetch>, stored: Option<Run>) {
+        if self.has_unstored_lineage() {
+            return;
+        }
         if lineage_of(fetch.frontier.turn) < lineage_of(self.slot.head.turn) && fetch.runs_stored == 0 {
             // The asker may since have taken turns that are given up, whose outcomes no longer count.
             fetch.position = fetch.position.min(self.slot.head.lineage_position);

@@ -1,0 +1,25 @@
+# A crash just after `accept-loss` lost the claims that had followed it
+
+Status: fixed.
+
+## How it showed
+
+Found by a tester who attacked [an earlier fix](bug-second-loss-of-a-list.md), in 11 of 11 runs. Claims were under way when rot took a list from four stores. The loss was accepted, Ann won the milk, and all nodes were killed.
+The list then hung. After another restart or `accept-loss`, Eve won the same milk.
+
+## Cause
+
+The list had begun its new lineage in memory only, after taking a held offer. The next term ended that hold. After the crash the list began the lineage again, one turn earlier, so Ann's entry no longer followed from it.
+
+## Fix
+
+A lineage now exists only once it is on disk. The replica that begins it neither offers nor proposes a turn on it, nor gives it to a peer, until a checkpoint has its row (`has_unstored_lineage`).
+No model has the rules for an accepted loss, so this was checked by cases and seeds alone.
+
+## Test
+
+`tests/cases/disks-14-lineage-begun-again-at-another-turn`.
+
+## Cost
+
+After `accept-loss`, such a list takes its first claim one checkpoint later. On a full disk it waits for room.
