@@ -132,6 +132,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [Two replicas began one lineage from different states](bug-two-replicas-began-one-lineage.md)
 - [`trellis node remove` said that an awaited disk held nothing](bug-remove-called-an-awaited-disk-empty.md)
 - [A crash just after `accept-loss` lost the claims that had followed it](bug-lineage-began-again-at-another-turn.md)
 - [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)

@@ -12,12 +12,12 @@ The console gave ids only to edits, so the second copy was a second claim.
 
 ## Fix
 
-Every request of a shopper has an id.
+Every request of a shopper has an id. A second tester showed that a browser with a wrong clock could then not claim, so the id takes its time from the nodes.
 
 ## Test
 
-"a claim that the browser sends twice is still won", in `crates/node/console/test/console.test.js`.
+"a claim that the browser sends twice is still won, though its clock is hours slow", in `crates/node/console/test/console.test.js`.
 
 ## Cost
 
-A browser whose clock is far off can no longer claim, as it could not edit before.
+None.

@@ -12,12 +12,13 @@ A node hands a shard over, and erases it, once a majority has its edits. It did 
 
 ## Fix
 
-`has_handed_over` now waits for both.
+`has_handed_over` now waits for both. A second tester showed that a node with a full disk then never left, since it could not note the loss. Without a seat it now notes it in memory, and its peers store it.
 
 ## Test
 
-`tests/cases/operators-23-leaving-node-erases-its-known-loss`, also with `ABSENT=1`.
+`tests/cases/operators-23-leaving-node-erases-its-known-loss`, also with `ABSENT=1`, and `operators-25-full-node-with-a-gap-never-leaves`.
 
 ## Cost
 
 A node whose log has such a gap finishes leaving only when every region is up, since any of them may have the edits. `trellis node remove` waits as long.
+Its waiting shards count among the 64 that may move to one node at a time, so they can hold up other moves to that node meanwhile.

@@ -13,8 +13,10 @@ A repeated claim can be answered with today's list. The session counted that as 
 
 ## Fix
 
-A list that is at a later position than its outcome shows that the call under a given id was a repeat. Edits whose ids are over a second older than that answer go by the lists that were shown before it.
-Newer edits go by all lists, as before.
+A list that is at a later position than its outcome shows that the call under a given id was a repeat. A `remove`, `set` or decrease whose id is over a second older than that answer is then not sent,
+unless the client knows its first terms. The error says to repeat it first, in a session of its own.
+
+A first fix sent such an edit, limited to the lists from before that answer. A second tester showed that a new `remove`, under an id that had been made ahead, was then acknowledged and left what its caller had just read.
 
 ## What is open
 
@@ -24,8 +26,8 @@ The client cannot tell the two apart. With the token of the call's `Unknown` it 
 
 ## Test
 
-`tests/cases/libraries-19-replayed-claim-widens-a-remove`. With `READ=1` it is expected to fail.
+`tests/cases/libraries-19-replayed-claim-widens-a-remove`. With `READ=1` it is expected to fail. `libraries-21-edit-after-a-repeated-claim-takes-nothing` is for the first fix.
 
 ## Cost
 
-A first `remove` under an id that was made before such an answer leaves what only that answer, or a later list, showed.
+After such an answer, those edits end in Unknown, even if they are new.

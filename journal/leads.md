@@ -6,7 +6,7 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 - With four stores rotted and one whole but behind, a backup exited with 1 after 64 s, rather than with 3. That was seen twice.
 - A restored founder that restarts between the survey and its entry may lose its mark, and its shards then wait for `accept-loss`.
-- In an accepted loss, two replicas with different copies of the logs could begin one lineage at different turns. 58 runs showed no sign of it. No model has that rule.
+- In an accepted loss, a replica that gathers the logs after a new leader has begun them again takes none of their old entries. [One seed](bug-two-replicas-began-one-lineage.md) showed a replica doing so.
 - A decided offer that only a lagging replica still holds is refuted by the witnesses that have released it, and so is given up in an accepted loss.
 - After an accepted loss, a repeated claim can answer `lost` though that shopper's claim survived.
 - Each repeated request for a log in an accepted loss encodes the whole log again. That was not tried with many shards, large logs or thin links.
@@ -18,6 +18,8 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 - A removal that waits for a destroyed node's edit is forgotten, so the item may return if that disk turns up.
 - A collection keeps adds for standing decreases that are not settled, but not for [hidden ones](bug-hidden-decrease-outlived-its-add.md).
 - A fresh token from an edit at an empty disk could get `token_too_old` elsewhere.
+- A repeated claim or a lookup gives a fresh token that covers only agreed edits. It could get `token_too_old` within its minute.
+- A writer that goes from ids with numbers to numbers alone seems to start behind a gap.
 
 ## Clients
 
@@ -32,6 +34,9 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 ## Disks and operating
 
+- **Seen once:** with lost lists that nobody had accepted, replacing every node did not end in 100 s.
+- **Seen once:** three regions took no claims, even after `vouch`, after overlapping changes of address and an emptied disk.
+- A leaving node counts peers towards its majority although they say that they are damaged.
 - On ZFS or compressed btrfs, one rotten bit fails a whole record of 128 KiB, which would stop the node.
 - A page that is still in memory can pass for a sound neighbour of one that cannot be read.
 - `accepted.state` has no copy.

@@ -3,7 +3,6 @@
 import time
 import unittest
 
-from trellis_client.clock import Moment
 from trellis_client.past import NOTHING_SENT, Past
 
 
@@ -24,6 +23,6 @@ class ForeignEdits(unittest.TestCase):
         past.answered(before, "added", shows_list=False)
         past.take_edit_of("another writer")
         past.answered(before, "older", shows_list=True)
-        self.assertEqual(past.place_edit(Moment.now()).shown, "added,older")
+        self.assertEqual(past.place_edit().shown, "added,older")
         past.answered(past.to_send(lambda *_: "joined", time.monotonic() + 60)[1], "newer", shows_list=True)
-        self.assertEqual(past.place_edit(Moment.now()).shown, "newer")
+        self.assertEqual(past.place_edit().shown, "newer")

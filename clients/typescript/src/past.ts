@@ -4,8 +4,7 @@
 // those, and the tokens of concurrent answers stay beside it. Each token has a mark, which rises, and a request
 // remembers the highest that it carried.
 
-import { Moment, randomHex } from "./clock.js";
-import { LATE_AFTER_MS, REPEAT_EDITS_FOR_MS } from "./repeats.js";
+import { randomHex, type Moment } from "./clock.js";
 
 export const NOTHING_SENT = 0;
 /**
@@ -40,14 +39,14 @@ export interface Place {
 }
 
 export class Past {
+  /** When a repeated ordered operation last showed a later list than it had at first. */
+  replayed?: Moment;
   /** In the order of the marks. */
   #marks = new Map<string, number>();
   #mark = NOTHING_SENT;
   /** A slow call's list may be older than one that came before it, so those of concurrent calls are all kept. */
   readonly #shown = new Map<string, number>();
   #resumed?: string;
-  /** When a replay began, and the lists that had been shown by then. */
-  #replay?: { began: Moment; lists: string[] };
   /** A request that left before this mark may lack an edit that another session numbered. */
   #foreignMark = NOTHING_SENT;
   readonly #writer = randomHex(8);
@@ -71,7 +70,7 @@ export class Past {
   lose(sent = this.#mark): void {
     drop(this.#marks, sent);
     drop(this.#shown, sent);
-    this.#resumed = this.#replay = undefined;
+    this.#resumed = undefined;
   }
 
   /** Notes an answered edit. If another session numbered it, no later `remove` may go by the lists shown before it. */
@@ -79,23 +78,14 @@ export class Past {
     this.#hasEdited = true;
     if (writer === this.#writer) return;
     this.#shown.clear();
-    this.#replay = undefined;
     this.#resumed = this.token || undefined;
     this.#foreignMark = this.#mark;
   }
 
-  /** The caller is making old calls again. The edits among them never saw the lists that are shown from now on. */
-  noteReplay(): void {
-    if (this.#replay && this.#replay.began.ageMs <= REPEAT_EDITS_FOR_MS) return;
-    this.#replay = { began: new Moment(), lists: [...this.#shown.keys()] };
-  }
-
-  placeEdit(made: Moment): Place {
+  placeEdit(): Place {
     this.#edits += 1;
-    const replay = this.#replay;
-    const lists = replay && made.ageMs > replay.began.ageMs + LATE_AFTER_MS ? replay.lists : [...this.#shown.keys()];
-    const hasManyShown = lists.length > MAX_TOKENS_SENT;
-    const shown = hasManyShown ? undefined : lists.join(",") || undefined;
+    const hasManyShown = this.#shown.size > MAX_TOKENS_SENT;
+    const shown = hasManyShown ? undefined : [...this.#shown.keys()].join(",") || undefined;
     const [resumed, hasEdited] = [this.#resumed, this.#hasEdited];
     return { writer: this.#writer, number: this.#edits, shown, hasManyShown, resumed, hasEdited };
   }

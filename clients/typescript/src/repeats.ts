@@ -18,7 +18,7 @@ import { Moment, type Clock } from "./clock.js";
 export type Takes = "nothing" | "part" | "all";
 
 /** Nodes know an edit's id for at least a minute. The rest is for the way there. */
-export const REPEAT_EDITS_FOR_MS = 50_000;
+const REPEAT_EDITS_FOR_MS = 50_000;
 /** An edit that leaves later than this may meet what its caller could not have meant. */
 export const LATE_AFTER_MS = 1000;
 /** For how long after it has left a node may take a decrease without `only_seen`: 2 s for the way, and 1 s to get the list. */

@@ -1,9 +1,11 @@
 // What lists and counters share: every request about one carries the session's tokens, and every change an id.
 
+import { Moment } from "./clock.js";
 import { Failed, Refused } from "./errors.js";
 import type { Answer, Body } from "./node.js";
 import { NOTHING_SENT, Past, type Carried, type Place } from "./past.js";
-import { GLANCE_LASTS_MS, isLateAndUnlimited, splitHandovers, type FirstCopy, type Handover, type Takes } from "./repeats.js";
+import { GLANCE_LASTS_MS, LATE_AFTER_MS, isLateAndUnlimited, splitHandovers } from "./repeats.js";
+import type { FirstCopy, Handover, Takes } from "./repeats.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { Watch } from "./watch.js";
 
@@ -37,6 +39,9 @@ const NUMBERS = ["quantity", "by", "amount", "round"];
 const NOTHING_SEEN =
   "under a given id this takes only what the session has seen, which is nothing; " +
   "start from the token that it had before the first call, or read the list if this is the first";
+const AFTER_REPLAY =
+  "this id is older than the list that a repeated call has shown, so it could take later adds, and it was not sent; " +
+  "repeat it first, in a session that starts from its stored token, or make it under a new id if this is the first call";
 const ID_AHEAD =
   "the time in this id is still to come, so nobody could tell when a repeat might count twice, and it was not sent; " +
   "if this is the first call, make it under a new id";
@@ -88,8 +93,7 @@ export abstract class Subject {
       call.handedOver = this.#handovers.get(call.id);
       call.own = this.token;
       // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
-      const made = call.isGiven ? this.#cluster.clock.momentOf(call.id) : call.made;
-      const terms = call.first ?? call.handedOver ?? this.#past.placeEdit(made);
+      const terms = call.first ?? call.handedOver ?? this.#past.placeEdit();
       const { token, sent } = await this.#tokenToSend(call);
       call.own = token;
       call.first ??= await this.#firstCopy(call, takes, terms, fields);
@@ -155,7 +159,7 @@ export abstract class Subject {
   async #firstCopy(call: Call, takes: Takes, place: Place | Handover, fields: Body): Promise<FirstCopy> {
     const { clock } = this.#cluster;
     if (takes === "all" && !call.isGiven) call.found = await this.#find(call, fields.item);
-    const seen = "hasManyShown" in place ? await this.#seenBefore(call, takes, place) : place.seen;
+    const seen = "hasManyShown" in place ? await this.#seenBefore(call, takes, place, fields) : place.seen;
     const first = { writer: place.writer, number: place.number, made: call.made, takes, seen };
     if (!clock.isChecked) {
       // Another process goes by the time in the id to stop a repeat, so that must be the nodes' time.
@@ -172,11 +176,17 @@ export abstract class Subject {
   }
 
   /** The token for the edit's copies that leave again, or late. */
-  async #seenBefore(call: Call, takes: Takes, place: Place): Promise<string | undefined> {
+  async #seenBefore(call: Call, takes: Takes, place: Place, fields: Body): Promise<string | undefined> {
     const { own } = call;
     if (takes === "nothing") return undefined;
+    const [ageMs, replayed] = [call.isGiven ? this.#cluster.clock.momentOf(call.id).ageMs : 0, this.#past.replayed];
+    if (replayed && ageMs > replayed.ageMs + LATE_AFTER_MS) throw new Failed("invalid", AFTER_REPLAY);
     if (place.shown || place.hasManyShown) return place.shown ?? own;
-    if (!call.isGiven) return takes === "all" ? call.found : joined(own, await this.#glance(halfway(call), GLANCE_LASTS_MS));
+    if (takes === "all" && !call.isGiven) return call.found;
+    if (takes === "part" && !(call.isGiven && (place.resumed || ageMs > LATE_AFTER_MS))) {
+      // With no token at all, it could never be sent again.
+      return joined(own, await this.#glance(halfway(call), GLANCE_LASTS_MS)) ?? this.#find(call, fields.item);
+    }
     // Reading now could show what was added after the first copy, so the caller's word is all that there is.
     if (takes === "all" && !(own && (place.resumed || place.hasEdited))) throw new Failed("invalid", NOTHING_SEEN);
     return place.resumed;
@@ -184,7 +194,7 @@ export abstract class Subject {
 
   async #send<A>(call: Call, sent: number, rest: string, body: Body | undefined, expected: string): Promise<A> {
     const answer = await this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected));
-    if (call.isGiven && hasLaterList(answer)) this.#past.noteReplay();
+    if (call.isGiven && hasLaterList(answer)) this.#past.replayed = new Moment();
     // With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
     await this.#past.answered(call.onlySeen ? NOTHING_SENT : sent, answer.token, "list" in answer);
     return answer;

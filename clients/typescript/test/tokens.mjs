@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Moment } from "../dist/clock.js";
 import { NOTHING_SENT, Past } from "../dist/past.js";
 
 test("long tokens are joined before a proxy would refuse them", async () => {
@@ -22,7 +21,7 @@ test("a list that was asked for before another writer's edit does not hide it fr
   await past.answered(before, "added", false);
   past.takeEditOf("another writer");
   await past.answered(before, "older", true);
-  assert.equal(past.placeEdit(new Moment()).shown, "added,older");
+  assert.equal(past.placeEdit().shown, "added,older");
   await past.answered(await mark(), "newer", true);
-  assert.equal(past.placeEdit(new Moment()).shown, "newer");
+  assert.equal(past.placeEdit().shown, "newer");
 });

@@ -14,7 +14,9 @@ use trellis_api::{
 use crate::call::{self, Takes};
 use crate::clock::parse_id;
 use crate::past::{self, Place};
-use crate::terms::{FirstCopy, GLANCE_LASTS, Handover, ID_AHEAD, LATE_AFTER, NOTHING_SEEN, Terms, joined};
+use crate::terms::{
+    AFTER_REPLAY, FirstCopy, GLANCE_LASTS, Handover, ID_AHEAD, LATE_AFTER, NOTHING_SEEN, Terms, joined,
+};
 use crate::{CallExt, Error, Session};
 
 /// Dropping its future stops its retries, but an attempt that has left may still take effect.
@@ -66,15 +68,14 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         Some(FirstCopy { writer, number, made, seen })
     });
     // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
-    let place =
-        (call.is_edit() && first.is_none()).then(|| session.past.place_edit(terms.made.age(Instant::now())));
+    let place = (call.is_edit() && first.is_none()).then(|| session.past.place_edit());
     let (token, sent) = session.token_to_send(terms.deadline).await.map_err(not_sent)?;
     let takes = call::takes(&call);
     if let Some(Place { writer, number, shown }) = place {
         if let Some((_, item)) = call::unlimited_removal(&call).filter(|_| !terms.is_given) {
             terms.found = session.find(&token, item, &terms).await?;
         }
-        let seen = seen_before(&session, takes, shown, &token, &terms).await.map_err(not_sent)?;
+        let seen = seen_before(&session, &call, shown, &token, &terms).await.map_err(not_sent)?;
         first = Some(FirstCopy { writer, number, made: terms.made, seen });
     }
     if let Some(first) = &first {
@@ -131,17 +132,28 @@ fn has_later_list(answer: &Answer) -> bool {
 /// The token for the edit's copies that leave again, or late. `own` is the session's.
 async fn seen_before(
     session: &Session,
-    takes: Takes,
+    call: &Call,
     shown: past::Shown,
     own: &str,
     terms: &Terms,
 ) -> Result<Option<Arc<str>>, Error> {
+    let (takes, age) = (call::takes(call), terms.made.age(Instant::now()));
+    let may_glance = !terms.is_given || shown == past::Shown::Nothing && age <= LATE_AFTER;
     Ok(match shown {
         _ if takes == Takes::Nothing => None,
+        _ if terms.is_given && session.past.since_replay().is_some_and(|since| age > since + LATE_AFTER) => {
+            return Err(Error::refused(ErrorCode::Invalid, AFTER_REPLAY));
+        }
         past::Shown::Lists(token) => Some(token),
         past::Shown::Many => Some(own.into()),
         _ if !terms.is_given && takes == Takes::All => terms.found.clone(),
-        _ if !terms.is_given => joined(own, &session.glance(GLANCE_LASTS, terms).await),
+        _ if takes == Takes::Part && may_glance => {
+            match (joined(own, &session.glance(GLANCE_LASTS, terms).await), call) {
+                // With no token at all, it could never be sent again.
+                (None, Call::Change(change)) => session.find(own, &change.item, terms).await?,
+                (seen, _) => seen,
+            }
+        }
         // Reading now could show what was added after the first copy, so the caller's word is all that there is.
         past::Shown::Resumed(token) => Some(token),
         past::Shown::Nothing if takes == Takes::Part => None,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use uuid::Uuid;
 
-use crate::terms::{Handover, LATE_AFTER, REPEAT_EDITS_FOR};
+use crate::terms::Handover;
 use crate::{Error, Sent, Tokens};
 
 /// Every concurrent answer leaves a token, and every later request would carry them all: after a stall, the square
@@ -38,13 +38,13 @@ struct State {
     resumed: Option<Arc<str>>,
     /// A request that left before this mark may lack what `resumed` covers.
     resumed_mark: Sent,
-    /// When a replay began, and what had been shown by then.
-    replay: Option<(Instant, Shown)>,
     /// The edits in doubt that came with them.
     handovers: Vec<Handover>,
     writer: Option<Arc<str>>,
     edits: u64,
     has_edited: bool,
+    /// When a repeated ordered operation last showed a later list than it had at first.
+    replayed: Option<Instant>,
     watch_turn_until: Option<Instant>,
 }
 
@@ -56,7 +56,7 @@ pub(crate) struct Place {
 }
 
 /// What the caller knew of the list when it made an edit.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Debug, PartialEq)]
 pub(crate) enum Shown {
     Nothing,
     /// No list, but the caller gave this token.
@@ -106,6 +106,14 @@ impl Past {
         self.state().has_edited
     }
 
+    pub fn note_replay(&self) {
+        self.state().replayed = Some(Instant::now());
+    }
+
+    pub fn since_replay(&self) -> Option<Duration> {
+        self.state().replayed.map(|at| at.elapsed())
+    }
+
     pub fn forget(&self) {
         let mut state = self.state();
         let everything = state.tokens.mark();
@@ -117,22 +125,19 @@ impl Past {
         self.state().lose(sent);
     }
 
-    /// The caller is making old calls again. The edits among them never saw the lists that are shown from now on.
-    pub fn note_replay(&self) {
-        let mut state = self.state();
-        if state.replay.as_ref().is_none_or(|(began, _)| began.elapsed() > REPEAT_EDITS_FOR) {
-            state.replay = Some((Instant::now(), state.shown()));
-        }
-    }
-
-    /// `age` is the time since the caller first made the edit.
-    pub fn place_edit(&self, age: Duration) -> Place {
+    pub fn place_edit(&self) -> Place {
         let mut state = self.state();
         state.edits += 1;
         let writer =
             state.writer.get_or_insert_with(|| format!("{:016x}", rand::random::<u64>()).into()).clone();
-        let replay = state.replay.as_ref().filter(|(began, _)| age > began.elapsed() + LATE_AFTER);
-        let shown = replay.map_or_else(|| state.shown(), |(_, shown)| shown.clone());
+        let shown = match state.shown.len() {
+            0 => state.resumed.clone().map_or(Shown::Nothing, Shown::Resumed),
+            1 => Shown::Lists(state.shown[0].0.clone()),
+            2..=MAX_TOKENS_SENT => {
+                Shown::Lists(Vec::from_iter(state.shown.iter().map(|it| &*it.0)).join(",").into())
+            }
+            _ => Shown::Many,
+        };
         Place { writer, number: state.edits, shown }
     }
 
@@ -211,17 +216,6 @@ impl Past {
 }
 
 impl State {
-    fn shown(&self) -> Shown {
-        match self.shown.len() {
-            0 => self.resumed.clone().map_or(Shown::Nothing, Shown::Resumed),
-            1 => Shown::Lists(self.shown[0].0.clone()),
-            2..=MAX_TOKENS_SENT => {
-                Shown::Lists(Vec::from_iter(self.shown.iter().map(|it| &*it.0)).join(",").into())
-            }
-            _ => Shown::Many,
-        }
-    }
-
     fn take(&mut self, sent: Sent, token: &str, shows_list: bool) {
         self.tokens.answered(sent, token);
         if shows_list {
@@ -239,7 +233,6 @@ impl State {
     /// The session now knows of edits that neither the lists it was shown nor its own writer's numbers cover.
     fn outgrow_shown(&mut self) {
         self.shown.clear();
-        self.replay = None;
         self.resumed = Some(self.tokens.send().0.into());
         self.resumed_mark = self.tokens.mark();
     }
@@ -247,7 +240,7 @@ impl State {
     fn lose(&mut self, sent: Sent) {
         self.tokens.drop_sent(sent);
         self.drop_shown(sent);
-        (self.resumed, self.replay) = (None, None);
+        self.resumed = None;
     }
 
     fn drop_shown(&mut self, sent: Sent) {
@@ -309,10 +302,10 @@ mod tests {
         past.answered(before, "added", false).await;
         past.take_edit_of("another writer");
         past.answered(before, "older", true).await;
-        assert_eq!(past.place_edit(Duration::ZERO).shown, Shown::Lists("added,older".into()));
+        assert_eq!(past.place_edit().shown, Shown::Lists("added,older".into()));
         let after = past.state().tokens.mark();
         past.answered(after, "newer", true).await;
-        assert_eq!(past.place_edit(Duration::ZERO).shown, Shown::Lists("newer".into()));
+        assert_eq!(past.place_edit().shown, Shown::Lists("newer".into()));
     }
 
     #[tokio::test]
@@ -321,12 +314,9 @@ mod tests {
         past.answered(Sent::default(), "old", true).await;
         let doomed = past.state().tokens.mark();
         past.lose(doomed);
-        assert!(past.token().is_empty() && past.place_edit(Duration::ZERO).shown == Shown::Nothing);
+        assert!(past.token().is_empty() && past.place_edit().shown == Shown::Nothing);
         past.answered(doomed, "new", true).await;
         past.lose(doomed);
-        assert_eq!(
-            (past.token(), past.place_edit(Duration::ZERO).shown),
-            ("new".into(), Shown::Lists("new".into()))
-        );
+        assert_eq!((past.token(), past.place_edit().shown), ("new".into(), Shown::Lists("new".into())));
     }
 }

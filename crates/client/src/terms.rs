@@ -37,6 +37,8 @@ const MAX_REMEMBERED: Duration = Duration::from_secs(3600);
 
 pub(crate) const NOTHING_SEEN: &str = "under a given id this takes only what the session has seen, which is nothing; \
     start from the token that it had before the first call, or read the list if this is the first";
+pub(crate) const AFTER_REPLAY: &str = "this id is older than the list that a repeated call has shown, so it could take later adds, \
+    and it was not sent; repeat it first, in a session that starts from its stored token, or make it under a new id if this is the first call";
 pub(crate) const ID_AHEAD: &str = "the time in this id is still to come, so nobody could tell when a repeat might count \
     twice, and it was not sent; if this is the first call, make it under a new id";
 

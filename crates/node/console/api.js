@@ -4,7 +4,11 @@
 const PATIENCE_MS = 6000;
 const REOPEN_MS = 1000;
 const LABEL = "trellis-request";
+const TIME = "trellis-time";
 const FINAL = ["invalid", "unauthenticated", "forbidden"];
+
+/** How far the last node that answered is ahead of this device. Nodes judge a claim by the time in its id. */
+let clockLeadMs = 0;
 
 export class Failure extends Error {
   constructor({ code, message }) {
@@ -21,6 +25,7 @@ async function send(url, request, label) {
   const credential = sessionStorage.getItem("credential");
   const headers = { ...(credential && { authorization: `Bearer ${credential}` }), ...(label && { [LABEL]: label }) };
   const response = await fetch(url, { ...request, headers, cache: "no-store" });
+  if (response.headers.has(TIME)) clockLeadMs = Number(response.headers.get(TIME)) - Date.now();
   if (label && response.headers.get(LABEL) !== label) throw new Error("the answer is not from the node");
   if (!response.ok) throw new Failure((await response.json()).error);
   return response;
@@ -37,7 +42,7 @@ export async function post(url, body) {
 /** A UUIDv7. A browser sends a request again by itself if a connection closes, and without an id it would take effect twice. */
 export function newId() {
   const random = [...crypto.getRandomValues(new Uint8Array(9))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
-  const time = Date.now().toString(16).padStart(12, "0");
+  const time = (Date.now() + clockLeadMs).toString(16).padStart(12, "0");
   return `${time.slice(0, 8)}-${time.slice(8)}-7${random.slice(0, 3)}-8${random.slice(3, 6)}-${random.slice(6)}`;
 }
 

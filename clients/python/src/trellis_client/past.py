@@ -10,14 +10,13 @@ import secrets
 import threading
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import takewhile
 
 from .clock import Moment
 from .errors import Failed
-from .repeats import LATE_AFTER_SECONDS, REPEAT_EDITS_FOR_SECONDS
 
 NOTHING_SENT = 0
 # Every concurrent answer leaves a token, and every later request would carry them all. Beyond this many, a node is
@@ -56,12 +55,12 @@ class Past:
         self._resumed = resumed or None
         # A slow call's list may be older than one that came before it, so those of concurrent calls are all kept.
         self._shown: OrderedDict[str, int] = OrderedDict()
-        # When a replay began, and the lists that had been shown by then.
-        self._replay: tuple[Moment, list[str]] | None = None
         # A request that left before this mark may lack an edit that another session numbered.
         self._foreign_mark = NOTHING_SENT
         self._writer, self._edits = secrets.token_hex(8), 0
         self._has_edited = False
+        # When a repeated ordered operation last showed a later list than it had at first.
+        self.replayed: Moment | None = None
         self._joining, self._joined = threading.Lock(), ("", NOTHING_SENT)
         self._glancing, self._glanced = threading.Lock(), ("", -math.inf)
         self._watch_turn_until = -math.inf
@@ -81,7 +80,7 @@ class Past:
         with self._lock:
             _drop(self._marks, sent)
             _drop(self._shown, sent)
-            self._resumed = self._replay = None
+            self._resumed = None
 
     def take_edit_of(self, writer: str) -> None:
         """Notes an answered edit. If another session numbered it, no later `remove` may go by the lists shown before it."""
@@ -89,23 +88,13 @@ class Past:
             self._has_edited = True
             if writer != self._writer:
                 self._shown.clear()
-                self._replay = None
                 self._resumed, self._foreign_mark = self.token() or None, self._mark
 
-    def note_replay(self) -> None:
-        """The caller is making old calls again. The edits among them never saw the lists that are shown from now on."""
-        with self._lock:
-            if not self._replay or self._replay[0].age() > REPEAT_EDITS_FOR_SECONDS:
-                self._replay = Moment.now(), list(self._shown)
-
-    def place_edit(self, made: Moment) -> Place:
+    def place_edit(self) -> Place:
         with self._lock:
             self._edits += 1
-            lists: Collection[str] = self._shown
-            if self._replay and made.age() > self._replay[0].age() + LATE_AFTER_SECONDS:
-                lists = self._replay[1]
-            has_many = len(lists) > MAX_TOKENS_SENT
-            shown = None if has_many else ",".join(lists) or None
+            has_many = len(self._shown) > MAX_TOKENS_SENT
+            shown = None if has_many else ",".join(self._shown) or None
             return Place(self._writer, self._edits, shown, has_many, self._resumed, self._has_edited)
 
     def to_send(self, join: Callable[[str, int], str], until: float) -> tuple[str, int]:

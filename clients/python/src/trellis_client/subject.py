@@ -7,11 +7,12 @@ from dataclasses import dataclass
 from typing import Literal
 from urllib.parse import quote, urlencode
 
+from .clock import Moment
 from .errors import Failed
 from .forks import PerProcess
 from .node import Json
 from .past import NOTHING_SENT, Past, Place
-from .repeats import GLANCE_LASTS_SECONDS, FirstCopy, Handover, Takes
+from .repeats import GLANCE_LASTS_SECONDS, LATE_AFTER_SECONDS, FirstCopy, Handover, Takes
 from .retry import Call, Cluster, Kind
 from .watch import Watch
 
@@ -23,6 +24,10 @@ AMOUNTS = ("quantity", "by", "amount")
 NOTHING_SEEN = (
     "under a given id this takes only what the session has seen, which is nothing; "
     "start from the token that it had before the first call, or read the list if this is the first"
+)
+AFTER_REPLAY = (
+    "this id is older than the list that a repeated call has shown, so it could take later adds, and it was not sent; "
+    "repeat it first, in a session that starts from its stored token, or make it under a new id if this is the first call"
 )
 ID_AHEAD = (
     "the time in this id is still to come, so nobody could tell when a repeat might count twice, and it was not sent; "
@@ -60,8 +65,7 @@ class Subject:
             call.first = self._cluster.first_copies.get().get(self._path, call.id)
             call.handed_over, call.own = self._handovers.get(call.id), self.token
             # Edits are numbered in the order in which they were made, so this comes before any wait.
-            made = self._cluster.clock.moment_of(call.id) if call.is_given else call.made
-            terms = call.first or call.handed_over or self._past.get().place_edit(made)
+            terms = call.first or call.handed_over or self._past.get().place_edit()
             call.own, sent = self._token_to_send(call)
             call.first = terms if isinstance(terms, FirstCopy) else self._first_copy(call, takes, terms, fields)
             if call.is_given:
@@ -117,7 +121,7 @@ class Subject:
     def _first_copy(self, call: Call, takes: Takes, place: Place | Handover, fields: Json) -> FirstCopy:
         if takes == "all" and not call.is_given:
             call.found = self._find(call, fields["item"])
-        seen = place.seen if isinstance(place, Handover) else self._seen_before(call, takes, place)
+        seen = place.seen if isinstance(place, Handover) else self._seen_before(call, takes, place, fields)
         clock = self._cluster.clock
         if not clock.is_checked():
             # Another process goes by the time in the id to stop a repeat, so that must be the nodes' time.
@@ -130,17 +134,21 @@ class Subject:
         made = place.earlier_of(clock.moment_of(call.id)) if isinstance(place, Handover) else clock.moment_of(call.id)
         return FirstCopy(place.writer, place.number, made, takes, seen)
 
-    def _seen_before(self, call: Call, takes: Takes, place: Place) -> str | None:
+    def _seen_before(self, call: Call, takes: Takes, place: Place, fields: Json) -> str | None:
         """The token for the edit's copies that leave again, or late."""
         own = call.own
         if takes == "nothing":
             return None
+        age = self._cluster.clock.moment_of(call.id).age() if call.is_given else 0.0
+        if (replayed := self._past.get().replayed) and age > replayed.age() + LATE_AFTER_SECONDS:
+            raise Failed("invalid", AFTER_REPLAY)
         if place.shown or place.has_many_shown:
             return place.shown or own
-        if not call.is_given:
-            if takes == "all":
-                return call.found
-            return _joined(own, self._glance(_halfway(call), GLANCE_LASTS_SECONDS))
+        if takes == "all" and not call.is_given:
+            return call.found
+        if takes == "part" and not (call.is_given and (place.resumed or age > LATE_AFTER_SECONDS)):
+            # With no token at all, it could never be sent again.
+            return _joined(own, self._glance(_halfway(call), GLANCE_LASTS_SECONDS)) or self._find(call, fields["item"])
         # Reading now could show what was added after the first copy, so the caller's word is all that there is.
         if takes == "all" and not (own and (place.resumed or place.has_edited)):
             raise Failed("invalid", NOTHING_SEEN)
@@ -150,7 +158,7 @@ class Subject:
         with self._carrying(sent):
             answer = self._cluster.send(call, self._path + rest, body, expected)
         if call.is_given and _has_later_list(answer):
-            self._past.get().note_replay()
+            self._past.get().replayed = Moment.now()
         # With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
         self._past.get().answered(NOTHING_SENT if call.only_seen else sent, answer["token"], "list" in answer)
         return answer

@@ -120,8 +120,12 @@ test("an edit that the browser sends twice counts once", async (context) => {
   await eventually(async () => (await items(ann)()).filter((row) => row.startsWith("rice")), ["rice | Ann has it | 1"]);
 });
 
-test("a claim that the browser sends twice is still won", async (context) => {
+test("a claim that the browser sends twice is still won, though its clock is hours slow", async (context) => {
   const page = await open(context, `http://${demo.nodes[0].http}/`);
+  await page.evaluate(() => {
+    const now = Date.now;
+    Date.now = () => now() - 3 * 3_600_000;
+  });
   const ann = page.locator("#ann");
   await eventually(async () => (await items(ann)()).length > 0, true);
   await page.route(/\/claim$/, async (route) => {

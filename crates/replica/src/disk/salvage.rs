@@ -360,7 +360,8 @@ impl Replica {
         };
         if self.checkpoints.salvage.is_done()
             && self.tenancy.others().iter().all(has_told_all)
-            && cx.can_write()
+            // Without a seat, it is the peers that keep the record. A full disk gets room only by leaving.
+            && (cx.can_write() || self.tenancy.seat.is_none())
         {
             self.losses.note_missing(None, std::mem::take(&mut self.checkpoints.salvage.gaps));
             self.checkpoints.note_write(BatchId(0));

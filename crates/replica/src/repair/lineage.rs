@@ -34,7 +34,7 @@ pub struct Begun {
 }
 
 impl<O: Object> Visit<'_, O> {
-    /// Replicas that do this at once have heard each other, so they start from the same turn and come to the same.
+    /// One replica does this for all, once it has heard them.
     pub(super) fn begin_lineage(&mut self) {
         let head = &mut self.slot.head;
         (head.turn, head.tip, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, None, head.position);

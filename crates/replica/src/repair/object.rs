@@ -358,6 +358,9 @@ impl<O: Object> Visit<'_, O> {
                     // They may be out of date by the time that the wait ends.
                     self.provisional().testimonies = Default::default();
                 }
+                Finding::GivenUp if !self.has_peer_begun_lineage() && self.leaves_lineage_to_a_peer() => {
+                    self.ask_for_testimonies()
+                }
                 Finding::GivenUp => {
                     self.give_up_lost_turns();
                     return self.finish_repair();
@@ -541,20 +544,34 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Goes on from the best that any replica has left.
-    ///
-    /// A peer may have done so already, and a second lineage would drop the turns that its own is taking. But a lineage
-    /// from before this damage may be the very one whose turns are lost.
     fn give_up_lost_turns(&mut self) {
+        if !self.has_peer_begun_lineage() {
+            self.take_logged_turns();
+            self.begin_lineage();
+        }
+    }
+
+    /// Replicas gather the logs at different times, so two could begin one lineage from different states. Of those that have
+    /// lost the object, only the one in the first seat does. The others fetch it from there.
+    fn leaves_lineage_to_a_peer(&mut self) -> bool {
+        let earlier_seats = self.replica.tenancy.seat.map_or(Seat::MOST, Seat::index);
+        // One that lacks a retirement cannot get this copy before its repair has ended.
+        let retirements = self.slot.seen().retirements();
+        let can_begin =
+            |it: &Testimony| !it.is_sound() && it.digest.frontier.seen.retirements() >= retirements;
+        self.provisional().testimonies[..earlier_seats].iter().flatten().any(|it| can_begin(it))
+    }
+
+    /// If so, a second lineage would drop the turns that the peer's is taking. But a lineage from before this damage may be
+    /// the very one whose turns are lost.
+    fn has_peer_begun_lineage(&mut self) -> bool {
         let lineage = lineage_of(self.slot.head.turn);
         let damage_age = self.replica.damage.since.map(|since| self.cx.since(since));
         let has_begun_it = |it: &Testimony| {
             let is_for_this_damage = it.lineage_age.is_some_and(|age| Some(age) <= damage_age);
             it.is_sound() && lineage_of(it.digest.frontier.turn) == lineage && is_for_this_damage
         };
-        if !self.provisional().testimonies.iter().flatten().any(|it| has_begun_it(it)) {
-            self.take_logged_turns();
-            self.begin_lineage();
-        }
+        self.provisional().testimonies.iter().flatten().any(|it| has_begun_it(it))
     }
 
     /// A retired edit that is merged again brings back what was removed. Only the shard's `have` knew which edits those
@@ -688,4 +705,19 @@ fn known_issue_a_row_from_before_an_earlier_loss_does_not_begin_that_lineage_aga
     rig.visit().provisional().changes.push(change);
     rig.visit().give_up_lost_turns();
     assert_eq!(lineage_of(rig.slot.head.turn), 2, "the change would wait for turns that are lost");
+}
+
+#[test]
+fn of_the_replicas_that_have_lost_an_object_only_the_first_begins_its_lineage() {
+    use crate::rig::{ME, Rig};
+    for (seat, is_sound, leaves_it) in [(1, false, true), (1, true, false), (3, false, false)] {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        rig.replica().tenancy.seat = Some(Seat(2));
+        rig.visit().doubt(false);
+        let (digest, short) = (Digest::of(&rig.slot.head, &rig.slot.object), is_sound.then(Vec::new));
+        let (coverage, older_row) = (Coverage::Behind, Seen::default());
+        let testimony = Testimony { digest, index: 0, coverage, short, older_row, lineage_age: None };
+        rig.visit().provisional().testimonies[seat] = Some(Box::new(testimony));
+        assert_eq!(rig.visit().leaves_lineage_to_a_peer(), leaves_it);
+    }
 }

@@ -1,0 +1,26 @@
+# Two replicas began one lineage from different states
+
+Status: fixed.
+
+## How it showed
+
+Found by the simulator: seed 59 of `c538134` with `total-loss`. After `accept-loss`, two replicas had agreed on different lists at the same turn.
+
+## Cause
+
+Each replica that had lost the list gathered the logs, took the turns in them, and began the new lineage for itself. They were meant to come to the same.
+But one looked at its own log after a new leader had begun it again, and so took a held offer where the other took the entry that had amended it.
+
+## Fix
+
+Only one replica begins a lineage: of those that have lost the list, the one in the first seat. The others fetch it from there (`leaves_lineage_to_a_peer`).
+A replica whose copy lacks a retirement is passed over, since it cannot get the best copy. Without that, 55 of 1,200 seeds never ended their loss.
+By reading, two could still begin if one gains that retirement just after it has answered. No run has shown it, and no model has these rules.
+
+## Test
+
+`of_the_replicas_that_have_lost_an_object_only_the_first_begins_its_lineage`. Of 1,200 seeds with `total-loss`, and 800 with `early-acceptance`, `log-holes` and `holes`, none failed.
+
+## Cost
+
+An accepted loss takes a few more round trips. It needs the word, and room on the disk, at that first replica.
