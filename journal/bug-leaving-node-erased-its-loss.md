@@ -13,6 +13,7 @@ A node hands a shard over, and erases it, once a majority has its edits. It did 
 ## Fix
 
 `has_handed_over` now waits for both. A second tester showed that a node with a full disk then never left, since it could not note the loss. Without a seat it now notes it in memory, and its peers store it.
+At first it also waited for every region, and its waiting shards then held up a dead node's replacement. It now goes by a majority and all others in reach.
 
 ## Test
 
@@ -20,5 +21,4 @@ A node hands a shard over, and erases it, once a majority has its edits. It did 
 
 ## Cost
 
-A node whose log has such a gap finishes leaving only when every region is up, since any of them may have the edits. `trellis node remove` waits as long.
-Its waiting shards count among the 64 that may move to one node at a time, so they can hold up other moves to that node meanwhile.
+A node that leaves with such a gap, while a region is out of reach, reports that edits may be lost even if that region has them. That then takes `accept-loss`.

@@ -37,7 +37,7 @@ use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 use crate::spread::fetch::{Body, Fetched};
 use crate::spread::stream::Change;
-use crate::{BatchId, Frontier, Seat, wire};
+use crate::{BatchId, Frontier, Seat, Seats, wire};
 
 const OBJECTS_AT_ONCE: usize = 1024;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -358,8 +358,12 @@ impl Replica {
             let source = self.sources.get(self.tenancy.node(seat));
             source.is_some_and(|it| it.progress.rejoined && !it.progress.refilling)
         };
+        let told: Seats = self.tenancy.others().iter().filter(|seat| has_told_all(*seat)).collect();
+        // A node that leaves holds up other moves, so it waits for no seat that is out of reach.
+        let may_leave = self.tenancy.seat.is_none() && told.len() >= self.majority();
+        let awaited = if may_leave { self.peers_in_reach(cx) } else { self.tenancy.others() };
         if self.checkpoints.salvage.is_done()
-            && self.tenancy.others().iter().all(has_told_all)
+            && told.covers(awaited)
             // Without a seat, it is the peers that keep the record. A full disk gets room only by leaving.
             && (cx.can_write() || self.tenancy.seat.is_none())
         {
