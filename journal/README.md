@@ -118,6 +118,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A lost turn without a claim makes `accept-loss` give up logged claims](bug-lost-turn-takes-logged-claims.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
+- [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)
+- [A repair never ended, since it took an edit that it lacked for retired](bug-repair-took-a-lost-edit-for-retired.md)
 - [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
 - [Two harmed disks can stop a shard that has lost nothing](bug-two-harmed-disks-stop-a-shard.md)
 - [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
@@ -132,6 +134,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [A shard waited for a snapshot that its source could not finish](bug-source-withheld-a-snapshot.md)
 - [Two replicas began one lineage from different states](bug-two-replicas-began-one-lineage.md)
 - [`trellis node remove` said that an awaited disk held nothing](bug-remove-called-an-awaited-disk-empty.md)
 - [A crash just after `accept-loss` lost the claims that had followed it](bug-lineage-began-again-at-another-turn.md)

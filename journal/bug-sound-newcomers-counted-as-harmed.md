@@ -32,6 +32,9 @@ but keep only each seat's last life. So an heir that has rejoined now gets credi
 - One that has rejoined twice without its log, and restarts again. Its disk keeps only the last life that rejoined on it, and to keep more takes a new format.
 - One whose last tenant was itself a founder or an heir that had not been a full member. This is by reading, and has no story.
 
+The simulator's seed 31034 `--with operator,moves` on `e58ce6f` is of the first kind, but for a restart of the heir too. The heir rejoined before it had the snapshot that its last tenant's log needed, and both were killed within a tenth of a second.
+It got the log after the restart, and no credit for it. Another of the three disks had been rolled back and had not caught up, so the shard waited for `accept-loss`.
+
 In a restore, the regions that still wait for their copies count as harmed beside a hole or an unmet bar. That too is by reading.
 
 ## Test

@@ -510,3 +510,29 @@ fn a_refill_does_not_end_before_the_claims_that_were_made_meanwhile_have_come() 
     ",
     );
 }
+
+/// As a source does that has lost an outcome, and gets it back only after the next commit.
+#[test]
+fn claims_that_wait_for_a_snapshot_do_not_wait_for_a_source_that_answers_only_polls() {
+    let rush = lines(80, |_| "cat@west claim milk session -> lost to ann".into());
+    for (silent, other) in [("west", "central"), ("central", "west")] {
+        tell(&format!(
+            "
+            with tiny limits
+            with 2 lists
+            with checkpoints every 200
+            cut east
+            bob@west:1 claim tea session -> absent
+            ann@west add milk 1  -> ok
+            ann@west claim milk session -> won 1
+            {rush}
+            {LONG_CUT}
+            drop Fetched from {silent} to east
+            reconnect
+            cut north south
+            wait 8000
+            cat@{other} claim milk session -> lost to ann
+        "
+        ));
+    }
+}

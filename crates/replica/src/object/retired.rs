@@ -174,3 +174,25 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 }
+
+/// The peer's copy had lost the second edit, which its shard went on counting. Another replica has it.
+#[test]
+#[should_panic(expected = "it neither has the edit nor takes it")]
+fn known_issue_an_object_under_repair_takes_an_edit_that_its_source_had_lost() {
+    use trellis_mesh::NodeId;
+
+    use crate::rig::{ME, Rig, edits};
+    let [first, second] = [1, 2].map(|number| edits(NodeId(1), number).iter().next().unwrap());
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    rig.visit().doubt(false);
+    rig.slot.object.retire(&Seen::default());
+    rig.slot.object.apply(first, &Seen::default(), &[]).unwrap();
+    rig.slot.remember(&rig.shard.replica, &edits(NodeId(1), 2), &[]);
+
+    let (mut fuller, mut delta) = (rig.slot.object.clone(), Vec::new());
+    fuller.apply(second, &edits(NodeId(1), 1), &[]).unwrap();
+    fuller.unagreed(&mut delta);
+    let retired = rig.visit().retired();
+    rig.slot.object.merge(&delta, &retired).unwrap();
+    assert!(rig.visit().has(second), "it neither has the edit nor takes it");
+}

@@ -246,10 +246,11 @@ impl Replica {
             && (cx.health(source) != Health::Well || self.holds_up_the_majority(cx));
         // A damaged source may have listed an object that it cannot send until this replica has caught up. It answers
         // every poll, so the question is put again and again, and never grows old. No peer tells of lost outcomes,
-        // and one with fragments may get those back only once a majority has caught up and committed their entries.
-        let is_stuck =
-            self.sources.get(source).is_some_and(|it| it.progress.damaged || it.progress.has_fragments)
-                && cx.since(*began.max(moved)) > scaled(AILING_TIMEOUT);
+        // and a source may get those back only once a majority has caught up and committed their entries.
+        let is_harmed =
+            self.sources.get(source).is_some_and(|it| it.progress.damaged || it.progress.has_fragments);
+        let is_stuck = (is_harmed || self.holds_up_the_majority(cx))
+            && cx.since(*began.max(moved)) > scaled(AILING_TIMEOUT);
         let would_do = |other: &NodeId| *other != source && (is_late || cx.health(*other) == Health::Well);
         (is_late || ails || is_stuck) && self.useful_sources(cx).iter().any(would_do)
     }

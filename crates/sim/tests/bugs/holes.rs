@@ -1037,6 +1037,35 @@ fn known_issue_edits_may_be_called_lost_if_rot_takes_the_log_and_another_row() {
     with_a_lost_row_and_no_log("rot-rows milk south", "cat@west:1 read -> tea 1, zebra 1\nbackup");
 }
 
+/// No disk records whether an answer has left, so south must take the edit for acknowledged.
+#[test]
+#[should_panic(expected = "but it was: behind")]
+fn known_issue_a_list_is_called_lost_if_rot_takes_its_only_edit_though_that_was_never_acknowledged() {
+    tell(
+        "
+        cut south
+        wait 3000
+        cat@south read            -> empty
+        stall south
+        cat@south add zebra 1
+        wait 20
+        mend south
+        pause south               # the edit is synced, and its answer never leaves
+        wait 200
+        crash south
+        cat                       -> unknown
+        mend south
+        wait 2000
+        checkpoint south
+        crash south
+        rot-rows zebra south
+        heal
+        wait 10000
+        bob@west read             -> empty
+    ",
+    );
+}
+
 #[test]
 #[should_panic(expected = "the backup passes for whole")]
 fn known_issue_a_loss_goes_unreported_if_rot_takes_the_row_the_base_and_the_log() {
