@@ -116,6 +116,9 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A replayed claim let the `remove` after it take a later add](bug-replay-widened-a-remove.md)
 - [An old disk behind a cut served seats that it had given up](bug-old-disk-served-seats-it-had-left.md)
 - [A lost turn without a claim makes `accept-loss` give up logged claims](bug-lost-turn-takes-logged-claims.md)
+- [A late decrease under a stored id took a later add](bug-late-decrease-under-a-stored-id.md)
+- [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
+- [Right ids are refused as too far ahead](bug-right-ids-refused-as-ahead.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)
@@ -138,12 +141,10 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Two replicas began one lineage from different states](bug-two-replicas-began-one-lineage.md)
 - [`trellis node remove` said that an awaited disk held nothing](bug-remove-called-an-awaited-disk-empty.md)
 - [A crash just after `accept-loss` lost the claims that had followed it](bug-lineage-began-again-at-another-turn.md)
-- [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
 - [Rust took a counter's edit for a list's](bug-list-and-counter-shared-terms.md)
 - [A slow handshake shortened Python's wait for a decrease](bug-slow-handshake-shortened-a-wait.md)
 - [The console told a winner that she had lost](bug-console-resent-a-claim.md)
 - [An answered `remove`, made again under its id, took a later add](bug-answered-remove-made-again.md)
-- [A late decrease under a stored id took a later add](bug-late-decrease-under-a-stored-id.md)
 - [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
 - [A session was called lost while its edit waited inside a claim](bug-session-lost-while-its-edit-was-in-a-claim.md)
 - [The simulator missed a turn, and blamed a sound token](bug-simulator-missed-a-turn.md)
@@ -191,7 +192,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A new leader skipped a claim that was held on a lost list](bug-held-claim-on-a-lost-list.md)
 - [A decrease outlived its add while a removal hid it](bug-hidden-decrease-outlived-its-add.md)
 - [Closing an idle connection lost the frame that was on its way](bug-idle-connection-lost-a-frame.md)
-- [Right ids are refused as too far ahead](bug-right-ids-refused-as-ahead.md)
 - [Ids from ahead: edits were refused for them, and outcomes kept for a day](bug-ids-from-ahead.md)
 - [Large lists that were edited all the time could take any amount of memory](bug-large-lists-in-use-have-no-bound.md)
 - [A late repeat of a decrease swallowed its session's next add](bug-late-repeat-swallowed-an-add.md)

@@ -1,6 +1,6 @@
 # A late decrease under a stored id took a later add
 
-Status: fixed.
+Status: fixed, but for a first copy that left with no token.
 
 ## How it showed
 
@@ -16,14 +16,17 @@ A late decrease goes with `only_seen` and the last list that was shown. With no 
 Such a call is not sent, as a `remove` is not. The error says to give the session's token, or to read the list if the call is a new one.
 To send it with `only_seen` and no token would have acknowledged a new decrease that took nothing.
 
-A second tester showed that a first copy could still leave with no token, under a fresh id of the caller's or after a failed read. Its own retry could then take a later add, and no later repeat was ever sent.
-So such a copy now waits for a token, as a `remove` does: from a read, or else from a `change` by 0.
+That holds only for an id whose first terms the client does not know. A second tester showed that a decrease in doubt could otherwise never be settled.
+
+## What is open
+
+A first copy can still leave with no token, under a fresh id of the caller's or after a failed read. If it is in doubt, its repeats are not limited either.
+A fix made such a copy wait for a token, as a `remove` does. A third tester showed that the wait made the copy late, so that a plain decrease at an emptied node was acknowledged and took nothing. That fix was undone.
 
 ## Test
 
-`tests/cases/libraries-17-late-decrease-under-a-stored-id`, and `libraries-22-decrease-in-doubt-cannot-be-settled`.
+`tests/cases/libraries-17-late-decrease-under-a-stored-id`, and `libraries-22-decrease-in-doubt-cannot-be-settled` and `libraries-23-decrease-at-an-emptied-node` for the two slips. `libraries-24-own-retry-of-a-decrease` is expected to fail.
 
 ## Cost
 
 A session that was opened without a token, and has been shown no list, cannot make a decrease under an id that is over a second old.
-Under a younger one it reads first, and fails if no node gives it a token.

@@ -1,6 +1,6 @@
 # A node that left took its knowledge of a loss with it
 
-Status: fixed.
+Status: fixed. Such a node can still wait for every region before it leaves.
 
 ## How it showed
 
@@ -14,10 +14,16 @@ A node hands a shard over, and erases it, once a majority has its edits. It did 
 
 `has_handed_over` now waits for both. A second tester showed that a node with a full disk then never left, since it could not note the loss. Without a seat it now notes it in memory, and its peers store it.
 At first it also waited for every region, and its waiting shards then held up a dead node's replacement. It now goes by a majority and all others in reach.
+A third tester killed the peers just after the hand-over, when the loss was only in their memory. They now store it at once, and count only when they have.
+
+## What is open
+
+If a list in the gap has a later edit, that edit is salvaged only once every seat has answered, and the node stays until then. That is older than this fix, and loses nothing. No fix was tried.
 
 ## Test
 
-`tests/cases/operators-23-leaving-node-erases-its-known-loss`, also with `ABSENT=1`, and `operators-25-full-node-with-a-gap-never-leaves`.
+`tests/cases/operators-23-leaving-node-erases-its-known-loss`, also with `ABSENT=1`, and `operators-25-full-node-with-a-gap-never-leaves` and `operators-26-handed-over-loss-is-only-in-memory`.
+`operators-28-gap-with-a-later-edit-waits-for-every-region` is expected to fail.
 
 ## Cost
 

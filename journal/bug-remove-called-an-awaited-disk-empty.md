@@ -13,11 +13,11 @@ And a node behind a cut went by its own old map, in which the removal was long d
 
 ## Fix
 
-It also knows the machine by its new name. And a change of members succeeds only if a majority of the regions has confirmed the map.
+It also knows the machine by its new name, and among the members by its number, which a second tester found missing. And a change of members succeeds only if a majority of the regions has confirmed the map.
 
 ## Test
 
-`tests/cases/operators-24-remove-says-an-awaited-disk-holds-nothing`, also with `STALE=1`.
+`tests/cases/operators-24-remove-says-an-awaited-disk-holds-nothing`, also with `STALE=1`, and `operators-27-remove-calls-a-replaced-tenant-empty`.
 
 ## Cost
 

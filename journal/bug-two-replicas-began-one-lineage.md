@@ -15,12 +15,13 @@ But one looked at its own log after a new leader had begun it again, and so took
 
 Only one replica begins a lineage: of those that have lost the list, the one in the first seat. The others fetch it from there (`leaves_lineage_to_a_peer`).
 A replica whose copy lacks a retirement is passed over, since it cannot get the best copy. Without that, 55 of 1,200 seeds never ended their loss.
-By reading, two could still begin if one gains that retirement just after it has answered. No run has shown it, and no model has these rules.
+So is one that is not well, since a tester showed that one full disk then kept the loss from ending anywhere.
+By reading, two could still begin if one gains that retirement, or gets well, just as it is passed over. No run has shown it, and no model has these rules.
 
 ## Test
 
-`of_the_replicas_that_have_lost_an_object_only_the_first_begins_its_lineage`. Of 1,200 seeds with `total-loss`, and 800 with `early-acceptance`, `log-holes` and `holes`, none failed.
+`of_the_replicas_that_have_lost_an_object_only_the_first_begins_its_lineage`, and `tests/cases/disks-16-one-full-disk-blocks-accept-loss`. Of 1,200 seeds with `total-loss`, and 800 with `early-acceptance`, `log-holes` and `holes`, none failed.
 
 ## Cost
 
-An accepted loss takes a few more round trips. It needs the word, and room on the disk, at that first replica.
+An accepted loss takes a few more round trips. It needs the word at that first replica.

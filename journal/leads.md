@@ -25,6 +25,7 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 - Rust's `Pipeline` and `Client::call` have no session, so a late decrease under a given id leaves without `only_seen` unless the caller sets it.
 - [The miss after a brief claim](bug-remove-after-a-brief-claim.md) may also happen without a stored id, after a failover.
+- The console dates its ids by the node that answered last, so one wrong clock could get its claims refused.
 - TypeScript rounds a counter above 2^53.
 - Rust stamps a copy when it leaves, but judges its age when it is queued. A client that is paused in between could send it late.
 - A node that is paused while a decrease waits for its list may take it [after the library's 3 s](bug-late-first-copy-of-a-decrease.md).
@@ -34,6 +35,9 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 ## Disks and operating
 
+- [The report of a lost slot](bug-last-write-damaged.md) is off at the first start on an older build's folder, and after an upgrade on a full disk.
+- No test of the log would notice if a start failed to take back `has_whole_tail`, set it on a full disk, or never reported `EndUnknown`. A tester broke each, and found the real code right in 50,000 cases for the first.
+- A change of members that finds a majority only at its second look was checked against the older map.
 - **Seen once:** with lost lists that nobody had accepted, replacing every node did not end in 100 s.
 - **Seen once:** three regions took no claims, even after `vouch`, after overlapping changes of address and an emptied disk.
 - A leaving node counts peers towards its majority although they say that they are damaged.

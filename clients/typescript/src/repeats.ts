@@ -43,11 +43,6 @@ export function needsOnlySeen({ takes, made, seen }: FirstCopy, mayBeRepeat: boo
   return (takes === "all" && mayBeRepeat) || (takes !== "nothing" && isLate);
 }
 
-/** Whether it is a decrease that may meet what was added since it was made, with no token to tell that by. */
-export function isLateAndUnlimited({ takes, made, seen }: FirstCopy): boolean {
-  return takes === "part" && seen === undefined && made.ageMs > LATE_AFTER_MS;
-}
-
 export function isTooOldToRepeat({ made }: FirstCopy): boolean {
   return made.ageMs > REPEAT_EDITS_FOR_MS;
 }

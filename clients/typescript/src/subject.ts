@@ -4,8 +4,7 @@ import { Moment } from "./clock.js";
 import { Failed, Refused } from "./errors.js";
 import type { Answer, Body } from "./node.js";
 import { NOTHING_SENT, Past, type Carried, type Place } from "./past.js";
-import { GLANCE_LASTS_MS, LATE_AFTER_MS, isLateAndUnlimited, splitHandovers } from "./repeats.js";
-import type { FirstCopy, Handover, Takes } from "./repeats.js";
+import { GLANCE_LASTS_MS, LATE_AFTER_MS, splitHandovers, type FirstCopy, type Handover, type Takes } from "./repeats.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { Watch } from "./watch.js";
 
@@ -97,10 +96,7 @@ export abstract class Subject {
       const { token, sent } = await this.#tokenToSend(call);
       call.own = token;
       call.first ??= await this.#firstCopy(call, takes, terms, fields);
-      if (call.isGiven) {
-        if (isLateAndUnlimited(call.first)) throw new Failed("invalid", NOTHING_SEEN);
-        this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
-      }
+      if (call.isGiven) this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
       try {
         const answer = await this.#send<Edited>(call, sent, `/${verb}`, { ...fields, token }, "id");
         if (takes !== "nothing") this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
@@ -159,7 +155,7 @@ export abstract class Subject {
   async #firstCopy(call: Call, takes: Takes, place: Place | Handover, fields: Body): Promise<FirstCopy> {
     const { clock } = this.#cluster;
     if (takes === "all" && !call.isGiven) call.found = await this.#find(call, fields.item);
-    const seen = "hasManyShown" in place ? await this.#seenBefore(call, takes, place, fields) : place.seen;
+    const seen = "hasManyShown" in place ? await this.#seenBefore(call, takes, place) : place.seen;
     const first = { writer: place.writer, number: place.number, made: call.made, takes, seen };
     if (!clock.isChecked) {
       // Another process goes by the time in the id to stop a repeat, so that must be the nodes' time.
@@ -172,21 +168,21 @@ export abstract class Subject {
       const [byId, byDevice] = [clock.momentOf(call.id), call.handedOver?.made];
       first.made = byDevice && byDevice.ageMs > byId.ageMs ? byDevice : byId;
     }
+    if (call.isGiven && !call.handedOver && takes !== "nothing") {
+      // Its first terms are not known, so it could take what was added since it was first made.
+      const [{ ageMs }, { replayed }] = [first.made, this.#past];
+      if (replayed && ageMs > replayed.ageMs + LATE_AFTER_MS) throw new Failed("invalid", AFTER_REPLAY);
+      if (takes === "part" && seen === undefined && ageMs > LATE_AFTER_MS) throw new Failed("invalid", NOTHING_SEEN);
+    }
     return first;
   }
 
   /** The token for the edit's copies that leave again, or late. */
-  async #seenBefore(call: Call, takes: Takes, place: Place, fields: Body): Promise<string | undefined> {
+  async #seenBefore(call: Call, takes: Takes, place: Place): Promise<string | undefined> {
     const { own } = call;
     if (takes === "nothing") return undefined;
-    const [ageMs, replayed] = [call.isGiven ? this.#cluster.clock.momentOf(call.id).ageMs : 0, this.#past.replayed];
-    if (replayed && ageMs > replayed.ageMs + LATE_AFTER_MS) throw new Failed("invalid", AFTER_REPLAY);
     if (place.shown || place.hasManyShown) return place.shown ?? own;
-    if (takes === "all" && !call.isGiven) return call.found;
-    if (takes === "part" && !(call.isGiven && (place.resumed || ageMs > LATE_AFTER_MS))) {
-      // With no token at all, it could never be sent again.
-      return joined(own, await this.#glance(halfway(call), GLANCE_LASTS_MS)) ?? this.#find(call, fields.item);
-    }
+    if (!call.isGiven) return takes === "all" ? call.found : joined(own, await this.#glance(halfway(call), GLANCE_LASTS_MS));
     // Reading now could show what was added after the first copy, so the caller's word is all that there is.
     if (takes === "all" && !(own && (place.resumed || place.hasEdited))) throw new Failed("invalid", NOTHING_SEEN);
     return place.resumed;

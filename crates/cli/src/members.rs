@@ -104,8 +104,7 @@ impl Follower<'_> {
         self.epoch = status.epoch;
         let name = self.name;
         let (plain, number) = split_number(name);
-        let is_meant =
-            |it: &&MemberStatus| it.name == plain && number.is_none_or(|number| number == it.number);
+        let is_meant = |it: &&MemberStatus| number.map_or(it.name == plain, |number| number == it.number);
         // A machine is renamed when a new one takes its name.
         let is_renamed = |name: &str| number.is_some_and(|number| name.ends_with(&format!(".old-{number}")));
         let awaited = status.awaited.iter().filter(|it| split_number(it).0 == plain || is_renamed(it));

@@ -75,15 +75,11 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         if let Some((_, item)) = call::unlimited_removal(&call).filter(|_| !terms.is_given) {
             terms.found = session.find(&token, item, &terms).await?;
         }
-        let seen = seen_before(&session, &call, shown, &token, &terms).await.map_err(not_sent)?;
+        let seen = seen_before(&session, takes, shown, &token, &terms).await.map_err(not_sent)?;
         first = Some(FirstCopy { writer, number, made: terms.made, seen });
     }
     if let Some(first) = &first {
         if let Some(id) = given {
-            // It may meet what was added since it was made, and has no token to tell that by.
-            if takes == Takes::Part && first.seen.is_none() && first.made.age(Instant::now()) > LATE_AFTER {
-                return Err(not_sent(Error::refused(ErrorCode::Invalid, NOTHING_SEEN)));
-            }
             client.first_copies().remember(session.subject(), id, first.clone(), &client.clock);
         }
         call.number(&first.writer, first.number);
@@ -132,13 +128,12 @@ fn has_later_list(answer: &Answer) -> bool {
 /// The token for the edit's copies that leave again, or late. `own` is the session's.
 async fn seen_before(
     session: &Session,
-    call: &Call,
+    takes: Takes,
     shown: past::Shown,
     own: &str,
     terms: &Terms,
 ) -> Result<Option<Arc<str>>, Error> {
-    let (takes, age) = (call::takes(call), terms.made.age(Instant::now()));
-    let may_glance = !terms.is_given || shown == past::Shown::Nothing && age <= LATE_AFTER;
+    let age = terms.made.age(Instant::now());
     Ok(match shown {
         _ if takes == Takes::Nothing => None,
         _ if terms.is_given && session.past.since_replay().is_some_and(|since| age > since + LATE_AFTER) => {
@@ -147,17 +142,11 @@ async fn seen_before(
         past::Shown::Lists(token) => Some(token),
         past::Shown::Many => Some(own.into()),
         _ if !terms.is_given && takes == Takes::All => terms.found.clone(),
-        _ if takes == Takes::Part && may_glance => {
-            match (joined(own, &session.glance(GLANCE_LASTS, terms).await), call) {
-                // With no token at all, it could never be sent again.
-                (None, Call::Change(change)) => session.find(own, &change.item, terms).await?,
-                (seen, _) => seen,
-            }
-        }
+        _ if !terms.is_given => joined(own, &session.glance(GLANCE_LASTS, terms).await),
         // Reading now could show what was added after the first copy, so the caller's word is all that there is.
         past::Shown::Resumed(token) => Some(token),
-        past::Shown::Nothing if takes == Takes::Part => None,
-        past::Shown::Nothing if own.is_empty() || !session.past.has_edited() => {
+        past::Shown::Nothing if takes == Takes::Part && age <= LATE_AFTER => None,
+        past::Shown::Nothing if takes == Takes::Part || own.is_empty() || !session.past.has_edited() => {
             return Err(Error::refused(ErrorCode::Invalid, NOTHING_SEEN));
         }
         past::Shown::Nothing => Some("".into()),

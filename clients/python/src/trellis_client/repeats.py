@@ -51,10 +51,6 @@ class FirstCopy:
         is_late = self.made.age() > LATE_AFTER_SECONDS and self.seen is not None
         return (self.takes == "all" and may_be_repeat) or (self.takes != "nothing" and is_late)
 
-    def is_late_and_unlimited(self) -> bool:
-        """Whether it is a decrease that may meet what was added since it was made, with no token to tell that by."""
-        return self.takes == "part" and self.seen is None and self.made.age() > LATE_AFTER_SECONDS
-
     def is_too_old_to_repeat(self) -> bool:
         return self.made.age() > REPEAT_EDITS_FOR_SECONDS
 

@@ -69,8 +69,6 @@ class Subject:
             call.own, sent = self._token_to_send(call)
             call.first = terms if isinstance(terms, FirstCopy) else self._first_copy(call, takes, terms, fields)
             if call.is_given:
-                if call.first.is_late_and_unlimited():
-                    raise Failed("invalid", NOTHING_SEEN)
                 self._cluster.first_copies.get().remember(self._path, call.id, call.first)
             try:
                 answer = self._send(call, sent, f"/{verb}", {**fields, "token": call.own}, "id")
@@ -121,7 +119,7 @@ class Subject:
     def _first_copy(self, call: Call, takes: Takes, place: Place | Handover, fields: Json) -> FirstCopy:
         if takes == "all" and not call.is_given:
             call.found = self._find(call, fields["item"])
-        seen = place.seen if isinstance(place, Handover) else self._seen_before(call, takes, place, fields)
+        seen = place.seen if isinstance(place, Handover) else self._seen_before(call, takes, place)
         clock = self._cluster.clock
         if not clock.is_checked():
             # Another process goes by the time in the id to stop a repeat, so that must be the nodes' time.
@@ -132,23 +130,25 @@ class Subject:
         if clock.is_ahead(call.id):
             raise Failed("invalid", ID_AHEAD)
         made = place.earlier_of(clock.moment_of(call.id)) if isinstance(place, Handover) else clock.moment_of(call.id)
+        if isinstance(place, Place) and takes != "nothing":
+            # Its first terms are not known, so it could take what was added since it was first made.
+            if (replayed := self._past.get().replayed) and made.age() > replayed.age() + LATE_AFTER_SECONDS:
+                raise Failed("invalid", AFTER_REPLAY)
+            if takes == "part" and seen is None and made.age() > LATE_AFTER_SECONDS:
+                raise Failed("invalid", NOTHING_SEEN)
         return FirstCopy(place.writer, place.number, made, takes, seen)
 
-    def _seen_before(self, call: Call, takes: Takes, place: Place, fields: Json) -> str | None:
+    def _seen_before(self, call: Call, takes: Takes, place: Place) -> str | None:
         """The token for the edit's copies that leave again, or late."""
         own = call.own
         if takes == "nothing":
             return None
-        age = self._cluster.clock.moment_of(call.id).age() if call.is_given else 0.0
-        if (replayed := self._past.get().replayed) and age > replayed.age() + LATE_AFTER_SECONDS:
-            raise Failed("invalid", AFTER_REPLAY)
         if place.shown or place.has_many_shown:
             return place.shown or own
-        if takes == "all" and not call.is_given:
-            return call.found
-        if takes == "part" and not (call.is_given and (place.resumed or age > LATE_AFTER_SECONDS)):
-            # With no token at all, it could never be sent again.
-            return _joined(own, self._glance(_halfway(call), GLANCE_LASTS_SECONDS)) or self._find(call, fields["item"])
+        if not call.is_given:
+            if takes == "all":
+                return call.found
+            return _joined(own, self._glance(_halfway(call), GLANCE_LASTS_SECONDS))
         # Reading now could show what was added after the first copy, so the caller's word is all that there is.
         if takes == "all" and not (own and (place.resumed or place.has_edited)):
             raise Failed("invalid", NOTHING_SEEN)

@@ -309,10 +309,12 @@ impl Replica {
         }
         let have = self.streams.have();
         // Only this node may know that its disk has lost edits. That must outlast it, as the edits that it has must.
-        let has_heard = |losses: u64| !self.losses.is_unaccepted() || losses == self.losses.digest();
+        let has_heard = |it: &Progress| {
+            !self.losses.is_unaccepted() || it.losses == self.losses.digest() && it.accounted_for
+        };
         let has_all = |seat: &Seat| {
             let theirs = self.sources.get(self.tenancy.node(*seat)).map(|source| &source.progress);
-            theirs.is_some_and(|it| it.seated && it.have.covers(&have) && has_heard(it.losses))
+            theirs.is_some_and(|it| it.seated && it.have.covers(&have) && has_heard(it))
         };
         self.strays.len() == 0
             && !self.damage.withholds_progress(self.id)

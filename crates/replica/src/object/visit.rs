@@ -78,7 +78,7 @@ impl<O: Object> Visit<'_, O> {
         if self.replica.tenancy.seat.is_none() {
             return self.refuse(&caller, Refusal::NotHere);
         }
-        if self.is_orphan() && !matches!(action, Action::Edit { .. }) {
+        if (self.is_orphan() || self.has_unstored_lineage()) && !matches!(action, Action::Edit { .. }) {
             return self.refuse(&caller, Refusal::Damaged);
         }
         caller.view_bytes = self.slot.object.view_bytes();

@@ -44,7 +44,7 @@ impl<O: Object> Visit<'_, O> {
         self.replica.damage.lineages_begun.insert(self.slot.key.clone(), begun);
     }
 
-    /// Whether the object's lineage began here, and is not on disk yet. No turn may build on it until it is, here or at a peer.
+    /// Whether the object's lineage began here, and is not on disk yet. No answer or turn may build on it until it is, here or at a peer.
     /// After a crash it could begin from another turn, since the holds that it took may have ended.
     pub fn has_unstored_lineage(&self) -> bool {
         let begun = self.replica.damage.lineages_begun.get(&self.slot.key);

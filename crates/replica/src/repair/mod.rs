@@ -674,7 +674,11 @@ impl<O: Object> Shard<O> {
             self.cache.slots.values().map(|slot| &slot.key).filter(|key| losses.is_orphan(key)).cloned(),
         );
         self.replica.tasks.extend(news.into_iter().map(|key| (key, Task::NewsOfLosses)));
-        self.replica.want_checkpoint(cx);
+        let generation = self.replica.want_checkpoint(cx);
+        if self.replica.losses.is_unaccepted() {
+            // The node that told of it may be waiting to leave.
+            self.replica.checkpoints.repaired_by = generation;
+        }
     }
 
     /// How far one object has come. The shard's own index stands still while any entry waits for a job, and a repair

@@ -559,7 +559,12 @@ impl<O: Object> Visit<'_, O> {
         let retirements = self.slot.seen().retirements();
         let can_begin =
             |it: &Testimony| !it.is_sound() && it.digest.frontier.seen.retirements() >= retirements;
-        self.provisional().testimonies[..earlier_seats].iter().flatten().any(|it| can_begin(it))
+        // Nor can one with a full disk, which is not well.
+        let well = self.replica.seats_at_least(self.cx, Health::Well);
+        let testimonies = &self.provisional().testimonies;
+        well.iter()
+            .map(Seat::index)
+            .any(|seat| seat < earlier_seats && testimonies[seat].as_deref().is_some_and(can_begin))
     }
 
     /// If so, a second lineage would drop the turns that the peer's is taking. But a lineage from before this damage may be

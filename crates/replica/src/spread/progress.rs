@@ -38,7 +38,7 @@ pub struct Progress {
     pub refilling: bool,
     /// Its disk has lost rows, so some object may lack what `have` and `copied` say.
     pub damaged: bool,
-    /// `have` names every edit that it holds or has acknowledged.
+    /// `have` names every edit that it holds or has acknowledged, and any loss that it knows of is on its disk.
     pub accounted_for: bool,
     /// How many edits it knows every replica to have passed.
     pub passed_edits: u64,
@@ -106,6 +106,8 @@ impl Replica {
 
     pub fn progress(&self) -> Progress {
         let is_ahead_of_log = self.sources.copied >= self.group.applied().max(1);
+        let has_unstored_loss =
+            self.losses.is_unaccepted() && self.checkpoints.stored < self.checkpoints.repaired_by;
         Progress {
             have: self.streams.have(),
             copied: self.copied(),
@@ -121,7 +123,7 @@ impl Replica {
             rejoined: self.is_rejoined(),
             refilling: self.is_refilling(),
             damaged: self.damage.withholds_progress(self.id),
-            accounted_for: self.is_accounted_for(),
+            accounted_for: self.is_accounted_for() && !has_unstored_loss,
             passed_edits: self.stability.passed_edits(),
             forgot_through: self.forgot_through(),
             has_fragments: !self.fragments.is_empty(),
