@@ -1,6 +1,6 @@
 # A restart undid `accept-loss`
 
-Status: fixed for losses that were already noted. It is open for damage whose repair has not ended.
+Status: fixed, if the node can store the result within 10 s.
 
 ## How it showed
 
@@ -15,13 +15,17 @@ Only a checkpoint keeps the acceptance, and nothing hurried the next one or wait
 
 A node answers once it has stored that checkpoint (`accept_loss` in `node/src/http/operator.rs`). The command tells all nodes at once, so that these waits do not add up.
 
-After 10 s without a checkpoint, as on a full disk, the node logs a warning and answers all the same. And as a second tester showed, the word for damage whose repair has yet to end is forgotten if all nodes are killed within about 3 s. No fix for that has been tried.
-Either way `status` shows the loss again, and the command can be repeated.
+A second tester showed that the word for damage whose repair had yet to end was still forgotten, if all nodes were killed within about 3 s.
+So a node now also waits for that repair, and for the checkpoint that follows it (`has_stored` in `replica/src/host/mod.rs`). The repair itself is unchanged.
+
+After 10 s, as on a full disk or in a shard that must first elect a leader, the node logs a warning and answers all the same.
+If it restarts then, `status` shows the loss again, and the command can be repeated.
 
 ## Test
 
-`operators-21-accepted-loss-returns-after-a-restart`. `operators-22-accepted-damage-returns-after-a-kill` is expected to fail.
+`operators-21-accepted-loss-returns-after-a-restart` and `operators-22-accepted-damage-returns-after-a-kill`.
+`disks-13` and `disks-14` must kill the nodes before the repair is stored, so they no longer wait for the command.
 
 ## Cost
 
-The command takes as long as a checkpoint.
+The command takes as long as the repair and a checkpoint, up to 10 s.

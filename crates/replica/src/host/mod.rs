@@ -306,9 +306,15 @@ impl<O: Object> Host<O> {
         (0..self.shards.len()).filter_map(|at| self.with_index(at, accept).flatten()).collect()
     }
 
-    /// Whether the store has that generation of the shard, however damaged it is. If not, a checkpoint begins as soon as one can.
+    /// Whether the store has that generation of the shard, and the repair of any damage that was accepted. If it lacks the
+    /// generation, a checkpoint begins as soon as one can.
     pub fn has_stored(&mut self, id: ShardId, generation: u64) -> bool {
-        self.with(id, |shard, cx| shard.store_through(cx, generation)).unwrap_or(true)
+        let has_stored = |shard: &mut Shard<O>, cx: &mut Context| {
+            let is_under_repair = shard.replica.damage.is_accepted() && shard.replica.damage.exists();
+            let generation = generation.max(shard.replica.checkpoints.repaired_by);
+            shard.store_through(cx, generation) && !is_under_repair
+        };
+        self.with(id, has_stored).unwrap_or(true)
     }
 
     /// Stands for election in every shard at once, as if it had lost sight of their leaders and won the pre-vote.

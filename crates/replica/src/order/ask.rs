@@ -188,11 +188,13 @@ impl<O: Object> Visit<'_, O> {
                     let is_late = is_minority && self.cx.since(ask.caller.arrived) >= REJOIN_PATIENCE;
                     return if is_late { refuse(Refusal::NoMajority) } else { Some(Next::Wait) };
                 }
-                // The clock is a majority's only while one is in reach.
+                // The clock is a majority's only while one is in reach, and once their clocks have been heard.
                 Judgement::Recorded(Recorded::No)
                     if self.is_too_far_ahead(ask.id) && self.replica.can_order(self.cx) =>
                 {
-                    return refuse(Refusal::IdAhead);
+                    let is_voted = self.cx.clock.unpassed_micros > 0;
+                    let waits = !is_voted && self.cx.since(ask.caller.arrived) < ELECTION_PATIENCE;
+                    return if waits { Some(Next::Wait) } else { refuse(Refusal::IdAhead) };
                 }
                 Judgement::Recorded(Recorded::No) => {}
                 Judgement::TooOld if ask.may_take_effect() => return Some(Next::Answer(Answer::Unknown)),

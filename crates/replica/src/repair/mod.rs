@@ -375,7 +375,7 @@ impl Replica {
     /// An operator's word that what no replica has any more is to be given up. It holds for the present damage
     /// only, and takes effect for each part of it once every other seat has answered.
     ///
-    /// If it accepts losses that are already noted, it returns the generation of the checkpoint that will keep that.
+    /// If there is anything to accept, it returns the first generation whose checkpoint can keep that.
     pub fn accept_loss(&mut self, cx: &mut Context) -> Option<u64> {
         self.give_up_lost_entries(cx);
         let generation = self.losses.is_unaccepted().then(|| {
@@ -388,6 +388,7 @@ impl Replica {
             }
             (self.damage.is_accepted, self.damage.case) = (true, None);
             self.damage.orphaned_holes.clear();
+            return generation.or(Some(0));
         }
         generation
     }

@@ -526,8 +526,7 @@ fn one_slow_clock_gets_no_right_id_refused() {
 
 /// East drops the regions' votes on the time, and goes by its own clock until it has new ones.
 #[test]
-#[should_panic(expected = "but it was: invalid")]
-fn known_issue_one_slow_clock_gets_a_right_id_refused_just_after_a_leap() {
+fn one_slow_clock_gets_no_right_id_refused_just_after_a_leap() {
     a_claim_at_the_one_slow_clock("leap east");
 }
 
