@@ -18,7 +18,11 @@ The error's token also says when the call was made by the device's own clock. A 
 ## What is open
 
 A process that has only the stored id has only west's time. Dating ids by the earlier of the two clocks was weighed and set aside: every edit under a stored id
-would then look too old on a device whose clock is slow, which is far commoner. A node could say that its clock is unconfirmed, so that this price is paid only there. That has not been tried.
+would then look too old on a device whose clock is slow, which is far commoner.
+
+To pay that price less often, a node was made to say in a header that it has not heard a majority's clocks, and the Python library then dated ids by the earlier clock.
+The variant `stored` passed for Python. But a device that was 100 s slow, at a restarted node behind a cut whose clock was right, could no longer add under a right id,
+nor settle its own add at another node seconds later. Both work without the change, and a cut-off replica must take edits, so it was not kept.
 
 ## Test
 

@@ -22,7 +22,11 @@ covers all that is agreed by now. That fix was undone.
 ## What is open
 
 A third tester showed that an edit of another item, or any older token, lets the call through, and it then misses the item as before.
-To refuse it after every brief answer would also refuse the repeats of a process that settles a claim first, which must not read the list. That was not built.
+To refuse it after every brief answer would also refuse the repeats of a process that settles a claim first, which must not read the list.
+
+A narrower refusal was built in the Python library: only for the item of a brief claim under a new id, until the next list is shown. `libraries-11`, `-12` and `-16` then passed for Python.
+But it refused two removes that take the milk without it: after a read and a brief claim, and in a session that starts from a token which covers the milk. A library cannot look into a token to tell those apart.
+After a claim under a stored id the remove still missed the milk. It was not kept.
 
 ## Test
 

@@ -35,6 +35,9 @@ No copy is stored, and the edit is missed as before:
 - if the edit has 8 copies, or has lost its id, which takes over a minute.
 
 On an item with over 256 edits that are not summed, a decrease with `only_seen` does not take from an add that it knows only by the new copy.
+A fix was built in `bag/long/twins.rs`, which also counted the edits that a row knows by the number of another copy. The test of this passed, and of 1,100 random stories full of replays on a long item, 4 showed a wrong quantity where 233 had.
+But three of those 4 had been right before: `library -4 c replayed; bob +4 a; library +4 c replayed; forget library; library +5 a; library +2 a replayed` showed 15 for 11. Counting only increases so left 18 wrong, some of them new too.
+Neither was kept, since each also changes the quantities from which a node replays outcomes after an upgrade.
 
 ## Test
 

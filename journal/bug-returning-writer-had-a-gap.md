@@ -1,6 +1,6 @@
 # A writer that returned after a month was taken to have a gap
 
-Status: open. A fix was built, and undone. Edits are refused, and none is lost.
+Status: open. Two fixes were built, and neither was kept. Edits are refused, and none is lost.
 
 ## How it showed
 
@@ -13,7 +13,11 @@ A list forgot a writer after 31 days. Its next number then looked like that of a
 ## Fix
 
 None. `587f6b8` kept the numbers of a list's 1,024 busiest idle writers. A tester then showed that a writer which counts from 1 again after 35 days had its adds acknowledged and dropped.
-That silent loss is worse than this refusal. To refuse an expired writer's old numbers might mend both, and has not been tried.
+That silent loss is worse than this refusal.
+
+A second attempt kept the idle writers too, and refused their old numbers as reused. The test below passed, and nothing was dropped in silence.
+But a writer that had reached 10, and counted from 1 again 100 days later, had its first adds refused, where a forgotten writer's are taken. And `a_number_counts_once_for_thirty_days_and_then_leaves_nothing` failed, since the writer stays.
+That trades a refusal after 16,384 edits for one at the first edit, so it was not kept.
 
 ## Test
 
