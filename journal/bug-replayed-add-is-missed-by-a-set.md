@@ -34,15 +34,15 @@ No copy is stored, and the edit is missed as before:
 - for a `set`, if its new writer has an earlier edit of the item that stands, or lacks a lower number. The copy would take those, though the first `set` may be much older;
 - if the edit has 8 copies, or has lost its id, which takes over a minute.
 
-On an item with over 256 edits that are not summed, a decrease with `only_seen` does not take from an add that it knows only by the new copy.
-A fix was built in `bag/long/twins.rs`, which also counted the edits that a row knows by the number of another copy. The test of this passed, and of 1,100 random stories full of replays on a long item, 4 showed a wrong quantity where 233 had.
+On an item with over 256 edits that are not summed, a decrease with `only_seen` does not take from an add that it knows only by the new copy. Likewise, an add that knows a decrease only by its new copy can lose to it.
+A fix was built in `bag/long/twins.rs`, which also counted the edits that a row knows by the number of another copy. The test of the late decrease passed, and of 1,100 random stories full of replays on a long item, 4 showed a wrong quantity where 233 had.
 But three of those 4 had been right before: `library -4 c replayed; bob +4 a; library +4 c replayed; forget library; library +5 a; library +2 a replayed` showed 15 for 11. Counting only increases so left 18 wrong, some of them new too.
 Neither was kept, since each also changes the quantities from which a node replays outcomes after an upgrade.
 
 ## Test
 
 `tests/cases/libraries-14-replayed-add-is-missed-by-a-set`, and `edits-33-replayed-counter-decrease`. In `crates/lattice/tests/lattice`: `replays.rs`, the stories with `replayed`, and `so_do_those_with_edits_that_two_writers_send`.
-For the open part, `known_issue_a_remove_misses_a_replayed_add_that_follows_a_gap_in_its_first_writers_numbers` and `known_issue_a_late_decrease_misses_a_replayed_add_of_a_long_item`.
+For the open part, `known_issue_a_remove_misses_a_replayed_add_that_follows_a_gap_in_its_first_writers_numbers`, `known_issue_a_late_decrease_misses_a_replayed_add_of_a_long_item` and `known_issue_a_replayed_decrease_takes_from_a_later_add_of_a_long_item`.
 
 ## Cost
 

@@ -796,6 +796,16 @@ fn known_issue_a_late_decrease_misses_a_replayed_add_of_a_long_item() {
     tell(&format!("padding a; heal; {A_DECREASE_OF_A_REPLAYED_ADD}"));
 }
 
+/// The add comes after the decrease, which found nothing to take. See journal/bug-replayed-add-is-missed-by-a-set.md.
+#[test]
+#[should_panic(expected = "it shows 3, which is not allowed")]
+fn known_issue_a_replayed_decrease_takes_from_a_later_add_of_a_long_item() {
+    const STORY: &str =
+        "library -3 c replayed; forget library; library +4 a; forget library; library +2 c; heal";
+    assert_eq!(catch_unwind(|| tell(STORY)).ok(), Some(vec![6]));
+    tell(&format!("padding a; heal; {STORY}"));
+}
+
 #[test]
 fn an_add_that_a_session_only_read_is_not_bought_through_its_twin() {
     let results = tell("ann +1 b; again 0 c; read bob c; bob remove a; sync b a; checkout a");
