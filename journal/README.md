@@ -86,6 +86,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A node that waits to enter its cluster relays nothing](bug-waiting-node-relays-nothing.md)
 - [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)
 - [An edit that had been salvaged passed for lost after a second hole](bug-salvaged-edit-passed-for-lost.md)
+- [Edits that had been salvaged out of order looked like a gap](bug-salvaged-edits-out-of-order.md)
 - [A loss goes unreported if rot takes the edit's row, the base and the log](bug-loss-without-a-trace.md)
 - [A link that had flapped gave way to a route that carried only heartbeats](bug-flapped-link-yields-to-a-blocked-way-round.md)
 - [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)

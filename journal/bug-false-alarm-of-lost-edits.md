@@ -31,6 +31,26 @@ A true loss [is still hidden if the base and the log are both lost](bug-loss-wit
 If it was its list's only edit, the list answers `behind` until `accept-loss`. The simulator found that with seed 31308 `--with operator,moves` on `e58ce6f`. Its operator accepts only losses of acknowledged edits, so that seed does not settle.
 `known_issue_a_list_is_called_lost_if_rot_takes_its_only_edit_though_that_was_never_acknowledged` shows it.
 
+## Attempts at what is open
+
+Each was built, run against stories, and not kept.
+
+- **Keeping every name.** The story with 1,400 lists then passes. But its names took 16,685 bytes, and each checkpoint logs them all again. A cut-off node would need memory and log for every list that it edits, without a bound.
+  Any bounded record must in the end give the same answer for a list that was edited and one that was not, so it can only make the alarm rarer.
+- **Ending the doubt when some list is seen to have the last edit in doubt**, for a log that is damaged too. That hid a true loss: the rotten row had the edit before that one, and the backup passed for whole. Nor did it end the alarm in the story below.
+  A sound rule must find *every* edit in doubt in some row, and a row's progress has only its last number of each origin.
+
+## An edit that waits for its row
+
+The audit found this in `rot`, with seed 68103, [among other reports](bug-salvaged-edits-out-of-order.md). It needs no damaged log, and only two lists.
+A cut-off node restarts with rotten rows. Its log has an edit that no peer has, of one of those lists, so the edit waits for the repair. A checkpoint then counts the edit, but stores no list with it, and so names none.
+Any other lost row may now have had it. If such a row is repaired before the edit has spread, a loss is noted.
+
+**Tried, and not kept:** each checkpoint also names the lists of the edits that wait. The story then passes. But the name replaces that of the list's last *stored* edit, and keeps the list under repair until every region has answered.
+It also ends the doubt about that origin's edits which the log had as fetched differences, and which a rotten row drops. That this hides no true loss was not shown.
+
+`known_issue_edits_may_be_called_lost_if_a_checkpoint_passes_an_edit_that_waits_for_its_rotten_row` in `crates/sim/tests/bugs/holes.rs` shows it.
+
 ## Test
 
 In `crates/sim/tests/bugs/holes.rs`: `a_backup_is_whole_if_rot_in_two_cut_off_stores_has_spared_every_edit` and

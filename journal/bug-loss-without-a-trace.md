@@ -27,6 +27,17 @@ An operator who empties that disk would get no alarm for the same loss.
 A trace can be left: another row may have a later edit of the same origin. That is not looked for, since a row keeps only its last number of each origin, and so shows no gap.
 Nor was it tried to note each shard's last edit in `log/tail`. That would cover a hole at the end while the tail is spared, but the log would have to know what its batches mean.
 
+## A gap that only the base knew
+
+A developer found this with a story, while trying to break [a fix](bug-salvaged-edits-out-of-order.md). It is older than that fix. A hole in west's log takes an edit that no peer has.
+North is away, so [the gap waits in the base](bug-gap-in-a-log-was-forgotten.md). Rot then takes every version of that base. The log has only later edits, and a start without a base takes the earlier ones to be in rows. The backup passes for whole.
+
+**Tried, and not kept:** a start without a base takes the edits before the log's first for a gap. The loss is then told. But a cut-off node that loses only its base then reports the edits in its sound rows as lost.
+To tell the two apart the log would have to keep the gaps too, in a new kind of record. That was not tried.
+
+In `crates/sim/tests/bugs/logs.rs`, `known_issue_a_loss_goes_unreported_if_rot_takes_the_base_that_knew_of_a_gap` shows it.
+`a_backup_is_whole_if_rot_takes_the_base_of_a_cut_off_node_and_no_row` is the story that failed with the attempt.
+
 ## Test
 
 In `crates/sim/tests/bugs/holes.rs`: `known_issue_a_loss_goes_unreported_if_rot_takes_the_row_the_base_and_the_log`.

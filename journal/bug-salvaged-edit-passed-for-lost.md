@@ -28,7 +28,7 @@ The names of an edit that is truly lost are passed on from one checkpoint to the
 ## Still open
 
 If the second hole comes before that checkpoint, takes the salvaged edit and spares a later one, the log shows a gap. It does not tell the edit's list, and no progress counts the edit.
-A fix would let a node's progress count its salvaged edits. Collection and catching up rely on that progress, so this was not tried.
+A fix would let a node's progress count its salvaged edits. Collection and catching up rely on that progress, so the last attempt below leaves it alone.
 
 A tester who attacked the fix found a second way. The edit is salvaged, spreads and is stored. While the log still names it, the node's `store/` is removed or put back from an older copy.
 The name then counts as a gap again, and all nodes report lost edits until `accept-loss`, though each has them all.
@@ -36,6 +36,12 @@ The name then counts as a gap again, and all nodes report lost edits until `acce
 **Tried, and taken back:** asking the named lists, as they are filled again, whether they have their edits. That ends the false alarm, but hides a true loss.
 If the hole took an edit that no peer had, and a region is away, that gap waits in the base, and goes with the store. The name of the salvaged edit behind it is then its only trace.
 The log is alike in both cases, since it names only each list's last edit. To tell them apart it would have to keep the gaps too, in a new kind of record.
+
+**Tried, and not kept:** a gap waits until the replica has caught up, and is filled if each edit in it beyond the peers' progress is the last of its origin in some list that was merged meanwhile.
+Both open stories then pass, and the true loss is still told. But both fail again once the salvaged list has two edits instead of one, since a list's progress has only the last. Under load that is the usual case.
+It also delays every true report. A whole fix needs a lasting record of each salvaged edit at the peers, which is a change of the protocol.
+
+There is [a third way](bug-salvaged-edits-out-of-order.md).
 
 ## Test
 

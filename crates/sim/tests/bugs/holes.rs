@@ -1030,6 +1030,40 @@ fn a_backup_is_not_whole_if_rot_takes_an_edit_and_the_log_but_not_the_base() {
     with_a_lost_row_and_no_log("rot-rows zebra south", "backup falls short");
 }
 
+/// The checkpoint counts the eggs, but stores no list with them, and so names none. The other list is then in doubt.
+#[test]
+#[should_panic(expected = "the backup is not whole")]
+fn known_issue_edits_may_be_called_lost_if_a_checkpoint_passes_an_edit_that_waits_for_its_rotten_row() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        ann@west add milk 1       -> ok
+        bob@west:1 add tea 1      -> ok
+        wait 2000
+        checkpoint west
+        wait 2000
+        cut west
+        ann@west add eggs 6       -> ok
+        crash west
+        rot-rows milk west
+        rot-rows tea west
+        mend west
+        wait 2000
+        bob@west:1 read
+        wait 2000
+        checkpoint west
+        wait 1000
+        heal
+        settle
+        rest
+        ann@east read             -> eggs 6, milk 1
+        dan@west:1 read           -> tea 1
+        backup
+    ",
+    );
+}
+
 /// The base counts an edit that no peer has, and only the log knew its list.
 #[test]
 #[should_panic(expected = "the backup is not whole")]

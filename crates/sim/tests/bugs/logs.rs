@@ -299,6 +299,85 @@ fn known_issue_a_salvaged_edit_is_called_lost_if_a_second_hole_takes_it_before_a
     with_a_salvaged_edit_and_a_second_hole("crash west\nerase eggs west");
 }
 
+/// West logs its salvaged edits again list by list, and so not in the order of their numbers. Without its base, the next
+/// start salvages those records.
+fn with_salvaged_edits_and_no_base(apples: &str, second_list: u32, away: &str, backup: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 3 lists
+        {apples}
+        bob@west:1 add eggs 6     -> ok
+        cat@west:{second_list} add ham 1 -> ok
+        bob@west:1 add figs 2     -> ok
+        cat@west:{second_list} add jam 1 -> ok
+        crash west
+        erase apples west
+        mend west
+        wait 2000
+        eve@west add pears 1      -> ok
+        checkpoint west
+        heal
+        {away}
+        wait 8000
+        crash west
+        rot-bases west
+        heal
+        settle
+        rest
+        {backup}
+    "
+    ));
+}
+
+const APPLES_SPREAD: &str = "ann@west add apples 1 -> ok\nwait 2000\ncut west";
+const APPLES_LOST: &str = "cut west\nann@west add apples 1 -> ok\nwait 200";
+const LOSS_IS_TOLD: &str = "backup falls short\naccept-loss west central north south east\nwait 100\nbackup";
+
+#[test]
+#[should_panic(expected = "the backup is not whole")]
+fn known_issue_salvaged_edits_are_called_lost_if_they_were_logged_out_of_order() {
+    let then = "bob@east:1 read -> eggs 6, figs 2\ncat@east:2 read -> ham 1, jam 1\nbackup";
+    with_salvaged_edits_and_no_base(APPLES_SPREAD, 2, "", then);
+}
+
+#[test]
+fn a_backup_is_not_whole_over_a_lost_edit_before_those_that_were_logged_out_of_order() {
+    with_salvaged_edits_and_no_base(APPLES_LOST, 2, "cut north", LOSS_IS_TOLD);
+}
+
+/// North is away, so the gap waits in the base.
+#[test]
+#[should_panic(expected = "the backup passes for whole")]
+fn known_issue_a_loss_goes_unreported_if_rot_takes_the_base_that_knew_of_a_gap() {
+    with_salvaged_edits_and_no_base(APPLES_LOST, 1, "cut north", LOSS_IS_TOLD);
+}
+
+#[test]
+fn a_backup_is_whole_if_rot_takes_the_base_of_a_cut_off_node_and_no_row() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        ann@west add milk 1       -> ok
+        wait 2000
+        cut west
+        ann@west add eggs 6       -> ok
+        checkpoint west
+        wait 2000
+        bob@west:1 add tea 1      -> ok
+        crash west
+        rot-bases west
+        heal
+        settle
+        rest
+        ann@east read             -> eggs 6, milk 1
+        bob@east:1 read           -> tea 1
+        backup
+    ",
+    );
+}
+
 /// West salvages the eggs from behind a hole, and its peers get them. It then loses the store that has them, whose log still
 /// names them.
 fn with_a_salvaged_edit_and_no_store(apples: &str, backup: &str) {
