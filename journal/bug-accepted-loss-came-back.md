@@ -23,7 +23,7 @@ If it restarts then, `status` shows the loss again, and the command can be repea
 
 ## Test
 
-`operators-21-accepted-loss-returns-after-a-restart` and `operators-22-accepted-damage-returns-after-a-kill`.
+`operators-21-accepted-loss-returns-after-a-restart` and `operators-22-accepted-damage-returns-after-a-kill`. With `CUT=1` the repair takes longer than that, and the case is expected to fail.
 `disks-13` and `disks-14` must kill the nodes before the repair is stored, so they no longer wait for the command.
 
 ## Cost
