@@ -17,7 +17,7 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 - A removal that waits for a destroyed node's edit is forgotten, so the item may return if that disk turns up.
 - A collection keeps adds for standing decreases that are not settled, but not for [hidden ones](bug-hidden-decrease-outlived-its-add.md).
-- A fresh token from an edit at an empty disk could get `token_too_old` elsewhere.
+- A fresh token from an edit at an empty disk could get `token_too_old` elsewhere. [The audit has since seen that](../docs/audit.md#the-runs-on-4531b48) with an old disk.
 - A repeated claim or a lookup gives a fresh token that covers only agreed edits. It could get `token_too_old` within its minute.
 - A writer that goes from ids with numbers to numbers alone seems to start behind a gap.
 
