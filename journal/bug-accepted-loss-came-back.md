@@ -20,6 +20,7 @@ So a node now also waits for that repair, and for the checkpoint that follows it
 
 After 10 s, as on a full disk or in a shard that must first elect a leader, the node logs a warning and answers all the same.
 If it restarts then, `status` shows the loss again, and the command can be repeated.
+It does not wait for damaged logs. A third tester killed all nodes within a second of the word, and a second word was needed in 4 of 4 runs. No run without the kill was compared.
 
 ## Test
 
