@@ -121,6 +121,8 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
 - [Right ids are refused as too far ahead](bug-right-ids-refused-as-ahead.md)
 - [A fresh token from an old disk was called too old](bug-fresh-token-of-an-old-disk.md)
+- [A session was called lost while a seat's next tenant had its edit](bug-last-copy-at-a-next-tenant.md)
+- [A sound disk refused a read after restarts](bug-sound-disk-refused-a-read.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)
