@@ -131,6 +131,7 @@ fn clock(uptime: Duration) -> Clock {
     let wall_micros = UNIX_MILLIS * 1000 + uptime.as_micros() as u64;
     Clock {
         uptime,
+        system_micros: wall_micros,
         wall_micros,
         passed_micros: wall_micros,
         passed_everywhere_micros: wall_micros,

@@ -61,15 +61,17 @@ struct Bounds {
 
 impl ClockRule {
     pub fn read(&self, now: Now) -> Clock {
+        let Now { uptime, system_micros } = now;
         let Some(bounds) = self.0 else {
-            return Clock { uptime: now.uptime, wall_micros: now.system_micros, ..Clock::default() };
+            return Clock { uptime, system_micros, wall_micros: system_micros, ..Clock::default() };
         };
         let at = |offset: i64| u64::try_from(offset + signed(micros(now.uptime))).unwrap_or(0);
         let own = Offset::of(now.system_micros, now.uptime, Duration::ZERO).likely;
         let voted = own.max(bounds.earliest).min(bounds.latest);
         let wall = if (own - voted).abs() > bounds.tolerance { voted } else { own };
         Clock {
-            uptime: now.uptime,
+            uptime,
+            system_micros,
             wall_micros: at(wall),
             passed_micros: at(bounds.passed),
             unpassed_micros: at(bounds.latest),

@@ -76,6 +76,8 @@ impl Peers {
 pub struct Clock {
     /// Since this process started. Never goes back.
     pub uptime: Duration,
+    /// Unix microseconds by this machine's own clock, right or wrong. Unlike `uptime`, it goes on while the machine is suspended.
+    pub system_micros: u64,
     /// Unix microseconds: this machine's own, unless the regions' median says that it is wrong.
     pub wall_micros: u64,
     /// Unix microseconds that the clocks of a majority of regions have passed, or 0 if too few are known.

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use trellis_api::{Error, ErrorCode, Sync, request};
 use trellis_lattice::list::{self, Edit, Operation};
 use trellis_lattice::{EditName, Key, MAX_AMOUNT, NamedEdits, Numbered, counter};
-use trellis_mesh::NodeId;
+use trellis_mesh::{NodeId, Now};
 use trellis_replica::{Action, EditBytes, Frontier, RequestId, SyncLevel};
 use uuid::{Uuid, Variant, Version};
 
@@ -32,8 +32,11 @@ pub struct Call {
     pub tried: SmallVec<[NodeId; 4]>,
     /// How long it took to reach the first node, if the client said when it sent it.
     pub held_up_millis: Option<u64>,
-    /// When the first node took it, by the clock of the node that has it now. None for a node's own call.
+    /// Of a client's call that was passed on: when the first node took it, by the clock of the node that has it now.
     pub taken_unix_millis: Option<u64>,
+    /// At the first node: when it took the call from its client.
+    #[serde(skip)]
+    pub taken_here: Option<Now>,
 }
 
 impl Call {
@@ -47,6 +50,7 @@ impl Call {
             tried: SmallVec::new(),
             held_up_millis: None,
             taken_unix_millis: None,
+            taken_here: None,
         }
     }
 

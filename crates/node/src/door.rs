@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use trellis_api::response::Answer;
 use trellis_api::{Error, ErrorCode, Joined, Overload, Request, Responses, request};
+use trellis_mesh::Now;
 use trellis_security::Grant;
 
 use crate::admission::{Account, HouseholdId, cost};
@@ -77,6 +78,7 @@ struct Tag {
 pub struct Door<'a> {
     node: &'a Node,
     rules: Rules<'a>,
+    now: Now,
     grant: Option<&'a Grant>,
     is_closed: bool,
 }
@@ -87,7 +89,8 @@ impl Node {
     pub fn door(&self) -> Door<'_> {
         let (clock, is_closed) = (self.clock(), *self.phase.borrow() == Phase::Draining);
         let rules = Rules { seal: &self.seal, now_unix_millis: clock.wall_micros / 1000 };
-        Door { node: self, rules, grant: None, is_closed }
+        let now = Now { uptime: clock.uptime, system_micros: clock.system_micros };
+        Door { node: self, rules, now, grant: None, is_closed }
     }
 
     /// Counts and writes the refusals of these tags.
@@ -119,7 +122,7 @@ impl<'a> Door<'a> {
         // The client goes by this node's clock, so it does not matter what the other regions' show.
         let held_up_millis =
             sent_unix_millis(request).map(|sent| self.rules.now_unix_millis.saturating_sub(sent));
-        Ok(Call { held_up_millis, taken_unix_millis: Some(self.rules.now_unix_millis), ..call })
+        Ok(Call { held_up_millis, taken_here: Some(self.now), ..call })
     }
 
     /// Counts an error that comes from no worker.

@@ -79,9 +79,20 @@ fn may_take_a_later_add(call: &Call, clock: &Clock) -> bool {
 }
 
 fn delay_by_stamps(call: &Call, clock: &Clock) -> Duration {
-    // A stamp from the future was made by another clock, and says as little for the edit as an old one.
-    let since_taken = call.taken_unix_millis.map_or(0, |then| then.abs_diff(clock.wall_micros / 1000));
-    Duration::from_millis(call.held_up_millis.unwrap_or(0).saturating_add(since_taken))
+    Duration::from_millis(
+        call.held_up_millis.unwrap_or(0).saturating_add(millis_since_taken(call, clock).unwrap_or(0)),
+    )
+}
+
+/// For how long the nodes have had a client's call.
+fn millis_since_taken(call: &Call, clock: &Clock) -> Option<u64> {
+    let Some(taken) = call.taken_here else {
+        // A stamp from the future was made by another clock, and says as little for the edit as an old one.
+        return call.taken_unix_millis.map(|then| then.abs_diff(clock.wall_micros / 1000));
+    };
+    // Not by `wall_micros`, which jumps when other regions' clocks are set. Uptime alone would miss a suspension.
+    let by_uptime = clock.uptime.saturating_sub(taken.uptime).as_millis() as u64;
+    Some(by_uptime.max(clock.system_micros.saturating_sub(taken.system_micros) / 1000))
 }
 
 /// The clocks of the nodes that calls are passed on to, as their latest answers showed them.
@@ -99,29 +110,29 @@ impl PeerClocks {
         self.offsets.insert(node, (unix_millis as i64).saturating_sub(clock.uptime.as_millis() as i64));
     }
 
-    /// By how many milliseconds that node's clock is ahead of this one. One that has yet to answer is taken to agree.
-    pub fn lead(&self, node: NodeId, clock: &Clock) -> i64 {
+    /// That node's clock less this process's uptime, in milliseconds. One that has yet to answer is taken to agree with this one.
+    pub fn offset(&self, node: NodeId, clock: &Clock) -> i64 {
         let own = (clock.wall_micros / 1000) as i64 - clock.uptime.as_millis() as i64;
-        self.offsets.get(&node).map_or(0, |theirs| theirs.saturating_sub(own))
+        self.offsets.get(&node).copied().unwrap_or(own)
     }
 
-    /// Whether a call that was stamped with this `lead` may have been refused only for that.
-    pub fn has_corrected(&self, node: NodeId, lead: i64, clock: &Clock) -> bool {
-        Duration::from_millis(self.lead(node, clock).abs_diff(lead)) > MAX_UNNOTICED / 2
+    /// Whether a call that was stamped with this `offset` may have been refused only for that.
+    pub fn has_corrected(&self, node: NodeId, offset: i64, clock: &Clock) -> bool {
+        Duration::from_millis(self.offset(node, clock).abs_diff(offset)) > MAX_UNNOTICED / 2
     }
 }
 
-/// The call as it goes to a node whose clock has this [lead](PeerClocks::lead).
-pub fn restamped(call: &Call, lead: i64) -> Call {
-    Call {
-        taken_unix_millis: call.taken_unix_millis.map(|it| it.saturating_add_signed(lead)),
-        ..call.clone()
-    }
+/// The call as it goes to a node whose clock has this [offset](PeerClocks::offset).
+pub fn restamped(call: &Call, offset: i64, clock: &Clock) -> Call {
+    let their_time = (clock.uptime.as_millis() as u64).saturating_add_signed(offset);
+    let taken_unix_millis = millis_since_taken(call, clock).map(|delay| their_time.saturating_sub(delay));
+    Call { taken_unix_millis, taken_here: None, ..call.clone() }
 }
 
 #[cfg(test)]
 mod tests {
     use trellis_lattice::Key;
+    use trellis_mesh::Now;
     use trellis_replica::RequestId;
 
     use super::*;
@@ -132,6 +143,7 @@ mod tests {
         let (uptime, micros) = (Duration::from_secs(seconds), (EPOCH + seconds) * 1_000_000);
         Clock {
             uptime,
+            system_micros: micros,
             wall_micros: micros,
             passed_micros: micros,
             passed_everywhere_micros: micros,
@@ -226,21 +238,54 @@ mod tests {
         }
     }
 
+    fn edit_taken_here(clock: Clock) -> Call {
+        let taken_here = Some(Now { uptime: clock.uptime, system_micros: clock.system_micros });
+        Call { taken_here, ..edit(clock.uptime.as_secs(), None) }
+    }
+
+    #[test]
+    fn a_jump_of_the_voted_time_is_no_delay() {
+        for voted in [0, 1_000_000] {
+            let after = Clock { wall_micros: at(voted).wall_micros, ..at(180) };
+            assert!(!refuses(&mut running_until(180), edit_taken_here(at(180)), after));
+
+            let (mut clocks, receiver) = (PeerClocks::default(), NodeId(1));
+            let assumed = clocks.offset(receiver, &at(180));
+            clocks.note(receiver, after.wall_micros / 1000, &after);
+            assert!(clocks.has_corrected(receiver, assumed, &after), "though both clocks jumped alike");
+            let call = restamped(&edit_taken_here(at(180)), clocks.offset(receiver, &after), &after);
+            assert!(!refuses(&mut running_until(180), call, after));
+        }
+    }
+
+    #[test]
+    fn a_wait_in_the_first_node_is_a_delay_also_if_the_machine_was_suspended() {
+        let suspended = Clock { uptime: at(100).uptime, ..at(180) };
+        let set_back = Clock { system_micros: at(0).system_micros, ..at(180) };
+        for after in [at(180), suspended, set_back] {
+            let call = edit_taken_here(at(100));
+            let passed_on = restamped(&call, PeerClocks::default().offset(NodeId(1), &after), &after);
+            assert!(refuses(&mut running_until(after.uptime.as_secs()), call, after));
+            assert!(refuses(&mut running_until(180), passed_on, at(180)));
+        }
+    }
+
     #[test]
     fn between_nodes_whose_clocks_differ_only_a_delay_keeps_an_edit_out() {
         let (sender, receiver) = (at(100_000), NodeId(1));
         for theirs in [100, 99_920, 99_990, 100_080, 200_000] {
             let is_refused = |clocks: &PeerClocks, delay| {
-                let call = restamped(&edit(0, Some(100_000)), clocks.lead(receiver, &sender));
+                let call = restamped(&edit(0, Some(100_000)), clocks.offset(receiver, &sender), &sender);
                 let clock =
                     Clock { uptime: Duration::ZERO, passed_everywhere_micros: 0, ..at(theirs + delay) };
                 refuses(&mut running_until(0), call, clock)
             };
             let mut clocks = PeerClocks::default();
+            let assumed = clocks.offset(receiver, &sender);
             assert!(is_refused(&clocks, 0), "until the receiver has shown its clock");
             clocks.note(receiver, at(theirs).wall_micros / 1000, &sender);
-            assert!(clocks.has_corrected(receiver, 0, &sender), "so the call is passed on again");
-            assert!(!clocks.has_corrected(receiver, clocks.lead(receiver, &sender), &sender));
+            assert!(clocks.has_corrected(receiver, assumed, &sender), "so the call is passed on again");
+            assert!(!clocks.has_corrected(receiver, clocks.offset(receiver, &sender), &sender));
             assert_eq!([0, 80].map(|delay| is_refused(&clocks, delay)), [false, true]);
         }
     }

@@ -43,11 +43,13 @@ impl Worker {
             return self.fail(&pending, &errors::refused(Refusal::NotHere));
         };
         (pending.with, pending.room) = (Holder::Peer(node), None);
-        pending.lead = self.peer_clocks.lead(node, &self.node.clock());
+        let clock = self.node.clock();
+        pending.offset = self.peer_clocks.offset(node, &clock);
         let household = self.replies.account(pending.reply).household();
         let (ticket, pending) = self.tickets.issue(pending);
         let parcel = self.parcels.entry(node).or_default();
-        frames::append_call(&mut parcel.calls, ticket.0, household, &restamped(&pending.call, pending.lead));
+        let call = restamped(&pending.call, pending.offset, &clock);
+        frames::append_call(&mut parcel.calls, ticket.0, household, &call);
         parcel.tickets.push(ticket);
         self.passed_on += 1;
     }
@@ -120,7 +122,7 @@ impl Worker {
         while let Some((ticket, answer)) = render::take_response(&mut responses) {
             let Some(pending) = self.tickets.redeem(Ticket(ticket), Holder::Peer(from)) else { continue };
             if render::is_held_up(answer)
-                && self.peer_clocks.has_corrected(from, pending.lead, &self.node.clock())
+                && self.peer_clocks.has_corrected(from, pending.offset, &self.node.clock())
             {
                 self.pass_on(pending);
                 continue;

@@ -40,7 +40,7 @@ impl Worker {
         };
         let (Tagged { tag, shard, list, call }, with) = (request, Holder::Host);
         let pending =
-            Pending { reply, tag, shard, list, arrived, call, with, lead: 0, awaits, _wait, room: None };
+            Pending { reply, tag, shard, list, arrived, call, with, offset: 0, awaits, _wait, room: None };
         if self.seated[shard.0 as usize] { self.ask_host(pending) } else { self.pass_on(pending) }
     }
 

@@ -341,6 +341,7 @@ mod tests {
                 self.expiry.note_outcome(self.now * 1000);
                 self.expiry.advance(Clock {
                     uptime,
+                    system_micros: passed_micros,
                     wall_micros: passed_micros,
                     passed_micros,
                     passed_everywhere_micros,
