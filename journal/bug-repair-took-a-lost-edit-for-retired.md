@@ -24,3 +24,7 @@ A list under repair refuses reads and claims at that replica, and the other repl
 ## Test
 
 `known_issue_an_object_under_repair_takes_an_edit_that_its_source_had_lost` in `object/retired.rs` shows the two rules at odds. No story shows it on a cluster, and the seed draws another run since `e58ce6f`.
+
+## Cost
+
+Nothing was changed, so none.

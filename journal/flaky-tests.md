@@ -31,3 +31,8 @@ In one, the nodes had yet to rejoin. The rest:
 | 3 | The up-to-date replicas had lost the claimed list, and the others were behind all their logs. Nobody could know its latest turn | Excused |
 | 5 | The same, but the hole had other rows. A catch-up concludes nothing from a damaged source, so the laggards never got their snapshot | Fails: [a known fault](../docs/guarantees.md). They would have to take the hole over |
 | 1 | One replica was still repairing its outcomes in tiny pages, and its own claim was not decided in time | Fails |
+
+## An edit that was refused in a case's set-up
+
+`clocks-10` failed in CI after it had passed on the same commit. Repeated on a busy machine, it failed 4 runs of 34.
+The fault was the store's: [a jump of the voted time passed for a delay](bug-jump-of-the-voted-time-refused-an-edit.md).
