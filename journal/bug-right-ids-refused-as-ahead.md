@@ -18,7 +18,7 @@ A replica judges the id whenever it can order, and takes its clock for a majorit
 ## Fix
 
 A replica that would refuse an id, but lacks a majority's votes, now waits for them (`replica/src/order/ask.rs`). After 3 s it goes by its own clock, as before.
-So a node that hears no clocks for longer, as behind a relay, can still be wrong. Ids that were taken before are not affected.
+So a node that hears no clocks for longer, as behind a relay, can still be wrong. Ids that were taken before are not affected. A bare majority's votes needed [one more fix](bug-bare-majority-believed-a-slow-clock.md).
 
 The second needs a rule for how old a vote may be, when it is used to refuse an id. None was tried.
 

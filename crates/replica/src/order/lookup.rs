@@ -105,11 +105,9 @@ impl<O: Object> Visit<'_, O> {
         let is_old = millis < expiry.expired_before()
             || expiry.forgotten().contains(millis) && head.may_have_run(id)
             || head.is_too_old(id);
-        // This replica's own clock may be slow, so it goes by a majority's too, and is in doubt until it has heard those.
-        // A clock that is fast costs only a barrier.
-        let Clock { wall_micros, unpassed_micros, .. } = self.cx.clock;
-        let age = Duration::from_millis((wall_micros.max(unpassed_micros) / 1000).saturating_sub(millis));
-        let may_be_withheld = is_old || unpassed_micros == 0 || age > expiry.life();
+        // It is in doubt until it has heard a majority's clocks. A clock that is fast costs only a barrier.
+        let age = Duration::from_millis(self.latest_unix_millis().saturating_sub(millis));
+        let may_be_withheld = is_old || self.cx.clock.unpassed_micros == 0 || age > expiry.life();
         match self.recorded(id) {
             Recorded::No if is_old => Judgement::TooOld,
             Recorded::Yes(outcome) if self.has_lapsed(&outcome) => Judgement::TooOld,
@@ -121,8 +119,14 @@ impl<O: Object> Visit<'_, O> {
     /// Whether a new id is from too far ahead to run. Clocks that are in doubt may be behind, so they allow a day.
     pub fn is_too_far_ahead(&self, id: RequestId) -> bool {
         let least = if self.cx.expiry.is_trusted() { Duration::ZERO } else { Duration::from_secs(24 * 3600) };
-        let lead = Duration::from_millis(id.unix_millis().saturating_sub(self.cx.clock.wall_micros / 1000));
+        let lead = Duration::from_millis(id.unix_millis().saturating_sub(self.latest_unix_millis()));
         lead > self.cx.settings.limits.max_id_lead.max(least)
+    }
+
+    /// The latest that it may be. This replica's own clock may be slow, and a bare majority's votes do not overrule it.
+    fn latest_unix_millis(&self) -> u64 {
+        let Clock { wall_micros, unpassed_micros, .. } = self.cx.clock;
+        wall_micros.max(unpassed_micros) / 1000
     }
 
     /// An outcome that any store may drop is shown by none, or the answer would depend on which replica is asked first.

@@ -530,6 +530,24 @@ fn one_slow_clock_gets_no_right_id_refused_just_after_a_leap() {
     a_claim_at_the_one_slow_clock("leap east");
 }
 
+/// Two right votes of three do not outvote east's own, since the two regions that it does not hear might be slow too.
+#[test]
+fn one_slow_clock_gets_no_right_id_refused_in_a_bare_majority() {
+    for pause in ["", "wait 5000"] {
+        tell(&format!(
+            "
+            ann@east add milk 1  -> ok
+            skew -172800 east
+            crash west central
+            wait 8000
+            leap east
+            {pause}
+            ann@east claim milk  -> won 1, unheard west central
+        "
+        ));
+    }
+}
+
 /// Three clocks were two days behind. Two of those regions are cut off, and the third is put right.
 fn a_claim_after_most_clocks_were_slow(mishap: &str) {
     tell(&format!(
