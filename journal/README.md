@@ -141,6 +141,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [A kill just after `accept-loss` hid the edits that had followed it](bug-edit-on-an-unstored-lineage.md)
 - [One slow clock got right ids refused while only a bare majority's clocks were known](bug-bare-majority-believed-a-slow-clock.md)
 - [An edit was refused as late in the instant in which the voted time jumped](bug-jump-of-the-voted-time-refused-an-edit.md)
 - [A shard waited for a snapshot that its source could not finish](bug-source-withheld-a-snapshot.md)

@@ -14,7 +14,7 @@ The list had begun its new lineage in memory only, after taking a held offer. Th
 ## Fix
 
 A lineage now exists only once it is on disk. The replica that begins it neither offers nor proposes a turn on it, nor gives it to a peer, until a checkpoint has its row (`has_unstored_lineage`).
-A second tester showed that it still answered a repeated claim from it, and that one kill then gave a second winner. So until then it refuses all but edits, as it did while the list was lost.
+A second tester showed that it still answered a repeated claim from it, and that one kill then gave a second winner. So until then it refuses all but edits, as it did while the list was lost. Edits needed [a fix of their own](bug-edit-on-an-unstored-lineage.md).
 No model has the rules for an accepted loss, so this was checked by cases and seeds alone.
 
 ## Test

@@ -668,7 +668,7 @@ impl<O: Object> Visit<'_, O> {
         if change.payload.is_empty() || self.is_salvaged(change) {
             return;
         }
-        let (dot, author) = (change.dot.shadow(), self.slot.frontier(Point::Merged));
+        let (dot, author) = (change.dot.shadow(), self.lasting_frontier());
         let past = (&change.author.seen, change.author.turn);
         // Malformed bytes would count as empty at every replica.
         let Ok(payload) = shadow_of_change(change.payload, change.dot, past, &author.seen) else { return };

@@ -170,7 +170,7 @@ impl<O: Object> Visit<'_, O> {
         if self.slot.has_retired() && session.seen.iter().any(is_retired) {
             session.seen.retain(|dot| !is_retired(dot));
             session.seen.add(Dot { origin: Origin::RETIRED, number: self.slot.seen().retirements() });
-            session.turn = session.turn.max(self.slot.head.turn);
+            session.turn = session.turn.max(self.lasting_turn());
         }
     }
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use trellis_lattice::{Dot, Malformed, Object, Point, Seen, changes_of_delta};
 
 use super::losses::Span;
+use crate::Frontier;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
 use crate::spread::stream::Change;
@@ -27,7 +28,7 @@ pub fn lineage_of(turn: u64) -> u64 {
 
 /// A lineage that this replica has begun since it started.
 pub struct Begun {
-    lineage: u64,
+    first_turn: u64,
     at: Duration,
     /// The generation of the checkpoint that keeps its first turn.
     stored_by: u64,
@@ -39,8 +40,8 @@ impl<O: Object> Visit<'_, O> {
         let head = &mut self.slot.head;
         (head.turn, head.tip, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, None, head.position);
         (self.slot.heard_after, self.slot.changed) = (head.turn, true);
-        let (lineage, at) = (lineage_of(head.turn), self.cx.now());
-        let begun = Begun { lineage, at, stored_by: self.replica.want_checkpoint(self.cx) };
+        let (first_turn, at) = (head.turn, self.cx.now());
+        let begun = Begun { first_turn, at, stored_by: self.replica.want_checkpoint(self.cx) };
         self.replica.damage.lineages_begun.insert(self.slot.key.clone(), begun);
     }
 
@@ -51,10 +52,23 @@ impl<O: Object> Visit<'_, O> {
         begun.is_some_and(|it| self.replica.checkpoints.stored < it.stored_by)
     }
 
+    /// The turn that a change or an edit's token may name. Edits are taken on an unstored lineage too, and must fit it
+    /// wherever it begins after a crash. So they name its lowest turn, which every copy in it has passed and no older one has.
+    pub fn lasting_turn(&self) -> u64 {
+        let turn = self.slot.head.turn;
+        let is_first = || self.replica.damage.lineages_begun[&self.slot.key].first_turn == turn;
+        if self.has_unstored_lineage() && is_first() { lineage_of(turn) * TURNS_PER_LINEAGE } else { turn }
+    }
+
+    /// All that the object has merged, at its [lasting turn](Self::lasting_turn).
+    pub fn lasting_frontier(&self) -> Frontier {
+        Frontier { turn: self.lasting_turn(), ..self.slot.frontier(Point::Merged) }
+    }
+
     /// How long ago this replica began the object's present lineage, if it did so since it started.
     pub(super) fn lineage_age(&self) -> Option<Duration> {
-        let Begun { lineage, at, .. } = *self.replica.damage.lineages_begun.get(&self.slot.key)?;
-        (lineage == lineage_of(self.slot.head.turn)).then(|| self.cx.since(at))
+        let Begun { first_turn, at, .. } = *self.replica.damage.lineages_begun.get(&self.slot.key)?;
+        (lineage_of(first_turn) == lineage_of(self.slot.head.turn)).then(|| self.cx.since(at))
     }
 
     /// A replica on an empty disk may have taken old turns while the others gave them up. What it agreed in them
@@ -87,10 +101,11 @@ mod tests {
     use trellis_mesh::NodeId;
 
     use super::*;
+    use crate::disk::record::Record;
     use crate::object::task::Task;
     use crate::rig::{ME, Rig, edits, key};
     use crate::spread::fetch::{Body, Caveats, Echo, Fetched};
-    use crate::{Action, Frontier, RequestId, Tenant, Ticket};
+    use crate::{Action, Answer, RequestId, Tenant, Ticket, wire};
 
     fn add(rig: &mut Rig, item: &str) {
         let edit = Edit::Add { item, quantity: 1 }.encode();
@@ -140,5 +155,38 @@ mod tests {
         let mut view = Vec::new();
         rig.slot.object.view(Point::Merged, &mut view);
         assert!(view.windows(4).any(|it| it == b"eggs") && !rig.visit().awaits_salvage());
+    }
+
+    #[test]
+    fn edits_on_an_unstored_lineage_fit_it_when_it_begins_again_from_an_earlier_turn() {
+        let begun_at = |turn| {
+            let mut rig = Rig::new(Tenant::founder(ME));
+            (rig.replica().standing.disk.filled, rig.replica().standing.verified) = (true, true);
+            rig.replica().standing.rejoined = crate::Seats::first(5);
+            rig.slot.head.turn = turn;
+            rig.visit().begin_lineage();
+            rig
+        };
+        // It took two turns from holds, which had ended by the time that it was back from a crash.
+        let (mut before, mut after) = (begun_at(7), begun_at(5));
+        before.visit().touch();
+        add(&mut before, "milk");
+
+        let output = before.output();
+        let mut changes = 0;
+        for (_, piece) in output.log.iter().flat_map(|(_, batch)| wire::split(batch)).flatten() {
+            if let (_, Record::Change(change)) = wire::decode::<(u64, _)>(wire::body(piece)).unwrap() {
+                assert!(
+                    after.visit().can_merge(&change.author),
+                    "the change would wait for turns that are lost"
+                );
+                after.visit().merge_change(&change);
+                changes += 1;
+            }
+        }
+        assert_eq!(changes, 2);
+        let [(_, Answer::Edited { token })] = &output.answers[..] else { panic!("{:?}", output.answers) };
+        assert!(after.visit().covers_session(token), "the session would be called lost");
+        assert_eq!(lineage_of(token.turn), 1, "a copy from before the loss would pass for as new");
     }
 }

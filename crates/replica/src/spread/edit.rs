@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{Dot, EditName, NamedEdits, Object, Origin, Point, Rejected, Seen, Submission};
+use trellis_lattice::{Dot, EditName, NamedEdits, Object, Origin, Rejected, Seen, Submission};
 use trellis_mesh::Lane;
 
 use super::stream::Change;
@@ -73,7 +73,7 @@ impl<O: Object> Visit<'_, O> {
         }
         match self.take_edit(caller, edit) {
             Ok(()) => {
-                let token = caller.token(self.slot.frontier(Point::Merged));
+                let token = caller.token(self.lasting_frontier());
                 self.answer(caller, Answer::Edited { token });
             }
             Err(refusal) => self.refuse(caller, refusal),
@@ -108,7 +108,7 @@ impl<O: Object> Visit<'_, O> {
             token: edit.token.as_ref().unwrap_or(&caller.session.seen),
             ahead: &ahead,
             named_edits: &edit.named_edits,
-            turn: caller.session.turn.max(self.slot.head.turn),
+            turn: caller.session.turn.max(self.lasting_turn()),
             covers_session: ahead.is_empty() && self.slot.head.turn >= caller.session.turn && !is_in_hole,
             lacks_object: edit.lacks_object && !is_in_hole,
             origin: self.replica.origin,
@@ -172,8 +172,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn issue(&mut self, payload: &[u8]) {
         let dot =
             Dot { origin: self.replica.origin, number: self.replica.streams.next_own(self.replica.origin) };
-        let change =
-            Change { key: self.slot.key.clone(), dot, author: self.slot.frontier(Point::Merged), payload };
+        let change = Change { key: self.slot.key.clone(), dot, author: self.lasting_frontier(), payload };
         self.log(&Record::Change(change.clone()));
         self.replica.unspread.note_change(self.cx, &change);
         self.merge_change(&change);
