@@ -123,6 +123,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A fresh token from an old disk was called too old](bug-fresh-token-of-an-old-disk.md)
 - [A session was called lost while a seat's next tenant had its edit](bug-last-copy-at-a-next-tenant.md)
 - [A sound disk refused a read after restarts](bug-sound-disk-refused-a-read.md)
+- [A machine that wakes from a suspension takes late copies](bug-woken-machine-takes-a-late-copy.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)

@@ -20,7 +20,7 @@ A worker refuses an edit with `overloaded` (`held_up`) if it has evidence of a d
   the sockets for a while, so this lasts as long as the stall did, up to 10 s.
 - The node that first took the request [notes when](bug-jump-of-the-voted-time-refused-an-edit.md). That shows a delay in a relay or on a slow link. A node that passes a request on
   stamps it by the receiver's clock, which every answer shows. If a refusal shows that it had that clock wrong, it passes the request on again.
-  So neither clock need be right, and a wrong clock alone keeps no edit out.
+  So neither clock need be right, and a wrong clock alone keeps no edit out, but for [one that is in hand as it is set](bug-jump-of-the-voted-time-refused-an-edit.md#cost).
 - A client may give the time of sending, which shows a delay in a gateway. The three libraries do, by the clock that this very node last showed them.
   So the first node compares it with its own clock, whatever the other regions' show.
 

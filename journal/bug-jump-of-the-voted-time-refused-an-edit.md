@@ -22,10 +22,14 @@ It takes the longer of two readings: uptime, and the system clock, since uptime 
 A call that is passed on is stamped with the receiver's time less that wait. It is passed on again if the receiver's clock has changed against the sender's uptime.
 `clocks-10` is unchanged.
 
+A tester showed that this let late copies through for one round trip longer [after a suspension](bug-woken-machine-takes-a-late-copy.md). There the vote was slow when the time of sending was compared with it.
+So for a call that says when it was sent, a forward jump of the vote still counts as a delay. It does at the door too, until the client has learnt the new time. The tester's probe is refused again, 6 times of 6.
+
 ## Test
 
 `tests/cases/clocks-12-jump-of-the-voted-time` makes the vote jump 32 times under a stream of edits. Without the fix it failed 4 runs of 4, with 1 to 10 refusals each.
-The unit tests are `a_jump_of_the_voted_time_is_no_delay` and `a_wait_in_the_first_node_is_a_delay_also_if_the_machine_was_suspended`.
+It excuses refusals just after a request to that node took 2 s, and prints their number.
+The unit tests are `a_jump_of_the_voted_time_is_no_delay` and the two that follow it.
 
 ## Cost
 

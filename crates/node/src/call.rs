@@ -32,9 +32,9 @@ pub struct Call {
     pub tried: SmallVec<[NodeId; 4]>,
     /// How long it took to reach the first node, if the client said when it sent it.
     pub held_up_millis: Option<u64>,
-    /// Of a client's call that was passed on: when the first node took it, by the clock of the node that has it now.
+    /// When the first node took it, by the clock of the node that has it now. None for a node's own call.
     pub taken_unix_millis: Option<u64>,
-    /// At the first node: when it took the call from its client.
+    /// The same at the first node, by its machine's own clocks.
     #[serde(skip)]
     pub taken_here: Option<Now>,
 }

@@ -122,7 +122,8 @@ impl<'a> Door<'a> {
         // The client goes by this node's clock, so it does not matter what the other regions' show.
         let held_up_millis =
             sent_unix_millis(request).map(|sent| self.rules.now_unix_millis.saturating_sub(sent));
-        Ok(Call { held_up_millis, taken_here: Some(self.now), ..call })
+        let taken_unix_millis = Some(self.rules.now_unix_millis);
+        Ok(Call { held_up_millis, taken_unix_millis, taken_here: Some(self.now), ..call })
     }
 
     /// Counts an error that comes from no worker.

@@ -86,13 +86,16 @@ fn delay_by_stamps(call: &Call, clock: &Clock) -> Duration {
 
 /// For how long the nodes have had a client's call.
 fn millis_since_taken(call: &Call, clock: &Clock) -> Option<u64> {
-    let Some(taken) = call.taken_here else {
-        // A stamp from the future was made by another clock, and says as little for the edit as an old one.
-        return call.taken_unix_millis.map(|then| then.abs_diff(clock.wall_micros / 1000));
-    };
-    // Not by `wall_micros`, which jumps when other regions' clocks are set. Uptime alone would miss a suspension.
+    let (then, now) = (call.taken_unix_millis?, clock.wall_micros / 1000);
+    // A stamp from the future was made by another clock, and says as little for the edit as an old one.
+    let Some(taken) = call.taken_here else { return Some(then.abs_diff(now)) };
+    // Uptime alone would miss a suspension.
     let by_uptime = clock.uptime.saturating_sub(taken.uptime).as_millis() as u64;
-    Some(by_uptime.max(clock.system_micros.saturating_sub(taken.system_micros) / 1000))
+    let by_system = clock.system_micros.saturating_sub(taken.system_micros) / 1000;
+    // The voted time jumps when other regions' clocks are set, and that is no delay. But a time of sending
+    // was compared with it. If it was slow then, as it is after a suspension, the call only seemed prompt.
+    let by_vote = call.held_up_millis.map_or(0, |_| now.saturating_sub(then));
+    Some(by_uptime.max(by_system).max(by_vote))
 }
 
 /// The clocks of the nodes that calls are passed on to, as their latest answers showed them.
@@ -240,7 +243,7 @@ mod tests {
 
     fn edit_taken_here(clock: Clock) -> Call {
         let taken_here = Some(Now { uptime: clock.uptime, system_micros: clock.system_micros });
-        Call { taken_here, ..edit(clock.uptime.as_secs(), None) }
+        Call { taken_here, ..edit(clock.uptime.as_secs(), Some(clock.uptime.as_secs())) }
     }
 
     #[test]
@@ -259,7 +262,7 @@ mod tests {
     }
 
     #[test]
-    fn a_wait_in_the_first_node_is_a_delay_also_if_the_machine_was_suspended() {
+    fn a_wait_in_the_first_node_is_a_delay_also_if_its_uptime_stood_still() {
         let suspended = Clock { uptime: at(100).uptime, ..at(180) };
         let set_back = Clock { system_micros: at(0).system_micros, ..at(180) };
         for after in [at(180), suspended, set_back] {
@@ -268,6 +271,31 @@ mod tests {
             assert!(refuses(&mut running_until(after.uptime.as_secs()), call, after));
             assert!(refuses(&mut running_until(180), passed_on, at(180)));
         }
+    }
+
+    /// A decrease that was sent 80 s ago reaches a machine that has just woken. Its votes stood still with its uptime.
+    fn late_decrease_after_a_suspension() -> (Call, Clock) {
+        let woken = Clock { system_micros: at(180).system_micros, ..at(100) };
+        let mut call = Call { held_up_millis: Some(0), ..edit_taken_here(woken) };
+        let Action::Edit { edit, .. } = &mut call.action else { unreachable!() };
+        *edit = Edit::Change { item: "milk", by: -1 }.encode();
+        (call, woken)
+    }
+
+    #[test]
+    fn a_call_that_seemed_prompt_by_a_slow_vote_is_not_passed_on_as_prompt_once_that_is_put_right() {
+        let (call, woken) = late_decrease_after_a_suspension();
+        let voted = Clock { wall_micros: at(180).wall_micros, ..woken };
+        let passed_on = restamped(&call, PeerClocks::default().offset(NodeId(1), &voted), &voted);
+        assert!(refuses(&mut running_until(100), call, voted));
+        assert!(refuses(&mut running_until(180), passed_on, at(180)));
+    }
+
+    #[test]
+    #[should_panic(expected = "the late copy is taken")]
+    fn known_issue_a_machine_that_wakes_from_a_suspension_takes_a_late_copy() {
+        let (call, woken) = late_decrease_after_a_suspension();
+        assert!(refuses(&mut running_until(100), call, woken), "the late copy is taken");
     }
 
     #[test]
