@@ -124,6 +124,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A session was called lost while a seat's next tenant had its edit](bug-last-copy-at-a-next-tenant.md)
 - [A sound disk refused a read after restarts](bug-sound-disk-refused-a-read.md)
 - [A machine that wakes from a suspension takes late copies](bug-woken-machine-takes-a-late-copy.md)
+- [`vouch` finds no node if all have moved while the map has no majority](bug-commands-miss-nodes-that-have-all-moved.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)
@@ -142,6 +143,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [The operator's commands believed whoever answered at a node's address](bug-commands-believed-whoever-had-the-address.md)
 - [A kill just after `accept-loss` hid the edits that had followed it](bug-edit-on-an-unstored-lineage.md)
 - [One slow clock got right ids refused while only a bare majority's clocks were known](bug-bare-majority-believed-a-slow-clock.md)
 - [An edit was refused as late in the instant in which the voted time jumped](bug-jump-of-the-voted-time-refused-an-edit.md)

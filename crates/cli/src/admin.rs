@@ -24,6 +24,8 @@ pub enum AskError {
     Silent(String),
     #[error("{}", .0.message)]
     Refused(Refused),
+    #[error("the node at its address calls itself {0:?}")]
+    AnotherNode(String),
 }
 
 pub struct Admin {
@@ -60,12 +62,16 @@ impl Admin {
             let Some(seen_at) = &listed.seen_at else { continue };
             let Some(at) = self.map.members.iter().position(|it| it.name == listed.name) else { continue };
             let moved = Member { http: seen_at.clone(), ..self.map.members[at].clone() };
-            let is_at =
-                |member| self.get::<NodeStatus>(member, "/v1/status").is_ok_and(|it| it.name == listed.name);
-            if !is_at(&self.map.members[at]) && is_at(&moved) {
+            if self.status(&self.map.members[at]).is_err() && self.status(&moved).is_ok() {
                 self.map.members[at] = moved;
             }
         }
+    }
+
+    /// Ask this before anything that is meant for one member alone. Another node may have taken over its address.
+    pub fn status(&self, member: &Member) -> Result<NodeStatus, AskError> {
+        let status: NodeStatus = self.get(member, "/v1/status")?;
+        if status.name == member.name { Ok(status) } else { Err(AskError::AnotherNode(status.name)) }
     }
 
     pub fn get<T: DeserializeOwned>(&self, member: &Member, path: &str) -> Result<T, AskError> {

@@ -86,7 +86,7 @@ fn ask_all(admin: &Admin, in_map: &[MemberStatus]) -> Vec<Asked> {
     admin::in_parallel(members, ASKED_AT_ONCE, |member| Asked {
         member: member.clone(),
         in_map: in_map.iter().find(|other| other.name == member.name).cloned(),
-        status: admin.get(member, "/v1/status"),
+        status: admin.status(member),
     })
 }
 

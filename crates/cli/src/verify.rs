@@ -20,6 +20,7 @@ use trellis_replica::{Digest, Frontier, ShardId};
 use crate::admin::{Admin, AskError, in_parallel};
 
 const SHARDS_AT_ONCE: usize = 8;
+const NODES_AT_ONCE: usize = 64;
 const LOOK_AGAIN_AFTER: [Duration; 4] =
     [Duration::from_millis(500), Duration::from_secs(1), Duration::from_secs(3), Duration::from_secs(6)];
 /// Outcomes are kept for an hour, and the rest is for the time that this takes and for clocks that differ.
@@ -74,7 +75,13 @@ pub fn doubtful_replicas(admin: &Admin) -> BTreeSet<(ShardId, String)> {
 }
 
 fn verify_with(admin: &Admin, pauses: &[Duration]) -> Verdict {
-    let silent = &Mutex::default();
+    // Otherwise one node could be compared with itself, under two names.
+    let look = |member: &Member| match admin.status(member) {
+        Err(error @ AskError::AnotherNode(_)) => Some((member.name.clone(), error.to_string())),
+        _ => None,
+    };
+    let absent = in_parallel(admin.map.members.iter().collect(), NODES_AT_ONCE, look);
+    let silent = &Mutex::new(absent.into_iter().flatten().collect());
     let shards: Vec<_> = (0..).map(ShardId).zip(&admin.map.shards).collect();
     let mut inquiries = in_parallel(shards, SHARDS_AT_ONCE, |(shard, placement)| {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

@@ -30,8 +30,11 @@ pub struct VouchArgs {
 }
 
 pub fn run(args: VouchArgs) -> Result<ExitCode> {
-    let admin = Admin::connect(&args.target)?;
-    let ask = |member| (member, admin.get::<NodeStatus>(member, "/v1/status"));
+    let mut admin = Admin::connect(&args.target)?;
+    if let Ok(cluster) = admin.cluster() {
+        admin.follow_moves(&cluster);
+    }
+    let ask = |member| (member, admin.status(member));
     let mut waiting = Vec::new();
     for (member, status) in admin::in_parallel(admin.members().collect(), ASKED_AT_ONCE, ask) {
         match status.as_ref().map(|status| (status, status.obstacle_to_vouching())) {

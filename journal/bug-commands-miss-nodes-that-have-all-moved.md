@@ -1,0 +1,25 @@
+# `vouch` finds no node if all have moved while the map has no majority
+
+Status: open, in part. Nothing is lost.
+
+## How it showed
+
+A tester of the operator's tools found it. After a power cut one region stayed away, and the other four started at new addresses. `status` showed all as down, `vouch` left all out, and a backup failed.
+Claims came back only after `POST /v1/admin/vouch` to each node by hand.
+
+## Cause
+
+The commands dial the map's addresses, and the map cannot follow until the nodes count again.
+
+## Fix
+
+`vouch` [now follows moved nodes](bug-commands-believed-whoever-had-the-address.md) if one that it may ask is still at an address of the map. With none, it has nobody to ask.
+Weighed, and not built: a node could put its own present address into the map that it gives out. But clients would then stay with [a copied folder](bug-copied-folder-took-unseen-edits.md), where now they go on to the original.
+
+## Test
+
+`tests/cases/operators-31-commands-miss-nodes-that-have-all-moved`, which is expected to fail.
+
+## Cost
+
+None.
