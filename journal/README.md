@@ -124,7 +124,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A session was called lost while a seat's next tenant had its edit](bug-last-copy-at-a-next-tenant.md)
 - [A sound disk refused a read after restarts](bug-sound-disk-refused-a-read.md)
 - [A machine that wakes from a suspension takes late copies](bug-woken-machine-takes-a-late-copy.md)
-- [`vouch` finds no node if all have moved while the map has no majority](bug-commands-miss-nodes-that-have-all-moved.md)
+- [`vouch` misses nodes that have moved while the map has no majority](bug-commands-miss-nodes-that-have-all-moved.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)

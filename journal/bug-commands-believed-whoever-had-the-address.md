@@ -16,13 +16,17 @@ The commands never looked at whose answer they had got.
 
 ## Fix
 
-They ask for a node's status through `Admin::status`, which takes another name for no answer. `--verify` does so before it compares. `vouch` now also follows a node to the address at which its peers have seen it, as `accept-loss` did.
+They ask for a node's status through `Admin::status`, which takes another name for no answer. `--verify` does so before it compares. `vouch` and `status` follow nodes that have swapped addresses of the map.
 
-What it cannot tell apart: two machines that go by one name, also in different clusters, and a change of address in the moment between the question and the word.
+A second tester broke the first form of this fix twice. `vouch` followed a node to any address, and so gave its word to an old copy of a folder, which it had never done: 32 of 32 items got a second winner.
+And `status` called swapped nodes down. That tester also showed an older fault: `accept-loss` voided folders of another cluster, whose node had a member's name and address. So both words now check the cluster's id too.
+
+What it cannot tell apart: two machines of one cluster that go by one name, and a change of address in the moment between the question and the word. `status` goes by the name alone.
+By reading, `node add` and `node remove` do not check whose cluster answers.
 
 ## Test
 
-`tests/cases/operators-29-vouch-goes-to-whoever-has-the-address` and `operators-30-dead-node-is-answered-for`. The tester's script for `accept-loss` passes too.
+`tests/cases/operators-29-vouch-goes-to-whoever-has-the-address`, `operators-30-dead-node-is-answered-for`, `operators-32-vouch-follows-a-copy` and `operators-33-word-goes-to-another-cluster`. The tester's script for `accept-loss` passes too.
 
 ## Cost
 

@@ -1,6 +1,6 @@
-# `vouch` finds no node if all have moved while the map has no majority
+# `vouch` misses nodes that have moved while the map has no majority
 
-Status: open, in part. Nothing is lost.
+Status: open. Nothing is lost.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ The commands dial the map's addresses, and the map cannot follow until the nodes
 
 ## Fix
 
-`vouch` [now follows moved nodes](bug-commands-believed-whoever-had-the-address.md) if one that it may ask is still at an address of the map. With none, it has nobody to ask.
+**Tried, and undone:** `vouch` followed a node to wherever its peers had seen it. It then [vouched for an old copy of a folder](bug-commands-believed-whoever-had-the-address.md). Nor did it help if all had moved.
 Weighed, and not built: a node could put its own present address into the map that it gives out. But clients would then stay with [a copied folder](bug-copied-folder-took-unseen-edits.md), where now they go on to the original.
 
 ## Test

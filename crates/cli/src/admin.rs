@@ -1,6 +1,6 @@
 //! Asking a cluster's nodes over HTTP, for the commands that operate it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ pub enum AskError {
     Refused(Refused),
     #[error("the node at its address calls itself {0:?}")]
     AnotherNode(String),
+    #[error("the node at its address is of another cluster")]
+    AnotherCluster,
 }
 
 pub struct Admin {
@@ -58,8 +60,18 @@ impl Admin {
 
     /// While the map has no majority, it keeps the old addresses of nodes that run elsewhere.
     pub fn follow_moves(&mut self, cluster: &ClusterStatus) {
+        self.follow(cluster, |_| true);
+    }
+
+    /// The same among the map's own addresses only. What runs at another may be a copy of the member's folder.
+    pub fn follow_swaps(&mut self, cluster: &ClusterStatus) {
+        let listed = BTreeSet::from_iter(self.map.members.iter().map(|it| it.http.clone()));
+        self.follow(cluster, |address| listed.contains(address));
+    }
+
+    fn follow(&mut self, cluster: &ClusterStatus, may_go_to: impl Fn(&String) -> bool) {
         for listed in &cluster.members {
-            let Some(seen_at) = &listed.seen_at else { continue };
+            let Some(seen_at) = listed.seen_at.as_ref().filter(|it| may_go_to(it)) else { continue };
             let Some(at) = self.map.members.iter().position(|it| it.name == listed.name) else { continue };
             let moved = Member { http: seen_at.clone(), ..self.map.members[at].clone() };
             if self.status(&self.map.members[at]).is_err() && self.status(&moved).is_ok() {
@@ -72,6 +84,13 @@ impl Admin {
     pub fn status(&self, member: &Member) -> Result<NodeStatus, AskError> {
         let status: NodeStatus = self.get(member, "/v1/status")?;
         if status.name == member.name { Ok(status) } else { Err(AskError::AnotherNode(status.name)) }
+    }
+
+    /// The same before an operator's word, which must not go to the member's namesake in another cluster either.
+    pub fn status_in_this_cluster(&self, member: &Member) -> Result<NodeStatus, AskError> {
+        let status = self.status(member)?;
+        let ClusterStatus { id, .. } = self.get(member, "/v1/cluster")?;
+        if id == self.map.cluster { Ok(status) } else { Err(AskError::AnotherCluster) }
     }
 
     pub fn get<T: DeserializeOwned>(&self, member: &Member, path: &str) -> Result<T, AskError> {

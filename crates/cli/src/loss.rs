@@ -51,7 +51,7 @@ pub fn run(args: LossArgs) -> Result<()> {
             statuses.push(None);
             continue;
         }
-        let status = admin.status(member).with_context(|| {
+        let status = admin.status_in_this_cluster(member).with_context(|| {
             format!(
                 "{} may still have a copy; bring it back, or remove it with `trellis node remove`, adding --destroyed if its disk is gone",
                 member.name

@@ -42,9 +42,9 @@ struct Asked {
 
 /// Succeeds whenever the cluster could be asked, however it is doing, unless its replicas were to be compared.
 pub fn run(args: StatusArgs) -> Result<ExitCode> {
-    let admin = Admin::connect(&args.target)?;
-    let (in_map, awaited) =
-        admin.cluster().map(|cluster| (cluster.members, cluster.awaited)).unwrap_or_default();
+    let mut admin = Admin::connect(&args.target)?;
+    let cluster = admin.cluster().inspect(|cluster| admin.follow_swaps(cluster));
+    let (in_map, awaited) = cluster.map(|cluster| (cluster.members, cluster.awaited)).unwrap_or_default();
     let nodes = ask_all(&admin, &in_map);
     for node in &nodes {
         if let Err(AskError::Refused(refused)) = &node.status {

@@ -32,9 +32,9 @@ pub struct VouchArgs {
 pub fn run(args: VouchArgs) -> Result<ExitCode> {
     let mut admin = Admin::connect(&args.target)?;
     if let Ok(cluster) = admin.cluster() {
-        admin.follow_moves(&cluster);
+        admin.follow_swaps(&cluster);
     }
-    let ask = |member| (member, admin.status(member));
+    let ask = |member| (member, admin.status_in_this_cluster(member));
     let mut waiting = Vec::new();
     for (member, status) in admin::in_parallel(admin.members().collect(), ASKED_AT_ONCE, ask) {
         match status.as_ref().map(|status| (status, status.obstacle_to_vouching())) {
