@@ -79,6 +79,8 @@ pub struct Replica {
     pub losses: Losses,
     pub unspread_edits: UnspreadEdits,
     pub unspread: Unspread,
+    /// See [`Host::setbacks`](crate::Host::setbacks). It outlasts an erasure.
+    pub setbacks: u64,
 }
 
 pub fn node_of(origin: Origin) -> NodeId {
@@ -126,6 +128,7 @@ impl Replica {
             losses: Losses::new(id),
             unspread_edits: UnspreadEdits::default(),
             unspread: Unspread::default(),
+            setbacks: 0,
         }
     }
 

@@ -21,6 +21,7 @@ use trellis_lattice::register;
 use trellis_mesh::{Health, NodeId};
 use trellis_replica::ShardId;
 use trellis_replica::backup::{Item, export};
+use trellis_storage::ObjectStore;
 
 use crate::errors;
 use crate::node::Node;
@@ -80,17 +81,29 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
     })
 }
 
-/// Comes up to the order's reaches as far as it can, and gives the nodes whose reaches it still lacks.
-pub async fn catch_up(node: &Node, order: CopyOrder, patience: Duration) -> BTreeSet<NodeId> {
-    let CopyOrder { shard, mut reaches, .. } = order;
+pub struct CaughtUp {
+    /// The nodes whose reaches it still lacks.
+    pub lacks: BTreeSet<NodeId>,
+    /// It has the others only for as long as the shard's [`Host::setbacks`] stay at this.
+    pub setbacks: u64,
+}
+
+/// Comes up to the order's reaches as far as it can.
+pub async fn catch_up(node: &Node, order: CopyOrder, patience: Duration) -> CaughtUp {
+    let (shard, mut reaches) = (order.shard, order.reaches.clone());
     let began = Instant::now();
     let (worker, mut round) = (shard.host(node.inboxes.all().len()), 0);
+    let mut setbacks = on_host(node, worker, move |host| host.setbacks(shard)).await;
     loop {
         let step = move |host: &mut Host| {
             reaches.retain(|(_, reach)| !host.come_up_to(shard, reach));
-            reaches
+            (reaches, host.setbacks(shard))
         };
-        reaches = on_host(node, worker, step).await;
+        let before = setbacks;
+        (reaches, setbacks) = on_host(node, worker, step).await;
+        if setbacks != before {
+            reaches = order.reaches.clone();
+        }
         let peers = node.transport.peers();
         let may_come = |from: NodeId| from == node.id || peers.link(from).health != Health::Down;
         // An object may have to be read from the store before it can be compared.
@@ -98,14 +111,18 @@ pub async fn catch_up(node: &Node, order: CopyOrder, patience: Duration) -> BTre
         let is_hopeless =
             round > 2 && !reaches.iter().any(|(from, reach)| may_come(*from) && !reach.is_hopeless());
         if reaches.is_empty() || is_hopeless || began.elapsed() > patience {
-            return reaches.into_iter().map(|(from, _)| from).collect();
+            return CaughtUp { lacks: reaches.into_iter().map(|(from, _)| from).collect(), setbacks };
         }
         sleep(ASK_AGAIN).await;
     }
 }
 
 /// The shard as it is now, or later. A stream that fails just ends, without the item that ends a whole one.
-pub async fn copy(node: Arc<Node>, shard: ShardId) -> Result<impl Stream<Item = Bytes>, Error> {
+pub async fn copy(
+    node: Arc<Node>,
+    shard: ShardId,
+    setbacks: u64,
+) -> Result<impl Stream<Item = Bytes>, Error> {
     let worker = shard.host(node.inboxes.all().len());
     let generation = on_host(&node, worker, move |host| host.next_generation(shard)).await;
     let generation = generation
@@ -122,7 +139,9 @@ pub async fn copy(node: Arc<Node>, shard: ShardId) -> Result<impl Stream<Item = 
     let place = COPIES.acquire().await;
     let (chunks, mut received) = mpsc::channel(QUEUED_CHUNKS);
     tokio::task::spawn_blocking(move || {
-        if let Err(error) = write(&node, shard, Chunks(chunks)) {
+        let ask = move |host: &mut Host| host.setbacks(shard) != setbacks;
+        let had_setback = || Handle::current().block_on(on_host(&node, worker, ask));
+        if let Err(error) = write(&node.disk.store, shard, Chunks(chunks), had_setback) {
             tracing::warn!(shard = shard.0, %error, "a backup did not get its copy");
         }
         drop(place);
@@ -130,12 +149,22 @@ pub async fn copy(node: Arc<Node>, shard: ShardId) -> Result<impl Stream<Item = 
     Ok(futures_util::stream::poll_fn(move |context| received.poll_recv(context)))
 }
 
-fn write(node: &Node, shard: ShardId, out: Chunks) -> anyhow::Result<()> {
+fn write(
+    store: &ObjectStore,
+    shard: ShardId,
+    out: impl Write,
+    had_setback: impl Fn() -> bool,
+) -> anyhow::Result<()> {
     let (mut writer, mut written) = (Writer::new(out)?, Ok(()));
-    export(&*node.disk.store, shard, |item| {
+    export(store, shard, |item| {
         match &item {
             // The one register is the cluster map, and a restored cluster has its own.
             Item::Object(key, ..) | Item::Outcome(key, _) if key.kind() == Some(register::KIND) => {}
+            // The horizon comes after the last read, and is what makes the copy pass for whole.
+            Item::Horizon(_) if had_setback() => {
+                written =
+                    Err(io::Error::other("the shard was erased here, or found damaged, while it was copied"));
+            }
             _ => written = writer.write(&item),
         }
         if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -156,5 +185,19 @@ impl Write for Chunks {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[test]
+fn a_copy_has_no_end_if_its_shard_has_had_a_setback() {
+    use trellis_storage::{SharedSimulatedDisk, SimulatedDisk, Sizes, StoreOptions};
+    let disk = Arc::new(SharedSimulatedDisk::new(SimulatedDisk::new(0)));
+    let store = ObjectStore::open_on(disk, StoreOptions { memory_bytes: 1 << 20 }, Sizes::USUAL).unwrap();
+    for had_setback in [false, true] {
+        let mut sent = Vec::new();
+        let written = write(&store, ShardId(0), &mut sent, || had_setback);
+        let to = trellis_backup::stream::Destination { shard: ShardId(0), shards: 1, regions: 1, index: 1 };
+        let read = trellis_backup::stream::read(&sent[..], to, |_| Ok(()));
+        assert_eq!((written.is_err(), read.is_err()), (had_setback, had_setback));
     }
 }

@@ -41,9 +41,9 @@ async fn copy(State(node): Shared, headers: HeaderMap, body: Bytes) -> Result<im
     let (shard, may_lack) = (order.shard, order.may_lack);
     let asked = headers.get(PATIENCE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
     let patience = asked.map_or(CATCH_UP_PATIENCE, Duration::from_millis).min(CATCH_UP_PATIENCE);
-    let lacks = copy::catch_up(&node, order, patience).await;
+    let copy::CaughtUp { lacks, setbacks } = copy::catch_up(&node, order, patience).await;
     let body = match lacks.len() <= may_lack {
-        true => Body::from_stream(copy::copy(node, shard).await?.map(Ok::<_, Infallible>)),
+        true => Body::from_stream(copy::copy(node, shard, setbacks).await?.map(Ok::<_, Infallible>)),
         false => Body::empty(),
     };
     Ok(([(LACKS_HEADER, serde_json::json!(lacks).to_string())], body))

@@ -15,6 +15,14 @@ impl<O: Object> Host<O> {
         open.map(|shard| Some((shard.replica.id, shard.reach()?))).collect()
     }
 
+    /// How often in this run the shard has been erased here, or found damaged. It rises before the store is changed for that.
+    ///
+    /// A shard that has since been refilled or repaired looks whole again, but rows that were read meanwhile may lack anything.
+    /// So a copy counts only if this is the same from before [`come_up_to`](Self::come_up_to) until after its last read.
+    pub fn setbacks(&self, id: ShardId) -> u64 {
+        self.shard(id).map_or(0, |shard| shard.replica.setbacks)
+    }
+
     /// Whether the shard is seated here and includes all of `reach`. If not, it works towards that.
     pub fn come_up_to(&mut self, id: ShardId, reach: &Reach) -> bool {
         self.with_seated(id, |shard, cx| shard.come_up_to(cx, reach)) == Some(true)

@@ -335,6 +335,7 @@ impl<O: Object> Shard<O> {
             && replica.has_handed_over()
         {
             replica.tenancy.presence = Presence::Erasing;
+            replica.setbacks += 1;
             replica.break_off_catch_up(cx);
             // A scan that is queued would find the store erased.
             replica.listings.clear();
@@ -353,6 +354,7 @@ impl<O: Object> Shard<O> {
         self.cache.clear(cx, self.replica.id);
         // The node asks for each watch only once, and the shard may come back while they last.
         self.replica.watched = old.watched;
+        self.replica.setbacks = old.setbacks;
         self.replica.checkpoints.start_at(old.checkpoints.generation + 1);
         self.replica.tenancy.presence = Presence::Gone;
         self.replica.place(cx, &old.tenancy.tenants);
@@ -499,6 +501,18 @@ mod tests {
         depart(&mut rig).unwrap();
         rig.shard.erased(&mut rig.cx);
         assert!(rig.replica().watched.contains(&key()));
+    }
+
+    /// A backup may be reading the store, and the shard may be back before it has finished.
+    #[test]
+    fn an_erasure_is_a_setback_from_before_the_store_changes_until_after_the_shard_is_back() {
+        let mut rig = departed();
+        assert_eq!(rig.replica().setbacks, 0, "to lose the seat takes nothing from the store");
+        depart(&mut rig).unwrap();
+        assert_eq!(rig.replica().setbacks, 1);
+        rig.place(passed(NEIGHBOUR, ME, SINCE + 1));
+        rig.shard.erased(&mut rig.cx);
+        assert_eq!((rig.replica().tenancy.seat, rig.replica().setbacks), (Some(Seat(0)), 1));
     }
 
     #[test]

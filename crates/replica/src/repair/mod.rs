@@ -434,6 +434,7 @@ impl Replica {
     /// Stops relying on anything that was begun while the replica took itself for whole.
     fn note_new_damage(&mut self, cx: &mut Context) {
         (self.damage.case, self.damage.is_accepted) = (None, false);
+        self.setbacks += 1;
         for (_, seen) in self.strays.to_vec() {
             self.damage.strays.join(&seen);
         }
@@ -798,4 +799,23 @@ fn a_leader_owes_no_entries_that_only_its_objects_have() {
         let wanted = Mark { index: 55, ..Mark::default() };
         assert_eq!(rig.shard.replica.is_owed_entries(&rig.cx, &wanted), is_owed);
     }
+}
+
+/// A backup may have read rows that the repair has since replaced.
+#[test]
+fn damage_is_a_setback_even_once_it_is_repaired() {
+    use crate::rig::{ME, Rig};
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    let keys = object_key(ShardId(0), b"a")..object_key(ShardId(0), b"z");
+    let hole = Hole { id: 1, table: Table::Objects, keys, fingerprints: None };
+    rig.shard.note_holes(&mut rig.cx, vec![hole.clone()]);
+    rig.shard.note_holes(&mut rig.cx, vec![hole]);
+    assert_eq!(rig.replica().setbacks, 1, "a hole that is met again is nothing new");
+    rig.wait(1);
+    let now = rig.cx.now();
+    rig.shard.set_holes(&mut rig.cx, Vec::new(), now);
+    rig.shard.tick_repair(&mut rig.cx);
+    assert_eq!((rig.replica().damage.exists(), rig.replica().setbacks), (false, 1));
+    rig.visit().doubt(true);
+    assert_eq!(rig.replica().setbacks, 2, "a peer's copy may replace the object");
 }
