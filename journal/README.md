@@ -164,6 +164,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A backup passed for whole though a majority had lost its disks](bug-backup-hides-a-lost-majority.md)
 - [A backup through a replaced machine passed for whole](bug-backup-through-a-replaced-machine.md)
 - [A backup passed for whole though it had read a shard that was being refilled](bug-backup-read-a-shard-that-came-back.md)
+- [A restore changed which regions a claim had not heard](bug-restore-changed-who-was-unheard.md)
 - [In a browser, a claim that had won was called refused](bug-browser-resent-a-refused-claim.md)
 - [Two libraries sent a credential without TLS](bug-credential-sent-in-clear.md)
 - [A `set` left an add that its own session had settled](bug-set-missed-a-settled-add.md)

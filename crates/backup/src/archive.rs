@@ -33,6 +33,8 @@ const SHARDS: &str = "shards";
 const MOST_SHARDS: u32 = 65_536;
 /// The sums of the most shards take a tenth of this.
 const MOST_SMALL_FILE_BYTES: u64 = 64 << 20;
+/// For a read whose rows are thrown away.
+const ANY_REGIONS: &[String] = &[String::new()];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -42,6 +44,9 @@ pub struct Manifest {
     pub cluster_id: String,
     #[serde(default)]
     pub founders: Vec<String>,
+    /// In the order of their seats, by which outcomes name them. Older builds did not record them.
+    #[serde(default)]
+    pub regions: Vec<String>,
     pub shards: u32,
     /// It holds all that was acknowledged before this, except perhaps by the regions in `unheard`.
     pub began_unix_seconds: u32,
@@ -97,7 +102,7 @@ impl Archive {
 
     /// Reads every shard just as a restore would.
     pub fn verify(&self, progress: Progress) -> Result<()> {
-        let verify = |shard| self.read(ShardId(shard), 1, |_| Ok(())).inspect(progress);
+        let verify = |shard| self.read(ShardId(shard), ANY_REGIONS, |_| Ok(())).inspect(progress);
         let found: Contents = (0..self.manifest.shards).into_par_iter().map(verify).sum::<Result<_>>()?;
         ensure!(
             found == self.manifest.contents,
@@ -106,18 +111,24 @@ impl Archive {
         Ok(())
     }
 
-    /// Gives `store` the rows of one shard, for a cluster of so many regions. They count only if it succeeds.
+    /// Gives `store` the rows of one shard, for a cluster of these regions. They count only if it succeeds.
     pub fn read(
         &self,
         shard: ShardId,
-        regions: usize,
+        regions: &[String],
         mut store: impl FnMut(Row) -> Result<()>,
     ) -> Result<Contents> {
         let name = file_of(shard);
         let path = self.folder.join(&name);
         // Any index above zero would do, so long as every node that restores this backup takes the same.
         let index = u64::from(self.manifest.began_unix_seconds) + 1;
-        let to = Destination { shard, shards: self.manifest.shards, regions, index };
+        let to = Destination {
+            shard,
+            shards: self.manifest.shards,
+            old_regions: &self.manifest.regions,
+            regions,
+            index,
+        };
         let mut failed_store = None;
         let store = |row| store(row).map_err(|error| failed_store = Some(error)).ok().context("not stored");
         let read = read_file(&path, to, store).and_then(|(sum, contents)| {
@@ -147,7 +158,8 @@ impl Draft {
         let mut file = File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
         io::copy(&mut input, &mut file)?;
         file.sync_all()?;
-        read_file(&path, Destination { shard, shards, regions: 1, index: 1 }, |_| Ok(()))
+        let to = Destination { shard, shards, old_regions: &[], regions: ANY_REGIONS, index: 1 };
+        read_file(&path, to, |_| Ok(()))
     }
 
     /// `sums` are in the order of the shards.

@@ -36,6 +36,13 @@ pub struct Survey {
     /// The shards whose reaches take in all that its seat has promised. In the others its disk may be empty or old.
     pub settled: BTreeSet<ShardId>,
     pub reaches: Vec<(ShardId, Reach)>,
+    /// In the order of their seats. The survey of an older build ends before this field.
+    #[serde(deserialize_with = "unless_ended")]
+    pub regions: Vec<String>,
+}
+
+fn unless_ended<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Vec<String>, D::Error> {
+    Ok(Vec::deserialize(input).unwrap_or_default())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,4 +51,12 @@ pub struct CopyOrder {
     pub reaches: Vec<(NodeId, Reach)>,
     /// How many nodes' reaches the copy may fall short of.
     pub may_lack: usize,
+}
+
+#[test]
+fn the_survey_of_an_older_build_has_no_regions() {
+    let older = ("shop", "id", vec!["west-1"], NodeId(0), "west-1", 1u32, [0u8; 4]);
+    let read = |bytes: Vec<u8>| postcard::from_bytes::<Survey>(&bytes).unwrap().regions;
+    assert!(read(postcard::to_stdvec(&older).unwrap()).is_empty());
+    assert_eq!(read(postcard::to_stdvec(&(older, vec!["west"])).unwrap()), ["west"]);
 }

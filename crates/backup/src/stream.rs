@@ -6,9 +6,9 @@ use std::io::{self, BufWriter, Read, Write};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{AnyObject, Key, Seen};
-use trellis_replica::ShardId;
 use trellis_replica::backup::{Founding, Item};
 use trellis_replica::store::Row;
+use trellis_replica::{Seat, Seats, ShardId};
 
 const COMPRESSION_LEVEL: i32 = 1;
 /// Holds the decompressor to a few megabytes, whatever a file asks for.
@@ -58,12 +58,26 @@ impl<W: Write> Writer<W> {
 
 /// Which shard a stream must be of, and what it is to become.
 #[derive(Clone, Copy)]
-pub struct Destination {
+pub struct Destination<'a> {
     pub shard: ShardId,
     pub shards: u32,
-    pub regions: usize,
+    /// Of the cluster that was backed up, in the order of their seats. Empty if the backup does not say.
+    pub old_regions: &'a [String],
+    pub regions: &'a [String],
     /// Where the new Raft log starts.
     pub index: u64,
+}
+
+impl Destination<'_> {
+    /// The seats that those regions have in the new cluster. If one has none, all count as unheard: to name no region
+    /// would tell a client that the operation had seen every edit.
+    fn reseat(&self, unheard: Seats) -> Seats {
+        let new_seat = |old: Seat| {
+            let name = self.old_regions.get(old.index())?;
+            self.regions.iter().position(|it| it == name).map(|at| Seat(at as u8))
+        };
+        unheard.iter().map(new_seat).collect::<Option<_>>().unwrap_or(Seats::first(self.regions.len()))
+    }
 }
 
 /// Checks every item, and gives `store` the rows of a restored shard. Only the last of them makes it a shard.
@@ -72,13 +86,16 @@ pub fn read(input: impl Read, to: Destination, mut store: impl FnMut(Row) -> Res
     input.window_log_max(MOST_WINDOW_LOG)?;
     let mut input = io::BufReader::new(input);
     let mut founding =
-        Founding { shard: to.shard, regions: to.regions, index: to.index, have: Seen::default() };
+        Founding { shard: to.shard, regions: to.regions.len(), index: to.index, have: Seen::default() };
     let (mut contents, mut bytes) = (Contents::default(), Vec::new());
     let belongs = |key: &Key| {
         key.as_bytes().len() <= MOST_KEY_BYTES && trellis_api::shard_of(key.name(), to.shards) == to.shard.0
     };
     loop {
-        let item = next_item(&mut input, &mut bytes)?;
+        let mut item = next_item(&mut input, &mut bytes)?;
+        if let Item::Outcome(_, kept) = &mut item {
+            kept.outcome.unheard = to.reseat(kept.outcome.unheard);
+        }
         let is_last = matches!(item, Item::Horizon(_));
         match &item {
             Item::Object(key, ..) | Item::Outcome(key, _) if !belongs(key) => bail!("it is of another shard"),
@@ -104,4 +121,49 @@ fn next_item<'a>(input: &mut impl Read, bytes: &'a mut Vec<u8>) -> Result<Item<'
     bytes.clear();
     ensure!(input.take(length.into()).read_to_end(bytes)? == length as usize, "it ends too soon");
     postcard::from_bytes(bytes).context("an item cannot be read")
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_replica::{Outcome, RequestId};
+
+    use super::*;
+
+    /// The rows of a shard whose one outcome has not heard these seats, when it is restored from and to such regions.
+    fn restored(unheard: &[u8], old_regions: &str, regions: &str) -> Vec<Row> {
+        let (id, unheard) = (RequestId([1; 16]), unheard.iter().copied().map(Seat).collect());
+        let outcome =
+            Outcome { id, fingerprint: 0, position: 1, stamp: 0, unheard, bytes: Default::default() };
+        let kept = postcard::from_bytes(&postcard::to_stdvec(&(0u64, outcome)).unwrap()).unwrap();
+        let mut writer = Writer::new(Vec::new()).unwrap();
+        writer.write(&Item::Outcome(Key::new('l', "home"), kept)).unwrap();
+        writer.write(&Item::Horizon(Default::default())).unwrap();
+        let [old_regions, regions] =
+            &[old_regions, regions].map(|names| Vec::from_iter(names.split_whitespace().map(String::from)));
+        let to = Destination { shard: ShardId(0), shards: 1, old_regions, regions, index: 1 };
+        let mut rows = Vec::new();
+        let store = |row| {
+            rows.push(row);
+            Ok(())
+        };
+        read(&writer.finish().unwrap()[..], to, store).unwrap();
+        rows
+    }
+
+    #[test]
+    fn a_restored_outcome_names_its_unheard_regions_or_else_all() {
+        const NEW: &str = "west north east";
+        let cases: [(&str, &[u8], &[u8]); 6] = [
+            ("west central north south east", &[4], &[2]),
+            ("east north west", &[0, 1], &[1, 2]),
+            ("west central north south east", &[0, 3], &[0, 1, 2]),
+            ("west central north south east", &[], &[]),
+            ("", &[1], &[0, 1, 2]),
+            ("", &[], &[]),
+        ];
+        for (old, unheard, wanted) in cases {
+            assert_eq!(restored(unheard, old, NEW), restored(wanted, NEW, NEW), "{unheard:?} of {old:?}");
+        }
+        assert_ne!(restored(&[1], NEW, NEW), restored(&[0, 1, 2], NEW, NEW));
+    }
 }

@@ -75,7 +75,7 @@ pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manife
     let first = &nodes[0].survey;
     let (cluster, cluster_id, founders) =
         (first.cluster.clone(), first.cluster_id.clone(), first.founders.clone());
-    let shards = first.shards;
+    let (shards, regions) = (first.shards, first.regions.clone());
     let http = Http::new(source.access, COPY_PATIENCE)?;
     let (draft, surveyed_at) = (Draft::create(folder)?, Instant::now());
     let copier = Copier { source, http, nodes, draft, surveyed_at, falls_short: AtomicBool::new(false) };
@@ -95,6 +95,7 @@ pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manife
         cluster,
         cluster_id,
         founders,
+        regions,
         shards,
         began_unix_seconds,
         unheard,

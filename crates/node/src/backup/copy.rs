@@ -78,6 +78,7 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
         seated: map.shard_ids().filter(|shard| map.is_seated(node.id, *shard)).collect(),
         settled,
         reaches,
+        regions: map.regions.clone(),
     })
 }
 
@@ -196,7 +197,13 @@ fn a_copy_has_no_end_if_its_shard_has_had_a_setback() {
     for had_setback in [false, true] {
         let mut sent = Vec::new();
         let written = write(&store, ShardId(0), &mut sent, || had_setback);
-        let to = trellis_backup::stream::Destination { shard: ShardId(0), shards: 1, regions: 1, index: 1 };
+        let to = trellis_backup::stream::Destination {
+            shard: ShardId(0),
+            shards: 1,
+            old_regions: &[],
+            regions: &["west".into()],
+            index: 1,
+        };
         let read = trellis_backup::stream::read(&sent[..], to, |_| Ok(()));
         assert_eq!((written.is_err(), read.is_err()), (had_setback, had_setback));
     }

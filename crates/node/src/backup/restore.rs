@@ -27,7 +27,7 @@ pub struct Restore<'a> {
     archive: &'a Archive,
     data: PathBuf,
     identity: Identity,
-    regions: usize,
+    regions: Vec<String>,
     shape: Shape,
     backup: BackupId,
     pub shards: Vec<ShardId>,
@@ -53,7 +53,7 @@ impl<'a> Restore<'a> {
             archive,
             data: config.data.clone(),
             identity: Identity { cluster: config.cluster.clone(), node: config.name.clone() },
-            regions: map.regions.len(),
+            regions: map.regions.clone(),
             backup: BackupId {
                 cluster: manifest
                     .cluster_id
@@ -87,7 +87,7 @@ impl<'a> Restore<'a> {
 
     fn write_shard(&self, store: &ObjectStore, shard: ShardId, progress: Progress) -> Result<()> {
         let (mut rows, mut bytes) = (Vec::new(), 0);
-        let contents = self.archive.read(shard, self.regions, |row| {
+        let contents = self.archive.read(shard, &self.regions, |row| {
             if bytes >= WRITE_BYTES {
                 store.write(std::mem::take(&mut rows))?;
                 bytes = 0;
