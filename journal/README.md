@@ -86,7 +86,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A node that waits to enter its cluster relays nothing](bug-waiting-node-relays-nothing.md)
 - [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)
 - [An edit that had been salvaged passed for lost after a second hole](bug-salvaged-edit-passed-for-lost.md)
-- [Edits that had been salvaged out of order looked like a gap](bug-salvaged-edits-out-of-order.md)
 - [A loss goes unreported if rot takes the edit's row, the base and the log](bug-loss-without-a-trace.md)
 - [A link that had flapped gave way to a route that carried only heartbeats](bug-flapped-link-yields-to-a-blocked-way-round.md)
 - [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
@@ -243,6 +242,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Restarts during a restore stopped its shards](bug-restarts-stopped-a-restore.md)
 - [A Rust watch that was cancelled often never showed a list](bug-rust-watch-cancelled-often.md)
 - [A Rust watch stayed on a dead connection](bug-rust-watch-on-a-dead-connection.md)
+- [Edits that had been salvaged out of order looked like a gap](bug-salvaged-edits-out-of-order.md)
 - [A full queue or a slow link defeated an exchange in the same way at every try](bug-same-shards-lost-every-round.md)
 - [A session was called lost while a held claim had its edit](bug-session-lost-while-its-edit-is-held.md)
 - [A session waited for ever for a node that had left](bug-session-waited-for-a-node-that-had-left.md)

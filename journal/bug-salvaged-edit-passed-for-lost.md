@@ -41,7 +41,7 @@ The log is alike in both cases, since it names only each list's last edit. To te
 Both open stories then pass, and the true loss is still told. But both fail again once the salvaged list has two edits instead of one, since a list's progress has only the last. Under load that is the usual case.
 It also delays every true report. A whole fix needs a lasting record of each salvaged edit at the peers, which is a change of the protocol.
 
-There is [a third way](bug-salvaged-edits-out-of-order.md).
+A third way [is fixed](bug-salvaged-edits-out-of-order.md).
 
 ## Test
 

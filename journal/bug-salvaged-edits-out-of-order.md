@@ -1,6 +1,6 @@
 # Edits that had been salvaged out of order looked like a gap
 
-Status: open. A fix passed its tests, too late for anyone else to try to break it.
+Status: fixed.
 
 ## How it showed
 
@@ -19,18 +19,21 @@ The first three runs printed nothing of the kind, so what they met is not known.
 A start takes a leap in its own edits' numbers, among the records that it salvages, for a gap. But an edit that is salvaged is logged again when its list takes it, and that goes list by list: 24, 25, 28, 30, 26, 27, 29.
 If a later start had to salvage those records, it saw gaps at 27 and 29. No peer's progress counts a salvaged edit, so they were noted as lost.
 
-## Attempts
+## Fix
 
-Once the log is read, each gap can move back past the edits that the log does have. It then ends only if the node's own progress, or a peer's, counts the edit that it has come to, or if there is none.
-With that, both stories below came true, and so did 3,240 seeds of the simulator. It is not in this build.
+Once the log is read, each gap moves back past the edits that the log does have (`narrow_gaps` in `disk/salvage.rs`). It ends only if the node's own progress, or a peer's, counts the edit that it has come to, or if there is none.
+So every edit that a gap no longer stands for is either in the log or counted, and a gap never moves past an edit that the log lacks.
+
+A false report can still come if the edit that the gap stops at was itself salvaged, and is no longer in the log. That is [the open bug](bug-salvaged-edit-passed-for-lost.md).
 
 **Tried first, and dropped:** closing a gap once the log had shown all the edits between its two records. That hid a true loss before the first of those records, [of which a rotten base had known](bug-loss-without-a-trace.md#a-gap-that-only-the-base-knew).
 
 ## Test
 
-In `crates/sim/tests/bugs/logs.rs`: `known_issue_salvaged_edits_are_called_lost_if_they_were_logged_out_of_order`.
+In `crates/sim/tests/bugs/logs.rs`: `a_backup_is_whole_though_salvaged_edits_were_logged_out_of_order`.
 `a_backup_is_not_whole_over_a_lost_edit_before_those_that_were_logged_out_of_order` is the story that failed with the first attempt.
+In `disk/salvage.rs`: `a_gap_moves_back_to_the_last_edit_that_the_log_lacks`.
 
 ## Cost
 
-Nothing was changed, so none.
+No format changed. A start after damage keeps the number of each of its own salvaged edits in memory until the log is read.

@@ -12,7 +12,7 @@
 //! Until then those edits are acknowledged but in no object. So an object that is asked for goes first, and this replica
 //! does not pass for heard on it meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -105,6 +105,8 @@ pub struct Salvage {
     /// The last dot of each stretch of this node's edits that the log skips, until the peers have said whether they have it.
     /// Checkpoints keep them, since the log that showed them is then let go.
     pub(super) gaps: Vec<Dot>,
+    /// Start-up: this node's edits that have been salvaged from the log.
+    own_salvaged: BTreeSet<Dot>,
 }
 
 impl Salvage {
@@ -321,13 +323,30 @@ impl Replica {
         if node_of(dot.origin) != cx.settings.node || dot.origin.is_shadow() {
             return;
         }
-        let Salvage { own_edits, gaps, .. } = &mut self.checkpoints.salvage;
+        let Salvage { own_edits, gaps, own_salvaged, .. } = &mut self.checkpoints.salvage;
+        own_salvaged.insert(dot);
         let last = own_edits.get(dot.origin).max(self.streams.next_of(dot.origin).number - 1);
         // If the base is lost, the edits before the log's first are in rows, and their repair tells what is lost.
         if dot.number > last.saturating_add(1) && (last > 0 || !self.damage.exists()) {
             gaps.push(Dot { number: dot.number - 1, ..dot });
         }
         own_edits.add(dot);
+    }
+
+    /// Start-up, once the log is read. Edits that an earlier start has salvaged were logged again object by object, so the
+    /// log may have what it seemed to skip. Each gap moves back to the last edit that the log does lack.
+    pub fn narrow_gaps(&mut self) {
+        let Salvage { gaps, own_salvaged, .. } = &mut self.checkpoints.salvage;
+        let mut last_lacked = BTreeMap::<Dot, Dot>::new();
+        for dot in std::mem::take(own_salvaged) {
+            let before = Dot { number: dot.number.saturating_sub(1), ..dot };
+            last_lacked.insert(dot, last_lacked.get(&before).copied().unwrap_or(before));
+        }
+        gaps.retain_mut(|gap| {
+            let Some(lacked) = last_lacked.get(gap) else { return true };
+            *gap = *lacked;
+            gap.number >= self.streams.next_of(gap.origin).number
+        });
     }
 
     /// A store that was removed or put back has no hole to repair. Only the log tells which edits a later one had.
@@ -699,6 +718,24 @@ mod tests {
             replica.note_log_gone();
             replica.weigh_hole(next_record);
             assert_eq!(replica.standing.disk.founded, is_founded, "{next_record:?}");
+        }
+    }
+
+    #[test]
+    fn a_gap_moves_back_to_the_last_edit_that_the_log_lacks() {
+        let origin = edits(ME, 1).iter().next().unwrap().origin;
+        let dots = |numbers: &[u64]| Vec::from_iter(numbers.iter().map(|it| Dot { origin, number: *it }));
+        for (logged, gaps) in [
+            (&[1, 4, 6, 2, 3, 5][..], &[][..]),
+            (&[1, 4, 6, 3, 5], &[2, 2]),
+            (&[1, 4, 6, 2, 5], &[3, 3]),
+            (&[1, 4, 6, 2, 3], &[5]),
+            (&[2, 4, 3], &[1, 1]),
+        ] {
+            let mut rig = Rig::new(Tenant::founder(ME));
+            dots(logged).into_iter().for_each(|dot| rig.shard.replica.look_for_gap(&rig.cx, dot));
+            rig.replica().narrow_gaps();
+            assert_eq!(rig.replica().checkpoints.salvage.gaps, dots(gaps), "{logged:?}");
         }
     }
 

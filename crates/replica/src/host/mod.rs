@@ -207,7 +207,10 @@ impl<O: Object> Host<O> {
         if tenants.iter().any(|tenant| tenant.node == me || tenant.successor == Some(me)) {
             self.create(id);
         }
-        self.with(id, |shard, cx| shard.replica.place(cx, tenants));
+        self.with(id, |shard, cx| {
+            shard.replica.narrow_gaps();
+            shard.replica.place(cx, tenants)
+        });
     }
 
     pub fn set_clock(&mut self, clock: Clock) {

@@ -335,8 +335,7 @@ const APPLES_LOST: &str = "cut west\nann@west add apples 1 -> ok\nwait 200";
 const LOSS_IS_TOLD: &str = "backup falls short\naccept-loss west central north south east\nwait 100\nbackup";
 
 #[test]
-#[should_panic(expected = "the backup is not whole")]
-fn known_issue_salvaged_edits_are_called_lost_if_they_were_logged_out_of_order() {
+fn a_backup_is_whole_though_salvaged_edits_were_logged_out_of_order() {
     let then = "bob@east:1 read -> eggs 6, figs 2\ncat@east:2 read -> ham 1, jam 1\nbackup";
     with_salvaged_edits_and_no_base(APPLES_SPREAD, 2, "", then);
 }
