@@ -1,6 +1,6 @@
 # A session was called lost while a seat's next tenant had its edit
 
-Status: open. No fix has been tried.
+Status: fixed. A last copy at a seat's earlier tenant is [open](#what-is-open).
 
 ## How it showed
 
@@ -8,16 +8,34 @@ The simulator found it, with seed 6048716 on `823a3cc`. A node was rolled back, 
 
 ## Cause
 
-The last copy was at a node that was copying the shard, in order to take over a seat. Only the seats' tenants are asked. The tenant got the edit from that node just after it had answered.
+The last copy was at a successor: a node that was copying the shard, in order to take over a seat. It gets the live changes, but only the seats' tenants were asked. The tenant got the edit from that node just after it had answered.
 
 ## Fix
 
-None. Asking a seat's successor too is the likely one.
+Just before a replica would say `session_lost`, it fetches the list from each successor too (`may_be_at_a_successor` in `spread/lost.rs`). If one has the edit, its answer brings it, and the request is served.
+If one is out of reach or silent, or has changes of that origin waiting, the answer is `behind` or `session_unreachable`. A node that took over its seat after the earlier tenant had answered is asked as well.
+
+The step is taken only where the answer was `session_lost`, and sends nothing unless the shard is moving or has just moved.
+
+## What is open
+
+A seat's earlier tenant is asked, but not waited for. If it is out of reach, and has the last copy of an edit that another node took, the session is called lost. The edit merges when that node returns.
+A developer found this with a story, while looking for siblings. No fix was tried. Waiting for it would leave every lost session of its shards at `behind` until that node returns or is declared destroyed.
+
+By the code, a replica whose map does not yet name a successor does not ask it either. No story shows that.
 
 ## Test
 
-`known_issue_a_session_is_called_lost_if_only_a_seats_next_tenant_has_its_edit` replays the seed. It has no story yet.
+In `crates/sim/tests/bugs/moving.rs`. These four got `session_lost` without the fix:
+
+- `a_session_is_not_lost_if_only_a_seats_successor_has_its_edit`
+- `a_session_is_not_lost_while_a_seats_successor_is_silent`
+- `a_session_is_not_lost_while_its_edit_waits_for_another_at_a_seats_successor`
+- `a_session_is_not_lost_if_a_seats_successor_takes_over_while_the_seats_are_asked`
+
+`a_lost_session_need_not_wait_for_the_end_of_a_move` shows that a true loss is still told. The stories replace the test that replayed the seed, which now passes.
+`known_issue_a_session_is_called_lost_if_only_a_replaced_node_out_of_reach_has_its_edit` shows what is open.
 
 ## Cost
 
-None.
+No format or message changed. While a shard moves, `session_lost` takes one more round trip. While its successor does not answer, a lost session gets `behind` instead, until that node is back or the move is called off.

@@ -25,12 +25,6 @@ fn replay(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "a session was called lost, though a replica has all its edits")]
-fn known_issue_a_session_is_called_lost_if_only_a_seats_next_tenant_has_its_edit() {
-    replay(6_048_716);
-}
-
-#[test]
 #[should_panic(expected = "`behind`, but no token was sent")]
 fn known_issue_a_sound_disk_refuses_a_read_after_restarts_beside_a_lost_store() {
     replay(6_039_507);

@@ -15,6 +15,7 @@ use trellis_mesh::{Lane, NodeId};
 use super::backlog::{Answer, MergedCopy};
 use super::baseline::BaselineId;
 use super::history::Run;
+use super::lost::SuccessorAnswers;
 use crate::disk::record::Record;
 use crate::host::paging::Topic;
 use crate::message::Message;
@@ -26,8 +27,8 @@ use crate::repair::lineage::lineage_of;
 use crate::{Frontier, IdTimes, MAX_COUNT, Seat, Seats};
 
 /// However many requests wait on an object, it is fetched at most this often.
-const PACE: Duration = Duration::from_millis(20);
-const ASK_AGAIN: Duration = Duration::from_millis(250);
+pub(super) const PACE: Duration = Duration::from_millis(20);
+pub(super) const ASK_AGAIN: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Echo {
@@ -152,6 +153,7 @@ pub struct Fetching {
     pub waiting_origins: Vec<(Seat, Origin)>,
     /// Those whose last answers spoke of [pending edits](Caveats::has_pending).
     pub with_pending: Seats,
+    pub successors: SuccessorAnswers,
     wanted: Seats,
     /// An ordered operation or a session waits for one of those.
     is_urgent: bool,
@@ -400,6 +402,11 @@ impl<O: Object> Visit<'_, O> {
                 fetching.waiting_origins.extend(waiting_origins.into_iter().map(|origin| (seat, origin)));
             }
             self.note_for_retiring(seat, echo.sent, fetched.turn, &fetched.seen);
+        } else if let Some(busy) = &mut self.slot.busy
+            && self.replica.tenancy.is_successor(from)
+            && !(fetched.is_partial || has_pending || salvaging.is_some())
+        {
+            busy.fetching.successors.note(from, echo.sent, waiting_origins);
         }
         self.replica.catch_up.note_merged_from(from, &fetched);
         if changed {

@@ -1,18 +1,20 @@
 //! Telling a session that is lost from one that is only out of reach.
 //!
-//! An edit is lost if every seat lacks it, and the disk that took it is known to be gone. An operator may say so,
-//! or its node may answer from another disk, or may have handed over and left without it. A node that was only replaced may yet come back with the edit.
+//! An edit is lost if every seat and successor lacks it, and the disk that took it is known to be gone. An operator
+//! may say so, or its node may answer from another disk, or may have handed over and left without it. A node that was only
+//! replaced may yet come back with the edit.
 //!
 //! A turn is lost if an operator has given it up with most of the shard's disks. The shard then uses those turns again, so
 //! a token can be ahead of its object for good.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::iter::once;
 use std::time::Duration;
 
 use trellis_lattice::{Dot, Object, Origin};
 use trellis_mesh::{Lane, NodeId};
 
+use super::fetch::{ASK_AGAIN, PACE};
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -37,6 +39,30 @@ impl EndedOrigins {
 
     fn since(&self, origin: Origin) -> Option<Duration> {
         self.0.iter().find(|(known, _)| *known == origin).map(|(_, at)| *at)
+    }
+}
+
+/// What the nodes that are about to take over a seat have said of one object.
+#[derive(Default)]
+pub struct SuccessorAnswers {
+    asked: Option<Duration>,
+    /// When the question was sent that each has last answered in full, and the origins whose changes waited there.
+    answers: BTreeMap<NodeId, (Duration, Vec<Origin>)>,
+}
+
+impl SuccessorAnswers {
+    pub fn note(&mut self, node: NodeId, sent: Duration, waiting_origins: Vec<Origin>) {
+        if !self.has_answered(node, sent) {
+            self.answers.insert(node, (sent, waiting_origins));
+        }
+    }
+
+    fn has_answered(&self, node: NodeId, since: Duration) -> bool {
+        self.answers.get(&node).is_some_and(|(sent, _)| *sent >= since)
+    }
+
+    fn has_waiting(&self, origin: Origin, since: Duration) -> bool {
+        self.answers.values().any(|(sent, waiting)| *sent >= since && waiting.contains(&origin))
     }
 }
 
@@ -75,15 +101,13 @@ impl<O: Object> Visit<'_, O> {
                 || self.replica.disowned.since(origin).is_some_and(|at| at <= caller.arrived)
                 || self.had_departed(node_of(origin), caller.arrived)
             {
-                if self.replica.ended.since(origin).is_none() {
+                let Some(ended) = self.replica.ended.since(origin) else {
                     self.replica.ended.note(origin, self.cx.now());
                     return self.seek_session(caller, out_of_reach);
-                }
-                return Some(if self.may_wait_somewhere(origin) {
-                    out_of_reach
-                } else {
-                    Refusal::SessionLost
-                });
+                };
+                let may_come = self.may_wait_somewhere(origin)
+                    || self.may_be_at_a_successor(caller, origin, ended.max(caller.arrived))?;
+                return Some(if may_come { out_of_reach } else { Refusal::SessionLost });
             }
             if self.replica.tenancy.seat_of(node_of(origin)).is_none() {
                 // It may be no neighbour any more, so nothing is known of its health.
@@ -92,6 +116,32 @@ impl<O: Object> Visit<'_, O> {
             }
         }
         Some(out_of_reach)
+    }
+
+    /// A successor gets the live changes, so it may have an edit's last copy. Its answer brings that. One that has just
+    /// taken its seat must answer too, if the seat's answer was its predecessor's. None while an answer is awaited.
+    fn may_be_at_a_successor(&mut self, caller: &Caller, origin: Origin, since: Duration) -> Option<bool> {
+        let fetching = &self.slot.busy().fetching;
+        let is_heard = |node: &NodeId| {
+            *node == self.cx.settings.node
+                || fetching.successors.has_answered(*node, since)
+                || fetching.whole_lives_since(since).any(|life| node_of(life) == *node)
+        };
+        let unheard: Vec<_> = self.replica.tenancy.listeners().filter(|node| !is_heard(node)).collect();
+        if unheard.is_empty() {
+            return Some(fetching.successors.has_waiting(origin, since));
+        }
+        let is_due = |asked| self.cx.since(asked) >= if asked < since { PACE } else { ASK_AGAIN };
+        let is_due = fetching.successors.asked.is_none_or(is_due);
+        if self.has_waited_for_peers(caller) || unheard.iter().any(|node| !self.cx.reaches(*node)) {
+            return Some(true);
+        }
+        if is_due {
+            self.slot.busy().fetching.successors.asked = Some(self.cx.now());
+            let fetch = self.fetch(false, Lane::Order);
+            self.replica.send_all(self.cx, unheard.into_iter(), Lane::Order, &fetch);
+        }
+        None
     }
 
     fn may_wait_somewhere(&mut self, origin: Origin) -> bool {

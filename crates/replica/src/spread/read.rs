@@ -198,7 +198,7 @@ impl<O: Object> Visit<'_, O> {
         self.cx.is_greeting() && self.replica.peers_in_reach(self.cx) != self.replica.tenancy.others()
     }
 
-    fn has_waited_for_peers(&self, caller: &Caller) -> bool {
+    pub(super) fn has_waited_for_peers(&self, caller: &Caller) -> bool {
         let patience = PATIENCE + self.replica.round_trip(self.cx, self.replica.peers_in_reach(self.cx));
         self.cx.now() >= caller.deadline().min(caller.arrived + patience)
     }
