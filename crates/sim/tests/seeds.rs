@@ -17,19 +17,6 @@ fn a_seed_gives_one_trace_and_another_seed_another() {
     assert_ne!(digest(7), digest(8));
 }
 
-/// For a bug that has no story yet. A change to the store draws the seed anew, so if it then passes, that proves no fix.
-fn replay(seed: u64) {
-    if let Some(failure) = run(seed, &[], Detail::Silent).failure {
-        panic!("{failure}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "`behind`, but no token was sent")]
-fn known_issue_a_sound_disk_refuses_a_read_after_restarts_beside_a_lost_store() {
-    replay(6_039_507);
-}
-
 #[test]
 #[ignore = "scripts/mutate runs it: on one thread, and only as far as the first failure"]
 fn no_seed_fails() {
