@@ -1,6 +1,6 @@
 # A sound heir refused reads after a restart beside a damaged peer
 
-Status: open. No fix has been tried.
+Status: fixed for one restart. [After two it is open](bug-sound-disk-refused-a-read.md#what-is-open), as for a founder.
 
 ## How it showed
 
@@ -9,11 +9,17 @@ That node had just taken over its seat, and then restarted. Of the other two reg
 
 ## Cause
 
-An heir that has not been a full member [cannot tell itself from an emptied disk](holes-in-logs.md) once it has restarted. If it hears of a hole in some log, it may have been filled from that peer, and so lack a claim that it once showed.
-It refuses until a peer without such a doubt has answered (`may_have_shown_more` in `spread/read.rs`). The refusal is meant, but a restarted replica with a sound disk is promised to answer `unverified`, so the checker objects.
+An heir that had not been a full member [could not tell itself from an emptied disk](holes-in-logs.md) once it had restarted. If it heard of a hole in some log, it might have been filled from that peer, and so lack a claim that it once showed.
+It refused until a peer without such a doubt had answered (`may_have_shown_more` in `spread/read.rs`). But a restarted replica with a sound disk is promised to answer `unverified`.
 
-To answer would take a sign on the disk that it is the heir's first and only one. Without that, an emptied disk could show a list without a claim that was won.
+## Fix
+
+Until the heir has settled, the map names the files that the seat passed to. On those it now answers, [as a founder does on its own](bug-sound-disk-refused-a-read.md#fix).
 
 ## Test
 
-`known_issue_a_sound_heir_that_restarts_beside_a_damaged_peer_shows_no_list` in `crates/sim/tests/bugs/moving.rs`. Without the hole, the same story shows the list.
+`a_sound_heir_that_restarts_beside_a_damaged_peer_shows_its_copy` in `crates/sim/tests/bugs/moving.rs` fails without the fix.
+
+## Cost
+
+[As for a founder](bug-sound-disk-refused-a-read.md#cost): an old snapshot of those files answers `unverified` too.

@@ -1,6 +1,6 @@
 # A sound disk refused a read after restarts
 
-Status: open.
+Status: fixed for one restart. After two it is open.
 
 ## How it showed
 
@@ -10,16 +10,27 @@ The simulator found it, with seed 6039507 on `823a3cc`. One node had lost its st
 
 The node was a founder behind a bad link. It had copied the shard's lists, but its Raft log had never caught up, so it had not been a full member.
 A disk that was emptied and then refilled looks the same, and may lack a claim that it once showed if its source had a hole in its log. So such a replica
-refuses reads that it cannot verify, once it has heard of a damaged log (`may_have_shown_more` in `spread/read.rs`). [An heir's refusals](bug-restarted-heir-refused-reads.md) have the same cause.
+refused reads that it could not verify, once it had heard of a damaged log (`may_have_shown_more` in `spread/read.rs`). [An heir's refusals](bug-restarted-heir-refused-reads.md) have the same cause.
 
 ## Fix
 
-None was tried.
+A disk that is known not to have been emptied answers `unverified`, as a full member's does (`has_all_it_showed` in `life/rejoin.rs`). The signs for that were there already.
+A founder's folder, or a restore's, says that the cluster began on it, and the map names the files that a seat passed to. Besides, the log must have no hole, and no life of the node on another disk may be known.
+
+Only this one refusal changes. What counts as verified, and what the replica tells its peers, is as before. The same disk, had it started out of the damaged peer's reach, would have answered `unverified` too.
+
+## What is open
+
+A node that has restarted, rejoined and restarted again, all before its Raft log first caught up, no longer knows that all its lives ran on one disk. It still refuses, and so does a copy of a folder, or a refilled one.
+
+It would do to ask only for the folder's sign. But that stays if just `log` and `store` are deleted, and such a disk could then show a list without a claim that it had shown before. So that was not built.
 
 ## Test
 
-`known_issue_a_sound_disk_refuses_a_read_after_restarts_beside_a_lost_store` in `crates/sim/tests/bugs/disks.rs`.
+In `crates/sim/tests/bugs/disks.rs`, `a_sound_founder_that_restarts_beside_a_lost_store_shows_its_copy` fails without the fix. `a_refilled_disk_beside_a_lost_store_shows_no_unverified_list` keeps the refusal that is meant, and
+`known_issue_a_sound_founder_that_restarts_twice_beside_a_lost_store_shows_no_list` shows what is open. `only_the_disk_that_a_seat_began_on_has_all_it_showed` tries each sign.
+With the fix, seed 6039507 ran as before up to its refused reads, and was clean.
 
 ## Cost
 
-None.
+A snapshot of such a disk has the same signs. If one is put back, and no peer in reach knows better, it now shows its old lists as `unverified` where it refused. Any other old disk does that too, and a token still holds. No format changes.

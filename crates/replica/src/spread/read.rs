@@ -83,8 +83,8 @@ impl<O: Object> Visit<'_, O> {
         }
         let unverified = !self.bring_up_to_date(caller)?;
         // A disk that may be old is shown, and marked. One that is known to lack records would pass a list off as new.
-        // An heir that has only heard of others' damage has lost nothing, and is merely old.
-        let may_have_shown_more = self.replica.may_be_set_back() && !self.replica.tenancy.is_first_run;
+        // A founder or an heir that has only heard of others' damage has lost nothing, and is merely old.
+        let may_have_shown_more = self.replica.may_be_set_back() && !self.replica.has_all_it_showed(self.cx);
         if unverified && (has_lost_state || may_have_shown_more) {
             return Some(Answer::Refused(Refusal::Behind));
         }
