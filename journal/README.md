@@ -111,6 +111,12 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
 - [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
 - [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
+- [A removed add came back with a disk that had been declared destroyed](bug-removed-add-returned-with-a-destroyed-disk.md)
+- [A writer that stopped sending ids was taken to have a gap](bug-writer-that-dropped-its-ids.md)
+- [The fresh token of a lookup was called too old](bug-fresh-token-of-a-lookup.md)
+- [A claim under another's id was told `won`](bug-reused-id-was-told-won.md)
+- [A list's stamps stayed in the future after the clocks were put right](bug-stamps-stay-in-the-future.md)
+- [A node that has only other shards relays nothing](bug-node-of-other-shards-relays-nothing.md)
 - [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [A replayed claim let the `remove` after it take a later add](bug-replay-widened-a-remove.md)

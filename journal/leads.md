@@ -11,16 +11,11 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 - A decided offer that only a lagging replica still holds is refuted by the witnesses that have released it, and so is given up in an accepted loss.
 - After an accepted loss, a repeated claim can answer `lost` though that shopper's claim survived.
 - Each repeated request for a log in an accepted loss encodes the whole log again. That was not tried with many shards, large logs or thin links.
-- A list's stamps stay in the future after wrong clocks are put right.
-- `id_reused` for an ordered operation rests on a fingerprint of 32 bits.
 
 ## Edits
 
-- A removal that waits for a destroyed node's edit is forgotten, so the item may return if that disk turns up.
 - A collection keeps adds for standing decreases that are not settled, but not for [hidden ones](bug-hidden-decrease-outlived-its-add.md).
 - A fresh token from an edit at an empty disk could get `token_too_old` elsewhere. [The audit has since seen that](../docs/audit.md#the-runs-on-4531b48) with an old disk.
-- A repeated claim or a lookup gives a fresh token that covers only agreed edits. It could get `token_too_old` within its minute.
-- A writer that goes from ids with numbers to numbers alone seems to start behind a gap.
 
 ## Clients
 

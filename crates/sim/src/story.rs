@@ -13,6 +13,8 @@
 //! | `NAME@NODE claim\|release ITEM [all\|session]`, `checkout ROUND` | an ordered operation |
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id |
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
+//! | `NAME@NODE claim ITEM under NAME` | a claim under the id of that session's last claim |
+//! | `stamps rise` | each outcome that the story was told has a higher stamp than the one before |
 //! | an `add`, then `numbered N` | names it by that number of its session, and by no id |
 //! | a request without `->` | is sent, and the story goes on without its answer |
 //! | `NAME -> ANSWER`, `NAME -> waiting` | the answer to that request; none has come yet |
@@ -142,6 +144,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
         world: World::new(shape, Dice::new(seed), detail),
         sessions: BTreeMap::new(),
         unanswered: BTreeMap::new(),
+        stamps: Vec::new(),
     };
     skews.into_iter().try_for_each(|line| teller.act(line))?;
     teller.world.boot()?;
@@ -166,6 +169,8 @@ struct Teller {
     sessions: BTreeMap<String, (String, Option<Call>)>,
     /// The last request of each session, if it was sent without `->`.
     unanswered: BTreeMap<String, Ticket>,
+    /// Of the outcomes, in the order in which they were told.
+    stamps: Vec<String>,
 }
 
 impl Teller {
@@ -195,6 +200,9 @@ impl Teller {
         }
         let answer = self.world.await_answer(ticket)?;
         let answer = api_answer(&self.world.clients.keys[0], "", &answer).map_err(|_| nonsense(line))?;
+        if let Answer::Decided(decided) = &answer {
+            self.stamps.extend(decided.outcome.iter().map(|it| it.stamp.clone()));
+        }
         let (mut said, token) = retell(answer);
         if line.split_whitespace().nth(1) == Some("again") {
             // Who was heard is no part of an outcome: a repeated answer may vouch for fewer regions.
@@ -277,15 +285,21 @@ impl Teller {
             ["read"] | ["read", "ordered"] => {
                 Call::Read(api::ReadRequest { list, token, ordered: words.len() > 1 })
             }
-            ["outcome", of] => {
-                let Some((_, Some(Call::Claim(claim)))) = self.sessions.get(*of) else {
-                    return Err(nonsense(of));
-                };
-                Call::Outcome(api::OutcomeRequest { list, id: claim.id.clone(), token })
+            ["claim", _, "under", of] => {
+                let id = self.id_of_claim(of)?;
+                Call::Claim(api::ClaimRequest { list, id, token, item, shopper, sync, brief })
             }
+            ["outcome", of] => Call::Outcome(api::OutcomeRequest { list, id: self.id_of_claim(of)?, token }),
             ["again"] => last.ok_or_else(|| nonsense("again"))?,
             _ => return Err(nonsense(&words.join(" "))),
         })
+    }
+
+    fn id_of_claim(&self, session: &str) -> Checked<String> {
+        match self.sessions.get(session) {
+            Some((_, Some(Call::Claim(claim)))) => Ok(claim.id.clone()),
+            _ => Err(nonsense(session)),
+        }
     }
 
     fn befall(&mut self, words: &[&str]) -> Checked {
@@ -369,6 +383,15 @@ impl Teller {
                 let answer = self.world.await_answer(ticket)?;
                 let is_there = matches!(&answer, trellis_replica::Answer::Shown { view, .. } if view.position == position);
                 demand!(is_there, "the story went otherwise", "{answer:?}");
+                return Ok(());
+            }
+            ["stamps", "rise"] => {
+                let stamps = &self.stamps;
+                demand!(
+                    stamps.is_sorted_by(|a, b| a < b),
+                    "the story went otherwise",
+                    "a stamp fell: {stamps:?}"
+                );
                 return Ok(());
             }
             ["flawless"] => self.world.clients.expect_perfection = true,

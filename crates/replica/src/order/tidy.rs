@@ -549,6 +549,33 @@ mod tests {
         assert_eq!(rig.visit().cut().map(|cut| cut.ended), Some(edits(NodeId(9), 1)));
     }
 
+    /// See journal/bug-removed-add-returned-with-a-destroyed-disk.md.
+    #[test]
+    #[should_panic(expected = "the milk is back")]
+    fn known_issue_a_removed_add_comes_back_with_a_disk_that_was_declared_destroyed() {
+        let mut away = Rig::new(Tenant::founder(ME));
+        away.shard.replica.origin = edits(NodeId(9), 1).iter().next().unwrap().origin;
+        edit(&mut away, Edit::Add { item: "milk", quantity: 1 }, Seen::default());
+
+        let mut rig = member();
+        edit(&mut rig, Edit::Remove { item: "milk" }, away.slot.seen().clone());
+        (1..5).for_each(|node| rig.hear(NodeId(node), |_| ()));
+        rig.cx.destroyed.push(NodeId(9));
+        for turn in 1..4 {
+            let Some(cut) = cut_in_time(&mut rig) else { break };
+            let (delta, _) = rig.visit().unagreed();
+            rig.slot.object.agree(&delta).unwrap();
+            rig.slot.object.collect(turn, &cut);
+        }
+
+        rig.slot.object.merge(&away.visit().unagreed().0, &Seen::default()).unwrap();
+        assert!(rig.slot.seen().covers(&edits(NodeId(9), 1)));
+        let mut view = Vec::new();
+        rig.slot.object.view(Point::Merged, &mut view);
+        let view = trellis_lattice::list::View::decode(&view).unwrap();
+        assert_eq!(Vec::from_iter(view.items()), [("eggs", 6)], "the milk is back");
+    }
+
     /// A writer's numbers are forgotten by these. Too late a first day would let an edit count twice.
     #[test]
     fn a_cut_dates_itself_between_the_horizon_and_the_wall_clock() {

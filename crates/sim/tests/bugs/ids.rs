@@ -576,3 +576,89 @@ fn a_majority_whose_clocks_are_right_again_takes_right_ids() {
 fn known_issue_right_ids_are_refused_while_a_clock_that_was_put_right_is_reached_only_by_a_relay() {
     a_claim_after_most_clocks_were_slow("cut west from north");
 }
+
+fn claims_on_two_lists_long_after_clocks_were_ahead(wrong: &str) {
+    tell(&format!(
+        "
+        with 2 lists
+        skew 31536000 {wrong}
+        wait 5000
+        ann@west claim milk      -> absent
+        heal
+        wait 120000
+        ann@west claim milk      -> absent
+        wait 500
+        bob@central:1 claim tea  -> absent
+        stamps rise
+    "
+    ));
+}
+
+#[test]
+fn one_clock_that_is_ahead_leaves_no_trace_in_the_stamps() {
+    claims_on_two_lists_long_after_clocks_were_ahead("west");
+}
+
+/// See journal/bug-stamps-stay-in-the-future.md.
+#[test]
+#[should_panic(expected = "a stamp fell")]
+fn known_issue_a_lists_stamps_stay_ahead_after_most_clocks_are_put_right() {
+    claims_on_two_lists_long_after_clocks_were_ahead("west central north");
+}
+
+fn a_claim_under_another_shoppers_id(shopper: &str) {
+    tell(&format!(
+        "
+        ann@west add milk 1            -> ok
+        shopper-61250@west claim milk  -> won 1
+        {shopper}@central claim milk under shopper-61250  -> id_reused
+    "
+    ));
+}
+
+#[test]
+fn another_shoppers_claim_under_a_used_id_is_refused() {
+    a_claim_under_another_shoppers_id("shopper-2");
+}
+
+/// See journal/bug-reused-id-was-told-won.md.
+#[test]
+#[should_panic(expected = "but it was: won 1")]
+fn known_issue_a_reused_id_is_told_won_if_both_claims_have_one_fingerprint() {
+    a_claim_under_another_shoppers_id("shopper-122215");
+}
+
+/// No edit comes after ann's token, but 45 that are not agreed come before it.
+fn a_remove_half_a_minute_after(request: &str) {
+    let adds = "bob@west add milk 1 -> ok\n".repeat(45);
+    tell(&format!(
+        "
+        ann@west add tea 1   -> ok
+        ann@west claim tea   -> won 1
+        {adds}
+        wait 50000
+        {request}
+        wait 30000
+        dan@west claim tea   -> lost to ann    # its entry collects
+        ann@west remove milk seen  -> ok
+    "
+    ));
+}
+
+#[test]
+fn the_token_of_a_read_is_good_for_a_minute() {
+    a_remove_half_a_minute_after("ann@west read -> milk 45, tea 1, ann has tea");
+}
+
+/// See journal/bug-fresh-token-of-a-lookup.md.
+#[test]
+#[should_panic(expected = "but it was: token_too_old")]
+fn known_issue_the_fresh_token_of_a_lookup_is_too_old() {
+    a_remove_half_a_minute_after("ann@west outcome ann -> ok");
+}
+
+#[test]
+#[should_panic(expected = "but it was: token_too_old")]
+fn known_issue_the_fresh_token_of_a_repeated_claim_is_too_old() {
+    a_remove_half_a_minute_after("ann@west again -> won 1");
+}

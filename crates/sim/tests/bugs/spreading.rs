@@ -214,3 +214,33 @@ fn a_list_whose_edits_are_too_dear_to_merge_one_by_one_is_fetched() {
         settle",
     );
 }
+
+/// The list is at the second node of each region. West reaches only central, and `central-1` has other shards.
+fn an_edit_whose_only_way_is_through_central(mishap: &str) {
+    tell(&format!(
+        "
+        with two nodes a region
+        with 2 shards
+        with 2 lists
+        crash east-1 east-2
+        {mishap}
+        cut west-1 west-2 from north-1 north-2 south-1 south-2
+        wait 5000
+        ann@west-2:1 add milk 1  -> ok
+        wait 30000
+        bob@north-2:1 read       -> milk 1
+    "
+    ));
+}
+
+#[test]
+fn an_edit_spreads_by_way_of_a_third_replica() {
+    an_edit_whose_only_way_is_through_central("");
+}
+
+/// See journal/bug-node-of-other-shards-relays-nothing.md.
+#[test]
+#[should_panic(expected = "but it was: empty")]
+fn known_issue_an_edit_does_not_spread_by_way_of_a_node_that_has_only_other_shards() {
+    an_edit_whose_only_way_is_through_central("crash central-2");
+}
