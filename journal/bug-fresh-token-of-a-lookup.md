@@ -1,6 +1,6 @@
 # The fresh token of a lookup was called too old
 
-Status: open. An edit is refused, and no list is wrong.
+Status: open. One fix was tried, and let a remove take an add that nobody had been shown. An edit is refused, and no list is wrong.
 
 ## How it showed
 
@@ -14,7 +14,11 @@ An edit may be summed a minute after every replica has it, however lately it was
 
 ## Fix
 
-None has been tried yet.
+None. An attempt gave these answers a token for all that the replica has, as a read's is. Both tests below then passed.
+But neither answer shows those edits. In a story, Bob added milk, Ann looked her claim up or repeated it, and then sent `remove` with `only_seen` and her latest token.
+That took Bob's milk, which she had never been shown. Today it stays. A refusal that a read mends is the smaller harm.
+
+Summing an edit only a minute after it was agreed would need no wider token. That was not built: it changes when every busy item is summed, and what it takes in memory until then.
 
 ## Test
 

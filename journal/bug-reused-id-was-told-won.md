@@ -1,6 +1,6 @@
 # A claim under another's id was told `won`
 
-Status: open. The list stays right.
+Status: open. No fix is possible within the stored format of an outcome. The list stays right.
 
 ## How it showed
 
@@ -13,7 +13,11 @@ An outcome keeps 32 bits of a hash of its operation (`fingerprint` in `replica/s
 
 ## Fix
 
-None has been tried yet.
+None. An attempt folded all 64 bits of the hash into the 32. The test below then passed, but only for its two names: any 32 bits are shared by some different operations, and as easily found.
+It would also make a true repeat differ from an outcome that was stored before the upgrade.
+
+A real fix keeps a long hash, or the operation itself, in each outcome. The field has a fixed width of four bytes in stores, backups and messages, so that takes a new format of each. It was not built.
+A client that draws a new id for each operation, as the libraries do, never meets this.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A list's stamps stayed in the future after the clocks were put right
 
-Status: open. Only the order of stamps across lists is wrong.
+Status: open. One fix was tried, and made stamps fall along a list. Only the order of stamps across lists is wrong.
 
 ## How it showed
 
@@ -14,7 +14,11 @@ The audit cannot see this, since it does not compare stamps with real time after
 
 ## Fix
 
-None has been tried yet.
+None. An attempt let a stamp go back to the asker's time if the list's last was over an hour ahead of that. The two lists of the test were then in order, but the first list's stamps fell by a year.
+
+No rule within one list can do better. Its stamp from the future has been told and never changes, so its later ones must be higher still.
+Nor can that stamp be prevented, since most clocks being ahead looks just like the others being behind. What is left is to move every other list a year ahead too, before its next outcome.
+Shards need share no node, so each claim would have to hear from all other shards, and would stop when one of those does. That was not built.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A writer that stopped sending ids was taken to have a gap
 
-Status: open. Edits are refused, and none is lost.
+Status: open. One fix was tried, and dropped an edit. Edits are refused, and none is lost.
 
 ## How it showed
 
@@ -14,7 +14,13 @@ Number 101 then looks like that of a new writer whose first hundred edits are la
 
 ## Fix
 
-None has been tried yet.
+None. An attempt kept each writer's highest number after its ids had lapsed, and went on from there. The test below then passed, but two things were worse:
+
+- A writer sent number 2 beside an id, then 3 alone, and then its late number 1 alone. That was taken for a repeat, and dropped. Today it counts.
+- The libraries draw a writer for each session, and each stayed. An empty list that 1,000 sessions had used took 10,025 bytes instead of 24.
+
+Remembering only numbers without a gap would mend the first, with a second number for each stored writer. That was not built, since it leaves the second.
+A list that forgets such a writer cannot tell it from a new one whose first edits are late. A device avoids all this by drawing a new `writer` when it stops sending ids.
 
 ## Test
 
