@@ -112,6 +112,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
 - [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
 - [A removed add came back with a disk that had been declared destroyed](bug-removed-add-returned-with-a-destroyed-disk.md)
+- [An item is never summed after a `set` whose session saw a lost edit](bug-set-of-a-lost-session-is-never-summed.md)
 - [A writer that stopped sending ids was taken to have a gap](bug-writer-that-dropped-its-ids.md)
 - [The fresh token of a lookup was called too old](bug-fresh-token-of-a-lookup.md)
 - [A claim under another's id was told `won`](bug-reused-id-was-told-won.md)
