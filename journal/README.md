@@ -82,6 +82,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [`sync: all` missed the edits of a second copy of a node](bug-copied-folder-took-unseen-edits.md)
 - [Decreases that roamed between removes took the square of their number](bug-decreases-among-removes-froze-nodes.md)
 - [Edits from a restored or returning disk were undone, or swallowed later adds](bug-edits-from-a-returning-disk.md)
+- [A sum forgets a decrease or a `set` that a returning disk's edit needs](bug-sums-forget-what-a-returning-disk-needs.md)
 - [A region with an empty or old disk counted as heard, though its edit was only at an unheard peer](bug-emptied-region-counted-as-heard.md)
 - [A node that waits to enter its cluster relays nothing](bug-waiting-node-relays-nothing.md)
 - [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)

@@ -232,3 +232,38 @@ fn the_histories_that_a_stale_edit_would_have_to_tell_apart_leave_the_same_list(
     };
     assert_eq!(gone("milk"), gone("rice"));
 }
+
+/// The add is on a disk that is away. Its session takes from it at another replica, where others then add 1 so many times.
+fn after_a_decrease_whose_add_was_away(adds: usize) -> i64 {
+    let (mut list, mut away) = (Replica::new(list::KIND, 1), Replica::new(list::KIND, 2));
+    change(&mut away, 10, 1);
+    let manner = Manner { token: away.token(), ..Manner::under(7) };
+    list.try_edit(&Edit::Change { item: "milk", by: -9 }.encode(), &manner).unwrap();
+    change(&mut list, 1, adds);
+    after_return(&mut list, &away)
+}
+
+/// See journal/bug-sums-forget-what-a-returning-disk-needs.md.
+#[test]
+#[should_panic(expected = "the decrease is lost")]
+fn known_issue_a_decrease_is_summed_away_before_its_add_returns() {
+    assert_eq!(after_a_decrease_whose_add_was_away(10), 11);
+    assert_eq!(after_a_decrease_whose_add_was_away(60), 61, "the decrease is lost");
+}
+
+/// A disk that is away has set 5, and the others 3. They then add 1 so many times.
+fn after_a_set_that_was_away(adds: usize) -> i64 {
+    let (mut list, mut away) = (Replica::new(list::KIND, 1), Replica::new(list::KIND, 2));
+    away.edit(&Edit::Set { item: "milk", quantity: 5 }.encode());
+    list.edit(&Edit::Set { item: "milk", quantity: 3 }.encode());
+    change(&mut list, 1, adds);
+    after_return(&mut list, &away)
+}
+
+/// See journal/bug-sums-forget-what-a-returning-disk-needs.md.
+#[test]
+#[should_panic(expected = "both sets count")]
+fn known_issue_a_returning_set_is_added_to_a_concurrent_one_that_was_summed() {
+    assert_eq!(after_a_set_that_was_away(10), 15);
+    assert_eq!(after_a_set_that_was_away(60), 65, "both sets count");
+}
