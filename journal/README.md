@@ -125,6 +125,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [An old disk behind a cut served seats that it had given up](bug-old-disk-served-seats-it-had-left.md)
 - [A lost turn without a claim makes `accept-loss` give up logged claims](bug-lost-turn-takes-logged-claims.md)
 - [A late decrease under a stored id took a later add](bug-late-decrease-under-a-stored-id.md)
+- [The token of an edit that was not sent widened its repeat](bug-token-of-an-unsent-edit.md)
 - [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
 - [Right ids are refused as too far ahead](bug-right-ids-refused-as-ahead.md)
 - [A fresh token from an old disk was called too old](bug-fresh-token-of-an-old-disk.md)

@@ -71,6 +71,8 @@ export class Call {
   onlySeen = false;
   /** Of an edit: the session's token when it was made. */
   own = "";
+  /** The edit takes something away, and `own` has grown since the session was opened, perhaps by later adds. */
+  ownMayWiden = false;
   /** An edit cannot leave before this is answered, so it waits for a replica as an edit does. */
   precedesEdit = false;
 
@@ -108,7 +110,9 @@ export class Call {
     // After `id_reused` the id is another request's, so this one can never have run under it.
     if (this.mayHaveLanded || (this.isGiven && last.code !== "id_reused")) {
       const terms = this.handedOver ?? this.first;
-      const token = [this.own, terms && handoverText(this.id, terms)].filter(Boolean).join(",");
+      // With no handover beside it, the next process would take `own` for the token from before the first call.
+      const own = this.ownMayWiden && !terms ? "" : this.own;
+      const token = [own, terms && handoverText(this.id, terms)].filter(Boolean).join(",");
       return new Unknown(this.id, last.code, last.message, token);
     }
     return new Refused(leavesDoubt(last.code) ? "no_replica" : last.code, last.message);

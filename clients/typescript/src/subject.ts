@@ -59,6 +59,7 @@ export abstract class Subject {
   readonly #kind: "list" | "counter";
   readonly #path: string;
   readonly #past: Past;
+  readonly #openedWith: string;
   readonly #handovers: ReadonlyMap<string, Handover>;
 
   constructor(
@@ -73,6 +74,7 @@ export abstract class Subject {
     this.#path = `/v1/${kind}s/${encodeURIComponent(name)}`;
     const { plain, handovers } = splitHandovers(token);
     this.#past = new Past(plain);
+    this.#openedWith = this.token;
     this.#handovers = handovers;
   }
 
@@ -91,6 +93,7 @@ export abstract class Subject {
       call.first = this.#cluster.firstCopies.get(this.#path, call.id);
       call.handedOver = this.#handovers.get(call.id);
       call.own = this.token;
+      call.ownMayWiden = takes !== "nothing" && call.own !== this.#openedWith;
       // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
       const terms = call.first ?? call.handedOver ?? this.#past.placeEdit();
       const { token, sent } = await this.#tokenToSend(call);

@@ -117,6 +117,27 @@ impl Client {
     }
 }
 
+#[cfg(test)]
+impl Client {
+    /// A client with no nodes: `answer` stands in for the pipeline.
+    pub(crate) fn scripted(
+        mut answer: impl FnMut(Terms, trellis_api::request::Call) -> Answer + Send + 'static,
+    ) -> Self {
+        let (commands, mut inbox) = mpsc::channel(QUEUED_COMMANDS);
+        tokio::spawn(async move {
+            while let Some(Command::Submit(terms, submission, reply)) = inbox.recv().await {
+                let _ = reply.send(Ok(answer(terms, submission.call)));
+            }
+        });
+        Self {
+            commands,
+            deadline: Duration::from_secs(3600),
+            clock: Arc::default(),
+            first_copies: Arc::default(),
+        }
+    }
+}
+
 pub(crate) fn stopped() -> trellis_api::Error {
     trellis_api::Error::new(ErrorCode::NoReplica, "the client's runtime has shut down; connect again")
 }

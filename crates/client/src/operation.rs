@@ -213,3 +213,6 @@ macro_rules! awaits_to {
     )*};
 }
 awaits_to!(Edited, Decided, Shown, Recorded, CounterDecided, CounterShown, CounterRecorded);
+
+#[cfg(test)]
+mod tests;

@@ -56,6 +56,8 @@ class Call:
     """Its copies now carry `first.seen` in place of the session's token."""
     own: str = ""
     """Of an edit: the session's token when it was made."""
+    own_may_widen: bool = False
+    """The edit takes something away, and `own` has grown since the session was opened, perhaps by later adds."""
     precedes_edit: bool = False
     """An edit cannot leave before this is answered, so it waits for a replica as an edit does."""
 
@@ -70,7 +72,9 @@ class Call:
         # After `id_reused` the id is another request's, so this one can never have run under it.
         if self.in_doubt or (self.is_given and last.code != "id_reused"):
             handover = self.handed_over or (self.first and Handover.of(self.id, self.first))
-            token = f"{self.own},{handover or ''}".strip(",")
+            # With no handover beside it, the next process would take `own` for the token from before the first call.
+            own = "" if self.own_may_widen and not handover else self.own
+            token = f"{own},{handover or ''}".strip(",")
             return Unknown(self.id, last.code, last.message, token)
         return Refused("no_replica" if last.code in DOUBTFUL else last.code, last.message)
 

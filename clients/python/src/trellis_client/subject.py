@@ -47,6 +47,7 @@ class Subject:
         self._path = f"/v1/{kind}s/{quote(name, safe='')}"
         token, self._handovers = Handover.split(token)
         self._past = PerProcess(Past(token), Past.after_fork)
+        self._opened_with = self.token
 
     @property
     def token(self) -> str:
@@ -64,6 +65,7 @@ class Subject:
         with self._call("edit", id, fields) as call:
             call.first = self._cluster.first_copies.get().get(self._path, call.id)
             call.handed_over, call.own = self._handovers.get(call.id), self.token
+            call.own_may_widen = takes != "nothing" and call.own != self._opened_with
             # Edits are numbered in the order in which they were made, so this comes before any wait.
             terms = call.first or call.handed_over or self._past.get().place_edit()
             call.own, sent = self._token_to_send(call)

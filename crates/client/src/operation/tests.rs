@@ -1,0 +1,31 @@
+//! The terms on which a session hands its edits to the pipeline.
+
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use super::*;
+use crate::Client;
+use crate::clock::Clock;
+
+/// A session of a new client, and the terms of each edit that it sends. Every answer's token is `answered`.
+fn process(token: &str) -> (Session, Receiver<Terms>) {
+    let (log, sent) = channel();
+    let client = Client::scripted(move |terms, call| {
+        let _ = log.send(terms);
+        Answer::Edited(Edited { id: call.id().unwrap().into(), token: "answered".into() })
+    });
+    (client.session("home").resume(token), sent)
+}
+
+fn id_aged(seconds: u64) -> String {
+    Clock::default().new_id_for(Duration::from_secs(seconds))
+}
+
+#[tokio::test]
+async fn the_error_of_a_decrease_that_was_not_sent_has_no_token_to_widen_its_repeat() {
+    let (ann, sent) = process("");
+    ann.add("tea", 1).await.unwrap();
+    let error = ann.change("milk", -1).id(id_aged(3)).await.unwrap_err();
+    assert!(matches!(&error, Error::Unknown { token, .. } if token.is_empty()), "{error:?}");
+    assert_eq!(sent.try_iter().count(), 1);
+}
