@@ -111,6 +111,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A second copy of an add can move a quantity near zero](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
 - [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
+- [Rust repeated a `remove` with the session's present token](bug-handover-lost-its-empty-token.md)
 - [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
 - [A removed add came back with a disk that had been declared destroyed](bug-removed-add-returned-with-a-destroyed-disk.md)
 - [An item is never summed after a `set` whose session saw a lost edit](bug-set-of-a-lost-session-is-never-summed.md)

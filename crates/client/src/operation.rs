@@ -65,6 +65,8 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     first = first.or_else(|| {
         let Handover { writer, number, made_millis, seen, .. } = session.past.handover(given_edit?)?;
         let made = terms.made.no_later_than(made_millis.unwrap_or(u64::MAX));
+        // The text of a handover leaves out an empty token. Without one, a removal would go with the session's.
+        let seen = seen.or_else(|| (call::takes(&call) == Takes::All).then(|| "".into()));
         Some(FirstCopy { writer, number, made, seen })
     });
     // Edits are numbered in the order in which they were made, so this comes before anything is awaited.

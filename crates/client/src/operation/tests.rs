@@ -29,3 +29,11 @@ async fn the_error_of_a_decrease_that_was_not_sent_has_no_token_to_widen_its_rep
     assert!(matches!(&error, Error::Unknown { token, .. } if token.is_empty()), "{error:?}");
     assert_eq!(sent.try_iter().count(), 1);
 }
+
+#[tokio::test]
+async fn a_remove_whose_first_terms_name_no_list_is_not_repeated_with_the_sessions_token() {
+    let id = id_aged(3);
+    let (ann, sent) = process(&format!("present,edit.{id}.first.2"));
+    ann.remove("milk").id(id).await.unwrap();
+    assert_eq!(sent.try_recv().unwrap().seen.as_deref(), Some(""));
+}
