@@ -121,6 +121,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A list's stamps stayed in the future after the clocks were put right](bug-stamps-stay-in-the-future.md)
 - [A node that has only other shards relays nothing](bug-node-of-other-shards-relays-nothing.md)
 - [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
+- [A settled edit let the `remove` after it take a later add](bug-settled-edit-widened-a-remove.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [A replayed claim let the `remove` after it take a later add](bug-replay-widened-a-remove.md)
 - [An old disk behind a cut served seats that it had given up](bug-old-disk-served-seats-it-had-left.md)

@@ -67,3 +67,11 @@ class Repeats(unittest.TestCase):
     def test_it_keeps_the_stored_token_if_no_node_has_answered(self):
         self.failures = ["no_replica"] * 100
         self.assertEqual(self.unknown(self.process("stored").remove, "milk", id=self.id(age=3)).token, "stored")
+
+    def test_no_older_remove_is_sent_on_what_a_settled_edit_has_brought(self):
+        add, remove = self.id(age=3), self.id(age=3)
+        ann = self.process(f"stored,edit.{add}.first.1")
+        ann.add("tea", id=add)
+        self.assertEqual(self.unknown(ann.remove, "milk", id=remove).last, "invalid")
+        self.assertEqual(self.sent[-1]["id"], add)
+        ann.remove("milk", id=self.id())

@@ -4,7 +4,7 @@
 // those, and the tokens of concurrent answers stay beside it. Each token has a mark, which rises, and a request
 // remembers the highest that it carried.
 
-import { randomHex, type Moment } from "./clock.js";
+import { randomHex, Moment } from "./clock.js";
 
 export const NOTHING_SENT = 0;
 /**
@@ -39,7 +39,7 @@ export interface Place {
 }
 
 export class Past {
-  /** When a repeated ordered operation last showed a later list than it had at first. */
+  /** When a repeated ordered operation last showed a later list than it had at first, or another session's edit was settled. */
   replayed?: Moment;
   /** In the order of the marks. */
   #marks = new Map<string, number>();
@@ -80,6 +80,8 @@ export class Past {
     this.#shown.clear();
     this.#resumed = this.token || undefined;
     this.#foreignMark = this.#mark;
+    // That token covers all that the replica has by now, so an older edit must not go by it.
+    this.replayed = new Moment();
   }
 
   placeEdit(): Place {

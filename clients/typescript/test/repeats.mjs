@@ -63,3 +63,12 @@ test("it keeps the stored token if no node has answered", async () => {
   failures.push(...Array(100).fill("no_replica"));
   assert.equal((await unknown(ann.remove("milk", { id: idAged(3000) }))).token, "stored");
 });
+
+test("no older remove is sent on what a settled edit has brought", async () => {
+  const [add, remove] = [idAged(3000), idAged(3000)];
+  const { ann, sent } = start(`stored,edit.${add}.first.1`);
+  await ann.add("tea", 1, { id: add });
+  assert.equal((await unknown(ann.remove("milk", { id: remove }))).last, "invalid");
+  assert.equal(sent.at(-1).id, add);
+  await ann.remove("milk", { id: idAged(0) });
+});

@@ -43,7 +43,7 @@ struct State {
     writer: Option<Arc<str>>,
     edits: u64,
     has_edited: bool,
-    /// When a repeated ordered operation last showed a later list than it had at first.
+    /// When a repeated ordered operation last showed a later list than it had at first, or another session's edit was settled.
     replayed: Option<Instant>,
     watch_turn_until: Option<Instant>,
 }
@@ -98,6 +98,8 @@ impl Past {
         state.has_edited = true;
         if state.writer.as_deref() != Some(writer) {
             state.outgrow_shown();
+            // The session's token covers all that the replica has by now, so an older edit must not go by it.
+            state.replayed = Some(Instant::now());
         }
     }
 

@@ -59,7 +59,7 @@ class Past:
         self._foreign_mark = NOTHING_SENT
         self._writer, self._edits = secrets.token_hex(8), 0
         self._has_edited = False
-        # When a repeated ordered operation last showed a later list than it had at first.
+        # When a repeated ordered operation last showed a later list than it had at first, or another session's edit was settled.
         self.replayed: Moment | None = None
         self._joining, self._joined = threading.Lock(), ("", NOTHING_SENT)
         self._glancing, self._glanced = threading.Lock(), ("", -math.inf)
@@ -89,6 +89,8 @@ class Past:
             if writer != self._writer:
                 self._shown.clear()
                 self._resumed, self._foreign_mark = self.token() or None, self._mark
+                # That token covers all that the replica has by now, so an older edit must not go by it.
+                self.replayed = Moment.now()
 
     def place_edit(self) -> Place:
         with self._lock:

@@ -37,3 +37,12 @@ async fn a_remove_whose_first_terms_name_no_list_is_not_repeated_with_the_sessio
     ann.remove("milk").id(id).await.unwrap();
     assert_eq!(sent.try_recv().unwrap().seen.as_deref(), Some(""));
 }
+
+#[tokio::test]
+async fn no_older_remove_is_sent_on_what_a_settled_edit_has_brought() {
+    let (add, remove) = (id_aged(30), id_aged(30));
+    let (ann, sent) = process(&format!("stored,edit.{add}.first.1"));
+    ann.add("tea", 1).id(add).await.unwrap();
+    assert_eq!(ann.remove("milk").id(remove).await.unwrap_err().last().message, AFTER_REPLAY);
+    assert_eq!(sent.try_iter().count(), 1);
+}
