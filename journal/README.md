@@ -104,6 +104,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [One node's fast clock made a library repeat an edit for too long](bug-one-fast-node-dated-an-id.md)
 - [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
 - [Each repeated edit has a long item counted anew](bug-one-repeat-recounts-its-item.md)
+- [One id that was no UUID broke a Python client for good](bug-bad-id-broke-a-python-client.md)
 - [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
 - [A remove in a hole makes its list as large as its shard is old](bug-remove-in-a-hole-names-every-origin.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)

@@ -75,3 +75,10 @@ class Repeats(unittest.TestCase):
         self.assertEqual(self.unknown(ann.remove, "milk", id=remove).last, "invalid")
         self.assertEqual(self.sent[-1]["id"], add)
         ann.remove("milk", id=self.id())
+
+    def test_an_id_that_is_no_uuid_does_not_break_later_edits(self):
+        ann = self.process()
+        ann.read()
+        self.failures = ["unknown", "invalid"]
+        self.unknown(ann.add, "tea", id="order-17")
+        ann.remove("milk")

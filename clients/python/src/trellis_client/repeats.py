@@ -19,7 +19,7 @@ from collections import OrderedDict
 from dataclasses import dataclass
 from typing import Literal
 
-from .clock import Clock, Moment
+from .clock import Clock, Moment, plain_id
 
 Takes = Literal["nothing", "part", "all"]
 """What an edit takes away of an item: a decrease takes a part, and a `remove` or `set` all."""
@@ -111,6 +111,8 @@ class FirstCopies:
         return self._copies.get((path, id))
 
     def remember(self, path: str, id: str, copy: FirstCopy) -> None:
+        if not plain_id(id):
+            return  # No node takes such an id, and it has no time by which to forget it.
         with self._lock:
             while self._copies and self._may_forget(*next(iter(self._copies.items()))):
                 self._copies.popitem(last=False)
