@@ -18,6 +18,9 @@ To send it with `only_seen` and no token would have acknowledged a new decrease 
 
 That holds only for an id whose first terms the client does not know. A second tester showed that a decrease in doubt could otherwise never be settled.
 
+A later tester of the client libraries showed that a call's own late retry had no limit even if its session had a token from an earlier add.
+Under an id that is less than a second old, late copies now go by the token that the session had when the call was made. Nothing is read or waited for.
+
 ## What is open
 
 A first copy can still leave with no token, under a fresh id of the caller's or after a failed read. If it is in doubt, its repeats are not limited either.
@@ -26,7 +29,9 @@ A fix made such a copy wait for a token, as a `remove` does. A third tester show
 ## Test
 
 `tests/cases/libraries-17-late-decrease-under-a-stored-id`, and `libraries-22-decrease-in-doubt-cannot-be-settled` and `libraries-23-decrease-at-an-emptied-node` for the two slips. `libraries-24-own-retry-of-a-decrease` is expected to fail.
+For a session with a token, `a_late_copy_of_a_decrease_under_a_fresh_id_goes_by_the_token_that_the_session_had` in the unit tests of all three libraries.
 
 ## Cost
 
 A session that was opened without a token, and has been shown no list, cannot make a decrease under an id that is over a second old.
+If its id is fresh and its first copy leaves late, it takes nothing that came after the session's last answer.

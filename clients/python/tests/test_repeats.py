@@ -82,3 +82,10 @@ class Repeats(unittest.TestCase):
         self.failures = ["unknown", "invalid"]
         self.unknown(ann.add, "tea", id="order-17")
         ann.remove("milk")
+
+    def test_a_late_copy_of_a_decrease_under_a_fresh_id_goes_by_the_token_that_the_session_had(self):
+        ann = self.process()
+        ann.add("tea")
+        self.failures = ["unknown"]
+        ann.change("milk", -1, id=self.id())
+        self.assertEqual([(it.get("only_seen"), it["token"]) for it in self.sent[-2:]], [(None, "add"), (True, "add")])

@@ -72,3 +72,11 @@ test("no older remove is sent on what a settled edit has brought", async () => {
   assert.equal(sent.at(-1).id, add);
   await ann.remove("milk", { id: idAged(0) });
 });
+
+test("a late copy of a decrease under a fresh id goes by the token that the session had", async () => {
+  const { ann, sent, failures } = start();
+  await ann.add("tea");
+  failures.push("unknown");
+  await ann.change("milk", -1, { id: idAged(0) });
+  assert.deepEqual(limits(sent.slice(-2)), [undefined, "add"]);
+});

@@ -111,6 +111,12 @@ impl Moment {
         Self { monotonic: now, device_millis: device_millis() }
     }
 
+    /// A moment that does not age, however slowly a test runs.
+    #[cfg(test)]
+    pub fn ever_fresh() -> Self {
+        Self { monotonic: Instant::now() + Duration::from_secs(86_400), device_millis: i64::MAX }
+    }
+
     pub fn unix_millis(&self) -> u64 {
         self.device_millis.max(0) as u64
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::Client;
-use crate::clock::Clock;
+use crate::clock::{Clock, Moment};
 
 /// A session of a new client, and the terms of each edit that it sends. Every answer's token is `answered`.
 fn process(token: &str) -> (Session, Receiver<Terms>) {
@@ -45,4 +45,16 @@ async fn no_older_remove_is_sent_on_what_a_settled_edit_has_brought() {
     ann.add("tea", 1).id(add).await.unwrap();
     assert_eq!(ann.remove("milk").id(remove).await.unwrap_err().last().message, AFTER_REPLAY);
     assert_eq!(sent.try_iter().count(), 1);
+}
+
+#[tokio::test]
+async fn a_late_copy_of_a_decrease_under_a_fresh_id_goes_by_the_token_that_the_session_had() {
+    let (ann, _) = process("");
+    let terms = Terms {
+        is_given: true,
+        made: Moment::ever_fresh(),
+        ..Terms::verbatim(Instant::now(), Duration::ZERO)
+    };
+    let seen = async |own| seen_before(&ann, Takes::Part, past::Shown::Nothing, own, &terms).await.unwrap();
+    assert_eq!((seen("added").await, seen("").await), (Some("added".into()), None));
 }
