@@ -132,6 +132,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
 - [Right ids are refused as too far ahead](bug-right-ids-refused-as-ahead.md)
 - [A fresh token from an old disk was called too old](bug-fresh-token-of-an-old-disk.md)
+- [An id that was a little fast made a late decrease seem prompt](bug-fast-id-hid-a-late-decrease.md)
 - [A session was called lost while a seat's next tenant had its edit](bug-last-copy-at-a-next-tenant.md)
 - [A sound disk refused a read after restarts](bug-sound-disk-refused-a-read.md)
 - [A machine that wakes from a suspension takes late copies](bug-woken-machine-takes-a-late-copy.md)

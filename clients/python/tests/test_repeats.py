@@ -89,3 +89,8 @@ class Repeats(unittest.TestCase):
         self.failures = ["unknown"]
         ann.change("milk", -1, id=self.id())
         self.assertEqual([(it.get("only_seen"), it["token"]) for it in self.sent[-2:]], [(None, "add"), (True, "add")])
+
+    def test_a_decrease_that_is_handed_over_is_late_whatever_a_fast_device_has_said(self):
+        id = self.id(age=-4)
+        self.process(f"stored,edit.{id}.first.1-{int(self.now + 4) * 1000}.shown").change("milk", -1, id=id)
+        self.assertEqual((self.sent[-1].get("only_seen"), self.sent[-1]["token"]), (True, "shown"))

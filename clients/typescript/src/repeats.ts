@@ -21,6 +21,8 @@ export type Takes = "nothing" | "part" | "all";
 const REPEAT_EDITS_FOR_MS = 50_000;
 /** An edit that leaves later than this may meet what its caller could not have meant. */
 export const LATE_AFTER_MS = 1000;
+/** An edit that another process hands over counts as at least this old. */
+export const HANDED_OVER_AFTER_MS = 2 * LATE_AFTER_MS;
 /** For how long after it has left a node may take a decrease without `only_seen`: 2 s for the way, and 1 s to get the list. */
 export const DECREASE_LANDS_WITHIN_MS = 3000;
 /** A list that was read only for `only_seen` serves the decreases that follow this closely. */

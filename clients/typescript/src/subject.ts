@@ -4,7 +4,15 @@ import { Moment } from "./clock.js";
 import { Failed, Refused } from "./errors.js";
 import type { Answer, Body } from "./node.js";
 import { NOTHING_SENT, Past, type Carried, type Place } from "./past.js";
-import { GLANCE_LASTS_MS, LATE_AFTER_MS, splitHandovers, type FirstCopy, type Handover, type Takes } from "./repeats.js";
+import {
+  GLANCE_LASTS_MS,
+  HANDED_OVER_AFTER_MS,
+  LATE_AFTER_MS,
+  splitHandovers,
+  type FirstCopy,
+  type Handover,
+  type Takes,
+} from "./repeats.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { Watch } from "./watch.js";
 
@@ -170,6 +178,8 @@ export abstract class Subject {
       if (clock.isAhead(call.id)) throw new Failed("invalid", ID_AHEAD);
       const [byId, byDevice] = [clock.momentOf(call.id), call.handedOver?.made];
       first.made = byDevice && byDevice.ageMs > byId.ageMs ? byDevice : byId;
+      // It always counts as late, since both times may be from a device that is fast.
+      if (call.handedOver && first.made.ageMs < HANDED_OVER_AFTER_MS) first.made = new Moment(Date.now() - HANDED_OVER_AFTER_MS);
     }
     if (call.isGiven && !call.handedOver && takes !== "nothing") {
       // Its first terms are not known, so it could take what was added since it was first made.

@@ -80,3 +80,10 @@ test("a late copy of a decrease under a fresh id goes by the token that the sess
   await ann.change("milk", -1, { id: idAged(0) });
   assert.deepEqual(limits(sent.slice(-2)), [undefined, "add"]);
 });
+
+test("a decrease that is handed over is late whatever a fast device has said", async () => {
+  const id = idAged(-4000);
+  const { ann, sent } = start(`stored,edit.${id}.first.1-${now + 4000}.shown`);
+  await ann.change("milk", -1, { id });
+  assert.deepEqual(limits(sent.slice(-1)), ["shown"]);
+});

@@ -12,10 +12,11 @@ use trellis_api::{
 };
 
 use crate::call::{self, Takes};
-use crate::clock::parse_id;
+use crate::clock::{Moment, parse_id};
 use crate::past::{self, Place};
 use crate::terms::{
-    AFTER_REPLAY, FirstCopy, GLANCE_LASTS, Handover, ID_AHEAD, LATE_AFTER, NOTHING_SEEN, Terms, joined,
+    AFTER_REPLAY, FirstCopy, GLANCE_LASTS, HANDED_OVER_AFTER, Handover, ID_AHEAD, LATE_AFTER, NOTHING_SEEN,
+    Terms, joined,
 };
 use crate::{CallExt, Error, Session};
 
@@ -64,7 +65,10 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     }
     first = first.or_else(|| {
         let Handover { writer, number, made_millis, seen, .. } = session.past.handover(given_edit?)?;
-        let made = terms.made.no_later_than(made_millis.unwrap_or(u64::MAX));
+        // It always counts as late, since both times may be from a device that is fast.
+        let latest =
+            Moment::at(Instant::now()).unix_millis().saturating_sub(HANDED_OVER_AFTER.as_millis() as u64);
+        let made = terms.made.no_later_than(latest).no_later_than(made_millis.unwrap_or(u64::MAX));
         // The text of a handover leaves out an empty token. Without one, a removal would go with the session's.
         let seen = seen.or_else(|| (call::takes(&call) == Takes::All).then(|| "".into()));
         Some(FirstCopy { writer, number, made, seen })

@@ -28,6 +28,8 @@ use crate::clock::{Clock, Moment, parse_id};
 pub(crate) const REPEAT_EDITS_FOR: Duration = Duration::from_secs(50);
 /// An edit that leaves later than this may meet what its caller could not have meant.
 pub(crate) const LATE_AFTER: Duration = Duration::from_secs(1);
+/// An edit that another process hands over counts as at least this old.
+pub(crate) const HANDED_OVER_AFTER: Duration = LATE_AFTER.saturating_mul(2);
 /// For how long after it has left a node may take a decrease without `only_seen`: 2 s for the way, and 1 s to get the list.
 pub(crate) const DECREASE_LANDS_WITHIN: Duration = Duration::from_secs(3);
 /// A list that was read only for `only_seen` serves the decreases that follow this closely.

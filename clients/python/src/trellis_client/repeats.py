@@ -28,6 +28,8 @@ Takes = Literal["nothing", "part", "all"]
 REPEAT_EDITS_FOR_SECONDS = 50.0
 # An edit that leaves later than this may meet what its caller could not have meant.
 LATE_AFTER_SECONDS = 1.0
+# An edit that another process hands over counts as at least this old.
+HANDED_OVER_AFTER_SECONDS = 2 * LATE_AFTER_SECONDS
 # For how long after it has left a node may take a decrease without `only_seen`: 2 s for the way, and 1 s to get the list.
 DECREASE_LANDS_WITHIN_SECONDS = 3.0
 # A list that was read only for `only_seen` serves the decreases that follow this closely.
@@ -74,7 +76,9 @@ class Handover:
         return Handover(id, first.writer, first.number, first.seen, max(0, int(first.made.wall * 1000)))
 
     def earlier_of(self, made: Moment) -> Moment:
-        return made if self.made_millis is None else Moment(made.monotonic, min(made.wall, self.made_millis / 1000))
+        """When the call was first made. It always counts as late, since both times may be from a device that is fast."""
+        wall = min(made.wall, Moment.now().wall - HANDED_OVER_AFTER_SECONDS)
+        return Moment(made.monotonic, wall if self.made_millis is None else min(wall, self.made_millis / 1000))
 
     def __str__(self) -> str:
         place = str(self.number) if self.made_millis is None else f"{self.number}-{self.made_millis}"

@@ -58,3 +58,33 @@ async fn a_late_copy_of_a_decrease_under_a_fresh_id_goes_by_the_token_that_the_s
     let seen = async |own| seen_before(&ann, Takes::Part, past::Shown::Nothing, own, &terms).await.unwrap();
     assert_eq!((seen("added").await, seen("").await), (Some("added".into()), None));
 }
+
+/// Whether a decrease under an id from a device that is 4 s fast would leave as a late one. `token` gets the id and its time.
+async fn is_late_from_a_fast_device(token: impl Fn(&str, u64) -> String) -> bool {
+    loop {
+        let began = Moment::at(Instant::now());
+        let millis = began.unix_millis() + 4000;
+        let id = uuid::Builder::from_unix_timestamp_millis(millis, &[0; 10]).into_uuid().to_string();
+        let (ann, sent) = process(&token(&id, millis));
+        ann.change("milk", -1).id(id).await.unwrap();
+        let is_late = sent.try_recv().unwrap().made.age(Instant::now()) > LATE_AFTER;
+        // A stall would make any call late.
+        if began.age(Instant::now()) < LATE_AFTER / 2 {
+            return is_late;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_decrease_that_is_handed_over_is_late_whatever_a_fast_device_has_said() {
+    assert!(
+        is_late_from_a_fast_device(|id, millis| format!("stored,edit.{id}.first.1-{millis}.shown")).await
+    );
+}
+
+/// See journal/bug-fast-id-hid-a-late-decrease.md.
+#[tokio::test]
+#[should_panic(expected = "it leaves with no limit")]
+async fn known_issue_a_decrease_under_a_stored_id_from_a_fast_device_passes_for_prompt() {
+    assert!(is_late_from_a_fast_device(|_, _| "stored".into()).await, "it leaves with no limit");
+}
