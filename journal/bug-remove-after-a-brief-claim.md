@@ -28,10 +28,14 @@ A narrower refusal was built in the Python library: only for the item of a brief
 But it refused two removes that take the milk without it: after a read and a brief claim, and in a session that starts from a token which covers the milk. A library cannot look into a token to tell those apart.
 After a claim under a stored id the remove still missed the milk. It was not kept.
 
+A later tester of the client libraries showed the miss with no stored id. The session had read the list before the item was added, and its first node was paused. The read before the `remove` took 6 s, so the first copy was late, and went by the old list.
+A fix was built in Python: until an attempt is in doubt, the copy keeps the token of that read. The `remove` and the `set` then took the milk.
+It was not kept. That token covers what others have added in the seconds since the call was made, which the contract forbids a late copy to take. And a repeat would miss the item as before.
+
 ## Test
 
 `tests/cases/libraries-11-remove-after-a-brief-claim`, and `libraries-12-lookup-widens-a-repeated-remove` for the first fix.
-`libraries-16-remove-after-an-edit-and-a-brief-claim` is expected to fail.
+`libraries-16-remove-after-an-edit-and-a-brief-claim` is expected to fail, and so is `known_issue_a_plain_remove_that_leaves_late_misses_what_a_brief_claim_has_won` in `crates/client`.
 
 ## Cost
 

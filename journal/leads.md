@@ -20,7 +20,6 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 ## Clients
 
 - Rust's `Pipeline` and `Client::call` have no session, so a late decrease under a given id leaves without `only_seen` unless the caller sets it.
-- [The miss after a brief claim](bug-remove-after-a-brief-claim.md) may also happen without a stored id, after a failover.
 - The console dates its ids by the node that answered last, so one wrong clock could get its claims refused.
 - TypeScript rounds a counter above 2^53.
 - Rust stamps a copy when it leaves, but judges its age when it is queued. A client that is paused in between could send it late.

@@ -365,3 +365,27 @@ pub(super) fn key_of<T>(pending: &Slab<Pending<T>>, tag: u64) -> Option<usize> {
 pub(super) fn unknown(why: &str) -> Answer {
     Answer::Error(trellis_api::Error::new(ErrorCode::Unknown, why))
 }
+
+#[cfg(test)]
+mod tests {
+    use trellis_api::RemoveRequest;
+    use trellis_api::request::Call;
+
+    use super::*;
+
+    /// The session was shown a list, and then won an item by a brief claim. See journal/bug-remove-after-a-brief-claim.md.
+    #[test]
+    #[should_panic(expected = "it leaves what the session has won")]
+    fn known_issue_a_plain_remove_that_leaves_late_misses_what_a_brief_claim_has_won() {
+        let (call, now) = (Call::Remove(RemoveRequest::default()), Instant::now());
+        let (seen, found) = (Some("shown".into()), Some("claimed,read".into()));
+        let terms = Terms { seen, found, ..Terms::verbatim(now, ATTEMPT_TIMEOUT) };
+        let mut pending =
+            Pending::new((), Submission { call, route: Route::Nearest, session: 0 }, terms, now);
+        pending.limit_to_seen(now + 2 * LATE_AFTER);
+        assert!(
+            pending.submission.call.token_mut().contains("claimed"),
+            "it leaves what the session has won"
+        );
+    }
+}
