@@ -36,3 +36,9 @@ In one, the nodes had yet to rejoin. The rest:
 
 `clocks-10` failed in CI after it had passed on the same commit. Repeated on a busy machine, it failed 4 runs of 34.
 The fault was the store's: [a jump of the voted time passed for a delay](bug-jump-of-the-voted-time-refused-an-edit.md).
+
+## An attempt that met its deadline
+
+The conformance row "add that meets `no_replica…`" failed once on a busy machine, with Unknown in place of a refusal. Such a call tries until its deadline.
+If that falls while an attempt is under way, the client cannot know its fate, so Unknown is right. In 360 more runs of the row that happened once.
+The suite now makes such a run again, at most five times, and only if the call lasted to its deadline and its last attempt had no answer. It still has to see the refusal.
