@@ -90,6 +90,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A loss goes unreported if rot takes the edit's row, the base and the log](bug-loss-without-a-trace.md)
 - [A link that had flapped gave way to a route that carried only heartbeats](bug-flapped-link-yields-to-a-blocked-way-round.md)
 - [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
+- [The Rust client sent calls to another cluster at a dead member's address](bug-client-wandered-into-another-cluster.md)
 - [Another cluster's folder acknowledged edits behind a cut](bug-foreign-folder-took-edits.md)
 - [A held claim that was in a hole on every disk got a second winner](bug-held-claim-in-every-hole.md)
 - [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)

@@ -15,7 +15,7 @@ const WINDOW_BYTES: u32 = 16 << 20;
 
 pub(crate) type Channel = InterceptedService<tonic::transport::Channel, Bearer>;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Bearer(Option<AsciiMetadataValue>);
 
 impl Bearer {

@@ -6,6 +6,8 @@
 
 mod attempts;
 mod removals;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -82,15 +84,26 @@ impl<T> Pipeline<T> {
     pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
         // A forked process would otherwise draw the same ids and writers as its parent.
         let _ = rand::rng().reseed();
-        let (sender, events) = mpsc::channel(QUEUED_EVENTS);
-        let router = Router::new(fetch_map(addresses, &options.access).await?, &options, sender);
-        if let Some(region) = &options.region {
-            router.check(&Route::Near(region.as_str().into()))?;
+        let mut pipeline = Self::new(fetch_map(addresses, &options.access).await?, options);
+        if let Some(region) = &pipeline.options.region {
+            pipeline.router.check(&Route::Near(region.as_str().into()))?;
         }
+        let started = Instant::now();
+        while !pipeline.router.is_settled() && started.elapsed() < SETTLE_TIMEOUT {
+            pipeline.turn().await;
+        }
+        pipeline.router.rank_regions();
+        pipeline.correct_clock();
+        Ok(pipeline)
+    }
+
+    fn new(map: Map, options: Options) -> Self {
+        let (sender, events) = mpsc::channel(QUEUED_EVENTS);
+        let router = Router::new(map, &options, sender);
         let mut ticker = tokio::time::interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (pending, retries, waiting, held_back, finished) = Default::default();
-        let mut pipeline = Self {
+        Self {
             options,
             router,
             events,
@@ -104,14 +117,7 @@ impl<T> Pipeline<T> {
             finished,
             clock: Arc::default(),
             is_wanted: |_| true,
-        };
-        let started = Instant::now();
-        while !pipeline.router.is_settled() && started.elapsed() < SETTLE_TIMEOUT {
-            pipeline.turn().await;
         }
-        pipeline.router.rank_regions();
-        pipeline.correct_clock();
-        Ok(pipeline)
     }
 
     pub fn map(&self) -> &Map {
