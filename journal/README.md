@@ -105,7 +105,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [One node's fast clock made a library repeat an edit for too long](bug-one-fast-node-dated-an-id.md)
 - [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
 - [Each repeated edit has a long item counted anew](bug-one-repeat-recounts-its-item.md)
-- [One id that was no UUID broke a Python client for good](bug-bad-id-broke-a-python-client.md)
 - [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
 - [A remove in a hole makes its list as large as its shard is old](bug-remove-in-a-hole-names-every-origin.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
@@ -113,7 +112,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A second copy of an add can move a quantity near zero](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
 - [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
-- [Rust repeated a `remove` with the session's present token](bug-handover-lost-its-empty-token.md)
 - [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
 - [A removed add came back with a disk that had been declared destroyed](bug-removed-add-returned-with-a-destroyed-disk.md)
 - [An item is never summed after a `set` whose session saw a lost edit](bug-set-of-a-lost-session-is-never-summed.md)
@@ -123,13 +121,11 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A list's stamps stayed in the future after the clocks were put right](bug-stamps-stay-in-the-future.md)
 - [A node that has only other shards relays nothing](bug-node-of-other-shards-relays-nothing.md)
 - [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
-- [A settled edit let the `remove` after it take a later add](bug-settled-edit-widened-a-remove.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [A replayed claim let the `remove` after it take a later add](bug-replay-widened-a-remove.md)
 - [An old disk behind a cut served seats that it had given up](bug-old-disk-served-seats-it-had-left.md)
 - [A lost turn without a claim makes `accept-loss` give up logged claims](bug-lost-turn-takes-logged-claims.md)
 - [A late decrease under a stored id took a later add](bug-late-decrease-under-a-stored-id.md)
-- [The token of an edit that was not sent widened its repeat](bug-token-of-an-unsent-edit.md)
 - [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
 - [Right ids are refused as too far ahead](bug-right-ids-refused-as-ahead.md)
 - [A fresh token from an old disk was called too old](bug-fresh-token-of-an-old-disk.md)
@@ -156,6 +152,10 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [One id that was no UUID broke a Python client for good](bug-bad-id-broke-a-python-client.md)
+- [Rust repeated a `remove` with the session's present token](bug-handover-lost-its-empty-token.md)
+- [A settled edit let the `remove` after it take a later add](bug-settled-edit-widened-a-remove.md)
+- [The token of an edit that was not sent widened its repeat](bug-token-of-an-unsent-edit.md)
 - [The operator's commands believed whoever answered at a node's address](bug-commands-believed-whoever-had-the-address.md)
 - [A kill just after `accept-loss` hid the edits that had followed it](bug-edit-on-an-unstored-lineage.md)
 - [One slow clock got right ids refused while only a bare majority's clocks were known](bug-bare-majority-believed-a-slow-clock.md)

@@ -22,3 +22,4 @@ An id is too far ahead only if it is so by the latest time that a majority's clo
 ## Cost
 
 While only a bare majority's clocks are known and one of them is fast, its peers take ids that are that far ahead too, as its own node did already. Their outcomes are [kept for longer](bug-ids-from-ahead.md). No format changed.
+A tester saw such a peer take ids from 3,000 days ahead, until the fast clock was put right.

@@ -39,3 +39,4 @@ In `crates/sim/tests/bugs/moving.rs`. These four got `session_lost` without the 
 ## Cost
 
 No format or message changed. While a shard moves, `session_lost` takes one more round trip. While its successor does not answer, a lost session gets `behind` instead, until that node is back or the move is called off.
+If the seat's tenant is leaving and its dead successor is the region's only other node, nothing calls it off but `trellis node add` of that tenant. A tester who attacked the fix saw that, and found no wrong answer.

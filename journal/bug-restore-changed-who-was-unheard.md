@@ -26,3 +26,4 @@ An outcome that had heard all regions is left as it is.
 The survey and the manifest each have a new field, which older builds ignore and newer ones can do without. The format's number stays.
 From an older build's backup, a repeat that would have named some regions names all, even if the regions have not changed.
 A region that the new cluster lacks is not named.
+The regions are read from the first node that answers, so a backup of mixed builds may lack them too.

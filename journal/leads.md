@@ -9,6 +9,7 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 - A restored founder that restarts between the survey and its entry may lose its mark, and its shards then wait for `accept-loss`.
 - In an accepted loss, a replica that gathers the logs after a new leader has begun them again takes none of their old entries. [One seed](bug-two-replicas-began-one-lineage.md) showed a replica doing so.
 - A decided offer that only a lagging replica still holds is refuted by the witnesses that have released it, and so is given up in an accepted loss.
+- If two replicas ever begin one lineage, [the repair's empty edit](bug-edit-on-an-unstored-lineage.md) no longer makes the one at the lower turn fetch the other's copy. Three tries did not get two to begin.
 - After an accepted loss, a repeated claim can answer `lost` though that shopper's claim survived.
 - Each repeated request for a log in an accepted loss encodes the whole log again. That was not tried with many shards, large logs or thin links.
 
@@ -21,6 +22,9 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 - Rust's `Pipeline` and `Client::call` have no session, so a late decrease under a given id leaves without `only_seen` unless the caller sets it.
 - The console dates its ids by the node that answered last, so one wrong clock could get its claims refused.
+- The console can say "Refused" for a browser's second copy while the first takes effect.
+- A fork, or a session that is opened with another's token, forgets that it has replayed a call.
+- A late plain `remove` can get `token_too_old` though it has just read the list.
 - TypeScript rounds a counter above 2^53.
 - Rust stamps a copy when it leaves, but judges its age when it is queued. A client that is paused in between could send it late.
 - A node that is paused while a decrease waits for its list may take it [after the library's 3 s](bug-late-first-copy-of-a-decrease.md).
@@ -35,6 +39,9 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 - A change of members that finds a majority only at its second look was checked against the older map.
 - **Seen once:** with lost lists that nobody had accepted, replacing every node did not end in 100 s.
 - **Seen once:** three regions took no claims, even after `vouch`, after overlapping changes of address and an emptied disk.
+- By reading, `node add` and `node remove` could act on another cluster whose node has a member's address.
+- **Seen once each:** after an upgrade, `status` called a sound disk copied or old. With a restored folder's shard file and catalog deleted, `/readyz/ordered` said 200 while claims got `no_majority`.
+- In 23 of 63 states with rot in both a log and a store, mostly aimed at the log's end, a backup passed for whole over a true loss. That looks like [a known issue](bug-loss-without-a-trace.md), but was not traced.
 - A leaving node counts peers towards its majority although they say that they are damaged.
 - On ZFS or compressed btrfs, one rotten bit fails a whole record of 128 KiB, which would stop the node.
 - A page that is still in memory can pass for a sound neighbour of one that cannot be read.
