@@ -14,7 +14,9 @@ But the edits of such a disk still merge if it turns up.
 
 ## Fix
 
-None has been tried yet.
+None. **Tried, and left out:** without that rule, a removal goes on waiting for a destroyed disk's edit. The tester's script and 3,240 seeds passed.
+But a second tester showed what it does when the disk really is gone, as it is meant to be. The list then [grows for good](bug-set-of-a-lost-session-is-never-summed.md): 197 KB in memory after 2,000 checkouts, in place of 4 KB.
+And after a `set`, the item is never summed, which exposes it to the wrong quantities of long items. That would follow a true word, while this bug needs a false one.
 
 ## Test
 

@@ -10,7 +10,8 @@ Three hundred later adds were never summed, and the list took 1,299 bytes. After
 ## Cause
 
 A `set` is kept while an edit that it saw has yet to arrive, since the disk may turn up. No fold can pass it (`folded` in `lattice/src/bag/fold.rs`).
-So each later edit of that item takes about four bytes until it is removed or bought, and the item can become [a long one](bug-one-item-freezes-nodes.md). A `remove` is kept too, but holds up no fold.
+So each later edit of that item takes about four bytes, a `remove` for good, and the item can become [a long one](bug-one-item-freezes-nodes.md).
+Such a `remove` is kept too. It holds up no fold, but a tester found that every later checkout of the list is then kept with it: 13 bytes on disk and about 96 in memory each.
 
 ## Fix
 
@@ -18,7 +19,7 @@ None. Once such a `set` is spent, a collection could keep it as a plain removal.
 
 ## Test
 
-`known_issue_an_item_is_never_summed_after_a_set_whose_session_saw_a_lost_edit` in `crates/sim/tests/bugs/disks.rs`.
+`known_issue_an_item_is_never_summed_after_a_set_whose_session_saw_a_lost_edit` and `known_issue_checkouts_are_kept_after_a_remove_whose_session_saw_a_lost_edit` in `crates/sim/tests/bugs/disks.rs`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ Only this one refusal changes. What counts as verified, and what the replica tel
 
 ## What is open
 
-A node that has restarted, rejoined and restarted again, all before its Raft log first caught up, no longer knows that all its lives ran on one disk. It still refuses, and so does a copy of a folder, or a refilled one.
+A node that has restarted, rejoined and restarted again, all before its Raft log first caught up, no longer knows that all its lives ran on one disk. It still refuses, and so does a refilled folder, or a copy of an heir's. By reading, a copy of a founder's folder answers as a snapshot would.
 
 It would do to ask only for the folder's sign. But that stays if just `log` and `store` are deleted, and such a disk could then show a list without a claim that it had shown before. So that was not built.
 

@@ -8,7 +8,9 @@ use trellis_fuzz::{door, story};
 use trellis_replica::store::Store;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let (to, mut rows) = (Destination { shard: SHARD, shards: 1, regions: 1, index: 9 }, Vec::new());
+    let regions = ["west".to_owned()];
+    let (to, mut rows) =
+        (Destination { shard: SHARD, shards: 1, old_regions: &[], regions: &regions, index: 9 }, Vec::new());
     let _ = stream::read(input, to, |_| Ok(()));
     let keep = |row| {
         rows.push(row);

@@ -20,7 +20,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             2 => drop(object.agree(bytes)),
             3 => drop(object.step(seen.iter().len() as u64, bytes, &mut out)),
             4 => drop(object.apply(dot, &seen, bytes)),
-            5 if bytes.is_empty() => object.collect(1, &Cut { seen, turn: 1, unfolded: Some(1), ..Cut::default() }),
+            5 if bytes.is_empty() => {
+                object.collect(1, &Cut { seen, turn: 1, unfolded: Some(1), ..Cut::default() })
+            }
             5 => {
                 let agreed = object.seen(Point::Agreed).clone();
                 object.retire(&agreed);
