@@ -134,6 +134,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A sound disk refused a read after restarts](bug-sound-disk-refused-a-read.md)
 - [A machine that wakes from a suspension takes late copies](bug-woken-machine-takes-a-late-copy.md)
 - [`vouch` misses nodes that have moved while the map has no majority](bug-commands-miss-nodes-that-have-all-moved.md)
+- [A `set` that a library had held back took too little when it was repeated](bug-held-back-set-takes-too-little.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)

@@ -22,4 +22,4 @@ A `remove` or `set` whose terms name no token goes with an empty one, as in Pyth
 
 ## Cost
 
-None.
+Rust now shares [the miss after a brief claim](bug-remove-after-a-brief-claim.md) with the other two in such a repeat.

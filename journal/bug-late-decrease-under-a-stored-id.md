@@ -18,20 +18,18 @@ To send it with `only_seen` and no token would have acknowledged a new decrease 
 
 That holds only for an id whose first terms the client does not know. A second tester showed that a decrease in doubt could otherwise never be settled.
 
-A later tester of the client libraries showed that a call's own late retry had no limit even if its session had a token from an earlier add.
-Under an id that is less than a second old, late copies now go by the token that the session had when the call was made. Nothing is read or waited for.
-
 ## What is open
 
 A first copy can still leave with no token, under a fresh id of the caller's or after a failed read. If it is in doubt, its repeats are not limited either.
 A fix made such a copy wait for a token, as a `remove` does. A third tester showed that the wait made the copy late, so that a plain decrease at an emptied node was acknowledged and took nothing. That fix was undone.
 
+A later tester of the client libraries showed that this holds too if the session has a token from an earlier add, but has been shown no list.
+**Tried, and undone:** late copies went by that token. With just one silent node, an acknowledged decrease then took nothing, and a retry undid a first copy that had been shown. That is likelier than the race which it mended.
+
 ## Test
 
-`tests/cases/libraries-17-late-decrease-under-a-stored-id`, and `libraries-22-decrease-in-doubt-cannot-be-settled` and `libraries-23-decrease-at-an-emptied-node` for the two slips. `libraries-24-own-retry-of-a-decrease` is expected to fail.
-For a session with a token, `a_late_copy_of_a_decrease_under_a_fresh_id_goes_by_the_token_that_the_session_had` in the unit tests of all three libraries.
+`tests/cases/libraries-17-late-decrease-under-a-stored-id`, and `libraries-22-decrease-in-doubt-cannot-be-settled` and `libraries-23-decrease-at-an-emptied-node` for the two slips. `libraries-24-own-retry-of-a-decrease` is expected to fail, as is `known_issue_a_late_decrease_under_a_fresh_id_has_no_limit_though_its_session_had_a_token` in `crates/client`.
 
 ## Cost
 
 A session that was opened without a token, and has been shown no list, cannot make a decrease under an id that is over a second old.
-If its id is fresh and its first copy leaves late, it takes nothing that came after the session's last answer.

@@ -22,4 +22,4 @@ The error says to repeat it first, in a session that starts from its stored toke
 
 ## Cost
 
-After such an answer, those edits end in Unknown even if they are new, and only their ids were made ahead.
+After such an answer, those edits end in Unknown even if they are new, and only their ids were made ahead. Repeated from the stored token, [they miss the settled edit](bug-held-back-set-takes-too-little.md).

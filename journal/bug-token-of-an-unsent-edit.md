@@ -14,7 +14,7 @@ The error had the session's present token, and no terms beside it. The next proc
 
 ## Fix
 
-If a `remove`, `set` or decrease fails before it has terms, its error's token is empty, as in Rust. The next process then does not send it either.
+If a `remove`, `set` or decrease fails before it has terms, its error's token is empty, as in Rust. The next process then does not send it either, [unless it has made another edit first](bug-held-back-set-takes-too-little.md).
 Python and TypeScript can also fail there because no node has told the time yet. The session's token is then still the one that it was opened with, and the error keeps it.
 
 ## Test

@@ -286,7 +286,7 @@ class Conformance:
             with self.subTest(str(case)):
                 run.result()
 
-    def run_case(self, case, spare_runs=5):
+    def run_case(self, case, may_meet_deadline=True):
         with contextlib.ExitStack() as stack:
             gateway, driver = Gateway([demo.node(region) for region in REGIONS[:3]]), Driver(self.language)
             stack.callback(gateway.stop)
@@ -317,13 +317,15 @@ class Conformance:
 
             told = next(word for word in ("answer", "refused", "unknown") if word in result)
             code = result.get("refused") or result.get("last") or ""
-            # If the deadline falls while an edit's attempt is under way, Unknown is right, and the run says nothing of the row.
+            # If the deadline falls while an edit's attempt is under way, Unknown is right. That is rare, so it must not recur.
             met_deadline = case.lasts_until_deadline() and result["answered_us"] - result["sent_us"] > (deadline - 0.05) * 1e6
-            if met_deadline and (op, case.told, told, code) == ("add", "refused no_replica", "unknown", "unknown") and spare_runs:
-                return self.run_case(case, spare_runs - 1)
-            # An attempt that the deadline cuts short has no code of its own.
-            is_cut_short = case.lasts_until_deadline() and code in ("unknown", "no_replica")
-            self.assertEqual(f"{told} {code}".split()[: 1 if is_cut_short else 2], case.told.split()[: 1 if is_cut_short else 2])
+            if may_meet_deadline and met_deadline and (op, case.told, told, code) == ("add", "refused no_replica", "unknown", "unknown"):
+                for _ in range(8):
+                    self.run_case(case, may_meet_deadline=False)
+            else:
+                # An attempt that the deadline cuts short has no code of its own.
+                is_cut_short = case.lasts_until_deadline() and code in ("unknown", "no_replica")
+                self.assertEqual(f"{told} {code}".split()[: 1 if is_cut_short else 2], case.told.split()[: 1 if is_cut_short else 2])
             may_be_late = result["answered_us"] - result["sent_us"] >= LATE_AFTER_US
             self.assertTrue(case.allows(requests, shown, may_be_late), requests)
             self.assertLessEqual(len({(it.get("id"), it.get("writer"), it.get("number")) for it in requests}), 1)

@@ -83,13 +83,6 @@ class Repeats(unittest.TestCase):
         self.unknown(ann.add, "tea", id="order-17")
         ann.remove("milk")
 
-    def test_a_late_copy_of_a_decrease_under_a_fresh_id_goes_by_the_token_that_the_session_had(self):
-        ann = self.process()
-        ann.add("tea")
-        self.failures = ["unknown"]
-        ann.change("milk", -1, id=self.id())
-        self.assertEqual([(it.get("only_seen"), it["token"]) for it in self.sent[-2:]], [(None, "add"), (True, "add")])
-
     def test_a_decrease_that_is_handed_over_is_late_whatever_a_fast_device_has_said(self):
         id = self.id(age=-4)
         self.process(f"stored,edit.{id}.first.1-{int(self.now + 4) * 1000}.shown").change("milk", -1, id=id)

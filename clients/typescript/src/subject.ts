@@ -185,11 +185,7 @@ export abstract class Subject {
       // Its first terms are not known, so it could take what was added since it was first made.
       const [{ ageMs }, { replayed }] = [first.made, this.#past];
       if (replayed && ageMs > replayed.ageMs + LATE_AFTER_MS) throw new Failed("invalid", AFTER_REPLAY);
-      if (takes === "part" && seen === undefined) {
-        if (ageMs > LATE_AFTER_MS) throw new Failed("invalid", NOTHING_SEEN);
-        // The id is fresh, so the session's token has nothing that a prompt copy could not take.
-        first.seen = call.own || undefined;
-      }
+      if (takes === "part" && seen === undefined && ageMs > LATE_AFTER_MS) throw new Failed("invalid", NOTHING_SEEN);
     }
     return first;
   }

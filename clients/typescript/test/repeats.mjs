@@ -73,14 +73,6 @@ test("no older remove is sent on what a settled edit has brought", async () => {
   await ann.remove("milk", { id: idAged(0) });
 });
 
-test("a late copy of a decrease under a fresh id goes by the token that the session had", async () => {
-  const { ann, sent, failures } = start();
-  await ann.add("tea");
-  failures.push("unknown");
-  await ann.change("milk", -1, { id: idAged(0) });
-  assert.deepEqual(limits(sent.slice(-2)), [undefined, "add"]);
-});
-
 test("a decrease that is handed over is late whatever a fast device has said", async () => {
   const id = idAged(-4000);
   const { ann, sent } = start(`stored,edit.${id}.first.1-${now + 4000}.shown`);

@@ -151,8 +151,7 @@ async fn seen_before(
         _ if !terms.is_given => joined(own, &session.glance(GLANCE_LASTS, terms).await),
         // Reading now could show what was added after the first copy, so the caller's word is all that there is.
         past::Shown::Resumed(token) => Some(token),
-        // The id is fresh, so the session's token has nothing that a prompt copy could not take.
-        past::Shown::Nothing if takes == Takes::Part && age <= LATE_AFTER => joined(own, ""),
+        past::Shown::Nothing if takes == Takes::Part && age <= LATE_AFTER => None,
         past::Shown::Nothing if takes == Takes::Part || own.is_empty() || !session.past.has_edited() => {
             return Err(Error::refused(ErrorCode::Invalid, NOTHING_SEEN));
         }

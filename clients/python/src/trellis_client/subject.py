@@ -136,11 +136,8 @@ class Subject:
             # Its first terms are not known, so it could take what was added since it was first made.
             if (replayed := self._past.get().replayed) and made.age() > replayed.age() + LATE_AFTER_SECONDS:
                 raise Failed("invalid", AFTER_REPLAY)
-            if takes == "part" and seen is None:
-                if made.age() > LATE_AFTER_SECONDS:
-                    raise Failed("invalid", NOTHING_SEEN)
-                # The id is fresh, so the session's token has nothing that a prompt copy could not take.
-                seen = call.own or None
+            if takes == "part" and seen is None and made.age() > LATE_AFTER_SECONDS:
+                raise Failed("invalid", NOTHING_SEEN)
         return FirstCopy(place.writer, place.number, made, takes, seen)
 
     def _seen_before(self, call: Call, takes: Takes, place: Place) -> str | None:
