@@ -1,6 +1,6 @@
 # The Rust client sent calls to another cluster at a dead member's address
 
-Status: open in part
+Status: open. One fix was tried, and undone.
 
 ## How it showed
 
@@ -11,31 +11,22 @@ Ann's milk. That happened in three runs of three.
 
 ## Cause
 
-The client dials every address in the map, which keeps a dead member's. Nothing on a stream said which cluster was at its other end,
-and any cluster takes a call without a token. The client also took any map with another cluster id, since it is meant to follow
-a cluster that was restored in place. So a long-lived client could move over for good.
+The client dials every address in the map, which keeps a dead member's. Nothing on a stream says which cluster is at its other end,
+and any cluster takes a call without a token. The client also takes any map with another cluster id, since it is meant to follow
+a cluster that was restored in place. So a long-lived client can move over for good.
 
 ## Fix
 
-A node names its cluster in the header `trellis-cluster` as it opens a pipeline, unless it is turning clients away. The client counts a
-node of another cluster as down, and takes no map of another cluster, while it has a connection to a node of its own, or a first
-dial is still under way. A node that a restore forgot keeps its connections, though it turns clients away. So while the client shuns a
-node, it asks one of its own for the map every second, and one that refuses no longer counts.
+None. **Tried, and undone** (`256f2ee`): a node named its cluster as it opened a pipeline, and the client shunned other clusters while it reached any node of its own. The tester's script passed.
+But a second tester showed that one forgotten old node then held a client in the old cluster after a restore. In a minute, 1,312 acknowledged adds went there and none to the new cluster, where the client used to move within 7 s.
+And a quarter of new clients preferred an old node that had come back. A restore is the ordinary case, so that is worse.
 
-**What is still open.** A client with no connection to its own cluster uses the other, and can adopt its map for good. That is how
-it follows a restore. We did not go by the node's name, since a restored cluster may have new names and a rehearsal the old ones.
-A node that names no cluster, as one of an older build or behind a gateway that drops the header, is used as before, and does not
-hold the client to its cluster. A client that is given addresses in both clusters belongs to the one that answers first.
-The Python and TypeScript libraries do not check which cluster answers.
+Not tried: to go with the cluster that answers in most regions. The Python and TypeScript libraries use the addresses that they are given, and do not check who answers either.
 
 ## Test
 
-`a_client_keeps_to_its_cluster_while_a_node_of_it_answers` and its neighbours in the client's `pipeline/tests.rs`, and
-`a_pipeline_names_the_cluster_that_the_map_names` on real nodes.
-`known_issue_a_client_that_reaches_none_of_its_nodes_keeps_out_of_another_cluster` shows what is open.
+`known_issue_a_client_keeps_to_its_cluster_while_a_node_of_it_answers`, in the client crate.
 
 ## Cost
 
-One header for each stream, and no further round trip. After a restore, a client stays with the old cluster until its last
-connection to an old node has ended: about 6 s if that machine vanishes, and for as long as a forgotten node serves on. Once forgotten nodes turn clients
-away, the client needs about a second for each to notice.
+Nothing was kept, so none.

@@ -23,8 +23,6 @@ pub const REQUEST_HEADER: &str = "trellis-request";
 pub const TIME_HEADER: &str = "trellis-time";
 /// The HTTP header that stands for an edit's `sent_unix_millis`.
 pub const SENT_HEADER: &str = "trellis-sent";
-/// The gRPC header in which a node that serves clients names its cluster, as it opens a pipeline.
-pub const CLUSTER_HEADER: &str = "trellis-cluster";
 
 impl request::Call {
     /// Only an edit says when it was sent.

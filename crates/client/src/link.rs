@@ -9,7 +9,7 @@ use tokio::task::AbortHandle;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 use trellis_api::lists_client::ListsClient;
-use trellis_api::{Access, CLUSTER_HEADER, Map, Member, Request, Requests, Response};
+use trellis_api::{Access, Map, Member, Request, Requests, Response};
 
 use crate::dial::{Channel, dial};
 use crate::health::Health;
@@ -29,10 +29,6 @@ pub(crate) enum Event {
 
 pub(crate) enum News {
     Connected(Stream),
-    /// The id of the node's cluster. It comes before any answer, if at all.
-    Cluster(String),
-    /// The node now turns clients away, so it no longer stands for its cluster.
-    Withdrawn,
     Answers(Vec<Response>),
     Broken(Status),
 }
@@ -65,10 +61,6 @@ pub(crate) struct Link {
     /// How many milliseconds the node's clock is ahead of ours, as of its last ping.
     pub clock_lead: Option<i64>,
     pub stream: Option<Stream>,
-    /// The cluster that the node on this connection has named.
-    pub cluster: Option<String>,
-    /// That is another cluster, and ours is still there. See `Router::shun_strangers`.
-    pub is_shunned: bool,
     /// Tags of attempts that are not yet handed to the stream.
     pub outbox: VecDeque<u64>,
     pub in_flight: usize,
@@ -86,8 +78,6 @@ impl Link {
             ramp,
             clock_lead: None,
             stream: None,
-            cluster: None,
-            is_shunned: false,
             outbox,
             in_flight: 0,
             dial: 0,
@@ -99,7 +89,7 @@ impl Link {
         let answered = self.stream.is_some() && self.health.round_trip().is_some();
         match self.dial {
             0 => State::Unopened,
-            _ if self.health.is_silent() || self.is_shunned => State::Down,
+            _ if self.health.is_silent() => State::Down,
             _ if answered => State::Live,
             1 => State::Opening,
             _ => State::Down,
@@ -130,7 +120,6 @@ impl Link {
         }
         self.dial += 1;
         self.stream = None;
-        self.cluster = None;
         self.outbox.clear();
         self.health = Health::default();
     }
@@ -163,11 +152,7 @@ async fn relay<F: Future<Output = ()>>(
     let channel = dial(address, access).await?;
     let (batches, outgoing) = mpsc::channel(QUEUED_BATCHES);
     tell(News::Connected(Stream { channel: channel.clone(), batches })).await;
-    let opened = lists_client(channel).pipeline(ReceiverStream::new(outgoing)).await?;
-    if let Some(cluster) = opened.metadata().get(CLUSTER_HEADER).and_then(|id| id.to_str().ok()) {
-        tell(News::Cluster(cluster.into())).await;
-    }
-    let mut answers = opened.into_inner();
+    let mut answers = lists_client(channel).pipeline(ReceiverStream::new(outgoing)).await?.into_inner();
     while let Some(batch) = answers.message().await? {
         tell(News::Answers(batch.responses)).await;
     }

@@ -12,7 +12,7 @@ use trellis_api::cluster_client::ClusterClient;
 use trellis_api::{Access, ErrorCode, Map, MapRequest, shard_of};
 
 use crate::dial::{Channel, dial};
-use crate::link::{Event, Link, News, State};
+use crate::link::{Event, Link, State};
 use crate::{Error, Options};
 
 const MAP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -71,7 +71,7 @@ async fn ask_for_map(channel: Channel) -> Result<Map, tonic::Status> {
 }
 
 /// A restored cluster counts its epochs afresh, so going by epochs alone would keep the old map for good.
-fn supersedes(new: &Map, old: &Map) -> bool {
+pub(crate) fn supersedes(new: &Map, old: &Map) -> bool {
     new.cluster != old.cluster || new.epoch > old.epoch
 }
 
@@ -124,51 +124,8 @@ impl Router {
         }
         left.retain(|link| !self.member_links.contains(link));
         self.map = map;
-        self.shun_strangers();
         self.sort_replicas();
         left
-    }
-
-    /// Whether a node of the map's cluster is connected, or a first dial may yet find one.
-    fn has_own_cluster(&self) -> bool {
-        self.member_links.iter().map(|&link| &self.links[link]).any(|link| match &link.cluster {
-            Some(cluster) => *cluster == self.map.cluster,
-            None => link.dial == 1 && link.health.round_trip().is_none(),
-        })
-    }
-
-    /// Another cluster may run at a dead member's address, and would take our calls. So its nodes count as down while
-    /// ours is there. Once ours is gone they are used, since that is how a cluster looks that was restored in place.
-    pub fn shun_strangers(&mut self) {
-        let has_own_cluster = self.has_own_cluster();
-        for link in &mut self.links {
-            link.is_shunned =
-                has_own_cluster && link.cluster.as_ref().is_some_and(|id| *id != self.map.cluster);
-        }
-    }
-
-    /// A node that a restore forgot answers pings but turns clients away, and would keep us from the restored cluster for
-    /// good. So while a node is shunned, one of ours is asked in the background whether it still serves.
-    pub fn check_own_cluster(&self) {
-        if !self.links.iter().any(|link| link.is_shunned) {
-            return;
-        }
-        let is_own = |link: &usize| self.links[*link].cluster.as_ref() == Some(&self.map.cluster);
-        let Some(link) = self.member_links.iter().copied().find(is_own) else { return };
-        let Link { dial, stream: Some(stream), .. } = &self.links[link] else { return };
-        let (dial, channel, events) = (*dial, stream.channel.clone(), self.events.clone());
-        tokio::spawn(async move {
-            if let Err(status) = ask_for_map(channel).await
-                && trellis_api::Error::from(status).code() == ErrorCode::NoReplica
-            {
-                let _ = events.send(Event::Link { link, dial, news: News::Withdrawn }).await;
-            }
-        });
-    }
-
-    /// Another cluster's map is taken only once ours is gone.
-    pub fn should_adopt(&self, map: &Map) -> bool {
-        supersedes(map, &self.map) && (map.cluster == self.map.cluster || !self.has_own_cluster())
     }
 
     /// Asks a live node for the map in the background.

@@ -44,16 +44,6 @@ async fn pipeline(lists: &mut ListsClient<Channel>, calls: Vec<Option<Call>>) ->
     answers
 }
 
-#[test]
-fn a_pipeline_names_the_cluster_that_the_map_names() {
-    let cluster = Cluster::healthy();
-    block_on(async {
-        let map = trellis_client::fetch_map(&[cluster.grpc(WEST)], cluster.access()).await.unwrap();
-        let opened = connect(&cluster, WEST).await.pipeline(tokio_stream::empty()).await.unwrap();
-        assert_eq!(opened.metadata().get(CLUSTER_HEADER).unwrap(), map.cluster.as_str());
-    });
-}
-
 fn add(list: &str, item: &str) -> AddRequest {
     AddRequest { list: list.into(), item: item.into(), ..Default::default() }
 }

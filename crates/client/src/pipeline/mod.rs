@@ -25,7 +25,7 @@ use crate::dial::Channel;
 use crate::health::{Advice, TICK};
 use crate::link::{Connection, Event, Link, News, PING_TAG, State};
 use crate::retry::Budget;
-use crate::routing::Router;
+use crate::routing::{Router, supersedes};
 use crate::terms::{ID_AHEAD, NOTHING_SEEN, Terms};
 use crate::{CallExt, Error, Options, Route, fetch_map};
 use attempts::{Pending, key_of, unknown};
@@ -36,7 +36,6 @@ const BATCH_BYTES: usize = 64 << 10;
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 const SETTLE_TIMEOUT: Duration = Duration::from_millis(700);
 const TICKS_PER_SWEEP: u64 = 8;
-const TICKS_PER_OWN_CHECK: u64 = 40;
 const TICKS_PER_MAP: u64 = 400;
 
 pub struct Submission {
@@ -257,7 +256,7 @@ impl<T> Pipeline<T> {
         let now = Instant::now();
         let (index, news) = match event {
             Event::Link { link, dial, news } if self.router.links[link].dial == dial => (link, news),
-            Event::Map(map) if self.router.should_adopt(&map) => {
+            Event::Map(map) if supersedes(&map, &self.router.map) => {
                 for link in self.router.adopt(map) {
                     self.router.links[link].close();
                     self.abandon(link, "the node left the cluster", now);
@@ -272,11 +271,6 @@ impl<T> Pipeline<T> {
                 link.stream = Some(stream);
                 link.ping(now);
             }
-            News::Cluster(cluster) => {
-                link.cluster = Some(cluster);
-                self.router.shun_strangers();
-            }
-            News::Withdrawn => link.cluster = None,
             News::Broken(status) => {
                 self.router.redial(index);
                 self.abandon(index, status.message(), now);
@@ -302,7 +296,6 @@ impl<T> Pipeline<T> {
 
     fn tick(&mut self, now: Instant) {
         self.ticks += 1;
-        self.router.shun_strangers();
         for index in 0..self.router.links.len() {
             let link = &mut self.router.links[index];
             link.ramp.tick(link.state() == State::Down);
@@ -325,9 +318,6 @@ impl<T> Pipeline<T> {
             self.expire_attempts(now);
             self.router.rank_regions();
             self.correct_clock();
-        }
-        if self.ticks.is_multiple_of(TICKS_PER_OWN_CHECK) {
-            self.router.check_own_cluster();
         }
         if self.ticks.is_multiple_of(TICKS_PER_MAP) {
             self.router.refresh_map((self.ticks / TICKS_PER_MAP) as usize);

@@ -21,7 +21,7 @@ use prost::Message;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
 use trellis_api::request::Call;
-use trellis_api::{CLUSTER_HEADER, Error, Overload};
+use trellis_api::{Error, Overload};
 
 use self::framing::{Incoming, respond};
 use self::options::GrpcCaller;
@@ -134,11 +134,8 @@ async fn pipeline(
 ) -> Response {
     let (outlet, mut outflow) = Outlet::new(caller.account.for_stream());
     let deadline = caller.deadline;
-    // A client keeps to its cluster while a node of it answers. One that turns clients away must not hold it there.
-    let is_open = caller.node.membership.why_closed().is_none();
-    let cluster = is_open.then(|| caller.node.map.borrow().charter.id.to_string());
     let mut reading = Some(tokio::spawn(take_requests(caller, call, body, outlet)));
-    let mut response = respond_until(
+    respond_until(
         deadline,
         stream::poll_fn(move |context| {
             if let Some(message) = std::task::ready!(outflow.poll_message(context)) {
@@ -149,11 +146,7 @@ async fn pipeline(
             reading = None;
             Poll::Ready(ended.ok().and_then(Result::err).map(Err))
         }),
-    );
-    if let Some(cluster) = cluster.and_then(|id| id.try_into().ok()) {
-        response.headers_mut().insert(CLUSTER_HEADER, cluster);
-    }
-    response
+    )
 }
 
 async fn take_requests(caller: Caller, call: Arc<OpenCall>, body: Body, outlet: Outlet) -> Result<(), Error> {
