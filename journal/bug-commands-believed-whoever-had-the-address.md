@@ -16,10 +16,11 @@ The commands never looked at whose answer they had got.
 
 ## Fix
 
-They ask for a node's status through `Admin::status`, which takes another name for no answer. `--verify` does so before it compares. `vouch` and `status` follow nodes that have swapped addresses of the map.
+They ask for a node's status through `Admin::status`, which takes another name for no answer. `--verify` does so before it compares. `status` follows nodes that have swapped addresses of the map. `vouch` follows none.
 
 A second tester broke the first form of this fix twice. `vouch` followed a node to any address, and so gave its word to an old copy of a folder, which it had never done: 32 of 32 items got a second winner.
 And `status` called swapped nodes down. That tester also showed an older fault: `accept-loss` voided folders of another cluster, whose node had a member's name and address. So both words now check the cluster's id too.
+A third tester showed that following only swaps still reached a copy at a dead member's address, so `vouch` no longer does that either.
 
 What it cannot tell apart: two machines of one cluster that go by one name, and a change of address in the moment between the question and the word. `status` goes by the name alone.
 By reading, `node add` and `node remove` do not check whose cluster answers.
@@ -30,4 +31,4 @@ By reading, `node add` and `node remove` do not check whose cluster answers.
 
 ## Cost
 
-`status --verify` and a backup first ask each node for its name, which takes up to 3 s more if one hangs. A replaced machine that has not yet learnt its new name counts as not answering.
+`status --verify` and a backup first ask each node for its name, which takes up to 3 s more if one hangs. Nodes that have swapped addresses [must be vouched for by hand](bug-commands-miss-nodes-that-have-all-moved.md) while the map cannot follow. A replaced machine that has not yet learnt its new name counts as not answering.

@@ -39,7 +39,7 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 - A change of members that finds a majority only at its second look was checked against the older map.
 - **Seen once:** with lost lists that nobody had accepted, replacing every node did not end in 100 s.
 - **Seen once:** three regions took no claims, even after `vouch`, after overlapping changes of address and an emptied disk.
-- By reading, `node add` and `node remove` could act on another cluster whose node has a member's address.
+- By reading, `node add` and `node remove` could act on another cluster whose node has a member's address, and `accept-loss` could take its list of destroyed disks from there.
 - **Seen once each:** after an upgrade, `status` called a sound disk copied or old. With a restored folder's shard file and catalog deleted, `/readyz/ordered` said 200 while claims got `no_majority`.
 - In 23 of 63 states with rot in both a log and a store, mostly aimed at the log's end, a backup passed for whole over a true loss. That looks like [a known issue](bug-loss-without-a-trace.md), but was not traced.
 - A leaving node counts peers towards its majority although they say that they are damaged.

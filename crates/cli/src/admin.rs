@@ -63,7 +63,7 @@ impl Admin {
         self.follow(cluster, |_| true);
     }
 
-    /// The same among the map's own addresses only. What runs at another may be a copy of the member's folder.
+    /// The same among the map's own addresses only, where two members would otherwise both seem to be down.
     pub fn follow_swaps(&mut self, cluster: &ClusterStatus) {
         let listed = BTreeSet::from_iter(self.map.members.iter().map(|it| it.http.clone()));
         self.follow(cluster, |address| listed.contains(address));

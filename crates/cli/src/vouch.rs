@@ -30,10 +30,8 @@ pub struct VouchArgs {
 }
 
 pub fn run(args: VouchArgs) -> Result<ExitCode> {
-    let mut admin = Admin::connect(&args.target)?;
-    if let Ok(cluster) = admin.cluster() {
-        admin.follow_swaps(&cluster);
-    }
+    // It follows no node to another address. What runs there may be an old copy of the member's folder.
+    let admin = Admin::connect(&args.target)?;
     let ask = |member| (member, admin.status_in_this_cluster(member));
     let mut waiting = Vec::new();
     for (member, status) in admin::in_parallel(admin.members().collect(), ASKED_AT_ONCE, ask) {
