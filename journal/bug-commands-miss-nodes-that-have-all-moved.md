@@ -18,7 +18,7 @@ Weighed, and not built: a node could put its own present address into the map th
 
 ## Test
 
-`tests/cases/operators-31-commands-miss-nodes-that-have-all-moved`, which is expected to fail.
+`tests/cases/operators-31-commands-miss-nodes-that-have-all-moved`, and `operators-29-vouch-goes-to-whoever-has-the-address:REACH=1` for two that have swapped. Both are expected to fail.
 
 ## Cost
 

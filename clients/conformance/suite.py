@@ -320,7 +320,7 @@ class Conformance:
             # If the deadline falls while an edit's attempt is under way, Unknown is right. That is rare, so it must not recur.
             met_deadline = case.lasts_until_deadline() and result["answered_us"] - result["sent_us"] > (deadline - 0.05) * 1e6
             if may_meet_deadline and met_deadline and (op, case.told, told, code) == ("add", "refused no_replica", "unknown", "unknown"):
-                for _ in range(8):
+                for _ in range(30):
                     self.run_case(case, may_meet_deadline=False)
             else:
                 # An attempt that the deadline cuts short has no code of its own.
