@@ -47,12 +47,15 @@ impl Http {
                 roots.push(root);
             }
         }
+        let tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(rustls::crypto::ring::default_provider().into())
+            .root_certs(RootCerts::from(roots));
         let config = Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
             .http_status_as_error(false)
             .timeout_global(Some(timeout))
-            .tls_config(TlsConfig::builder().root_certs(RootCerts::from(roots)).build());
+            .tls_config(tls.build());
         Ok(Self { agent: config.build().into(), access: access.clone() })
     }
 
