@@ -9,10 +9,12 @@ use crate::{Error, ErrorCode};
 
 /// The gRPC trailer that names the error code of a failed single call.
 pub const ERROR_TRAILER: &str = "trellis-error";
-/// The one that has its [`Error::id`].
+/// The ones that have its [`Error::id`], [`Error::token`] and [`Error::unix_millis`].
 const ID_TRAILER: &str = "trellis-id";
+const TOKEN_TRAILER: &str = "trellis-token";
+const TIME_TRAILER: &str = "trellis-unix-millis";
 
-const SPELLINGS: [(ErrorCode, &str, u16, Code); 17] = [
+const SPELLINGS: [(ErrorCode, &str, u16, Code); 18] = [
     (ErrorCode::Unknown, "unknown", 504, Code::DeadlineExceeded),
     (ErrorCode::Invalid, "invalid", 400, Code::InvalidArgument),
     (ErrorCode::Unauthenticated, "unauthenticated", 401, Code::Unauthenticated),
@@ -30,6 +32,7 @@ const SPELLINGS: [(ErrorCode, &str, u16, Code); 17] = [
     (ErrorCode::SessionLost, "session_lost", 410, Code::DataLoss),
     (ErrorCode::DiskFull, "disk_full", 507, Code::ResourceExhausted),
     (ErrorCode::TokenTooOld, "token_too_old", 409, Code::FailedPrecondition),
+    (ErrorCode::StaleToken, "stale_token", 409, Code::FailedPrecondition),
 ];
 
 impl ErrorCode {
@@ -54,7 +57,7 @@ impl ErrorCode {
 
 impl Error {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code: code.into(), message: message.into(), id: String::new() }
+        Self { code: code.into(), message: message.into(), ..Self::default() }
     }
 }
 
@@ -71,8 +74,11 @@ impl From<Error> for Status {
         let (_, name, _, code) = SPELLINGS[error.code() as usize];
         let mut status = Status::new(code, error.message);
         status.metadata_mut().insert(ERROR_TRAILER, MetadataValue::from_static(name));
-        if let Some(id) = error.id.parse().ok().filter(|_| !error.id.is_empty()) {
-            status.metadata_mut().insert(ID_TRAILER, id);
+        let time = if error.unix_millis == 0 { String::new() } else { error.unix_millis.to_string() };
+        for (trailer, text) in [(ID_TRAILER, error.id), (TOKEN_TRAILER, error.token), (TIME_TRAILER, time)] {
+            if let Some(value) = text.parse().ok().filter(|_| !text.is_empty()) {
+                status.metadata_mut().insert(trailer, value);
+            }
         }
         status
     }
@@ -83,7 +89,12 @@ impl From<Status> for Error {
     fn from(status: Status) -> Self {
         let trailer = |name| status.metadata().get(name).and_then(|value| value.to_str().ok());
         let code = trailer(ERROR_TRAILER).and_then(ErrorCode::from_name).unwrap_or(ErrorCode::Unknown);
-        Self { id: trailer(ID_TRAILER).unwrap_or_default().to_owned(), ..Self::new(code, status.message()) }
+        Self {
+            id: trailer(ID_TRAILER).unwrap_or_default().to_owned(),
+            token: trailer(TOKEN_TRAILER).unwrap_or_default().to_owned(),
+            unix_millis: trailer(TIME_TRAILER).and_then(|text| text.parse().ok()).unwrap_or(0),
+            ..Self::new(code, status.message())
+        }
     }
 }
 

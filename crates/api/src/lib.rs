@@ -21,22 +21,9 @@ pub use generated::*;
 pub const REQUEST_HEADER: &str = "trellis-request";
 /// The HTTP header with the node's clock, in Unix milliseconds.
 pub const TIME_HEADER: &str = "trellis-time";
-/// The HTTP header that stands for an edit's `sent_unix_millis`.
-pub const SENT_HEADER: &str = "trellis-sent";
-
-impl request::Call {
-    /// Only an edit says when it was sent.
-    pub fn sent_unix_millis_mut(&mut self) -> Option<&mut u64> {
-        match self {
-            Self::Add(edit) => Some(&mut edit.sent_unix_millis),
-            Self::Change(edit) => Some(&mut edit.sent_unix_millis),
-            Self::Set(edit) => Some(&mut edit.sent_unix_millis),
-            Self::Remove(edit) => Some(&mut edit.sent_unix_millis),
-            Self::CounterAdd(edit) => Some(&mut edit.sent_unix_millis),
-            _ => None,
-        }
-    }
-}
+/// The HTTP and gRPC header with a cluster's id, as [`Map::cluster`] has it. A member sets it on every answer, and
+/// refuses with `no_replica` a call or stream that names another cluster.
+pub const CLUSTER_HEADER: &str = "trellis-cluster";
 
 /// `trellis.proto` as an encoded `FileDescriptorSet`.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

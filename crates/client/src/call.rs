@@ -70,6 +70,9 @@ pub(crate) fn is_named_by_number(call: &Call) -> bool {
         Call::Change(request) => &request.writer,
         Call::Set(request) => &request.writer,
         Call::Remove(request) => &request.writer,
+        Call::Put(request) => &request.writer,
+        Call::Unset(request) => &request.writer,
+        Call::Batch(request) => &request.writer,
         Call::CounterAdd(request) => &request.writer,
         _ => return false,
     };
@@ -81,6 +84,9 @@ pub(crate) fn only_seen_mut(call: &mut Call) -> Option<&mut bool> {
         Call::Change(request) => Some(&mut request.only_seen),
         Call::Set(request) => Some(&mut request.only_seen),
         Call::Remove(request) => Some(&mut request.only_seen),
+        Call::Put(request) => Some(&mut request.only_seen),
+        Call::Unset(request) => Some(&mut request.only_seen),
+        Call::Batch(request) => Some(&mut request.only_seen),
         _ => None,
     }
 }
@@ -92,6 +98,9 @@ macro_rules! with_request {
             Call::Change($request) => $with_id,
             Call::Set($request) => $with_id,
             Call::Remove($request) => $with_id,
+            Call::Put($request) => $with_id,
+            Call::Unset($request) => $with_id,
+            Call::Batch($request) => $with_id,
             Call::Claim($request) => $with_id,
             Call::Release($request) => $with_id,
             Call::Checkout($request) => $with_id,
@@ -115,6 +124,9 @@ impl CallExt for Call {
             Call::Change(request) => &request.list,
             Call::Set(request) => &request.list,
             Call::Remove(request) => &request.list,
+            Call::Put(request) => &request.list,
+            Call::Unset(request) => &request.list,
+            Call::Batch(request) => &request.list,
             Call::Claim(request) => &request.list,
             Call::Release(request) => &request.list,
             Call::Checkout(request) => &request.list,
@@ -143,7 +155,17 @@ impl CallExt for Call {
     }
 
     fn is_edit(&self) -> bool {
-        matches!(self, Call::Add(_) | Call::Change(_) | Call::Set(_) | Call::Remove(_) | Call::CounterAdd(_))
+        matches!(
+            self,
+            Call::Add(_)
+                | Call::Change(_)
+                | Call::Set(_)
+                | Call::Remove(_)
+                | Call::Put(_)
+                | Call::Unset(_)
+                | Call::Batch(_)
+                | Call::CounterAdd(_)
+        )
     }
 
     fn asks_for_outcome(&self) -> bool {
@@ -156,6 +178,9 @@ impl CallExt for Call {
             Call::Change(request) => (&mut request.writer, &mut request.number),
             Call::Set(request) => (&mut request.writer, &mut request.number),
             Call::Remove(request) => (&mut request.writer, &mut request.number),
+            Call::Put(request) => (&mut request.writer, &mut request.number),
+            Call::Unset(request) => (&mut request.writer, &mut request.number),
+            Call::Batch(request) => (&mut request.writer, &mut request.number),
             Call::CounterAdd(request) => (&mut request.writer, &mut request.number),
             _ => return,
         };

@@ -61,11 +61,6 @@ impl Clock {
         id_at(self.now_millis())
     }
 
-    /// The time at a node with this [`lead_of`], or at most nodes if that is not known yet.
-    pub fn millis_at(&self, lead: Option<i64>) -> u64 {
-        lead.map_or_else(|| self.now_millis(), |lead| device_millis().saturating_add(lead)).max(0) as u64
-    }
-
     /// An id for a call that was made this long ago.
     pub fn new_id_for(&self, age: Duration) -> String {
         id_at(self.now_millis() - age.as_millis() as i64)

@@ -13,6 +13,7 @@ use uuid::{Uuid, Variant, Version};
 use crate::errors::invalid;
 use crate::token::{BadToken, Seal};
 
+const MAX_BATCH: usize = 100;
 const MAX_WRITER: usize = 64;
 /// The largest whole number that every JSON parser keeps exactly.
 const MAX_NUMBER: u64 = (1 << 53) - 1;
@@ -115,6 +116,7 @@ impl Rules<'_> {
                     self.edit(&remove.id, &remove.writer, remove.number, remove.only_seen, edit.encode())?,
                 )
             }
+            Put(_) | Unset(_) | Batch(_) => return Err(invalid("this node takes no fields or batches")),
             Claim(claim) => {
                 let (item, shopper) = (name("item", &claim.item)?, name("shopper", &claim.shopper)?);
                 let operation = Operation::Claim { item, shopper };
@@ -225,18 +227,17 @@ impl Rules<'_> {
     }
 }
 
-/// When an edit says that it was sent.
-pub fn sent_unix_millis(request: &request::Call) -> Option<u64> {
-    use request::Call::*;
-    let sent = match request {
-        Add(edit) => edit.sent_unix_millis,
-        Change(edit) => edit.sent_unix_millis,
-        Set(edit) => edit.sent_unix_millis,
-        Remove(edit) => edit.sent_unix_millis,
-        CounterAdd(edit) => edit.sent_unix_millis,
-        _ => 0,
-    };
-    (sent > 0).then_some(sent)
+/// Reads the edits of a batch. An error says which of them it is about.
+pub fn each_of_batch<'a, T, U>(
+    edits: &'a [T],
+    read: impl Fn(&'a T) -> Result<U, Error>,
+) -> Result<Vec<U>, Error> {
+    if !(1..=MAX_BATCH).contains(&edits.len()) {
+        return Err(invalid(format!("give a batch 1 to {MAX_BATCH} edits, not {}", edits.len())));
+    }
+    let at =
+        |index: usize, error: Error| Error { message: format!("edits[{index}]: {}", error.message), ..error };
+    edits.iter().enumerate().map(|(index, edit)| read(edit).map_err(|error| at(index, error))).collect()
 }
 
 fn numbered(writer: &str, number: u64) -> Result<Option<Numbered>, Error> {

@@ -15,7 +15,7 @@ use trellis_mesh::Now;
 use trellis_security::Grant;
 
 use crate::admission::{Account, HouseholdId, cost};
-use crate::call::{Call, Rules, sent_unix_millis};
+use crate::call::{Call, Rules};
 use crate::node::{Node, Phase};
 use crate::outlet::{Outlet, Part};
 use crate::worker::{Asker, Sorter, uptime};
@@ -119,11 +119,8 @@ impl<'a> Door<'a> {
             guard::judge(self.grant, &call, self.rules.now_unix_millis)
                 .map_err(|error| self.refuse(error))?;
         }
-        // The client goes by this node's clock, so it does not matter what the other regions' show.
-        let held_up_millis =
-            sent_unix_millis(request).map(|sent| self.rules.now_unix_millis.saturating_sub(sent));
         let taken_unix_millis = Some(self.rules.now_unix_millis);
-        Ok(Call { held_up_millis, taken_unix_millis, taken_here: Some(self.now), ..call })
+        Ok(Call { taken_unix_millis, taken_here: Some(self.now), ..call })
     }
 
     /// Counts an error that comes from no worker.

@@ -47,7 +47,7 @@ impl Story {
         items.sort_by(|a, b| a.name.cmp(&b.name));
         let claims =
             claims.iter().map(|(serial, by)| api::Claim { item: name(serial), shopper: names::shopper(*by) });
-        api::List { items, claims: claims.collect(), round, position }
+        api::List { items, claims: claims.collect(), round, position, ..Default::default() }
     }
 
     fn accepts(&mut self, check: impl FnOnce(&mut Ledger, &mut Checks)) -> bool {
@@ -82,7 +82,11 @@ impl Story {
     }
 
     fn checks_out(&mut self, ticket: Ticket, bought: &[(u32, i64)], left: &[(u32, i64)]) -> bool {
-        let receipt = Some(api::Receipt { items: self.list(bought, &[], 0, 0).items, claims: Vec::new() });
+        let receipt = Some(api::Receipt {
+            items: self.list(bought, &[], 0, 0).items,
+            claims: Vec::new(),
+            ..Default::default()
+        });
         let outcome = api::Outcome { verdict: Verdict::Won.into(), receipt, ..Default::default() };
         self.decides(ticket, outcome, self.list(left, &[], 1, 1))
     }

@@ -255,6 +255,7 @@ fn for_session(answer: &Answer) -> Option<ApiAnswer> {
             .collect(),
         round: list.round,
         position: list.position,
+        ..Default::default()
     };
     if let Answer::Error(Code(code)) = answer {
         return Some(ApiAnswer::Error(api::Error::new(*code, "")));

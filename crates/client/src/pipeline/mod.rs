@@ -341,10 +341,7 @@ impl<T> Pipeline<T> {
                     && let Some(tag) = link.outbox.pop_front()
                 {
                     let Some(key) = key_of(&self.pending, tag) else { continue };
-                    let mut call = self.pending[key].submission.call.clone();
-                    if let Some(sent) = call.sent_unix_millis_mut() {
-                        *sent = self.clock.millis_at(link.clock_lead);
-                    }
+                    let call = self.pending[key].submission.call.clone();
                     bytes += call.encoded_len();
                     requests.push(Request { tag, call: Some(call) });
                 }

@@ -111,14 +111,6 @@ fn target<N, O>(names: Names<N>, options: Options<O>) -> Result<(N, O), Error> {
     Ok((names, options))
 }
 
-// With the time, a copy that a gateway held up is refused, and neither counts twice nor takes a later add; its cost was
-// not measured. Off, since only the client can say it. Send it with every edit that may be repeated, as the libraries do. See
-// journal/bug-first-copy-in-a-paused-node.md.
-/// 0 if the client does not say.
-fn sent_unix_millis(headers: &HeaderMap) -> u64 {
-    headers.get(trellis_api::SENT_HEADER).and_then(|text| text.to_str().ok()?.parse().ok()).unwrap_or(0)
-}
-
 async fn read(caller: Caller, list: Names<String>, options: Options<ReadOptions>) -> impl IntoResponse {
     let request = target(list, options)
         .map(|(list, ReadOptions { token, ordered })| Call::Read(ReadRequest { list, token, ordered }));
@@ -139,12 +131,10 @@ async fn write(
     caller: Caller,
     names: Names<(String, String)>,
     options: Options<NoOptions>,
-    headers: HeaderMap,
     body: Body,
 ) -> impl IntoResponse {
     let body = receive(body, &caller.account).await;
-    let request = target(names, options)
-        .and_then(|((list, verb), _)| requests::request(list, &verb, &body?, sent_unix_millis(&headers)));
+    let request = target(names, options).and_then(|((list, verb), _)| requests::request(list, &verb, &body?));
     answer(&caller, request).await
 }
 
@@ -174,13 +164,11 @@ async fn write_counter(
     caller: Caller,
     names: Names<(String, String)>,
     options: Options<NoOptions>,
-    headers: HeaderMap,
     body: Body,
 ) -> impl IntoResponse {
     let body = receive(body, &caller.account).await;
-    let request = target(names, options).and_then(|((counter, verb), _)| {
-        requests::counter_request(counter, &verb, &body?, sent_unix_millis(&headers))
-    });
+    let request = target(names, options)
+        .and_then(|((counter, verb), _)| requests::counter_request(counter, &verb, &body?));
     answer(&caller, request).await
 }
 

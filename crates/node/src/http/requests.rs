@@ -4,12 +4,15 @@
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use trellis_api::request::Call;
 use trellis_api::{
-    AddRequest, ChangeRequest, CheckoutRequest, ClaimRequest, CounterAddRequest, CounterJoinRequest,
-    CounterResetRequest, CounterTakeRequest, Error, JoinRequest, ReleaseRequest, RemoveRequest, SetRequest,
+    AddRequest, BatchEdit, BatchRequest, ChangeRequest, CheckoutRequest, ClaimRequest, CounterAddRequest,
+    CounterJoinRequest, CounterResetRequest, CounterTakeRequest, Error, JoinRequest, Op, PutRequest,
+    ReleaseRequest, RemoveRequest, SetRequest, UnsetRequest,
 };
 
+use crate::call;
 use crate::errors::invalid;
 
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -25,6 +28,17 @@ enum Sync {
     // default, since it can miss other shoppers' latest edits. Ask for it where those do not matter. See
     // journal/one-round-trip.md.
     Session,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EditInBatch {
+    op: String,
+    item: Option<String>,
+    quantity: Option<i64>,
+    by: Option<i64>,
+    field: Option<String>,
+    text: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -48,70 +62,39 @@ macro_rules! read_body {
     };
 }
 
-/// The same for an edit of a list, with the fields that all of those have.
+/// Reads the request of an edit: the fields that all edits have, the given ones, and no others.
 macro_rules! read_edit {
-    ($body:expr => $id:ident, $token:ident, $writer:ident, $number:ident, $only_seen:ident, $($field:ident: $type:ty),*) => {
+    ($body:expr => $request:ident, $list:ident, $($field:ident: $type:ty $(= $convert:expr)?),*) => {{
         read_body!(
-            $body => $id, $token, $writer: Option<String>, $number: Option<u64>, $only_seen: Option<bool>, $($field: $type),*
+            $body => id, token, writer: Option<String>, number: Option<u64>, only_seen: Option<bool>,
+            after: Option<Vec<String>>, answered: Option<String>, $($field: $type),*
         );
-        // `only_seen` keeps a late or repeated removal from taking what was added since. Its speed was not measured.
-        // Off, since without a fresh token it takes too little. Send it with every `remove` and `set`, after a read,
-        // as the libraries do. See journal/bug-late-first-copy.md.
-        // `writer` and `number` without an id make an edit count once for 30 days, not a minute; no other gain was
-        // measured. Off, since the client must keep the count, and gaps take room. Send them from a device that goes
-        // offline. See journal/late-copies-and-gaps.md, "Gaps".
-        let (($writer, $number), $only_seen) = (numbered($writer, $number)?, $only_seen.unwrap_or(false));
-    };
+        // `writer` makes an edit count once for 30 days, not a minute; no other gain was measured. Off, since the list
+        // must remember each writer. Send it from a device that goes offline. See journal/late-copies-and-gaps.md.
+        let (writer, number) = numbered(writer, number)?;
+        // `only_seen` saves the round trip of a `stale_token`. Off, since with an old token the edit then takes less
+        // than its sender expects. Send it with a repeat, and with an edit that waited offline. See
+        // journal/bug-late-first-copy.md.
+        let only_seen = only_seen.unwrap_or(false);
+        let (after, answered) = (after.unwrap_or_default(), answered.unwrap_or_default());
+        $($(let $field = $convert;)?)*
+        $request { $list, id, token, writer, number, only_seen, after, answered, $($field),* }
+    }};
 }
 
 /// The request of `POST /v1/lists/{list}/{verb}`.
-pub fn request(list: String, verb: &str, body: &[u8], sent_unix_millis: u64) -> Result<Call, Error> {
+pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
     Ok(match verb {
-        "add" => {
-            read_edit!(body => id, token, writer, number, only_seen, item: String, quantity: Option<i64>);
-            Call::Add(AddRequest {
-                list,
-                id,
-                token,
-                item,
-                quantity,
-                writer,
-                number,
-                only_seen,
-                sent_unix_millis,
-            })
+        "add" => Call::Add(read_edit!(body => AddRequest, list, item: String, quantity: Option<i64>)),
+        "change" => Call::Change(read_edit!(body => ChangeRequest, list, item: String, by: i64)),
+        "set" => Call::Set(read_edit!(body => SetRequest, list, item: String, quantity: i64)),
+        "remove" => Call::Remove(read_edit!(body => RemoveRequest, list, item: String)),
+        "put" => {
+            Call::Put(read_edit!(body => PutRequest, list, item: Option<String>, field: String, text: String))
         }
-        "change" => {
-            read_edit!(body => id, token, writer, number, only_seen, item: String, by: i64);
-            Call::Change(ChangeRequest {
-                list,
-                id,
-                token,
-                item,
-                by,
-                writer,
-                number,
-                only_seen,
-                sent_unix_millis,
-            })
-        }
-        "set" => {
-            read_edit!(body => id, token, writer, number, only_seen, item: String, quantity: i64);
-            Call::Set(SetRequest {
-                list,
-                id,
-                token,
-                item,
-                quantity,
-                writer,
-                number,
-                only_seen,
-                sent_unix_millis,
-            })
-        }
-        "remove" => {
-            read_edit!(body => id, token, writer, number, only_seen, item: String);
-            Call::Remove(RemoveRequest { list, id, token, item, writer, number, only_seen, sent_unix_millis })
+        "unset" => Call::Unset(read_edit!(body => UnsetRequest, list, item: Option<String>, field: String)),
+        "batch" => {
+            Call::Batch(read_edit!(body => BatchRequest, list, edits: Vec<Box<RawValue>> = batch(&edits)?))
         }
         "claim" => {
             read_body!(body => id, token, item: String, shopper: String, sync: Option<Sync>, brief: Option<bool>);
@@ -131,22 +114,20 @@ pub fn request(list: String, verb: &str, body: &[u8], sent_unix_millis: u64) -> 
         "join" => Call::Join(JoinRequest { list, token: parse::<Tokens>(body)?.token }),
         _ => {
             return Err(invalid(
-                "a list takes add, change, set, remove, claim, release, checkout and join; use one",
+                "a list takes add, change, set, remove, put, unset, batch, claim, release, checkout and join; use one",
             ));
         }
     })
 }
 
 /// The request of `POST /v1/counters/{counter}/{verb}`.
-pub fn counter_request(
-    counter: String,
-    verb: &str,
-    body: &[u8],
-    sent_unix_millis: u64,
-) -> Result<Call, Error> {
+pub fn counter_request(counter: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
     Ok(match verb {
         "add" => {
-            read_body!(body => id, token, amount: Option<i64>, writer: Option<String>, number: Option<u64>);
+            read_body!(
+                body => id, token,
+                amount: Option<i64>, writer: Option<String>, number: Option<u64>, answered: Option<String>
+            );
             let (writer, number) = numbered(writer, number)?;
             Call::CounterAdd(CounterAddRequest {
                 counter,
@@ -155,7 +136,7 @@ pub fn counter_request(
                 amount,
                 writer,
                 number,
-                sent_unix_millis,
+                answered: answered.unwrap_or_default(),
             })
         }
         "take" => {
@@ -171,10 +152,29 @@ pub fn counter_request(
     })
 }
 
+fn batch(edits: &[Box<RawValue>]) -> Result<Vec<BatchEdit>, Error> {
+    let read = |edit: &RawValue| {
+        let EditInBatch { op, item, quantity, by, field, text } = parse(edit.get().as_bytes())?;
+        let op = match op.as_str() {
+            "add" => Op::Add,
+            "change" => Op::Change,
+            "set" => Op::Set,
+            "remove" => Op::Remove,
+            "put" => Op::Put,
+            "unset" => Op::Unset,
+            _ => Op::Unspecified,
+        };
+        Ok(BatchEdit { op: op.into(), item, quantity, by, field, text })
+    };
+    call::each_of_batch(edits, |edit| read(edit))
+}
+
 /// gRPC cannot tell an empty writer or the number 0 from none, but JSON can.
 fn numbered(writer: Option<String>, number: Option<u64>) -> Result<(String, u64), Error> {
     if writer.as_deref() == Some("") || number == Some(0) {
-        return Err(invalid("give a `writer` that is not empty and a `number` from 1, or neither"));
+        return Err(invalid(
+            "a `writer` cannot be empty, and a `number` counts from 1; mend it, or leave it out",
+        ));
     }
     Ok((writer.unwrap_or_default(), number.unwrap_or(0)))
 }
@@ -206,8 +206,7 @@ mod tests {
 
     #[test]
     fn a_body_must_have_its_verbs_fields_and_no_others() {
-        let complaint =
-            |verb, body: &str| request("home".into(), verb, body.as_bytes(), 0).unwrap_err().message;
+        let complaint = |verb, body: &str| request("home".into(), verb, body.as_bytes()).unwrap_err().message;
         assert!(complaint("add", r#"{"item": "milk", "by": 1}"#).contains("unknown field `by`"));
         assert!(complaint("add", r#"{"item": "milk", "item": "tea"}"#).contains("duplicate field"));
         assert!(complaint("add", r#"{"item": "milk", "quantity": 1.5}"#).contains("invalid type"));

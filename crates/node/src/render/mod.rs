@@ -351,7 +351,7 @@ mod tests {
             let claimed = decide(&mut object, &key, tag, list::Operation::Claim { item, shopper: "ann" });
             prop_assert_eq!(claimed.id, "abababab-abab-abab-abab-abababababab");
             prop_assert_eq!(claimed.unheard, ["west"]);
-            let list = trellis_api::List { items: items.clone(), claims: claims.clone(), round: 0, position: 8 };
+            let list = trellis_api::List { items: items.clone(), claims: claims.clone(), position: 8, ..Default::default() };
             prop_assert_eq!(claimed.list, Some(list));
             let won = trellis_api::Outcome {
                 verdict: Verdict::Won.into(), position: 7, stamp: stamp(&key, 255), ..Default::default()
@@ -360,7 +360,7 @@ mod tests {
             prop_assert_eq!(claimed.outcome, Some(trellis_api::Outcome { holder, quantity, ..won.clone() }));
 
             let bought = decide(&mut object, &key, tag, list::Operation::Checkout { shopper: "ann", round: 0 });
-            prop_assert_eq!(bought.outcome, Some(trellis_api::Outcome { receipt: Some(Receipt { items, claims }), ..won }));
+            prop_assert_eq!(bought.outcome, Some(trellis_api::Outcome { receipt: Some(Receipt { items, claims, ..Default::default() }), ..won }));
             prop_assert_eq!(bought.list, Some(trellis_api::List { round: 1, position: 8, ..Default::default() }));
         }
 

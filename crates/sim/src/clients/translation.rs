@@ -167,8 +167,8 @@ fn regions_from(seats: Seats) -> Vec<String> {
 
 fn list_from(view: &View) -> Result<api::List, Malformed> {
     let list = list::View::decode(&view.bytes)?;
-    let api::Receipt { items, claims } = receipt_from(list);
-    Ok(api::List { items, claims, round: list.round, position: view.position })
+    let api::Receipt { items, claims, fields, item_fields } = receipt_from(list);
+    Ok(api::List { items, claims, fields, item_fields, round: list.round, position: view.position })
 }
 
 fn receipt_from(list: list::View) -> api::Receipt {
@@ -178,6 +178,7 @@ fn receipt_from(list: list::View) -> api::Receipt {
             .claims()
             .map(|(item, shopper)| api::Claim { item: item.into(), shopper: shopper.into() })
             .collect(),
+        ..Default::default()
     }
 }
 
