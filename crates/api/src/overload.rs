@@ -54,7 +54,6 @@ reasons! {
     StoreBehind "store_behind" "this node's disk is not keeping up with reads",
     LogBehind "log_behind" "this node's disk is not keeping up with writes",
     TimedOut "timed_out" "a disk, a peer or a change of leader kept this waiting too long",
-    HeldUp "held_up" "this edit may have waited so long, in a paused node or on its way, that it could count twice or take from a later add",
     WorkerStuck "worker_stuck" "one of this node's workers does not answer",
 }
 

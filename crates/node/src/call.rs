@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use trellis_api::{Error, ErrorCode, Sync, request};
 use trellis_lattice::list::{self, Edit, Operation};
 use trellis_lattice::{EditName, Key, MAX_AMOUNT, NamedEdits, Numbered, counter};
-use trellis_mesh::{NodeId, Now};
+use trellis_mesh::NodeId;
 use trellis_replica::{Action, EditBytes, Frontier, RequestId, SyncLevel};
 use uuid::{Uuid, Variant, Version};
 
@@ -31,13 +31,6 @@ pub struct Call {
     pub awaits_change: bool,
     /// The nodes that have had it and could not serve it.
     pub tried: SmallVec<[NodeId; 4]>,
-    /// How long it took to reach the first node, if the client said when it sent it.
-    pub held_up_millis: Option<u64>,
-    /// When the first node took it, by the clock of the node that has it now. None for a node's own call.
-    pub taken_unix_millis: Option<u64>,
-    /// The same at the first node, by its machine's own clocks.
-    #[serde(skip)]
-    pub taken_here: Option<Now>,
 }
 
 impl Call {
@@ -49,9 +42,6 @@ impl Call {
             action,
             awaits_change: false,
             tried: SmallVec::new(),
-            held_up_millis: None,
-            taken_unix_millis: None,
-            taken_here: None,
         }
     }
 

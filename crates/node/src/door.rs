@@ -11,7 +11,6 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use trellis_api::response::Answer;
 use trellis_api::{Error, ErrorCode, Joined, Overload, Request, Responses, request};
-use trellis_mesh::Now;
 use trellis_security::Grant;
 
 use crate::admission::{Account, HouseholdId, cost};
@@ -78,7 +77,6 @@ struct Tag {
 pub struct Door<'a> {
     node: &'a Node,
     rules: Rules<'a>,
-    now: Now,
     grant: Option<&'a Grant>,
     is_closed: bool,
 }
@@ -89,8 +87,7 @@ impl Node {
     pub fn door(&self) -> Door<'_> {
         let (clock, is_closed) = (self.clock(), *self.phase.borrow() == Phase::Draining);
         let rules = Rules { seal: &self.seal, now_unix_millis: clock.wall_micros / 1000 };
-        let now = Now { uptime: clock.uptime, system_micros: clock.system_micros };
-        Door { node: self, rules, now, grant: None, is_closed }
+        Door { node: self, rules, grant: None, is_closed }
     }
 
     /// Counts and writes the refusals of these tags.
@@ -119,8 +116,7 @@ impl<'a> Door<'a> {
             guard::judge(self.grant, &call, self.rules.now_unix_millis)
                 .map_err(|error| self.refuse(error))?;
         }
-        let taken_unix_millis = Some(self.rules.now_unix_millis);
-        Ok(Call { taken_unix_millis, taken_here: Some(self.now), ..call })
+        Ok(call)
     }
 
     /// Counts an error that comes from no worker.

@@ -1,6 +1,7 @@
 //! What clients are told when a request fails. Every message says what to do next.
 
 use trellis_api::{Error, ErrorCode, Overload};
+use trellis_map::ClusterId;
 use trellis_replica::{Refusal, RequestId};
 use uuid::Uuid;
 
@@ -46,6 +47,19 @@ pub fn stopping() -> Error {
 
 pub fn closed(why: &str) -> Error {
     Error::new(ErrorCode::NoReplica, why)
+}
+
+pub fn other_cluster(own: ClusterId) -> Error {
+    closed(&format!(
+        "this node belongs to cluster {own}, and the `trellis-cluster` header names another; \
+         ask a node of that cluster, or name this one if it has replaced it"
+    ))
+}
+
+pub fn session_lost() -> Error {
+    let message = "the token is from before a restore, an upgrade or a new secret, or it names edits whose only disk \
+                   was destroyed, or claims that were given up; drop the token";
+    Error::new(ErrorCode::SessionLost, message)
 }
 
 pub fn refused(refusal: Refusal) -> Error {
@@ -105,10 +119,7 @@ pub fn refused(refusal: Refusal) -> Error {
             "some of this session's edits are in a region that is out of reach; \
              try again later, or drop the token to go on without them",
         ),
-        Refusal::SessionLost => (
-            ErrorCode::SessionLost,
-            "the token names edits whose only disk was destroyed, or claims that were given up; drop the token",
-        ),
+        Refusal::SessionLost => return session_lost(),
         Refusal::Behind => (
             ErrorCode::Behind,
             "no replica in reach has all that the token covers; \

@@ -15,7 +15,7 @@ use crate::worker::{Asker, Event, Inboxes, Sorter, uptime};
 pub const CORE: Channel = Channel(0);
 /// Calls that are passed on, each with its ticket and household; then the asking worker's number. None at all is a ping.
 pub const CALLS: Channel = Channel(1);
-/// A `Responses` message whose tags are those tickets; then the answering node's time, and that number again.
+/// A `Responses` message whose tags are those tickets; then that number again.
 pub const ANSWERS: Channel = Channel(2);
 /// About the cluster map. These never reach a worker.
 pub const MEMBERSHIP: Channel = Channel(3);
@@ -29,11 +29,6 @@ pub fn of_worker(mut payload: Vec<u8>, worker: u16) -> Vec<u8> {
     payload
 }
 
-pub fn answers(node: &Node, mut responses: Vec<u8>, worker: u16) -> Vec<u8> {
-    responses.extend_from_slice(&(node.clock().wall_micros / 1000).to_le_bytes());
-    of_worker(responses, worker)
-}
-
 /// Returns answers to send back, if some calls found no room.
 pub fn deliver(node: &Node, frame: &Frame) -> Result<Option<Vec<u8>>, Malformed> {
     let inboxes = &*node.inboxes;
@@ -44,13 +39,11 @@ pub fn deliver(node: &Node, frame: &Frame) -> Result<Option<Vec<u8>>, Malformed>
     let (body, &worker) = payload.split_last_chunk().ok_or(Malformed)?;
     let worker = u16::from_le_bytes(worker);
     match channel {
-        CALLS if body.is_empty() => Ok(Some(answers(node, Vec::new(), worker))),
+        CALLS if body.is_empty() => Ok(Some(of_worker(Vec::new(), worker))),
         CALLS => deliver_calls(node, from, worker, body),
         ANSWERS => {
             let inbox = inboxes.all().get(usize::from(worker)).ok_or(Malformed)?;
-            let (responses, &time) = body.split_last_chunk().ok_or(Malformed)?;
-            let (unix_millis, responses) = (u64::from_le_bytes(time), payload.slice_ref(responses));
-            inbox.post(Event::Answers { from, unix_millis, responses });
+            inbox.post(Event::Answers { from, responses: payload.slice_ref(body) });
             Ok(None)
         }
         _ => Err(Malformed),
@@ -90,5 +83,5 @@ fn deliver_calls(
         calls = rest;
     }
     sorting.into_iter().for_each(|household: HouseholdId| offer(&mut sorter, household));
-    Ok((!refusals.is_empty()).then(|| answers(node, refusals, worker)))
+    Ok((!refusals.is_empty()).then(|| of_worker(refusals, worker)))
 }

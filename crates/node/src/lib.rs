@@ -13,6 +13,7 @@
 mod admission;
 mod backup;
 mod call;
+mod cluster_header;
 mod config;
 mod digests;
 mod disk;

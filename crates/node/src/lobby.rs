@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use tokio::runtime::Handle;
@@ -25,7 +25,7 @@ use trellis_storage::DataFolder;
 
 use crate::admission::Admission;
 use crate::errors::invalid;
-use crate::http::Failure;
+use crate::http::{Failure, refuse_and_close};
 use crate::listener::Listener;
 use crate::membership::{self, Arrival, Reception};
 use crate::node::budget_for_clients;
@@ -165,11 +165,6 @@ impl<'a> Doors<'a> {
         };
         let _ = timeout(LINGER, all_have_left).await;
     }
-}
-
-/// An unread body may end the connection. A client that reused it could not tell whether its next request was taken.
-fn refuse_and_close(refusal: Error) -> impl IntoResponse {
-    ([(header::CONNECTION, "close")], Failure::from(refusal))
 }
 
 fn http_routes(lobby: &Lobby) -> Router {

@@ -94,7 +94,6 @@ impl Node {
     /// Recovers what the data folder holds, and starts every thread but those that face clients.
     pub fn start(config: &Config, admitted: Admitted, peer_listener: TcpListener) -> Result<Arc<Self>> {
         let Admitted { folder, secret, tls, reception, place } = admitted;
-        let began = crate::worker::uptime();
         let memory = memory(config);
         let files = FilesId(folder.files_id()?);
         let (membership, mailbox) = Membership::new(reception, folder.clone(), files, &place);
@@ -148,7 +147,7 @@ impl Node {
         listener.node.get_or_init(|| node.clone());
         node.adopt(map);
         for (index, host) in hosts.into_iter().enumerate() {
-            Worker::spawn(node.clone(), index, host, began)?;
+            Worker::spawn(node.clone(), index, host)?;
         }
         membership::spawn(node.clone(), mailbox)?;
         Ok(node)

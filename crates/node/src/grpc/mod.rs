@@ -32,7 +32,7 @@ use crate::node::Node;
 use crate::outlet::{Outlet, Part};
 use crate::watch::Watch;
 use crate::worker::uptime;
-use crate::{door, errors, listener};
+use crate::{cluster_header, door, errors, listener};
 
 pub fn routes(node: Arc<Node>) -> anyhow::Result<Router> {
     let router = Router::new()
@@ -40,6 +40,9 @@ pub fn routes(node: Arc<Node>) -> anyhow::Result<Router> {
         .route("/trellis.v1.Lists/Change", single(Call::Change))
         .route("/trellis.v1.Lists/Set", single(Call::Set))
         .route("/trellis.v1.Lists/Remove", single(Call::Remove))
+        .route("/trellis.v1.Lists/Put", single(Call::Put))
+        .route("/trellis.v1.Lists/Unset", single(Call::Unset))
+        .route("/trellis.v1.Lists/Batch", single(Call::Batch))
         .route("/trellis.v1.Lists/Claim", single(Call::Claim))
         .route("/trellis.v1.Lists/Release", single(Call::Release))
         .route("/trellis.v1.Lists/Checkout", single(Call::Checkout))
@@ -61,7 +64,8 @@ pub fn routes(node: Arc<Node>) -> anyhow::Result<Router> {
             Status::unimplemented("this node has no such method").into_http::<axum::body::Body>()
         })
         .with_state(node.clone());
-    Ok(guard::protect(listener::charge_calls(router, node.clone(), refusal), node, refusal))
+    let router = guard::protect(listener::charge_calls(router, node.clone(), refusal), node.clone(), refusal);
+    Ok(cluster_header::check(router, node, refusal))
 }
 
 fn refusal(error: Error) -> Response {

@@ -2,7 +2,9 @@
 
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use trellis_api::response::Answer;
-use trellis_api::{Claim, Counter, CounterOutcome, Error, Item, List, Outcome, Receipt, Shown};
+use trellis_api::{
+    Claim, Counter, CounterOutcome, Error, Field, Item, ItemField, List, Outcome, Receipt, Shown,
+};
 
 /// Gives a message of the API its shape in JSON.
 pub struct Json<'a, T: ?Sized>(pub &'a T);
@@ -42,6 +44,15 @@ fn entry_if_any<M: SerializeMap>(
     value: Option<impl Serialize>,
 ) -> Result<(), M::Error> {
     value.map_or(Ok(()), |value| map.serialize_entry(key, &value))
+}
+
+fn fields_if_any<M: SerializeMap>(
+    map: &mut M,
+    own: &[Field],
+    of_items: &[ItemField],
+) -> Result<(), M::Error> {
+    entry_if_any(map, "fields", (!own.is_empty()).then_some(Json(own)))?;
+    entry_if_any(map, "item_fields", (!of_items.is_empty()).then_some(Json(of_items)))
 }
 
 impl Serialize for Json<'_, Answer> {
@@ -101,6 +112,12 @@ impl Serialize for Json<'_, Error> {
         if !self.0.id.is_empty() {
             error["id"] = self.0.id.as_str().into();
         }
+        if !self.0.token.is_empty() {
+            error["token"] = self.0.token.as_str().into();
+        }
+        if self.0.unix_millis != 0 {
+            error["unix_millis"] = self.0.unix_millis.into();
+        }
         serializer.collect_map([("error", error)])
     }
 }
@@ -122,6 +139,7 @@ impl Serialize for Json<'_, List> {
         let mut map = serializer.serialize_map(None)?;
         map.serialize_entry("items", &Json(&*self.0.items))?;
         map.serialize_entry("claims", &Json(&*self.0.claims))?;
+        fields_if_any(&mut map, &self.0.fields, &self.0.item_fields)?;
         map.serialize_entry("round", &self.0.round)?;
         map.serialize_entry("position", &self.0.position)?;
         map.end()
@@ -149,6 +167,7 @@ impl Serialize for Json<'_, Receipt> {
         let mut map = serializer.serialize_map(None)?;
         map.serialize_entry("items", &Json(&*self.0.items))?;
         map.serialize_entry("claims", &Json(&*self.0.claims))?;
+        fields_if_any(&mut map, &self.0.fields, &self.0.item_fields)?;
         map.end()
     }
 }
@@ -162,6 +181,27 @@ impl Serialize for Json<'_, [Item]> {
 impl Serialize for Json<'_, [Claim]> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_map(self.0.iter().map(|claim| (&claim.item, &claim.shopper)))
+    }
+}
+
+impl Serialize for Json<'_, [Field]> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|field| (&field.name, &field.text)))
+    }
+}
+
+impl Serialize for Json<'_, [ItemField]> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let items = self.0.chunk_by(|one, other| one.item == other.item);
+        serializer.collect_map(items.map(|fields| (&fields[0].item, OfOneItem(fields))))
+    }
+}
+
+struct OfOneItem<'a>(&'a [ItemField]);
+
+impl Serialize for OfOneItem<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|field| (&field.name, &field.text)))
     }
 }
 

@@ -12,7 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tower_http::cors::{AllowOrigin, CorsLayer};
-use trellis_api::{REQUEST_HEADER, TIME_HEADER};
+use trellis_api::{CLUSTER_HEADER, REQUEST_HEADER, TIME_HEADER};
 
 use crate::node::Node;
 
@@ -82,7 +82,7 @@ pub fn for_members_pages(node: Arc<Node>) -> CorsLayer {
     CorsLayer::new()
         .allow_origin(AllowOrigin::predicate(is_member))
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([header::AUTHORIZATION, HeaderName::from_static(REQUEST_HEADER)])
-        .expose_headers([REQUEST_HEADER, TIME_HEADER].map(HeaderName::from_static))
+        .allow_headers(["authorization", CLUSTER_HEADER, REQUEST_HEADER].map(HeaderName::from_static))
+        .expose_headers([CLUSTER_HEADER, REQUEST_HEADER, TIME_HEADER].map(HeaderName::from_static))
         .max_age(std::time::Duration::from_secs(600))
 }

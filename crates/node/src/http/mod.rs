@@ -19,7 +19,7 @@ use trellis_api::{Error, ErrorCode, REQUEST_HEADER, TIME_HEADER};
 
 use crate::errors::invalid;
 use crate::node::Node;
-use crate::{guard, listener};
+use crate::{cluster_header, guard, listener};
 
 pub fn routes(node: Arc<Node>) -> Router {
     let router = lists::routes()
@@ -32,6 +32,7 @@ pub fn routes(node: Arc<Node>) -> Router {
         .with_state(node.clone());
     let refusal = |error| Failure(error).into_response();
     let router = guard::protect(listener::charge_calls(router, node.clone(), refusal), node.clone(), refusal);
+    let router = cluster_header::check(router, node.clone(), refuse_and_close);
     let clock = node.clone();
     let router = labelled(router, Arc::new(move || clock.clock().wall_micros / 1000));
     router.layer(console::for_members_pages(node))
@@ -59,6 +60,11 @@ async fn label(State(clock): State<WallClock>, request: Request, next: Next) -> 
     // A list from a cache could lack what its reader has since been told.
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response
+}
+
+/// An unread body may end the connection. A client that reused it could not tell whether its next request was taken.
+pub fn refuse_and_close(refusal: Error) -> Response {
+    ([(header::CONNECTION, "close")], Failure(refusal)).into_response()
 }
 
 async fn no_such_path(uri: axum::http::Uri) -> Failure {

@@ -6,10 +6,8 @@
 
 mod counters;
 
-use std::sync::LazyLock;
-
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
-use trellis_api::{Error, Joined, Overload, Verdict};
+use trellis_api::{Error, Joined, Verdict};
 use trellis_lattice::{Key, Malformed, counter, list};
 use trellis_replica::{Answer, Frontier, Outcome, Seats, View};
 use uuid::Uuid;
@@ -26,16 +24,6 @@ const FIRST_MESSAGE: u8 = 1 << 3 | 2;
 
 pub fn error(out: &mut Vec<u8>, tag: u64, error: &Error) {
     Fields(out).response(tag, |response| prost::encoding::message::encode(2, error, response.0));
-}
-
-/// Whether an encoded answer is [`Overload::HeldUp`].
-pub fn is_held_up(answer: &[u8]) -> bool {
-    static ENCODED: LazyLock<Vec<u8>> = LazyLock::new(|| {
-        let mut answer = Vec::new();
-        prost::encoding::message::encode(2, &Error::from(Overload::HeldUp), &mut answer);
-        answer
-    });
-    answer == *ENCODED
 }
 
 /// One error for many requests, encoded once.

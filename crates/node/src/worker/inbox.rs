@@ -46,10 +46,9 @@ pub enum Event {
         lane: Lane,
         frame: Bytes,
     },
-    /// A peer's answers to requests that were passed on to it, and what its clock showed.
+    /// A peer's answers to requests that were passed on to it.
     Answers {
         from: NodeId,
-        unix_millis: u64,
         responses: Bytes,
     },
     Synced(BatchId),

@@ -5,7 +5,6 @@
 //! waits for a disk or a socket, so it can always keep its deadlines. While it sleeps, the log's thread may run an
 //! [`errand`] for it, and under light load a door thread may [`stand_in`] for it.
 
-mod delays;
 mod doze;
 mod errand;
 mod inbox;
@@ -33,7 +32,6 @@ use trellis_mesh::{Lane, NodeId, Peers};
 use trellis_replica::{BatchId, Output, PREFETCHED, ShardId};
 use trellis_transport::Writes;
 
-use self::delays::{Delays, PeerClocks};
 pub use self::doze::Doze;
 use self::inbox::{ByClass, HOUSEHOLDS, Inbox, Tagged};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
@@ -69,8 +67,6 @@ pub struct Worker {
     output: Output,
     /// The uptime, as last read.
     now: Duration,
-    delays: Delays,
-    peer_clocks: PeerClocks,
 
     maps: watch::Receiver<Arc<ClusterMap>>,
     map: Arc<ClusterMap>,
@@ -105,7 +101,7 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn spawn(node: Arc<Node>, index: usize, host: Host, start_began: Duration) -> std::io::Result<()> {
+    pub fn spawn(node: Arc<Node>, index: usize, host: Host) -> std::io::Result<()> {
         let mut maps = node.map.subscribe();
         let map = maps.borrow().clone();
         maps.mark_changed();
@@ -116,8 +112,6 @@ impl Worker {
             limits,
             output: Output::default(),
             now: uptime(),
-            delays: Delays::new(start_began, uptime()),
-            peer_clocks: PeerClocks::default(),
             maps,
             map,
             seated: Vec::new(),
@@ -184,7 +178,6 @@ impl Worker {
         let mut events = std::mem::take(&mut self.events);
         inbox.begin_turn(began, &mut events);
         self.now = began;
-        self.delays.note_running(began);
         self.host.set_clock(self.node.clock());
         if began >= self.next_usage {
             self.next_usage = began + SHARE_USAGE_EVERY;
@@ -229,10 +222,7 @@ impl Worker {
                 prefetch(&frame[..frame.len().min(FRAME_START)]);
                 if lane == Lane::Live { self.live.push(from, frame) } else { self.frames.push((from, frame)) }
             }
-            Event::Answers { from, unix_millis, responses } => {
-                self.peer_clocks.note(from, unix_millis, &self.node.clock());
-                self.take_peer_answers(from, &responses);
-            }
+            Event::Answers { from, responses } => self.take_peer_answers(from, &responses),
             Event::Synced(batch) => self.host.synced(batch),
             Event::Finished(done) => self.host.finished(done),
             Event::Vouch => self.host.vouch(),

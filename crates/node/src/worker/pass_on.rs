@@ -11,7 +11,6 @@ use trellis_mesh::{Health, Lane, Link, NodeId};
 use trellis_replica::{Refusal, Ticket};
 
 use super::Worker;
-use super::delays::restamped;
 use super::replies::ForPeer;
 use super::tickets::{Holder, Pending};
 use crate::admission::cost;
@@ -43,13 +42,10 @@ impl Worker {
             return self.fail(&pending, &errors::refused(Refusal::NotHere));
         };
         (pending.with, pending.room) = (Holder::Peer(node), None);
-        let clock = self.node.clock();
-        pending.offset = self.peer_clocks.offset(node, &clock);
         let household = self.replies.account(pending.reply).household();
         let (ticket, pending) = self.tickets.issue(pending);
         let parcel = self.parcels.entry(node).or_default();
-        let call = restamped(&pending.call, pending.offset, &clock);
-        frames::append_call(&mut parcel.calls, ticket.0, household, &call);
+        frames::append_call(&mut parcel.calls, ticket.0, household, &pending.call);
         parcel.tickets.push(ticket);
         self.passed_on += 1;
     }
@@ -121,12 +117,6 @@ impl Worker {
         let mut responses = &frame[..];
         while let Some((ticket, answer)) = render::take_response(&mut responses) {
             let Some(pending) = self.tickets.redeem(Ticket(ticket), Holder::Peer(from)) else { continue };
-            if render::is_held_up(answer)
-                && self.peer_clocks.has_corrected(from, pending.offset, &self.node.clock())
-            {
-                self.pass_on(pending);
-                continue;
-            }
             self.replies.account(pending.reply).charge_work(cost::of_answer(answer.len()), self.now);
             if self.refuse_if_unread(&pending, answer.len()) {
                 continue;
@@ -160,6 +150,6 @@ impl Worker {
 impl Node {
     pub(super) fn answer_peer(&self, (node, worker, responses): ForPeer) {
         let lane = if responses.len() > BULKY { Lane::Bulk } else { LANE };
-        self.transport.send(node, lane, frames::ANSWERS, frames::answers(self, responses, worker));
+        self.transport.send(node, lane, frames::ANSWERS, frames::of_worker(responses, worker));
     }
 }

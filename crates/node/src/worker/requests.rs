@@ -6,12 +6,11 @@ use trellis_api::{Error, Overload};
 use trellis_replica::{Action, Answer, Presence, Refusal, Request, Ticket};
 
 use super::Worker;
-use super::inbox::{Tagged, class_of, uptime};
+use super::inbox::{Tagged, class_of};
 use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
 use crate::admission::{Account, Awaits, Passage, Shedding, Wait, cost};
-use crate::call::Call;
 use crate::errors;
 use crate::map::ClusterMap;
 use crate::node::Node;
@@ -39,8 +38,7 @@ impl Worker {
             Err(reason) => return self.write_error(reply, request.tag, &reason.into()),
         };
         let (Tagged { tag, shard, list, call }, with) = (request, Holder::Host);
-        let pending =
-            Pending { reply, tag, shard, list, arrived, call, with, offset: 0, awaits, _wait, room: None };
+        let pending = Pending { reply, tag, shard, list, arrived, call, with, awaits, _wait, room: None };
         if self.seated[shard.0 as usize] { self.ask_host(pending) } else { self.pass_on(pending) }
     }
 
@@ -66,9 +64,6 @@ impl Worker {
         awaits: Awaits,
         request @ Tagged { list, call, .. }: &Tagged,
     ) -> Result<Option<Wait>, Overload> {
-        if self.is_held_up(call) {
-            return Err(Overload::HeldUp);
-        }
         let account = self.replies.account(reply);
         account.check_room()?;
         if account.is_limited() {
@@ -93,11 +88,6 @@ impl Worker {
         let wait = (held > 0).then(|| account.try_wait(held)).transpose()?;
         self.shedding[class_of(account)].admit(account.flow(*list), awaits, arrived, self.now)?;
         Ok(wait)
-    }
-
-    /// It reads the clocks afresh, since the process may have been paused in the middle of this turn.
-    fn is_held_up(&mut self, call: &Call) -> bool {
-        call.may_take_effect() && self.delays.is_held_up(call, uptime(), &self.node.clock())
     }
 
     /// What the account is charged for as long as the request waits.
@@ -179,10 +169,6 @@ impl Worker {
                 return;
             }
             for pending in ready {
-                if self.is_held_up(&pending.call) {
-                    self.fail(&pending, &Overload::HeldUp.into());
-                    continue;
-                }
                 // The lists before this one may have used up the allowance.
                 match self.replies.account(pending.reply).try_work(0, self.now) {
                     Ok(()) => self.ask_host(pending),

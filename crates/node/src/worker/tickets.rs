@@ -24,8 +24,6 @@ pub struct Pending {
     pub arrived: Duration,
     pub call: Call,
     pub with: Holder,
-    /// The [offset](super::delays::PeerClocks::offset) that that one's clock was taken to have.
-    pub offset: i64,
     pub awaits: Awaits,
     pub _wait: Option<Wait>,
     /// Memory that is set aside for a long answer.
