@@ -8,9 +8,9 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinSet;
 use trellis_client::api::{
-    Claim, CounterDecided, CounterOutcome, Decided, Edited, Item, List, Outcome, Shown, Sync,
+    BatchEdit, CounterDecided, CounterOutcome, Decided, Edited, List, Outcome, Receipt, Shown, Sync,
 };
-use trellis_client::{Access, Client, Counter, Error, Operation, Options, Route, Session, Watch};
+use trellis_client::{Access, Client, Counter, Error, Operation, Options, Route, Session, Watch, edit};
 
 #[derive(Clone)]
 enum Subject {
@@ -141,10 +141,18 @@ async fn on_list(session: &Session, order: &Value) -> Result<Value, Error> {
             session.forget();
             return Ok(Value::Null);
         }
-        "add" => return edit(session.add(first, number), order).await,
-        "change" => return edit(session.change(first, number), order).await,
-        "set" => return edit(session.set(first, number), order).await,
-        "remove" => return edit(session.remove(first), order).await,
+        "add" | "change" | "set" | "remove" => {
+            let edit = json!({"op": order["op"], "item": first, "quantity": number, "by": number});
+            return with_options(edit_of(session, &edit), order).await.map(edited);
+        }
+        "put" | "unset" => {
+            let args = &order["args"];
+            let edit = json!({"op": order["op"], "item": args[0], "field": args[1], "text": args[2]});
+            return with_options(edit_of(session, &edit), order).await.map(edited);
+        }
+        "batch" => return with_options(edit_of(session, &order["args"][0]), order).await.map(edited),
+        "prepare" => return Ok(with_options(edit_of(session, &order["args"][0]), order).prepare().into()),
+        "send" => return session.send(first).await.map(edited),
         "read" if order["options"]["ordered"] == true => return session.read_ordered().await.map(shown),
         "read" => return session.read().await.map(shown),
         "outcome" => return Ok(outcome(session.outcome(first).await?.outcome.unwrap())),
@@ -163,7 +171,9 @@ async fn on_counter(counter: &Counter, order: &Value) -> Result<Value, Error> {
     let amount = order["args"][0].as_i64().unwrap_or(1);
     let operation = match text(&order["op"]) {
         "token" => return Ok(counter.token().into()),
-        "add" => return edit(counter.add(amount), order).await,
+        "add" => return with_options(counter.add(amount), order).await.map(edited),
+        "prepare" => return Ok(with_options(counter.add(amount), order).prepare().into()),
+        "send" => return counter.send(text(&order["args"][0])).await.map(edited),
         "read" => {
             let read =
                 if order["options"]["ordered"] == true { counter.read_ordered() } else { counter.read() };
@@ -179,8 +189,44 @@ async fn on_counter(counter: &Counter, order: &Value) -> Result<Value, Error> {
     Ok(json!({"id": id, "outcome": outcome.map(taking), "unheard": unheard}))
 }
 
-async fn edit(operation: Operation<Edited>, order: &Value) -> Result<Value, Error> {
-    Ok(json!({"id": under(operation, order).await?.id}))
+/// An edit as a batch would have it, or a list of those.
+fn edit_of(session: &Session, edit: &Value) -> Operation<Edited> {
+    if let Some(edits) = edit.as_array() {
+        return session.batch(edits.iter().map(part));
+    }
+    let part = part(edit);
+    match text(&edit["op"]) {
+        "add" => session.add(part.item(), part.quantity()),
+        "change" => session.change(part.item(), part.by()),
+        "set" => session.set(part.item(), part.quantity()),
+        "remove" => session.remove(part.item()),
+        "put" => session.put(part.item.as_deref(), part.field(), part.text()),
+        _ => session.unset(part.item.as_deref(), part.field()),
+    }
+}
+
+fn part(edit: &Value) -> BatchEdit {
+    let (item, number) = (&edit["item"], |name: &str| edit[name].as_i64().unwrap_or(1));
+    match text(&edit["op"]) {
+        "add" => edit::add(text(item), number("quantity")),
+        "change" => edit::change(text(item), number("by")),
+        "set" => edit::set(text(item), number("quantity")),
+        "remove" => edit::remove(text(item)),
+        "put" => edit::put(item.as_str(), text(&edit["field"]), text(&edit["text"])),
+        "unset" => edit::unset(item.as_str(), text(&edit["field"])),
+        other => panic!("{other} is no edit"),
+    }
+}
+
+fn with_options(mut operation: Operation<Edited>, order: &Value) -> Operation<Edited> {
+    if order["options"]["only_seen"] == true {
+        operation = operation.only_seen();
+    }
+    under(operation, order).writer(text(&order["options"]["writer"]))
+}
+
+fn edited(edited: Edited) -> Value {
+    json!({"id": edited.id})
 }
 
 fn under<A>(operation: Operation<A>, order: &Value) -> Operation<A> {
@@ -206,23 +252,31 @@ fn shown(shown: Shown) -> Value {
     json!({"list": shown.list.map(list), "unheard": shown.unheard, "unverified": shown.unverified})
 }
 
-fn list(list: List) -> Value {
-    let (items, claims) = contents(list.items, list.claims);
-    json!({"items": items, "claims": claims, "round": list.round, "position": list.position})
+fn list(List { items, claims, round, position, fields, item_fields }: List) -> Value {
+    let mut list = contents(Receipt { items, claims, fields, item_fields });
+    (list["round"], list["position"]) = (round.into(), position.into());
+    list
 }
 
-fn contents(items: Vec<Item>, claims: Vec<Claim>) -> (Value, Value) {
-    let items = items.into_iter().map(|item| (item.name, item.quantity)).collect();
-    (items, claims.into_iter().map(|claim| (claim.item, claim.shopper)).collect())
+fn contents(Receipt { items, claims, fields, item_fields }: Receipt) -> Value {
+    let items: Value = items.into_iter().map(|item| (item.name, item.quantity)).collect();
+    let claims: Value = claims.into_iter().map(|claim| (claim.item, claim.shopper)).collect();
+    let mut contents = json!({"items": items, "claims": claims});
+    for field in fields {
+        contents["fields"][field.name] = field.text.into();
+    }
+    for field in item_fields {
+        contents["item_fields"][field.item][field.name] = field.text.into();
+    }
+    contents
 }
 
 fn outcome(outcome: Outcome) -> Value {
     let verdict = outcome.verdict().as_str_name().trim_start_matches("VERDICT_").to_lowercase();
     let Outcome { position, round, stamp, holder, quantity, receipt, .. } = outcome;
-    let receipt = receipt.map(|receipt| contents(receipt.items, receipt.claims));
     json!({
         "verdict": verdict, "position": position, "round": round, "stamp": stamp, "holder": holder,
-        "quantity": quantity, "receipt": receipt.map(|(items, claims)| json!({"items": items, "claims": claims})),
+        "quantity": quantity, "receipt": receipt.map(contents),
     })
 }
 

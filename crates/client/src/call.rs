@@ -1,8 +1,8 @@
 //! The fields that all kinds of call and answer share.
 
-use trellis_api::ChangeRequest;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
+use trellis_api::{BatchEdit, Op};
 
 use crate::clock::parse_id;
 
@@ -10,6 +10,7 @@ use crate::clock::parse_id;
 pub trait CallExt {
     /// The name of the list, or of the counter.
     fn list(&self) -> &str;
+    fn token(&self) -> &str;
     fn token_mut(&mut self) -> &mut String;
     /// `None` for a read.
     fn id(&self) -> Option<&str>;
@@ -22,85 +23,85 @@ pub trait CallExt {
     }
     /// Its id is that of an earlier call.
     fn asks_for_outcome(&self) -> bool;
-    /// Gives an edit its place among those of its session. Any other call stays as it is.
-    fn number(&mut self, writer: &str, number: u64);
 }
 
 /// What an edit takes away of an item.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Takes {
     Nothing,
-    /// A decrease. Sent again at once, it takes no more than before.
+    /// A decrease.
     Part,
-    /// A `remove` or a `set`. Sent again, it could take what has been added since.
+    /// It replaces what it has seen.
     All,
 }
 
 pub(crate) fn takes(call: &Call) -> Takes {
+    let is_increase = |part: &BatchEdit| matches!(part.op(), Op::Add | Op::Change) && part.by() >= 0;
     match call {
-        Call::Remove(_) | Call::Set(_) => Takes::All,
+        Call::Remove(_) | Call::Set(_) | Call::Put(_) | Call::Unset(_) => Takes::All,
+        Call::Batch(batch) if !batch.edits.iter().all(is_increase) => Takes::All,
         Call::Change(change) if change.by < 0 => Takes::Part,
         _ => Takes::Nothing,
     }
 }
 
-/// The list and the item of a `remove` or `set` that would take whatever its replica has when it arrives.
-pub(crate) fn unlimited_removal(call: &Call) -> Option<(&str, &str)> {
-    match call {
-        Call::Remove(request) if !request.only_seen => Some((&request.list, &request.item)),
-        Call::Set(request) if !request.only_seen => Some((&request.list, &request.item)),
-        _ => None,
-    }
-}
-
-/// Whether it is a decrease that would take from whatever its replica has when it arrives.
-pub(crate) fn is_unlimited_decrease(call: &Call) -> bool {
-    matches!(call, Call::Change(change) if change.by < 0 && !change.only_seen)
-}
-
-/// An edit that changes nothing. Its answer's token covers all that the replica has of the list.
-pub(crate) fn empty_change(list: &str, item: &str) -> Call {
-    Call::Change(ChangeRequest { list: list.into(), item: item.into(), by: 0, ..Default::default() })
+macro_rules! with_list_edit {
+    ($call:expr, $edit:ident => $of_list:expr, $($others:tt)*) => {
+        match $call {
+            Call::Add($edit) => $of_list,
+            Call::Change($edit) => $of_list,
+            Call::Set($edit) => $of_list,
+            Call::Remove($edit) => $of_list,
+            Call::Put($edit) => $of_list,
+            Call::Unset($edit) => $of_list,
+            Call::Batch($edit) => $of_list,
+            $($others)*
+        }
+    };
 }
 
 /// Whether the call is an edit that its writer and number name, in place of an id.
 pub(crate) fn is_named_by_number(call: &Call) -> bool {
-    let writer = match call {
-        Call::Add(request) => &request.writer,
-        Call::Change(request) => &request.writer,
-        Call::Set(request) => &request.writer,
-        Call::Remove(request) => &request.writer,
-        Call::Put(request) => &request.writer,
-        Call::Unset(request) => &request.writer,
-        Call::Batch(request) => &request.writer,
-        Call::CounterAdd(request) => &request.writer,
-        _ => return false,
-    };
-    !writer.is_empty() && call.id().is_some_and(str::is_empty)
+    let number = with_list_edit!(call, edit => edit.number, Call::CounterAdd(add) => add.number, _ => 0);
+    number > 0 && call.id().is_some_and(str::is_empty)
 }
 
-pub(crate) fn only_seen_mut(call: &mut Call) -> Option<&mut bool> {
-    match call {
-        Call::Change(request) => Some(&mut request.only_seen),
-        Call::Set(request) => Some(&mut request.only_seen),
-        Call::Remove(request) => Some(&mut request.only_seen),
-        Call::Put(request) => Some(&mut request.only_seen),
-        Call::Unset(request) => Some(&mut request.only_seen),
-        Call::Batch(request) => Some(&mut request.only_seen),
-        _ => None,
+pub(crate) fn writer(call: &Call) -> &str {
+    with_list_edit!(call, edit => &edit.writer, Call::CounterAdd(add) => &add.writer, _ => "")
+}
+
+pub(crate) fn set_writer(call: &mut Call, writer: String) {
+    with_list_edit!(call, edit => edit.writer = writer, Call::CounterAdd(add) => add.writer = writer, _ => {})
+}
+
+pub(crate) fn after(call: &Call) -> &[String] {
+    with_list_edit!(call, edit => &edit.after, _ => &[])
+}
+
+pub(crate) fn set_after(call: &mut Call, ids: Vec<String>) {
+    with_list_edit!(call, edit => edit.after = ids, _ => {})
+}
+
+pub(crate) fn set_answered(call: &mut Call, tokens: String) {
+    with_list_edit!(call, edit => edit.answered = tokens, Call::CounterAdd(add) => add.answered = tokens, _ => {})
+}
+
+pub(crate) fn is_only_seen(call: &Call) -> bool {
+    with_list_edit!(call, edit => edit.only_seen, _ => false)
+}
+
+/// Makes an edit that takes something away say `only_seen`.
+pub(crate) fn limit_to_seen(call: &mut Call) {
+    if takes(call) != Takes::Nothing {
+        with_list_edit!(call, edit => edit.only_seen = true, _ => {})
     }
 }
 
 macro_rules! with_request {
     ($call:expr, $request:ident => $with_id:expr, $read:pat => $without_id:expr) => {
-        match $call {
-            Call::Add($request) => $with_id,
-            Call::Change($request) => $with_id,
-            Call::Set($request) => $with_id,
-            Call::Remove($request) => $with_id,
-            Call::Put($request) => $with_id,
-            Call::Unset($request) => $with_id,
-            Call::Batch($request) => $with_id,
+        with_list_edit! {
+            $call,
+            $request => $with_id,
             Call::Claim($request) => $with_id,
             Call::Release($request) => $with_id,
             Call::Checkout($request) => $with_id,
@@ -119,14 +120,9 @@ macro_rules! with_request {
 
 impl CallExt for Call {
     fn list(&self) -> &str {
-        match self {
-            Call::Add(request) => &request.list,
-            Call::Change(request) => &request.list,
-            Call::Set(request) => &request.list,
-            Call::Remove(request) => &request.list,
-            Call::Put(request) => &request.list,
-            Call::Unset(request) => &request.list,
-            Call::Batch(request) => &request.list,
+        with_list_edit! {
+            self,
+            edit => &edit.list,
             Call::Claim(request) => &request.list,
             Call::Release(request) => &request.list,
             Call::Checkout(request) => &request.list,
@@ -142,6 +138,10 @@ impl CallExt for Call {
         }
     }
 
+    fn token(&self) -> &str {
+        with_request!(self, request => &request.token, read => &read.token)
+    }
+
     fn token_mut(&mut self) -> &mut String {
         with_request!(self, request => &mut request.token, read => &mut read.token)
     }
@@ -155,52 +155,27 @@ impl CallExt for Call {
     }
 
     fn is_edit(&self) -> bool {
-        matches!(
-            self,
-            Call::Add(_)
-                | Call::Change(_)
-                | Call::Set(_)
-                | Call::Remove(_)
-                | Call::Put(_)
-                | Call::Unset(_)
-                | Call::Batch(_)
-                | Call::CounterAdd(_)
-        )
+        with_list_edit!(self, _edit => true, other => matches!(other, Call::CounterAdd(_)))
     }
 
     fn asks_for_outcome(&self) -> bool {
         matches!(self, Call::Outcome(_) | Call::CounterOutcome(_))
     }
-
-    fn number(&mut self, writer: &str, number: u64) {
-        let fields = match self {
-            Call::Add(request) => (&mut request.writer, &mut request.number),
-            Call::Change(request) => (&mut request.writer, &mut request.number),
-            Call::Set(request) => (&mut request.writer, &mut request.number),
-            Call::Remove(request) => (&mut request.writer, &mut request.number),
-            Call::Put(request) => (&mut request.writer, &mut request.number),
-            Call::Unset(request) => (&mut request.writer, &mut request.number),
-            Call::Batch(request) => (&mut request.writer, &mut request.number),
-            Call::CounterAdd(request) => (&mut request.writer, &mut request.number),
-            _ => return,
-        };
-        (*fields.0, *fields.1) = (writer.to_owned(), number);
-    }
 }
 
-/// `None` for an error.
-pub(crate) fn token_mut(answer: &mut Answer) -> Option<&mut String> {
-    Some(match answer {
-        Answer::Edited(edited) => &mut edited.token,
-        Answer::Decided(decided) => &mut decided.token,
-        Answer::Shown(shown) => &mut shown.token,
-        Answer::Recorded(recorded) => &mut recorded.token,
-        Answer::CounterDecided(decided) => &mut decided.token,
-        Answer::CounterShown(shown) => &mut shown.token,
-        Answer::CounterRecorded(recorded) => &mut recorded.token,
-        Answer::Joined(joined) => &mut joined.token,
-        Answer::Error(_) => return None,
-    })
+/// Empty for an error.
+pub(crate) fn token_of(answer: &Answer) -> &str {
+    match answer {
+        Answer::Edited(edited) => &edited.token,
+        Answer::Decided(decided) => &decided.token,
+        Answer::Shown(shown) => &shown.token,
+        Answer::Recorded(recorded) => &recorded.token,
+        Answer::CounterDecided(decided) => &decided.token,
+        Answer::CounterShown(shown) => &shown.token,
+        Answer::CounterRecorded(recorded) => &recorded.token,
+        Answer::Joined(joined) => &joined.token,
+        Answer::Error(_) => "",
+    }
 }
 
 /// Whether the answer is an error, or of the kind that the call asks for and under its id.

@@ -4,21 +4,24 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
+use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map};
 
 use crate::clock::Clock;
 use crate::dial::Channel;
+use crate::edit::first_copies::FirstCopies;
 use crate::link::Connection;
-use crate::terms::{FirstCopies, Terms};
-use crate::{CallExt, Counter, Error, Options, Pipeline, Route, Session, Submission};
+use crate::terms::{Terms, Trail};
+use crate::{CallExt, Counter, Error, Finished, Options, Pipeline, Route, Session, Submission};
 
 const QUEUED_COMMANDS: usize = 1024;
 
 static NEXT_SESSION: AtomicU64 = AtomicU64::new(0);
 
-type Reply = oneshot::Sender<Result<Answer, Error>>;
+type Reply = oneshot::Sender<Ended>;
 type Look = Box<dyn FnOnce(&mut Pipeline<Reply>) + Send>;
 
 #[allow(clippy::large_enum_variant)] // Nearly every command is the large one.
@@ -27,12 +30,20 @@ enum Command {
     Inspect(Look),
 }
 
+pub(crate) struct Ended {
+    /// As it was last sent.
+    pub call: Call,
+    pub result: Result<Answer, Error>,
+    pub trail: Trail,
+}
+
 /// A connection to a cluster. Clones share it, and it closes when the last one is dropped.
 #[derive(Clone)]
 pub struct Client {
     commands: mpsc::Sender<Command>,
     pub(crate) deadline: Duration,
     pub(crate) clock: Arc<Clock>,
+    pub(crate) runtime: Handle,
     first_copies: Arc<Mutex<FirstCopies>>,
 }
 
@@ -45,7 +56,7 @@ impl Client {
         pipeline.is_wanted = |reply: &Reply| !reply.is_closed();
         let clock = pipeline.clock.clone();
         tokio::spawn(drive(pipeline, inbox));
-        Ok(Self { commands, deadline, clock, first_copies: Arc::default() })
+        Ok(Self { commands, deadline, clock, runtime: Handle::current(), first_copies: Arc::default() })
     }
 
     /// A fresh id by the nodes' time. Store one before a call if you must be able to settle that call after a crash.
@@ -70,26 +81,29 @@ impl Client {
 
     /// Makes one call outside any session, as [`Pipeline::submit`] does. Waits for room if too many are under way.
     pub async fn call(&self, submission: Submission) -> Result<Answer, Error> {
-        self.call_on(Terms::bare(&submission.call, &self.clock, Instant::now(), self.deadline), submission)
-            .await
+        self.submit(Terms::new(&submission.call, Instant::now() + self.deadline), submission).await.result
     }
 
     /// For a tool that names its calls and repeats them by itself, as the benchmark does to test the nodes. The first
     /// attempt goes out exactly as given, and a refusal says nothing of earlier calls under the same name.
     #[doc(hidden)]
     pub async fn call_verbatim(&self, submission: Submission) -> Result<Answer, Error> {
-        self.call_on(Terms::verbatim(Instant::now(), self.deadline), submission).await
+        self.submit(Terms::verbatim(Instant::now() + self.deadline), submission).await.result
     }
 
-    pub(crate) async fn call_on(&self, terms: Terms, mut submission: Submission) -> Result<Answer, Error> {
+    pub(crate) async fn submit(&self, terms: Terms, mut submission: Submission) -> Ended {
         // It is made here, so that it can be named even if the pipeline is gone.
         terms.name(&mut submission.call, &self.clock);
-        let (id, is_given) = (submission.call.id().unwrap_or_default().to_owned(), terms.is_given);
-        let (reply, answer) = oneshot::channel();
-        if self.commands.send(Command::Submit(terms, submission, reply)).await.is_err() && !is_given {
-            return Err(Error::Refused(stopped()));
+        let (call, trail) = (submission.call.clone(), terms.trail);
+        let is_first = !terms.is_given && trail.doubt.is_none();
+        let (reply, ended) = oneshot::channel();
+        if self.commands.send(Command::Submit(terms, submission, reply)).await.is_err() && is_first {
+            return Ended { call, result: Err(Error::Refused(stopped())), trail };
         }
-        answer.await.map_err(|_| Error::unknown(&id, stopped()))?
+        ended.await.unwrap_or_else(|_| {
+            let result = Err(Error::unknown(call.id().unwrap_or_default(), stopped()));
+            Ended { call, result, trail }
+        })
     }
 
     pub(crate) fn first_copies(&self) -> MutexGuard<'_, FirstCopies> {
@@ -103,7 +117,7 @@ impl Client {
         avoid: Vec<usize>,
     ) -> Result<Option<(Connection, Channel)>, Error> {
         let (list, route) = (list.clone(), route.clone());
-        self.inspect(move |pipeline| pipeline.locate(&list, &route, &avoid)).await?
+        self.inspect(move |pipeline| pipeline.locate(&list, &route, &avoid)).await?.map_err(Error::Refused)
     }
 
     async fn inspect<R: Send + 'static>(
@@ -114,27 +128,6 @@ impl Client {
         let command = Command::Inspect(Box::new(move |pipeline| drop(reply.send(look(pipeline)))));
         self.commands.send(command).await.map_err(|_| Error::Refused(stopped()))?;
         answer.await.map_err(|_| Error::Refused(stopped()))
-    }
-}
-
-#[cfg(test)]
-impl Client {
-    /// A client with no nodes: `answer` stands in for the pipeline.
-    pub(crate) fn scripted(
-        mut answer: impl FnMut(Terms, trellis_api::request::Call) -> Answer + Send + 'static,
-    ) -> Self {
-        let (commands, mut inbox) = mpsc::channel(QUEUED_COMMANDS);
-        tokio::spawn(async move {
-            while let Some(Command::Submit(terms, submission, reply)) = inbox.recv().await {
-                let _ = reply.send(Ok(answer(terms, submission.call)));
-            }
-        });
-        Self {
-            commands,
-            deadline: Duration::from_secs(3600),
-            clock: Arc::default(),
-            first_copies: Arc::default(),
-        }
     }
 }
 
@@ -154,8 +147,8 @@ async fn drive(mut pipeline: Pipeline<Reply>, mut inbox: mpsc::Receiver<Command>
                 }
             }
             () = pipeline.finished(&mut finished) => {
-                for call in finished.drain(..) {
-                    let _ = call.context.send(call.result);
+                for Finished { context, call, result, trail, .. } in finished.drain(..) {
+                    let _ = context.send(Ended { call, result, trail });
                 }
             }
         }

@@ -1,10 +1,10 @@
-//! The time in ids, and the age of a call.
+//! The time in ids.
 //!
 //! Nodes judge an id by the time in it, so a device whose clock is hours off could never claim anything. Ids
 //! therefore take the nodes' time. But a node's clock can be wrong too, so it is the median that counts.
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use uuid::{Uuid, Variant, Version};
 
@@ -61,24 +61,15 @@ impl Clock {
         id_at(self.now_millis())
     }
 
-    /// An id for a call that was made this long ago.
-    pub fn new_id_for(&self, age: Duration) -> String {
-        id_at(self.now_millis() - age.as_millis() as i64)
+    /// An id of this time, or of the present if that is later.
+    pub fn new_id_from(&self, unix_millis: u64) -> String {
+        id_at(self.now_millis().max(unix_millis as i64))
     }
 
-    /// When the id says that it was made.
-    pub fn moment_of(&self, id: Uuid) -> Moment {
-        Moment { monotonic: Instant::now(), device_millis: device_millis() - self.age_millis(id).max(0) }
-    }
-
-    /// Whether the id is from the future, so that it says nothing of when its call was first made.
-    pub fn is_ahead(&self, id: Uuid) -> bool {
-        self.age_millis(id) < -TOLERANCE_MILLIS
-    }
-
-    /// Whether an id that we made this long ago would now be given quite another time.
-    pub fn has_moved_since(&self, id: Uuid, age: Duration) -> bool {
-        !agrees(self.age_millis(id) - age.as_millis() as i64)
+    /// Whether an id that we made within this time would now be given quite another one.
+    pub fn has_moved_since(&self, id: Uuid, within: Duration) -> bool {
+        let age = self.age_millis(id);
+        !agrees(age - age.clamp(0, within.as_millis() as i64))
     }
 
     fn age_millis(&self, id: Uuid) -> i64 {
@@ -92,39 +83,6 @@ impl Clock {
 
 fn agrees(lead_millis: i64) -> bool {
     (-TOLERANCE_MILLIS..=TOLERANCE_MILLIS).contains(&lead_millis)
-}
-
-/// A moment on both of the device's clocks: the monotonic one stops while it sleeps, and the other can be set back.
-#[derive(Clone, Copy)]
-pub(crate) struct Moment {
-    monotonic: Instant,
-    device_millis: i64,
-}
-
-impl Moment {
-    pub fn at(now: Instant) -> Self {
-        Self { monotonic: now, device_millis: device_millis() }
-    }
-
-    /// A moment that does not age, however slowly a test runs.
-    #[cfg(test)]
-    pub fn ever_fresh() -> Self {
-        Self { monotonic: Instant::now() + Duration::from_secs(86_400), device_millis: i64::MAX }
-    }
-
-    pub fn unix_millis(&self) -> u64 {
-        self.device_millis.max(0) as u64
-    }
-
-    pub fn no_later_than(self, unix_millis: u64) -> Self {
-        Self { device_millis: self.unix_millis().min(unix_millis) as i64, ..self }
-    }
-
-    /// By whichever clock makes it older.
-    pub fn age(&self, now: Instant) -> Duration {
-        let by_device = Duration::from_millis((device_millis() - self.device_millis).max(0) as u64);
-        by_device.max(now.saturating_duration_since(self.monotonic))
-    }
 }
 
 #[cfg(test)]

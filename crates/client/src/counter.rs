@@ -6,7 +6,7 @@ use trellis_api::{
     CounterResetRequest, CounterShown, CounterTakeRequest, Edited,
 };
 
-use crate::{Operation, Route, Session};
+use crate::{Error, Operation, Route, Session};
 
 /// It keeps tokens and makes ids as a [`Session`] does, and clones are the same session.
 #[derive(Clone)]
@@ -40,6 +40,11 @@ impl Counter {
     pub fn add(&self, amount: i64) -> Operation<Edited> {
         let request = CounterAddRequest { counter: self.name(), amount: Some(amount), ..Default::default() };
         Operation::new(&self.0, Call::CounterAdd(request))
+    }
+
+    /// As [`Session::send`].
+    pub async fn send(&self, prepared: &str) -> Result<Edited, Error> {
+        self.0.send(prepared).await
     }
 
     /// Takes this much, or what there is if that is less.

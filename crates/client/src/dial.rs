@@ -8,38 +8,43 @@ use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use tonic::{Request, Status};
-use trellis_api::{Access, ErrorCode};
+use trellis_api::{Access, CLUSTER_HEADER, ErrorCode};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const WINDOW_BYTES: u32 = 16 << 20;
 
-pub(crate) type Channel = InterceptedService<tonic::transport::Channel, Bearer>;
+pub(crate) type Channel = InterceptedService<tonic::transport::Channel, Headers>;
 
 #[derive(Clone, Default)]
-pub(crate) struct Bearer(Option<AsciiMetadataValue>);
-
-impl Bearer {
-    fn of(access: &Access) -> Result<Self, Status> {
-        let Some(text) = access.authorization() else { return Ok(Self(None)) };
-        let mut value = AsciiMetadataValue::try_from(text).map_err(|_| {
-            trellis_api::Error::new(ErrorCode::Unauthenticated, "the credential must be one line of text")
-        })?;
-        value.set_sensitive(true);
-        Ok(Self(Some(value)))
-    }
+pub(crate) struct Headers {
+    bearer: Option<AsciiMetadataValue>,
+    cluster: Option<AsciiMetadataValue>,
 }
 
-impl Interceptor for Bearer {
+fn bearer_of(access: &Access) -> Result<Option<AsciiMetadataValue>, Status> {
+    let Some(text) = access.authorization() else { return Ok(None) };
+    let mut value = AsciiMetadataValue::try_from(text).map_err(|_| {
+        trellis_api::Error::new(ErrorCode::Unauthenticated, "the credential must be one line of text")
+    })?;
+    value.set_sensitive(true);
+    Ok(Some(value))
+}
+
+impl Interceptor for Headers {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        if let Some(value) = &self.0 {
-            request.metadata_mut().insert("authorization", value.clone());
+        for (name, value) in [("authorization", &self.bearer), (CLUSTER_HEADER, &self.cluster)] {
+            if let Some(value) = value {
+                request.metadata_mut().insert(name, value.clone());
+            }
         }
         Ok(request)
     }
 }
 
-pub(crate) async fn dial(address: &str, access: &Access) -> Result<Channel, Status> {
-    let bearer = Bearer::of(access)?;
+/// With the id of a `cluster`, a node of any other refuses every call on the connection.
+pub(crate) async fn dial(address: &str, access: &Access, cluster: Option<&str>) -> Result<Channel, Status> {
+    let cluster = cluster.filter(|id| !id.is_empty()).and_then(|id| id.parse().ok());
+    let headers = Headers { bearer: bearer_of(access)?, cluster };
     let mut endpoint = Endpoint::from_shared(access.url(address))
         .map_err(|_| Status::unavailable(format!("{address} is not a host:port")))?
         .connect_timeout(DIAL_TIMEOUT)
@@ -55,5 +60,5 @@ pub(crate) async fn dial(address: &str, access: &Access) -> Result<Channel, Stat
         let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)).domain_name(host);
         endpoint = endpoint.tls_config(tls.timeout(DIAL_TIMEOUT)).map_err(failed)?;
     }
-    Ok(InterceptedService::new(endpoint.connect().await.map_err(failed)?, bearer))
+    Ok(InterceptedService::new(endpoint.connect().await.map_err(failed)?, headers))
 }

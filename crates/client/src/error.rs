@@ -12,8 +12,8 @@ pub enum Error {
     #[error("unknown: it may or may not take effect, {} {id} (last attempt: {last})", advice(.last))]
     Unknown {
         id: String,
-        /// Of a session's edit: what a session of another client must resume from to repeat it. Of a `remove` or `set`
-        /// outside a session: the token for the repeat.
+        /// Of a session's edit: what a session of another client must resume from to repeat it. Of an edit outside a
+        /// session: the token for the repeat.
         token: String,
         last: trellis_api::Error,
     },
@@ -24,6 +24,7 @@ fn advice(last: &trellis_api::Error) -> &'static str {
         ErrorCode::IdExpired | ErrorCode::TokenTooOld => {
             "so read the list: it is too late to settle it under the id"
         }
+        ErrorCode::StaleToken => "so read the list, and if you still mean it, send it again under the id",
         _ => "so send it again under the id",
     }
 }

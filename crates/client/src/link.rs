@@ -9,9 +9,10 @@ use tokio::task::AbortHandle;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 use trellis_api::lists_client::ListsClient;
-use trellis_api::{Access, Map, Member, Request, Requests, Response};
+use trellis_api::{Access, ErrorCode, Map, Member, Request, Requests, Response};
 
 use crate::dial::{Channel, dial};
+use crate::discovery::map_at;
 use crate::health::Health;
 use crate::ramp::Ramp;
 
@@ -30,7 +31,11 @@ pub(crate) enum Event {
 pub(crate) enum News {
     Connected(Stream),
     Answers(Vec<Response>),
-    Broken(Status),
+    /// `foreign` is the map of the other cluster that the node belongs to, if that is why.
+    Broken {
+        status: Status,
+        foreign: Option<Map>,
+    },
 }
 
 /// One connection of a link. The link's next one is another, though it leads to the same node.
@@ -61,6 +66,8 @@ pub(crate) struct Link {
     /// How many milliseconds the node's clock is ahead of ours, as of its last ping.
     pub clock_lead: Option<i64>,
     pub stream: Option<Stream>,
+    /// The map of another cluster, if one of its nodes answered the last dial.
+    pub foreign: Option<Map>,
     /// Tags of attempts that are not yet handed to the stream.
     pub outbox: VecDeque<u64>,
     pub in_flight: usize,
@@ -78,6 +85,7 @@ impl Link {
             ramp,
             clock_lead: None,
             stream: None,
+            foreign: None,
             outbox,
             in_flight: 0,
             dial: 0,
@@ -97,7 +105,7 @@ impl Link {
     }
 
     /// Drops the connection, if there is one, and makes a new one.
-    pub fn redial(&mut self, link: usize, access: Access, events: mpsc::Sender<Event>) {
+    pub fn redial(&mut self, link: usize, access: Access, cluster: String, events: mpsc::Sender<Event>) {
         self.close();
         let pause = if self.dial == 1 { Duration::ZERO } else { DIAL_PAUSE };
         if self.dial > 1 {
@@ -108,8 +116,13 @@ impl Link {
             tokio::time::sleep(pause).await;
             let events = &events;
             let tell = |news| async move { drop(events.send(Event::Link { link, dial, news }).await) };
-            let Err(status) = relay(&address, &access, &tell).await;
-            tell(News::Broken(status)).await;
+            let Err(status) = relay(&address, &access, &cluster, &tell).await;
+            let foreign = match trellis_api::Error::from(status.clone()).code() {
+                ErrorCode::NoReplica => map_at(&address, &access).await.ok(),
+                _ => None,
+            };
+            let foreign = foreign.filter(|map| !map.cluster.is_empty() && map.cluster != cluster);
+            tell(News::Broken { status, foreign }).await;
         });
         self.task = Some(task.abort_handle());
     }
@@ -147,9 +160,10 @@ pub(crate) fn lists_client(channel: Channel) -> ListsClient<Channel> {
 async fn relay<F: Future<Output = ()>>(
     address: &str,
     access: &Access,
+    cluster: &str,
     tell: impl Fn(News) -> F,
 ) -> Result<std::convert::Infallible, Status> {
-    let channel = dial(address, access).await?;
+    let channel = dial(address, access, Some(cluster)).await?;
     let (batches, outgoing) = mpsc::channel(QUEUED_BATCHES);
     tell(News::Connected(Stream { channel: channel.clone(), batches })).await;
     let mut answers = lists_client(channel).pipeline(ReceiverStream::new(outgoing)).await?.into_inner();

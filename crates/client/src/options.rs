@@ -16,7 +16,7 @@ pub struct Options {
     pub access: Access,
     /// The region to send to while it answers. Left out, it is the one with the shortest measured round trip.
     pub region: Option<String>,
-    /// How long a call may take, retries included. An edit that may have arrived is sent again for at most 50 s.
+    /// How long a call may take, retries included.
     pub deadline: Duration,
     /// How long a node may leave a ping unanswered, beyond its usual round trip, before calls go elsewhere.
     pub patience: Duration,

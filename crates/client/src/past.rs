@@ -1,13 +1,13 @@
 //! What a session has been told, and how each request gets its share of that.
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
-use uuid::Uuid;
+use trellis_api::request::Call;
 
-use crate::terms::Handover;
+use crate::edit::log::{Entry, Log};
+use crate::edit::order::{Order, Turn};
 use crate::{Error, Sent, Tokens};
 
 /// Every concurrent answer leaves a token, and every later request would carry them all: after a stall, the square
@@ -23,47 +23,17 @@ pub(crate) struct Past {
     state: Mutex<State>,
     /// The last join, and the mark up to which it covers. Those who need one queue here.
     joined: tokio::sync::Mutex<(String, Sent)>,
-    /// The last list that was read only for `only_seen`, and when.
-    glanced: tokio::sync::Mutex<Option<(String, Instant)>>,
+    log: Mutex<Log>,
     watch_turn_ended: Notify,
 }
 
 #[derive(Default)]
 struct State {
     tokens: Tokens,
-    /// The token of the last list that the caller was given, and the mark by which the session had it. The list of a
-    /// slow call may be older than one that came before it, so those of concurrent calls stay beside it.
-    shown: VecDeque<(Arc<str>, Sent)>,
-    /// The tokens that the caller gave.
-    resumed: Option<Arc<str>>,
-    /// A request that left before this mark may lack what `resumed` covers.
-    resumed_mark: Sent,
-    /// The edits in doubt that came with them.
-    handovers: Vec<Handover>,
-    writer: Option<Arc<str>>,
-    edits: u64,
-    has_edited: bool,
-    /// When a repeated ordered operation last showed a later list than it had at first, or another session's edit was settled.
-    replayed: Option<Instant>,
+    /// The caller has been shown a list, or has given a token.
+    has_seen: bool,
+    order: Order,
     watch_turn_until: Option<Instant>,
-}
-
-/// An edit's place in its session.
-pub(crate) struct Place {
-    pub writer: Arc<str>,
-    pub number: u64,
-    pub shown: Shown,
-}
-
-/// What the caller knew of the list when it made an edit.
-#[derive(Debug, PartialEq)]
-pub(crate) enum Shown {
-    Nothing,
-    /// No list, but the caller gave this token.
-    Resumed(Arc<str>),
-    Lists(Arc<str>),
-    /// More concurrent lists than a request should name. The session's own token covers them.
-    Many,
 }
 
 impl Past {
@@ -72,75 +42,35 @@ impl Past {
     }
 
     pub fn resume(&self, token: &str) {
-        let mut state = self.state();
-        let mut has_more = false;
-        for part in token.split(',').filter(|part| !part.is_empty()) {
-            match Handover::parse(part) {
-                Some(handover) => state.handovers.push(handover),
-                None => {
-                    state.tokens.join(part);
-                    has_more = true;
-                }
-            }
-        }
-        if has_more {
-            state.outgrow_shown();
-        }
+        let (mut log, mut state) = (self.log(), self.state());
+        log.note_resumed(token);
+        state.tokens.join(token);
+        state.has_seen = true;
     }
 
-    pub fn handover(&self, id: Uuid) -> Option<Handover> {
-        self.state().handovers.iter().find(|handover| handover.id == id).cloned()
+    pub fn has_seen(&self) -> bool {
+        self.state().has_seen
     }
 
-    /// Notes an answered edit, which another session may have numbered.
-    pub fn take_edit_of(&self, writer: &str) {
-        let mut state = self.state();
-        state.has_edited = true;
-        if state.writer.as_deref() != Some(writer) {
-            state.outgrow_shown();
-            // The session's token covers all that the replica has by now, so an older edit must not go by it.
-            state.replayed = Some(Instant::now());
-        }
+    pub fn join_order(&self, edit: &Call) -> Turn {
+        self.state().order.join(edit)
     }
 
-    /// Whether some edit of the session has been answered.
-    pub fn has_edited(&self) -> bool {
-        self.state().has_edited
-    }
-
-    pub fn note_replay(&self) {
-        self.state().replayed = Some(Instant::now());
-    }
-
-    pub fn since_replay(&self) -> Option<Duration> {
-        self.state().replayed.map(|at| at.elapsed())
+    pub fn log(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn forget(&self) {
-        let mut state = self.state();
-        let everything = state.tokens.mark();
-        state.lose(everything);
+        let everything = self.state().tokens.mark();
+        self.lose(everything);
+        self.log().clear();
     }
 
     /// Drops the tokens that no node will ever honour again. Those that have come since are good.
     pub fn lose(&self, sent: Sent) {
-        self.state().lose(sent);
-    }
-
-    pub fn place_edit(&self) -> Place {
-        let mut state = self.state();
-        state.edits += 1;
-        let writer =
-            state.writer.get_or_insert_with(|| format!("{:016x}", rand::random::<u64>()).into()).clone();
-        let shown = match state.shown.len() {
-            0 => state.resumed.clone().map_or(Shown::Nothing, Shown::Resumed),
-            1 => Shown::Lists(state.shown[0].0.clone()),
-            2..=MAX_TOKENS_SENT => {
-                Shown::Lists(Vec::from_iter(state.shown.iter().map(|it| &*it.0)).join(",").into())
-            }
-            _ => Shown::Many,
-        };
-        Place { writer, number: state.edits, shown }
+        if self.state().lose(sent) {
+            self.log().clear();
+        }
     }
 
     /// A short text that covers all the answers so far. `join` asks a node for one token in place of many.
@@ -168,27 +98,26 @@ impl Past {
         Ok(joined.clone())
     }
 
-    /// The token of the list as some replica had it at most `max_age` ago. It is empty if `read` fails.
-    pub async fn glance(&self, read: impl Future<Output = Option<String>>, max_age: Duration) -> String {
-        let asked = Instant::now();
-        let mut glanced = self.glanced.lock().await;
-        if let Some((token, _)) = glanced.as_ref().filter(|(_, at)| *at + max_age >= asked) {
-            return token.clone();
-        }
-        let began = Instant::now();
-        // A read that fails does so for all who have waited for it.
-        let latest = read.await.map_or_else(|| (String::new(), Instant::now()), |token| (token, began));
-        glanced.insert(latest).0.clone()
-    }
-
     /// Takes the token of an answer that is about to be handed to the caller.
     pub async fn answered(&self, sent: Sent, token: &str, shows_list: bool) {
+        self.let_watch_show().await;
+        self.state().take(sent, token, shows_list);
+    }
+
+    /// The same for an edit. Whoever finds it in the token finds it in the log, and the other way round.
+    pub async fn edit_answered(&self, sent: Sent, token: &str, entry: Entry) {
+        self.let_watch_show().await;
+        let mut log = self.log();
+        self.state().take(sent, token, false);
+        log.note_answer(entry, token);
+    }
+
+    async fn let_watch_show(&self) {
         let turn_ended = self.watch_turn_ended.notified();
         let turn = self.state().watch_turn_until;
         if let Some(until) = turn {
             let _ = tokio::time::timeout_at(until.into(), turn_ended).await;
         }
-        self.state().take(sent, token, shows_list);
     }
 
     /// Whether a stream that covers `sent` and `last` covers every answer so far.
@@ -220,33 +149,16 @@ impl Past {
 impl State {
     fn take(&mut self, sent: Sent, token: &str, shows_list: bool) {
         self.tokens.answered(sent, token);
-        if shows_list {
-            self.drop_shown(sent);
-            let shown: Arc<str> = match self.resumed.as_ref().filter(|_| sent < self.resumed_mark) {
-                Some(resumed) => format!("{resumed},{token}").into(),
-                None => token.into(),
-            };
-            if self.shown.back().is_none_or(|(last, _)| *last != shown) {
-                self.shown.push_back((shown, self.tokens.mark()));
-            }
-        }
+        self.has_seen |= shows_list;
     }
 
-    /// The session now knows of edits that neither the lists it was shown nor its own writer's numbers cover.
-    fn outgrow_shown(&mut self) {
-        self.shown.clear();
-        self.resumed = Some(self.tokens.send().0.into());
-        self.resumed_mark = self.tokens.mark();
-    }
-
-    fn lose(&mut self, sent: Sent) {
+    /// Says whether any of those tokens was still held.
+    fn lose(&mut self, sent: Sent) -> bool {
+        let held = self.tokens.count();
         self.tokens.drop_sent(sent);
-        self.drop_shown(sent);
-        self.resumed = None;
-    }
-
-    fn drop_shown(&mut self, sent: Sent) {
-        self.shown.drain(..self.shown.partition_point(|(_, mark)| *mark <= sent));
+        let has_lost = self.tokens.count() < held;
+        self.has_seen &= !has_lost;
+        has_lost
     }
 }
 
@@ -283,42 +195,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn one_read_serves_all_who_asked_before_it_began() {
-        let (past, reads) = (Past::default(), Cell::new(0));
-        let read = async || {
-            reads.set(reads.get() + 1);
-            std::thread::sleep(Duration::from_millis(1));
-            tokio::task::yield_now().await;
-            Some(reads.get().to_string())
-        };
-        let glance = || past.glance(read(), Duration::ZERO);
-        assert_eq!(tokio::join!(glance(), glance(), glance()), ("1".into(), "2".into(), "2".into()));
-        assert_eq!(past.glance(read(), Duration::from_secs(3600)).await, "2");
-    }
-
-    #[tokio::test]
-    async fn a_list_that_was_asked_for_before_another_writers_edit_does_not_hide_it_from_a_repeated_remove() {
-        let past = Past::default();
-        past.resume("opened");
-        let before = past.state().tokens.mark();
-        past.answered(before, "added", false).await;
-        past.take_edit_of("another writer");
-        past.answered(before, "older", true).await;
-        assert_eq!(past.place_edit().shown, Shown::Lists("added,older".into()));
-        let after = past.state().tokens.mark();
-        past.answered(after, "newer", true).await;
-        assert_eq!(past.place_edit().shown, Shown::Lists("newer".into()));
-    }
-
-    #[tokio::test]
     async fn a_late_session_lost_spares_what_has_been_seen_since() {
         let past = Past::default();
         past.answered(Sent::default(), "old", true).await;
         let doomed = past.state().tokens.mark();
         past.lose(doomed);
-        assert!(past.token().is_empty() && past.place_edit().shown == Shown::Nothing);
+        assert!(past.token().is_empty() && !past.has_seen());
         past.answered(doomed, "new", true).await;
         past.lose(doomed);
-        assert_eq!((past.token(), past.place_edit().shown), ("new".into(), Shown::Lists("new".into())));
+        assert_eq!((past.token(), past.has_seen()), ("new".into(), true));
     }
 }

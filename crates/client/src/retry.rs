@@ -79,8 +79,21 @@ pub(crate) fn is_final(code: ErrorCode) -> bool {
     use ErrorCode::*;
     matches!(
         code,
-        Invalid | Unauthenticated | Forbidden | IdReused | IdExpired | TokenTooOld | TooLarge | SessionLost
+        Invalid
+            | Unauthenticated
+            | Forbidden
+            | IdReused
+            | IdExpired
+            | StaleToken
+            | TokenTooOld
+            | TooLarge
+            | SessionLost
     )
+}
+
+/// Whether the refusal has this code, and other edits can cure it. They cannot if it is about the age of the id.
+pub(crate) fn is_curable(refusal: &trellis_api::Error, code: ErrorCode) -> bool {
+    refusal.code() == code && refusal.unix_millis == 0
 }
 
 /// `not_found` means "not so far", so it is no more a refusal than `unknown` is.

@@ -2,20 +2,18 @@
 //!
 //! Any node takes any request, so a stale map or a poor choice costs a hop and never an answer.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
-use trellis_api::cluster_client::ClusterClient;
-use trellis_api::{Access, ErrorCode, Map, MapRequest, shard_of};
+use trellis_api::{Access, Error, ErrorCode, Map, shard_of};
 
-use crate::dial::{Channel, dial};
+use crate::Options;
+use crate::discovery::ask_for_map;
 use crate::link::{Event, Link, State};
-use crate::{Error, Options};
 
-const MAP_TIMEOUT: Duration = Duration::from_secs(5);
 /// In a larger cluster, only one node in each region is dialled before a call needs it.
 const DIAL_ALL_UP_TO: usize = 32;
 /// A region must be nearer by this much to displace another, or sessions would roam on noise.
@@ -34,45 +32,9 @@ pub enum Route {
     Node(Arc<str>),
 }
 
-/// The map as told by whichever of these gRPC addresses answers first.
-pub async fn fetch_map(addresses: &[impl AsRef<str>], access: &Access) -> Result<Map, Error> {
-    let mut asked = JoinSet::new();
-    for address in addresses {
-        let (address, access) = (address.as_ref().to_owned(), access.clone());
-        asked.spawn(async move { ask_for_map(dial(&address, &access).await?).await });
-    }
-    let mut last = tonic::Status::unavailable("no address was given");
-    while let Some(Ok(answer)) = asked.join_next().await {
-        match answer {
-            Ok(map) => return Ok(map),
-            // A node that is down says less than one that refuses.
-            Err(_) if last.code() == tonic::Code::Unauthenticated => {}
-            Err(status) => last = status,
-        }
-    }
-    Err(match trellis_api::Error::from(last) {
-        error if error.code().is_refusal() => Error::Refused(error),
-        error => Error::refused(
-            ErrorCode::NoReplica,
-            format!("{}; is that the gRPC address of a running node, and does it use TLS?", error.message),
-        ),
-    })
-}
-
-/// Founds the cluster of the node at this gRPC address. If it fails with `unknown`, call it again.
-pub async fn init(address: &str, access: &Access) -> Result<trellis_api::Founded, trellis_api::Error> {
-    let mut cluster = ClusterClient::new(dial(address, access).await?);
-    Ok(cluster.init(trellis_api::InitRequest {}).await?.into_inner())
-}
-
-async fn ask_for_map(channel: Channel) -> Result<Map, tonic::Status> {
-    let answer = tokio::time::timeout(MAP_TIMEOUT, ClusterClient::new(channel).get_map(MapRequest {})).await;
-    Ok(answer.map_err(|_| tonic::Status::unavailable("no node answered in time"))??.into_inner())
-}
-
-/// A restored cluster counts its epochs afresh, so going by epochs alone would keep the old map for good.
+/// A client that was made before its cluster was founded takes the first id that it hears.
 pub(crate) fn supersedes(new: &Map, old: &Map) -> bool {
-    new.cluster != old.cluster || new.epoch > old.epoch
+    if new.cluster == old.cluster { new.epoch > old.epoch } else { old.cluster.is_empty() }
 }
 
 pub(crate) struct Router {
@@ -110,12 +72,15 @@ impl Router {
             }
         }
         let mut left = std::mem::take(&mut self.member_links);
+        // A connection names its cluster, so none serves another.
+        let is_same_cluster = std::mem::replace(&mut self.map.cluster, map.cluster.clone()) == map.cluster;
         for (index, member) in map.members.iter().enumerate() {
-            let link =
-                left.iter().copied().find(|&link| *self.links[link].member == *member).unwrap_or_else(|| {
-                    self.links.push(Link::new(member.clone()));
-                    self.links.len() - 1
-                });
+            let kept =
+                left.iter().copied().find(|&link| is_same_cluster && *self.links[link].member == *member);
+            let link = kept.unwrap_or_else(|| {
+                self.links.push(Link::new(member.clone()));
+                self.links.len() - 1
+            });
             self.member_links.push(link);
             let first_of_region = map.members[..index].iter().all(|other| other.region != member.region);
             if first_of_region || map.members.len() <= DIAL_ALL_UP_TO {
@@ -126,6 +91,17 @@ impl Router {
         self.map = map;
         self.sort_replicas();
         left
+    }
+
+    /// The map of the other cluster at this link, if that answers in most regions, as after a restore in place.
+    /// A rehearsal at a dead member's address, or a forgotten node, is only one.
+    pub fn successor(&self, link: usize) -> Option<Map> {
+        let foreign = self.links[link].foreign.as_ref()?;
+        let members = || self.member_links.iter().map(|&link| &self.links[link]);
+        let agrees = |link: &&Link| link.foreign.as_ref().is_some_and(|map| map.cluster == foreign.cluster);
+        let all: HashSet<_> = members().map(|link| &link.member.region).collect();
+        let moved: HashSet<_> = members().filter(agrees).map(|link| &link.member.region).collect();
+        (2 * moved.len() > all.len()).then(|| foreign.clone())
     }
 
     /// Asks a live node for the map in the background.
@@ -186,7 +162,7 @@ impl Router {
     }
 
     pub fn redial(&mut self, link: usize) {
-        self.links[link].redial(link, self.access.clone(), self.events.clone());
+        self.links[link].redial(link, self.access.clone(), self.map.cluster.clone(), self.events.clone());
     }
 
     fn open(&mut self, link: usize) {
@@ -209,7 +185,7 @@ impl Router {
         }
         let names: Vec<_> =
             self.map.members.iter().map(|member| format!("{} ({})", member.name, member.region)).collect();
-        Err(Error::refused(
+        Err(Error::new(
             ErrorCode::Invalid,
             format!("there is no {kind} {name}; the nodes are {}", names.join(", ")),
         ))
@@ -256,11 +232,4 @@ impl Router {
         }
         warming
     }
-}
-
-#[test]
-fn a_restored_clusters_map_is_taken_whatever_its_epoch() {
-    let map = |cluster: &str, epoch| Map { cluster: cluster.into(), epoch, ..Map::default() };
-    assert!(supersedes(&map("restored", 1), &map("old", 9)) && supersedes(&map("old", 10), &map("old", 9)));
-    assert!(!supersedes(&map("old", 8), &map("old", 9)));
 }

@@ -1,19 +1,21 @@
 //! One shopper's view of one list. It never goes back in time, whichever node answers.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{
-    AddRequest, ChangeRequest, CheckoutRequest, ClaimRequest, CounterJoinRequest, Decided, Edited,
-    JoinRequest, OutcomeRequest, ReadRequest, Recorded, ReleaseRequest, RemoveRequest, SetRequest, Shown,
+    BatchEdit, BatchRequest, CheckoutRequest, ClaimRequest, CounterJoinRequest, Decided, Edited, ErrorCode,
+    JoinRequest, OutcomeRequest, ReadRequest, Recorded, ReleaseRequest, Shown,
 };
 
-use crate::call;
+use crate::client::Ended;
+use crate::edit::log::Entry;
+use crate::edit::{self, sealed, sending};
 use crate::past::Past;
-use crate::terms::{Subject, Terms, joined};
-use crate::{Client, Error, Operation, Route, Sent, Submission, Watch};
+use crate::terms::Terms;
+use crate::{CallExt, Client, Error, Operation, Route, Sent, Submission, Watch, call};
 
 /// Each operation sees all those of the session that were answered before it was awaited.
 /// Operations may run concurrently, and clones are the same session.
@@ -43,7 +45,16 @@ impl Session {
 
     /// Carries on from a [`Self::token`] or that of an [`Error::Unknown`], perhaps of another process.
     pub fn resume(self, token: &str) -> Self {
-        self.past.resume(token);
+        let mut tokens = Vec::new();
+        for part in token.split(',').filter(|part| !part.is_empty()) {
+            match sealed::parse(part).filter(|edit| edit.list() == &*self.list) {
+                Some(edit) => sending::adopt(&self, Entry { edit: edit.into(), knew: 0 }),
+                None => tokens.push(part),
+            }
+        }
+        if !tokens.is_empty() {
+            self.past.resume(&tokens.join(","));
+        }
         self
     }
 
@@ -64,26 +75,57 @@ impl Session {
     }
 
     pub fn add(&self, item: impl Into<String>, quantity: i64) -> Operation<Edited> {
-        let (list, item) = (self.list(), item.into());
-        Operation::new(
-            self,
-            Call::Add(AddRequest { list, item, quantity: Some(quantity), ..Default::default() }),
-        )
+        self.edit(edit::add(item, quantity))
     }
 
     pub fn change(&self, item: impl Into<String>, by: i64) -> Operation<Edited> {
-        let (list, item) = (self.list(), item.into());
-        Operation::new(self, Call::Change(ChangeRequest { list, item, by, ..Default::default() }))
+        self.edit(edit::change(item, by))
     }
 
     pub fn set(&self, item: impl Into<String>, quantity: i64) -> Operation<Edited> {
-        let (list, item) = (self.list(), item.into());
-        Operation::new(self, Call::Set(SetRequest { list, item, quantity, ..Default::default() }))
+        self.edit(edit::set(item, quantity))
     }
 
+    /// Takes the item's fields too.
     pub fn remove(&self, item: impl Into<String>) -> Operation<Edited> {
-        let (list, item) = (self.list(), item.into());
-        Operation::new(self, Call::Remove(RemoveRequest { list, item, ..Default::default() }))
+        self.edit(edit::remove(item))
+    }
+
+    /// Sets a text of up to 4 KiB. Without an item, the field is the list's own.
+    pub fn put(
+        &self,
+        item: Option<&str>,
+        field: impl Into<String>,
+        text: impl Into<String>,
+    ) -> Operation<Edited> {
+        self.edit(edit::put(item, field, text))
+    }
+
+    pub fn unset(&self, item: Option<&str>, field: impl Into<String>) -> Operation<Edited> {
+        self.edit(edit::unset(item, field))
+    }
+
+    /// Up to 100 [edits](crate::edit) under one id, in order. All show, or none.
+    pub fn batch(&self, edits: impl IntoIterator<Item = BatchEdit>) -> Operation<Edited> {
+        let (list, edits) = (self.list(), edits.into_iter().collect());
+        Operation::new(self, Call::Batch(BatchRequest { list, edits, ..Default::default() }))
+    }
+
+    /// Sends what [`Operation::prepare`] gave, in any process and any library. It may have been sent before, so it
+    /// fails with [`Error::Unknown`] where it would be refused.
+    pub async fn send(&self, prepared: &str) -> Result<Edited, Error> {
+        let is_own = |edit: &Call| {
+            edit.list() == &*self.list && matches!(edit, Call::CounterAdd(_)) == self.is_of_counter
+        };
+        let Some(edit) = sealed::parse(prepared).filter(is_own) else {
+            let why =
+                format!("this is no prepared edit of {}; send the whole text that `prepare` gave", self.list);
+            return Err(Error::refused(ErrorCode::Invalid, why));
+        };
+        match sending::perform(self.clone(), edit, true).await? {
+            Answer::Edited(edited) => Ok(edited),
+            _ => unreachable!("the pipeline gives only answers that fit their calls"),
+        }
     }
 
     /// Losing is an answer, not an error: look at the outcome's verdict.
@@ -130,62 +172,32 @@ impl Session {
         Watch::new(self.clone())
     }
 
-    pub(crate) fn subject(&self) -> Subject {
-        (self.list.clone(), self.is_of_counter)
+    fn edit(&self, edit: BatchEdit) -> Operation<Edited> {
+        Operation::new(
+            self,
+            edit::single(self.list(), edit).expect("each constructor gives all of its fields"),
+        )
     }
 
     fn list(&self) -> String {
         self.list.to_string()
     }
 
-    pub(crate) async fn send(&self, terms: Terms, call: Call) -> Result<Answer, Error> {
-        self.client.call_on(terms, Submission { call, route: self.route.clone(), session: self.number }).await
+    pub(crate) async fn submit(&self, terms: Terms, call: Call) -> Ended {
+        self.client.submit(terms, Submission { call, route: self.route.clone(), session: self.number }).await
     }
 
     pub(crate) async fn token_to_send(&self, deadline: Instant) -> Result<(String, Sent), Error> {
-        let join = async |token| {
-            let call = match self.is_of_counter {
-                true => Call::CounterJoin(CounterJoinRequest { counter: self.list(), token }),
-                false => Call::Join(JoinRequest { list: self.list(), token }),
-            };
-            self.token_from(call, deadline).await
+        self.past.to_send(|tokens| self.join(tokens, deadline)).await
+    }
+
+    /// Asks a node for one token in place of many.
+    async fn join(&self, token: String, deadline: Instant) -> Result<String, Error> {
+        let call = match self.is_of_counter {
+            true => Call::CounterJoin(CounterJoinRequest { counter: self.list(), token }),
+            false => Call::Join(JoinRequest { list: self.list(), token }),
         };
-        self.past.to_send(join).await
-    }
-
-    /// A token for what a new `remove` or `set` is to take: the session's `own`, and all that some replica has.
-    ///
-    /// A replica that will not show the list still takes an edit, whose token serves as well. If that fails too, the
-    /// call goes on with what the session has seen. With nothing at all it fails, since it could take nothing.
-    pub(crate) async fn find(&self, own: &str, item: &str, edit: &Terms) -> Result<Option<Arc<str>>, Error> {
-        let mut found = self.glance(Duration::ZERO, edit).await;
-        let deadline = if own.is_empty() { edit.deadline } else { self.halfway(edit) };
-        if found.is_empty() && (own.is_empty() || Instant::now() < deadline) {
-            match self.token_from(call::empty_change(&self.list, item), deadline).await {
-                Ok(token) => found = token,
-                Err(error) if own.is_empty() => return Err(Error::without_effect(error.last().clone())),
-                Err(_) => {}
-            }
-        }
-        Ok(joined(own, &found))
-    }
-
-    /// The token of the list at some replica, or nothing. The read carries no token, so that it waits for nothing.
-    pub(crate) async fn glance(&self, max_age: Duration, edit: &Terms) -> String {
-        let read = Call::Read(ReadRequest { list: self.list(), ..Default::default() });
-        self.past.glance(async { self.token_from(read, self.halfway(edit)).await.ok() }, max_age).await
-    }
-
-    /// What precedes an edit leaves it half of its time.
-    fn halfway(&self, edit: &Terms) -> Instant {
-        edit.deadline - self.client.deadline / 2
-    }
-
-    /// Makes a call of which the caller is told nothing.
-    async fn token_from(&self, call: Call, deadline: Instant) -> Result<String, Error> {
-        let now = Instant::now();
-        let terms = Terms::new(&call, &self.client.clock, now, deadline.saturating_duration_since(now));
-        let mut answer = self.send(terms, call).await?;
-        Ok(call::token_mut(&mut answer).map(std::mem::take).unwrap_or_default())
+        let answer = self.submit(Terms::new(&call, deadline), call).await.result?;
+        Ok(call::token_of(&answer).into())
     }
 }

@@ -63,8 +63,9 @@ impl Books {
     }
 
     pub(super) fn enter(&mut self, plan: &Plan, finished: &Finished<UnderWay>, now: Instant) {
-        let Finished { context: UnderWay { ledger: index, ticket, .. }, call, result, repeated, node } =
-            finished;
+        let Finished {
+            context: UnderWay { ledger: index, ticket, .. }, call, result, repeated, node, ..
+        } = finished;
         let answer = match result {
             Ok(answer) => answer,
             Err(error) => return self.failed(*index, ticket, error),

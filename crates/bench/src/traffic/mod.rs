@@ -214,10 +214,8 @@ impl Traffic<'_> {
             self.tally.second(planned).lateness.record(now - planned);
             let route = self.routes[usize::from(self.books.ledger(ledger).side.region)].clone();
             let session = self.session_prefix | u64::from(ticket.session);
-            self.pipeline.submit_without_reading(
-                Submission { call, route, session },
-                UnderWay { planned, ledger, ticket, caller },
-            );
+            self.pipeline
+                .submit(Submission { call, route, session }, UnderWay { planned, ledger, ticket, caller });
         }
     }
 

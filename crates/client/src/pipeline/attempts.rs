@@ -7,13 +7,12 @@ use smallvec::SmallVec;
 use trellis_api::ErrorCode;
 use trellis_api::response::Answer;
 
-use super::removals::Removal;
 use super::{Finished, Pipeline, Submission};
-use crate::call::{self, Takes};
-use crate::clock::parse_id;
+use crate::call;
+use crate::clock::{Clock, parse_id};
 use crate::link::State;
 use crate::retry::{self, Next, Standing};
-use crate::terms::{DECREASE_LANDS_WITHIN, LATE_AFTER, REPEAT_EDITS_FOR, Terms};
+use crate::terms::Terms;
 use crate::{Attempt, CallExt, Error, Route};
 
 /// A node answers every request within five seconds, if only with `unknown`.
@@ -27,17 +26,12 @@ pub(super) struct Pending<T> {
     attempts: u32,
     /// The links on which an attempt failed.
     avoid: SmallVec<[usize; 2]>,
-    /// The link that may hold a copy of this edit.
-    prefer: Option<usize>,
-    in_doubt: bool,
-    /// Until then a copy of this decrease may still be taken, so the call must not end.
-    may_land_until: Option<Instant>,
+    /// This attempt is the second at its node, after a doubt.
+    has_stayed: bool,
+    /// The link whose node last had the id drawn again.
+    redrawn_at: Option<usize>,
     met_no_replica: bool,
     last_error: Option<Box<trellis_api::Error>>,
-    /// The token that the call came with, once `terms.found` or `terms.seen` has taken its place.
-    displaced_token: Option<Box<str>>,
-    /// The owner's call, if this one only finds the token for it.
-    pub precedes: Option<Box<Removal>>,
 }
 
 #[derive(Clone, Copy)]
@@ -55,50 +49,29 @@ impl<T> Pending<T> {
             place: Place::Waiting { until: now },
             attempts: 0,
             avoid: SmallVec::new(),
-            prefer: None,
-            in_doubt: false,
-            may_land_until: None,
+            has_stayed: false,
+            redrawn_at: None,
             met_no_replica: false,
             last_error: None,
-            displaced_token: None,
-            precedes: None,
         }
     }
 
-    fn may_be_repeat(&self) -> bool {
-        self.in_doubt || self.terms.is_given
-    }
-
-    fn could_count_twice(&self, now: Instant) -> bool {
-        let call = &self.submission.call;
-        // A number is known for 30 days, where an id is known for a minute.
-        let has_id = call.is_edit() && !call::is_named_by_number(call);
-        self.may_be_repeat() && has_id && self.terms.made.age(now) > REPEAT_EDITS_FOR
-    }
-
-    /// Keeps an edit that leaves again, or leaves or arrives late, from taking what was added after its caller decided.
-    fn limit_to_seen(&mut self, now: Instant) {
-        let is_again_or_late = match call::takes(&self.submission.call) {
-            Takes::Nothing => false,
-            Takes::All if self.may_be_repeat() => true,
-            Takes::All | Takes::Part => self.terms.seen.is_some() && self.terms.made.age(now) > LATE_AFTER,
-        };
-        let limit = if is_again_or_late {
-            self.terms.found = None;
-            self.terms.seen.take()
-        } else {
-            self.terms.found.clone()
-        };
+    /// Changes a new edit so that the node which has refused it will take it. Says whether it has.
+    fn follow_advice(&mut self, refusal: &trellis_api::Error, link: usize, clock: &Clock) -> bool {
         let call = &mut self.submission.call;
-        if (is_again_or_late || limit.is_some())
-            && let Some(only_seen) = call::only_seen_mut(call)
-        {
-            *only_seen = true;
-            if let Some(limit) = limit {
-                let displaced = std::mem::replace(call.token_mut(), limit.to_string());
-                self.displaced_token.get_or_insert(displaced.into());
-            }
+        if !call.is_edit() || !self.terms.may_change() {
+            return false;
         }
+        if refusal.code() == ErrorCode::StaleToken && !call::is_only_seen(call) && !refusal.token.is_empty() {
+            call.token_mut().clone_from(&refusal.token);
+            call::limit_to_seen(call);
+            return true;
+        }
+        let may_redraw = refusal.unix_millis > 0 && self.redrawn_at.replace(link) != Some(link);
+        if may_redraw && let Some(id) = call.id_mut() {
+            *id = clock.new_id_from(refusal.unix_millis);
+        }
+        may_redraw
     }
 }
 
@@ -159,16 +132,16 @@ impl<T> Pipeline<T> {
     /// Starts an attempt, or leaves the call for the next tick if no node can take it.
     pub(super) fn dispatch(&mut self, key: usize, now: Instant) {
         let pending = &mut self.pending[key];
-        if !(self.is_wanted)(&pending.context) {
+        if !(self.is_wanted)(&pending.context) || !pending.terms.is_wanted() {
             return self.fail(key);
         }
-        if pending.could_count_twice(now) {
-            let why = "this edit is too old to be sent again, since it might count twice";
-            pending.last_error = Some(Box::new(trellis_api::Error::new(ErrorCode::IdExpired, why)));
-            return self.fail(key);
+        if pending.terms.trail.doubt.is_some_and(|generation| generation != self.generation) {
+            let why = "another cluster has replaced the one that this call was sent to; read the list";
+            return self.fail_with(key, trellis_api::Error::new(ErrorCode::SessionLost, why));
         }
         let Submission { call, route, .. } = &pending.submission;
-        let preferred = pending.prefer.filter(|&link| self.router.links[link].state() == State::Live);
+        let preferred =
+            pending.terms.trail.link.filter(|&link| self.router.links[link].state() == State::Live);
         let Some(link) = preferred.or_else(|| self.router.choose(call.list(), route, &pending.avoid)) else {
             // Those that refused are worth asking again once all the others have gone down.
             let untried = self
@@ -182,7 +155,8 @@ impl<T> Pipeline<T> {
             pending.place = Place::Waiting { until: now };
             return self.waiting.push(key);
         };
-        pending.limit_to_seen(now);
+        pending.has_stayed &= preferred.is_some();
+        pending.terms.trail.link = Some(link);
         self.serial = self.serial.checked_add(1).unwrap_or(1);
         let tag = u64::from(self.serial) << 32 | key as u64;
         pending.place = Place::Sent { link, tag, at: now };
@@ -218,31 +192,13 @@ impl<T> Pipeline<T> {
                 let error = trellis_api::Error::new(ErrorCode::Unknown, "the answer was to another request");
                 self.retry(key, link, error, now);
             }
-            mut answer => {
-                let Pending {
-                    context,
-                    submission,
-                    terms,
-                    in_doubt,
-                    may_land_until,
-                    displaced_token,
-                    precedes,
-                    ..
-                } = self.pending.remove(key);
-                // The owner will take this token to cover the one that it submitted, as `found` does and `seen` need not.
-                if let Some(displaced) =
-                    displaced_token.filter(|token| !token.is_empty() && terms.found.is_none())
-                    && let Some(token) = call::token_mut(&mut answer)
-                {
-                    *token = format!("{displaced},{token}");
-                }
-                self.retries.earn(submission.call.is_ordered());
-                let (call, node) = (submission.call, Some(self.router.links[link].member.clone()));
-                let finished = Finished { context, call, result: Ok(answer), repeated: in_doubt, node };
-                match may_land_until.filter(|until| *until > now) {
-                    Some(until) => self.held_back.push((until.min(terms.deadline), finished)),
-                    None => self.finish(finished, precedes),
-                }
+            answer => {
+                let Pending { context, submission: Submission { call, .. }, terms, .. } =
+                    self.pending.remove(key);
+                self.retries.earn(call.is_ordered());
+                let (node, trail) = (Some(self.router.links[link].member.clone()), terms.trail);
+                let repeated = trail.doubt.is_some();
+                self.finished.push(Finished { context, call, result: Ok(answer), repeated, node, trail });
             }
         }
     }
@@ -253,30 +209,34 @@ impl<T> Pipeline<T> {
             self.router.links[link].ramp.note_shed();
         }
         let pending = &mut self.pending[key];
-        let call = &pending.submission.call;
-        pending.in_doubt |= retry::leaves_doubt(code) && (call.is_edit() || call.is_ordered());
-        if let Place::Sent { at, .. } = pending.place
-            && retry::leaves_doubt(code)
-            && call::is_unlimited_decrease(call)
-        {
-            pending.may_land_until = Some(at + DECREASE_LANDS_WITHIN);
+        let (call, terms) = (&mut pending.submission.call, &mut pending.terms);
+        if retry::leaves_doubt(code) && (call.is_edit() || call.is_ordered()) {
+            terms.trail.doubt = Some(self.generation);
+            if terms.has_seen {
+                call::limit_to_seen(call);
+            }
         }
+        if terms.deadline <= now || terms.yields_on.is_some_and(|code| retry::is_curable(&error, code)) {
+            return self.fail_with(key, error);
+        }
+        let is_mended = pending.follow_advice(&error, link, &self.clock);
         pending.met_no_replica |= code == ErrorCode::NoReplica;
         pending.last_error = Some(Box::new(error));
-        if pending.terms.deadline <= now {
-            return self.fail(key);
+        if is_mended {
+            return self.dispatch(key, now);
         }
         let standing = self.standing(key, link, code);
         if standing.doubts_clock {
             self.correct_clock();
-            if self.renew_id(key, now) {
+            if self.pending[key].redrawn_at.is_none() && self.renew_id(key, now) {
                 return self.dispatch(key, now);
             }
         }
         let must_leave = standing.has_alternative && self.router.links[link].state() == State::Down;
         let next = retry::after(code, &standing, &mut self.retries);
         let pending = &mut self.pending[key];
-        pending.prefer = (next == Next::Stay && !must_leave).then_some(link);
+        pending.has_stayed = next == Next::Stay && !must_leave;
+        pending.terms.trail.link = pending.has_stayed.then_some(link);
         if next == Next::GiveUp {
             self.fail(key);
         } else if next == Next::Elsewhere || must_leave {
@@ -299,15 +259,15 @@ impl<T> Pipeline<T> {
             is_edit: call.is_edit(),
             is_ordered: call.is_ordered(),
             attempts: pending.attempts,
-            in_doubt: pending.in_doubt,
+            in_doubt: pending.terms.trail.doubt.is_some(),
             has_alternative: self.has_alternative(key, link),
-            has_stayed: pending.prefer == Some(link),
+            has_stayed: pending.has_stayed,
             misses_replica: pending.met_no_replica
                 || self.router.candidates(call.list(), route).iter().any(is_down),
             doubts_clock: match code {
                 ErrorCode::Invalid => !self.correct_clock() && call.id().is_some(),
                 // We have only just made it.
-                ErrorCode::IdExpired => !pending.terms.is_given,
+                ErrorCode::IdExpired => !pending.terms.is_fixed,
                 _ => false,
             },
         }
@@ -316,26 +276,27 @@ impl<T> Pipeline<T> {
     /// Gives the call a new id, if the old one has the wrong time and is sure to have had no effect.
     fn renew_id(&mut self, key: usize, now: Instant) -> bool {
         let pending = &mut self.pending[key];
-        let (may_be_repeat, age) = (pending.may_be_repeat(), pending.terms.made.age(now));
+        let age = self.options.deadline.saturating_sub(pending.terms.deadline - now);
         let is_wrong = |id: &&mut String| parse_id(id).is_some_and(|id| self.clock.has_moved_since(id, age));
-        let Some(id) = pending.submission.call.id_mut().filter(|id| !may_be_repeat && is_wrong(id)) else {
+        let Some(id) =
+            pending.submission.call.id_mut().filter(|id| pending.terms.may_change() && is_wrong(id))
+        else {
             return false;
         };
-        *id = self.clock.new_id_for(age);
+        *id = self.clock.new_id();
         pending.avoid.clear();
         true
     }
 
-    fn fail(&mut self, key: usize) {
-        let Pending {
-            context,
-            submission: Submission { mut call, .. },
-            terms,
-            in_doubt,
-            last_error,
-            precedes,
-            ..
-        } = self.pending.remove(key);
+    pub(super) fn fail_with(&mut self, key: usize, last: trellis_api::Error) {
+        self.pending[key].last_error = Some(Box::new(last));
+        self.fail(key);
+    }
+
+    pub(super) fn fail(&mut self, key: usize) {
+        let Pending { context, submission: Submission { call, .. }, terms, last_error, .. } =
+            self.pending.remove(key);
+        let (trail, in_doubt) = (terms.trail, terms.trail.doubt.is_some());
         let id = call.id().unwrap_or_default();
         let last = last_error.map_or_else(unreachable, |error| *error);
         let mut error = match () {
@@ -344,11 +305,18 @@ impl<T> Pipeline<T> {
             _ => Error::without_effect(last),
         };
         if let Error::Unknown { token, .. } = &mut error
-            && call::only_seen_mut(&mut call).is_some_and(|only_seen| *only_seen)
+            && call.is_edit()
         {
-            token.clone_from(call.token_mut());
+            *token = call.token().into();
         }
-        self.finish(Finished { context, call, result: Err(error), repeated: in_doubt, node: None }, precedes);
+        self.finished.push(Finished {
+            context,
+            call,
+            result: Err(error),
+            repeated: in_doubt,
+            node: None,
+            trail,
+        });
     }
 }
 
@@ -364,28 +332,4 @@ pub(super) fn key_of<T>(pending: &Slab<Pending<T>>, tag: u64) -> Option<usize> {
 
 pub(super) fn unknown(why: &str) -> Answer {
     Answer::Error(trellis_api::Error::new(ErrorCode::Unknown, why))
-}
-
-#[cfg(test)]
-mod tests {
-    use trellis_api::RemoveRequest;
-    use trellis_api::request::Call;
-
-    use super::*;
-
-    /// The session was shown a list, and then won an item by a brief claim. See journal/bug-remove-after-a-brief-claim.md.
-    #[test]
-    #[should_panic(expected = "it leaves what the session has won")]
-    fn known_issue_a_plain_remove_that_leaves_late_misses_what_a_brief_claim_has_won() {
-        let (call, now) = (Call::Remove(RemoveRequest::default()), Instant::now());
-        let (seen, found) = (Some("shown".into()), Some("claimed,read".into()));
-        let terms = Terms { seen, found, ..Terms::verbatim(now, ATTEMPT_TIMEOUT) };
-        let mut pending =
-            Pending::new((), Submission { call, route: Route::Nearest, session: 0 }, terms, now);
-        pending.limit_to_seen(now + 2 * LATE_AFTER);
-        assert!(
-            pending.submission.call.token_mut().contains("claimed"),
-            "it leaves what the session has won"
-        );
-    }
 }

@@ -5,7 +5,6 @@
 //! the owner must come back to it promptly.
 
 mod attempts;
-mod removals;
 #[cfg(test)]
 mod tests;
 
@@ -19,17 +18,15 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map, Member, Request, Requests};
 
-use crate::call;
-use crate::clock::{Clock, lead_of, parse_id};
+use crate::clock::{Clock, lead_of};
 use crate::dial::Channel;
 use crate::health::{Advice, TICK};
 use crate::link::{Connection, Event, Link, News, PING_TAG, State};
 use crate::retry::Budget;
 use crate::routing::{Router, supersedes};
-use crate::terms::{ID_AHEAD, NOTHING_SEEN, Terms};
-use crate::{CallExt, Error, Options, Route, fetch_map};
+use crate::terms::{Generation, Terms, Trail};
+use crate::{Error, Options, Route, fetch_map};
 use attempts::{Pending, key_of, unknown};
-use removals::Removal;
 
 const QUEUED_EVENTS: usize = 1024;
 const BATCH_BYTES: usize = 64 << 10;
@@ -40,7 +37,7 @@ const TICKS_PER_MAP: u64 = 400;
 
 pub struct Submission {
     /// An empty `id` is filled in, unless `writer` and `number` name the edit. A call that comes with either name may
-    /// have been sent before, so it is never called refused, and a `remove` or `set` takes only what its token covers.
+    /// have been sent before, so it is never called refused, and keeps its name and its token.
     pub call: Call,
     pub route: Route,
     /// Shown to the observer, and nothing else.
@@ -49,6 +46,7 @@ pub struct Submission {
 
 pub struct Finished<T> {
     pub context: T,
+    /// As it was last sent.
     pub call: Call,
     /// Never `Answer::Error`, and of the kind that the call asks for.
     pub result: Result<Answer, Error>,
@@ -56,6 +54,7 @@ pub struct Finished<T> {
     pub repeated: bool,
     /// The node that gave the answer, if the result is one.
     pub node: Option<Arc<Member>>,
+    pub(crate) trail: Trail,
 }
 
 /// `T` is whatever the owner wants back with each result.
@@ -71,8 +70,7 @@ pub struct Pipeline<T> {
     retries: Budget,
     /// The keys of the calls that wait for their next attempt.
     waiting: Vec<usize>,
-    /// Answered decreases, each until no other copy of it can be taken.
-    held_back: Vec<(Instant, Finished<T>)>,
+    generation: Generation,
     finished: Vec<Finished<T>>,
     pub(crate) clock: Arc<Clock>,
     /// Whether anyone still waits for a call. If not, it gets no further attempt.
@@ -82,7 +80,7 @@ pub struct Pipeline<T> {
 impl<T> Pipeline<T> {
     /// Learns the cluster from any of these gRPC addresses, and connects to its nodes.
     pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
-        // A forked process would otherwise draw the same ids and writers as its parent.
+        // A forked process would otherwise draw the same ids as its parent.
         let _ = rand::rng().reseed();
         let mut pipeline = Self::new(fetch_map(addresses, &options.access).await?, options);
         if let Some(region) = &pipeline.options.region {
@@ -102,7 +100,7 @@ impl<T> Pipeline<T> {
         let router = Router::new(map, &options, sender);
         let mut ticker = tokio::time::interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (pending, retries, waiting, held_back, finished) = Default::default();
+        let (pending, retries, waiting, finished) = Default::default();
         Self {
             options,
             router,
@@ -113,7 +111,7 @@ impl<T> Pipeline<T> {
             serial: 0,
             retries,
             waiting,
-            held_back,
+            generation: Generation::default(),
             finished,
             clock: Arc::default(),
             is_wanted: |_| true,
@@ -125,7 +123,7 @@ impl<T> Pipeline<T> {
     }
 
     pub fn in_flight(&self) -> usize {
-        self.pending.len() + self.held_back.len()
+        self.pending.len()
     }
 
     pub fn has_room(&self) -> bool {
@@ -134,59 +132,21 @@ impl<T> Pipeline<T> {
 
     /// Queues a call, which will come back exactly once from [`Self::finished`]. Without room it is `overloaded`.
     ///
-    /// A new `remove` or `set` without `only_seen` reads the list first, and then takes no more than that.
+    /// A new edit that gets `stale_token` or `id_expired` goes on as the node advises, while no copy is in doubt.
     pub fn submit(&mut self, submission: Submission, context: T) {
         let now = Instant::now();
-        let terms = Terms::bare(&submission.call, &self.clock, now, self.options.deadline);
-        self.submit_on(terms, submission, context, now);
-    }
-
-    /// For the benchmark, which tests the nodes with what a caller without a library sends: the first copy of a `remove`
-    /// or `set` goes as it is. If that is held up, it can take what is added after a repeat has finished the call.
-    #[doc(hidden)]
-    pub fn submit_without_reading(&mut self, submission: Submission, context: T) {
-        let now = Instant::now();
-        let terms = Terms::new(&submission.call, &self.clock, now, self.options.deadline);
+        let terms = Terms::new(&submission.call, now + self.options.deadline);
         self.submit_on(terms, submission, context, now);
     }
 
     pub(crate) fn submit_on(&mut self, terms: Terms, mut submission: Submission, context: T, now: Instant) {
         terms.name(&mut submission.call, &self.clock);
-        if let Err(error) =
-            self.admit(&submission).and_then(|()| self.check_bare(&terms, &mut submission.call))
-        {
-            let call = submission.call;
-            let error =
-                if terms.is_given { error.under_given_id(call.id().unwrap_or_default()) } else { error };
-            return self.finished.push(Finished {
-                context,
-                call,
-                result: Err(error),
-                repeated: false,
-                node: None,
-            });
-        }
-        if terms.is_bare && !terms.is_given && call::unlimited_removal(&submission.call).is_some() {
-            return self.read_before(Removal { submission, terms }, context, now);
-        }
-        self.start(Pending::new(context, submission, terms, now), now);
-    }
-
-    fn start(&mut self, pending: Pending<T>, now: Instant) {
-        let key = self.pending.insert(pending);
-        self.dispatch(key, now);
-    }
-
-    /// Holds a bare edit under the caller's name to what a session demands of one.
-    fn check_bare(&self, terms: &Terms, call: &mut Call) -> Result<(), Error> {
-        if !(terms.is_bare && terms.is_given && call.is_edit()) {
-            Ok(())
-        } else if call.id().and_then(parse_id).is_some_and(|id| self.clock.is_ahead(id)) {
-            Err(Error::refused(ErrorCode::Invalid, ID_AHEAD))
-        } else if call::unlimited_removal(call).is_some() && call.token_mut().is_empty() {
-            Err(Error::refused(ErrorCode::Invalid, NOTHING_SEEN))
-        } else {
-            Ok(())
+        let (admitted, is_late) = (self.admit(&submission), terms.deadline <= now);
+        let key = self.pending.insert(Pending::new(context, submission, terms, now));
+        match admitted {
+            Err(error) => self.fail_with(key, error),
+            Ok(()) if is_late => self.fail(key),
+            Ok(()) => self.dispatch(key, now),
         }
     }
 
@@ -205,7 +165,7 @@ impl<T> Pipeline<T> {
         list: &str,
         route: &Route,
         avoid: &[usize],
-    ) -> Result<Option<(Connection, Channel)>, Error> {
+    ) -> Result<Option<(Connection, Channel)>, trellis_api::Error> {
         self.router.check(route)?;
         let link = self.router.choose(list, route, avoid);
         Ok(link.and_then(|link| {
@@ -220,16 +180,19 @@ impl<T> Pipeline<T> {
         self.clock.correct(live.filter_map(|link| link.clock_lead).collect())
     }
 
-    fn admit(&self, submission: &Submission) -> Result<(), Error> {
+    fn admit(&self, submission: &Submission) -> Result<(), trellis_api::Error> {
         if !self.has_room() {
-            return Err(Error::refused(
+            return Err(trellis_api::Error::new(
                 ErrorCode::Overloaded,
                 "this client has too many calls under way; slow down",
             ));
         }
         // The node would drop the whole stream, and everyone else's calls with it.
         if submission.call.encoded_len() > MAX_REQUEST_BYTES {
-            return Err(Error::refused(ErrorCode::TooLarge, "the request is over 1 MiB; send a smaller one"));
+            return Err(trellis_api::Error::new(
+                ErrorCode::TooLarge,
+                "the request is over 1 MiB; send a smaller one",
+            ));
         }
         self.router.check(&submission.route)
     }
@@ -256,13 +219,7 @@ impl<T> Pipeline<T> {
         let now = Instant::now();
         let (index, news) = match event {
             Event::Link { link, dial, news } if self.router.links[link].dial == dial => (link, news),
-            Event::Map(map) if supersedes(&map, &self.router.map) => {
-                for link in self.router.adopt(map) {
-                    self.router.links[link].close();
-                    self.abandon(link, "the node left the cluster", now);
-                }
-                return;
-            }
+            Event::Map(map) if supersedes(&map, &self.router.map) => return self.adopt(map, now),
             _ => return,
         };
         let link = &mut self.router.links[index];
@@ -271,12 +228,17 @@ impl<T> Pipeline<T> {
                 link.stream = Some(stream);
                 link.ping(now);
             }
-            News::Broken(status) => {
+            News::Broken { status, foreign } => {
+                link.foreign = foreign;
                 self.router.redial(index);
                 self.abandon(index, status.message(), now);
+                if let Some(map) = self.router.successor(index) {
+                    self.adopt(map, now);
+                }
             }
             News::Answers(responses) => {
                 link.health.heard();
+                link.foreign = None;
                 for response in responses {
                     if response.tag == PING_TAG {
                         let link = &mut self.router.links[index];
@@ -292,6 +254,17 @@ impl<T> Pipeline<T> {
                 }
             }
         }
+    }
+
+    fn adopt(&mut self, map: Map, now: Instant) {
+        let is_of_another_cluster =
+            !self.router.map.cluster.is_empty() && map.cluster != self.router.map.cluster;
+        for link in self.router.adopt(map) {
+            self.router.links[link].close();
+            self.abandon(link, "the node left the cluster", now);
+        }
+        // No link to the new cluster is live yet, so none of the calls that were just left in doubt has gone there.
+        self.generation.0 += u32::from(is_of_another_cluster);
     }
 
     fn tick(&mut self, now: Instant) {
@@ -313,7 +286,6 @@ impl<T> Pipeline<T> {
             }
         }
         self.resume_waiting(now);
-        self.finished.extend(self.held_back.extract_if(.., |(until, _)| *until <= now).map(|(_, call)| call));
         if self.ticks.is_multiple_of(TICKS_PER_SWEEP) {
             self.expire_attempts(now);
             self.router.rank_regions();

@@ -1,22 +1,23 @@
 //! Which cluster a client keeps to. No test here awaits anything, so no dial ever runs: each tells the news itself.
 
 use tonic::transport::Endpoint;
-use trellis_api::Response;
+use trellis_api::{ClaimRequest, Response};
 
 use super::*;
-use crate::dial::Bearer;
+use crate::dial::Headers;
 use crate::link::Stream;
 
 const WEST: usize = 0;
 const NORTH: usize = 1;
+const EAST: usize = 2;
 
 fn map_of(cluster: &str) -> Map {
     let member = |name: &str| Member { name: name.into(), region: name.into(), ..Member::default() };
-    Map { cluster: cluster.into(), members: vec![member("west"), member("north")], ..Map::default() }
+    Map { cluster: cluster.into(), members: ["west", "north", "east"].map(member).into(), ..Map::default() }
 }
 
 fn client_of(cluster: &str) -> Pipeline<()> {
-    Pipeline::new(map_of(cluster), Options::default())
+    Pipeline::new(Map { epoch: 9, ..map_of(cluster) }, Options::default())
 }
 
 impl Pipeline<()> {
@@ -26,19 +27,74 @@ impl Pipeline<()> {
 
     fn reaches(&mut self, link: usize) {
         let channel = Endpoint::from_static("http://127.0.0.1:1").connect_lazy();
-        let channel = Channel::new(channel, Bearer::default());
+        let channel = Channel::new(channel, Headers::default());
         self.hears(link, News::Connected(Stream { channel, batches: mpsc::channel(1).0 }));
         self.hears(link, News::Answers(vec![Response { tag: PING_TAG, ..Response::default() }]));
     }
+
+    fn meets(&mut self, link: usize, cluster: &str) {
+        let status = trellis_api::Error::new(ErrorCode::NoReplica, "another cluster").into();
+        self.hears(link, News::Broken { status, foreign: Some(map_of(cluster)) });
+    }
+
+    fn claims(&mut self) {
+        self.submit(
+            Submission { call: Call::Claim(ClaimRequest::default()), route: Route::Nearest, session: 0 },
+            (),
+        );
+    }
 }
 
-/// See journal/bug-client-wandered-into-another-cluster.md.
 #[tokio::test]
-#[should_panic(expected = "the client has moved to another cluster")]
-async fn known_issue_a_client_keeps_to_its_cluster_while_a_node_of_it_answers() {
+async fn a_client_keeps_to_its_cluster_while_a_node_of_it_answers() {
     let mut client = client_of("ours");
     client.reaches(NORTH);
     client.reaches(WEST);
-    client.handle(Event::Map(map_of("rehearsal")));
+    client.handle(Event::Map(Map { epoch: 10, ..map_of("rehearsal") }));
+    client.meets(WEST, "rehearsal");
+    client.meets(EAST, "another rehearsal");
     assert_eq!(client.map().cluster, "ours", "the client has moved to another cluster");
+}
+
+#[tokio::test]
+async fn a_client_follows_a_restore_whatever_its_epoch_though_a_forgotten_node_answers() {
+    let mut client = client_of("old");
+    client.reaches(NORTH);
+    client.meets(WEST, "restored");
+    client.meets(EAST, "restored");
+    assert_eq!(client.map().cluster, "restored");
+    assert_eq!(client.router.links[NORTH].state(), State::Down);
+}
+
+#[tokio::test]
+async fn a_rehearsal_that_has_ended_has_no_vote() {
+    let mut client = client_of("ours");
+    client.meets(WEST, "rehearsal");
+    client.reaches(WEST);
+    client.meets(EAST, "rehearsal");
+    assert_eq!(client.map().cluster, "ours");
+}
+
+#[tokio::test]
+async fn only_a_later_epoch_of_the_same_cluster_is_taken() {
+    let mut client = client_of("ours");
+    for (epoch, kept) in [(8, 9), (10, 10)] {
+        client.handle(Event::Map(Map { epoch, ..map_of("ours") }));
+        assert_eq!(client.map().epoch, kept);
+    }
+}
+
+#[tokio::test]
+async fn a_call_in_doubt_does_not_follow_a_restore_and_one_that_was_never_sent_does() {
+    let mut client = client_of("old");
+    client.reaches(WEST);
+    client.claims();
+    client.meets(WEST, "restored");
+    client.claims();
+    client.meets(EAST, "restored");
+    let restored_west = EAST + 1;
+    client.reaches(restored_west);
+    client.resume_waiting(Instant::now() + Duration::from_secs(1));
+    assert!(matches!(&client.finished[..], [Finished { result: Err(Error::Unknown { .. }), .. }]));
+    assert_eq!(client.router.links[restored_west].in_flight, 1);
 }

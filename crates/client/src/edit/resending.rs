@@ -1,0 +1,65 @@
+//! The way on for a session whose edits are on the other side of a cut.
+//!
+//! It sends each again with `answered`, and so gets tokens in which the new copies stand for the old. Those still cover
+//! what it has read, so it stays stranded if it has seen another's edit that is out of reach.
+
+use trellis_api::request::Call;
+use trellis_api::{BatchEdit, ErrorCode, Op};
+
+use super::log::Answered;
+use super::sending::deliver;
+use crate::terms::Terms;
+use crate::{Session, call};
+
+/// Says whether the session has a new token. `terms` are those of the call that got `session_unreachable`.
+pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
+    let Ok((latest, sent)) = session.token_to_send(terms.deadline).await else { return false };
+    let Some((answered, mut tokens)) = session.past.log().to_resend() else { return false };
+    let mut resent: Vec<&Answered> = Vec::new();
+    for old in answered.iter().filter(|old| !is_replaced(old, &answered)) {
+        let (mut copy, items) = (Call::clone(&old.entry.edit), super::items(&old.entry.edit));
+        let unanswered =
+            call::after(&copy).iter().filter(|id| answered.iter().all(|it| it.entry.id() != *id));
+        let earlier = resent.iter().filter(|it| has_seen(old, it) && it.entry.is_about(&items));
+        let after = unanswered.cloned().chain(earlier.map(|it| it.entry.id().into())).collect();
+        call::set_after(&mut copy, after);
+        call::set_answered(&mut copy, format!("{},{latest}", old.token));
+        match deliver(session, copy, terms.aside(None), &[]).await.result {
+            Ok(answer) => {
+                tokens.push(call::token_of(&answer).into());
+                resent.push(old);
+            }
+            // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
+            Err(error) if error.code() == ErrorCode::IdExpired || error.last().unix_millis > 0 => {
+                tokens.push(old.token.clone());
+            }
+            Err(_) => return false,
+        }
+    }
+    if !resent.is_empty() {
+        session.past.answered(sent, &tokens.join(","), false).await;
+    }
+    !resent.is_empty()
+}
+
+fn has_seen(later: &Answered, earlier: &Answered) -> bool {
+    earlier.number <= later.entry.knew
+        || call::after(&later.entry.edit).iter().any(|id| id == earlier.entry.id())
+}
+
+/// Whether the session has since taken all of this edit away. A new copy could escape that removal until the heal.
+fn is_replaced(edit: &Answered, all: &[Answered]) -> bool {
+    super::parts(&edit.entry.edit).iter().all(|part| {
+        let mut later = all.iter().filter(|it| has_seen(it, edit));
+        later.any(|it| super::parts(&it.entry.edit).iter().any(|removal| replaces(removal, part)))
+    })
+}
+
+fn replaces(removal: &BatchEdit, part: &BatchEdit) -> bool {
+    match removal.op() {
+        _ if removal.item != part.item => false,
+        Op::Remove => true,
+        Op::Set | Op::Put | Op::Unset => part.op() != Op::Remove && removal.field == part.field,
+        _ => false,
+    }
+}
