@@ -36,6 +36,9 @@ const SPELLINGS: [(ErrorCode, &str, u16, Code); 18] = [
 ];
 
 impl ErrorCode {
+    /// Codes are numbered from 0, with no gaps.
+    pub const COUNT: usize = SPELLINGS.len();
+
     /// The code as JSON spells it, such as `no_majority`.
     pub fn name(self) -> &'static str {
         SPELLINGS[self as usize].1
@@ -104,4 +107,5 @@ fn spellings_are_in_the_order_of_the_codes() {
         assert_eq!(code as usize, number);
         assert_eq!(code.as_str_name(), format!("ERROR_CODE_{}", name.to_uppercase()));
     }
+    assert!(ErrorCode::try_from(ErrorCode::COUNT as i32).is_err(), "a code has no spelling");
 }

@@ -1,4 +1,4 @@
-// A list's items as rows.
+// A list's items and fields as rows.
 
 import { html } from "./dom.js";
 
@@ -7,8 +7,9 @@ const MOST_ROWS = 500;
 /** `controls` gives what stands after an item's name and holder. */
 export function drawItems(rows, list, controls) {
   const [items, claims] = [new Map(Object.entries(list.items)), new Map(Object.entries(list.claims))];
-  // A claim outlives the removal of its item.
-  const names = [...new Set([...items.keys(), ...claims.keys()])].sort();
+  const fields = new Map(Object.entries(list.item_fields ?? {}));
+  // A claim outlives the removal of its item, and fields show whatever its quantity is.
+  const names = [...new Set([...items.keys(), ...claims.keys(), ...fields.keys()])].sort();
   const row = (name) => {
     const holder = claims.get(name);
     const badge = holder && html("span", { class: "pill claim" }, `${holder} has it`);
@@ -16,10 +17,18 @@ export function drawItems(rows, list, controls) {
     return html("li", {}, html("span", { class: "name" }, name), badge, ...controls({ name, quantity, holder }));
   };
   const focused = rows.contains(document.activeElement) && document.activeElement.ariaLabel;
-  rows.replaceChildren(...names.slice(0, MOST_ROWS).map(row));
+  const all = [...fieldRows(list.fields, "field"), ...names.flatMap((name) => [() => row(name), ...fieldRows(fields.get(name), "field of-item")])];
+  rows.replaceChildren(...all.slice(0, MOST_ROWS).map((draw) => draw()));
   if (names.length === 0) rows.append(note("Nothing on the list"));
-  if (names.length > MOST_ROWS) rows.append(note(`and ${names.length - MOST_ROWS} more`));
+  if (all.length > MOST_ROWS) rows.append(note(`and ${all.length - MOST_ROWS} more`));
   [...rows.querySelectorAll("button")].find((button) => button.ariaLabel === focused)?.focus();
 }
+
+/** A function that draws each row, since only the first few hundred are drawn. */
+const fieldRows = (fields, kind) =>
+  Object.entries(fields ?? {}).map(
+    ([name, text]) =>
+      () => html("li", { class: kind }, html("span", { class: "label" }, name), html("span", { class: "name", title: text }, text)),
+  );
 
 export const note = (text) => html("li", { class: "quiet" }, text);

@@ -88,7 +88,8 @@ export class Shopper {
     const [sent, began, isEdit] = [[...this.#tokens], performance.now(), EDITS.includes(verb)];
     let line;
     try {
-      const body = { ...fields, id: newId(), token: sent.join(",") };
+      // An edit takes only what this shopper was shown, however often the browser sends it.
+      const body = { ...fields, id: newId(), token: sent.join(","), ...(isEdit && { only_seen: true }) };
       const answer = await post(`${listUrl(this.member, this.list)}/${verb}`, body);
       sent.forEach((token) => this.#tokens.delete(token));
       this.#tokens.add(answer.token);

@@ -153,6 +153,12 @@ test("any node serves it, a list is shown live and as text, and the plots follow
   };
   await eventually(editsAndTheirWaitsShow, true);
   await eventually(items(card), [`${markup} | 3`]);
+
+  const edits = [{}, { item: markup }, { item: "__proto__" }].map((of) => ({ op: "put", ...of, field: markup, text: markup }));
+  await fetch(url.replace(/set$/, "batch"), { method: "POST", body: JSON.stringify({ edits }) });
+  const field = `${markup} | ${markup}`;
+  await eventually(items(card), [field, `${markup} | 3`, field, "__proto__ | –", field]);
+  assert.equal(await card.locator("img").count(), 0);
 });
 
 test("it outlives the node that served it", async (context) => {

@@ -96,7 +96,7 @@ pub async fn summary(node: &Arc<Node>) -> Option<Arc<Summary>> {
 
 #[derive(Default)]
 pub struct ErrorCounts {
-    by_code: [AtomicU64; ErrorCode::TokenTooOld as usize + 1],
+    by_code: [AtomicU64; ErrorCode::COUNT],
     by_overload: [AtomicU64; Overload::ALL.len()],
 }
 
