@@ -84,7 +84,7 @@ impl<T> Pipeline<T> {
         let _ = rand::rng().reseed();
         let mut pipeline = Self::new(fetch_map(addresses, &options.access).await?, options);
         if let Some(region) = &pipeline.options.region {
-            pipeline.router.check(&Route::Near(region.as_str().into()))?;
+            pipeline.router.check(&Route::Near(region.as_str().into())).map_err(Error::Refused)?;
         }
         let started = Instant::now();
         while !pipeline.router.is_settled() && started.elapsed() < SETTLE_TIMEOUT {
