@@ -19,18 +19,14 @@ class Case:
     def lasts_until_deadline(self):
         return self.attempts[-1:] == ("…",)
 
-    def reads_first(self):
-        return any("+" in attempt for attempt in self.attempts)
-
-    def allows(self, requests, shown, may_be_late):
-        """Whether the gateway's log has the attempts of this case. `shown` is the token of the last list shown."""
+    def allows(self, requests):
+        """Whether the gateway's log has the attempts of this case."""
         nodes = list(dict.fromkeys(request["node"] for request in requests))
-        marks = ["" if not it.get("only_seen") else "*" if it["token"] == shown else "+" for it in requests]
-        made = ["ABC"[nodes.index(request["node"])] + mark for request, mark in zip(requests, marks)]
+        ids = list(dict.fromkeys(request.get("id") for request in requests))
+        made = [
+            "ABC"[nodes.index(it["node"])] + "'" * ids.index(it.get("id")) + "*" * bool(it.get("only_seen")) for it in requests
+        ]
         patterns = {"…": "( .)+", "?": " [ABC]", "?*": r" [ABC]\*"}
-        if may_be_late:
-            # On a busy machine the read can take so long that the first copy is late.
-            patterns |= {"A+": " A[+*]", "B+": " B[+*]"}
         pattern = "".join(patterns.get(attempt, " " + re.escape(attempt)) for attempt in self.attempts)
         return re.fullmatch(pattern, "".join(f" {attempt}" for attempt in made)) is not None
 

@@ -16,6 +16,8 @@ BUILT = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[2] / "tar
 PATIENCE = 60
 # From this age of a cut, what cannot be served is refused rather than left in doubt.
 CUT_IS_KNOWN = 3
+# The Fetch standard forbids port 10080.
+FIRST_PORT = int(os.environ.get("PORT", 10_100))
 REGIONS = ["west", "central", "north", "south", "east"]
 
 direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -34,8 +36,7 @@ class Demo:
         for _ in range(5):
             self._folder = tempfile.TemporaryDirectory(prefix="trellis-conformance-")
             self._manifest = Path(self._folder.name) / "cluster.json"
-            # The Fetch standard forbids port 10080.
-            port = str(random.randrange(10_100, 12_000, 20))
+            port = str(random.randrange(FIRST_PORT, FIRST_PORT + 1900, 20))
             command = self._command("--port", port, "--set", "shards=32")
             self._process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
             eventually("the demo starts", lambda: self._manifest.exists() or self._process.poll() is not None)

@@ -6,12 +6,14 @@ It needs the debug build of `trellis` and of the Rust client's examples, and the
 sees to that.
 """
 
+import base64
 import contextlib
 import json
 import random
 import threading
 import time
 import unittest
+import urllib.error
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -24,13 +26,14 @@ from secured import SecuredNode
 HOUR = 3600
 # For a call that can only end at its deadline.
 SHORT_DEADLINE = 4
-LATE_AFTER_US = 1_000_000
 # Each call of the table, on a list with milk 5: the order, and the list if it takes effect once.
 CALLS = {
     "add": (["add", "milk", 2], {"items": {"milk": 7}}),
     "decrease": (["change", "milk", -2], {"items": {"milk": 3}}),
     "set": (["set", "milk", 2], {"items": {"milk": 2}}),
     "remove": (["remove", "milk"], {"items": {}}),
+    "put": (["put", None, "title", "Picnic"], {"fields": {"title": "Picnic"}}),
+    "batch": (["batch", [{"op": "remove", "item": "milk"}, {"op": "add", "item": "tea"}]], {"items": {"tea": 1}}),
     "claim": (["claim", "milk", "ann"], {"claims": {"milk": "ann"}, "position": 1}),
     "read": (["read"], {}),
     "watch": (["next"], {}),
@@ -302,18 +305,17 @@ class Conformance:
             deadline = SHORT_DEADLINE if case.lasts_until_deadline() else PATIENCE
             ann = driver.open(name, token=judge.token(), nodes=gateway.nodes, deadline=deadline, is_patient=True)
             ann.read()
-            shown = ann.token()
-            # Now the session's token is no longer that of the list which it was shown.
-            ann.change("milk", 0)
+            # A session that has made edits would send them again. Other tests cover that.
+            if "session_unreachable" not in case.meets:
+                ann.change("milk", 0)
             own = ann.token()
 
-            gateway.script(*["pass"] * case.reads_first(), *case.meets)
+            gateway.script(*case.meets)
             options = {"id": id} if case.id in ("given", "old") and op != "outcome" else {}
+            if case.id == "prepared":
+                op, args = "send", [ann.prepare({"op": op, "item": "milk"}, id=id)]
             result = ann.start(call(op, *args, **options)).result(2 * PATIENCE)
-            requests = [request for request in gateway.log() if request["verb"] != "join"]
-            if case.reads_first():
-                read = requests.pop(0)
-                self.assertEqual((read["verb"], read.get("token", "")), ("read", ""))
+            requests = gateway.log()
 
             told = next(word for word in ("answer", "refused", "unknown") if word in result)
             code = result.get("refused") or result.get("last") or ""
@@ -326,11 +328,8 @@ class Conformance:
                 # An attempt that the deadline cuts short has no code of its own.
                 is_cut_short = case.lasts_until_deadline() and code in ("unknown", "no_replica")
                 self.assertEqual(f"{told} {code}".split()[: 1 if is_cut_short else 2], case.told.split()[: 1 if is_cut_short else 2])
-            may_be_late = result["answered_us"] - result["sent_us"] >= LATE_AFTER_US
-            self.assertTrue(case.allows(requests, shown, may_be_late), requests)
-            self.assertLessEqual(len({(it.get("id"), it.get("writer"), it.get("number")) for it in requests}), 1)
-            limits = {it["token"] for it in requests if it.get("only_seen")} - {shown}
-            self.assertLessEqual({limit.rpartition(",")[0] for limit in limits}, {own})
+            self.assertTrue(case.allows(requests), requests)
+            self.assertEqual({(it["token"], it.get("writer", "")) for it in requests}, {(own, "")})
             if told == "unknown":
                 self.assertEqual(result["unknown"], id if case.id != "new" else requests[0]["id"])
             elif op in ("read", "next") and told == "answer":
@@ -406,15 +405,175 @@ class Conformance:
         demo.mend()
         self.shows(self.open("south", token=ann.token()), {"eggs": 200})
 
-    def test_each_session_numbers_its_edits_under_a_writer_of_its_own(self):
+    def test_fields_show_in_lists_and_receipts(self):
+        ann = self.open("west")
+        ann.add("milk", 2), ann.put("milk", "note", "oat"), ann.put("milk", "note", "soy 🥛"), ann.put("tea", "note", "")
+        ann.put(None, "title", "Picnic"), ann.put(None, "__proto__", "any"), ann.put(None, "day", "Sunday"), ann.unset(None, "day")
+        fields = {"title": "Picnic", "__proto__": "any"}
+        shown = ann.next()["list"]
+        self.assertEqual((shown["fields"], shown["item_fields"]), (fields, {"milk": {"note": "soy 🥛"}, "tea": {"note": ""}}))
+        self.open("west").remove("tea")
+        self.assertEqual(ann.checkout("ann", 0)["outcome"]["receipt"]["item_fields"], {"milk": {"note": "soy 🥛"}})
+        self.assertEqual(ann.read()["list"], {"items": {}, "claims": {}, "round": 1, "position": 1, "fields": fields})
+
+    def test_a_batch_shows_in_its_order_or_not_at_all(self):
+        ann = self.open("west")
+        edits = [{"op": "add", "item": "milk"}, {"op": "set", "item": "milk", "quantity": 3}, {"op": "change", "item": "milk", "by": -1}]
+        with self.refused("invalid"):
+            ann.batch([*edits, {"op": "add", "item": "tea", "quantity": 0}])
+        self.shows(ann, {})
+        self.post("west", "add", item="milk", quantity=100)
+        done = ann.batch(edits)
+        ann.add("milk", 10)
+        self.assertEqual(ann.batch(edits, id=done["id"]), done)
+        with self.refused("id_reused"):
+            ann.batch(edits[1:], id=done["id"])
+        self.shows(ann, {"milk": 12})
+
+    def test_a_plain_edit_takes_what_its_replica_has_and_reads_nothing(self):
+        gateway = self.gateway(["west"])
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        for (verb, *args), items in (["change", -2], {"milk": 3}), (["set", 2], {"milk": 2}), (["remove"], {}):
+            self.post("west", "add", item="milk", quantity=5)
+            ann.order(call(verb, "milk", *args))
+            stale, refreshed = gateway.log()
+            self.assertEqual((stale["verb"], stale["id"], refreshed["only_seen"]), (verb, refreshed["id"], True))
+            self.shows(self.open("west"), items)
+
+    def test_an_edit_under_the_callers_id_is_never_refreshed(self):
+        ann = self.open("west")
+        ann.read()
+        self.post("west", "set", item="milk", quantity=5)
+        id = ann.new_id()
+        stale = self.unknown("stale_token", lambda: ann.set("milk", 2, id=id))
+        for session in ann, self.open("west", token=stale.token):
+            self.unknown("stale_token", lambda: session.set("milk", 2, id=id))
+        # A later edit does not send it either.
+        self.unknown("stale_token", lambda: ann.change("milk", -1, id=ann.new_id()))
+        self.shows(ann, {"milk": 5})
+        ann.set("milk", 2, id=id)
+        self.shows(ann, {"milk": 2})
+        self.post("west", "add", item="milk", quantity=7)
+        ann.remove("milk", id=ann.new_id(), only_seen=True)
+        self.shows(ann, {"milk": 7})
+
+    def test_a_prepared_edit_counts_once_and_means_the_same_wherever_and_whenever_it_is_sent(self):
+        gateway = self.gateway(["west"])
+        self.post("west", "add", item="milk", quantity=5)
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        ann.read(), gateway.log()
+        edits = [{"op": "remove", "item": "milk"}, {"op": "add", "item": "🧀", "quantity": 2}]
+        prepared = ann.prepare(edits, writer="ann's phone")
+        self.assertRegex(prepared, r"^edit\.[\w-]+$")
+        self.assertEqual(gateway.log(), [])
+        self.post("west", "add", item="milk", quantity=1)
+        self.reaches("east", {"milk": 6})
+        for session in self.open("east"), self.open("north"), ann, ann:
+            session.read(), session.send(prepared)
+            self.shows(session, {"milk": 1, "🧀": 2})
+        self.assertEqual({it["writer"] for it in gateway.log() if it["verb"] == "batch"}, {"ann's phone"})
+        for session, text in (ann, prepared[:-9]), (ann, "milk"), (ann.driver.open("other"), prepared):
+            with self.refused("invalid"):
+                session.send(text)
+
+    def test_every_library_writes_and_reads_one_text(self):
+        ann, stock = self.open("west"), self.open("west", kind="counter")
+        ann.add("tea", 1), stock.read()
+        title = {"op": "put", "field": "title", "text": "Pique-nique ???>>>é"}
+        for session, kind, given, fields in [
+            (ann, "list", title, {**title, "only_seen": True}),
+            (ann, "list", [{"op": "add", "item": "milk"}], {"op": "batch", "edits": [{"op": "add", "item": "milk", "quantity": 1}]}),
+            (stock, "counter", -3, {"op": "add", "amount": -3}),
+        ]:
+            edit = {kind: self.name, "id": session.new_id(), "token": session.token(), **fields}
+            text = session.prepare(given, id=edit["id"])
+            self.assertEqual(json.loads(base64.urlsafe_b64decode(text.removeprefix("edit.") + "==")), edit)
+            foreign = "edit." + base64.urlsafe_b64encode(json.dumps(edit).encode()).decode().rstrip("=")
+            self.assertEqual(self.open("west", kind=kind).send(foreign), {"id": edit["id"]})
+        shown = ann.read()["list"]
+        self.assertEqual((shown["items"], shown["fields"]), ({"milk": 1, "tea": 1}, {"title": title["text"]}))
+        self.assertEqual(stock.read()["counter"]["value"], -3)
+
+    def test_prepared_edits_of_one_item_keep_their_order(self):
+        ann, other = self.open("west"), self.open("west")
+        for item, sender in ("milk", other), ("tea", ann):
+            add, set = (ann.prepare({"op": op, "item": item, "quantity": n}) for op, n in [("add", 5), ("set", 3)])
+            if sender is other:
+                self.unknown("behind", lambda: other.send(set))
+                other.send(add)
+            sender.send(set), sender.send(add)
+        self.shows(ann, {"milk": 3, "tea": 3})
+
+    def test_an_edit_that_no_node_will_take_holds_up_no_later_one(self):
+        ann = self.open("west")
+        bad, good = (ann.prepare({"op": "add", "item": "milk", "quantity": quantity}) for quantity in (0, 2))
+        self.unknown("invalid", lambda: ann.send(bad))
+        ann.send(good), ann.add("milk", 1)
+        self.shows(ann, {"milk": 3})
+
+    def test_an_edit_comes_after_its_sessions_edit_in_doubt_and_sends_that_first(self):
         gateway = self.gateway()
         ann = self.open_at(gateway.nodes, is_patient=True)
-        for session in ann, ann.driver.open(self.name):
-            session.add("milk", 2), session.claim("milk", "ann"), session.change("milk", -1), session.remove("milk")
-        edits = [request for request in gateway.log() if request.get("writer")]
-        self.assertEqual([edit["number"] for edit in edits], [1, 2, 3] * 2)
-        self.assertEqual([edit["writer"] for edit in edits], [edits[0]["writer"]] * 3 + [edits[3]["writer"]] * 3)
-        self.assertNotEqual(edits[0]["writer"], edits[3]["writer"])
+        gateway.script("dropped", "forbidden")
+        doubt = self.unknown("forbidden", lambda: ann.add("milk", 5))
+        gateway.script()
+        ann.add("tea", 1), ann.change("milk", -2)
+        log = gateway.log()
+        told = [(it["verb"], it.get("after", [])) for it in log]
+        self.assertEqual(told, [("add", []), ("change", [doubt.id]), ("add", []), ("change", [doubt.id])])
+        self.assertEqual(len({it["node"] for it in log[1:]}), 1)
+        ann.add("milk", 5, id=doubt.id)
+        self.shows(ann, {"milk": 3, "tea": 1})
+
+    def test_concurrent_edits_of_one_item_keep_their_order(self):
+        gateway = self.gateway(["west"])
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        for first, second, milk in (call("add", "milk", 5), call("set", "milk", 3), 3), (call("remove", "milk"), call("add", "milk", 1), 1):
+            gateway.script("slow-overloaded")
+            slow = ann.start(first)
+            eventually("the first has left", gateway.log)
+            ann.order(second), answer_of(slow.result(PATIENCE))
+            self.shows(ann, {"milk": milk})
+
+    def stranded(self, kind="list", token=""):
+        """A session whose edits go to the east, which is cut off. Its claims move on to the west."""
+        gateway = self.gateway(["east", "west"])
+        return self.open_at(gateway.nodes, kind, token, is_patient=True), gateway
+
+    def test_a_stranded_session_sends_its_edits_again_at_the_majority(self):
+        token = self.post("east", "add", item="eggs", quantity=6)["token"]
+        self.reaches("west", {"eggs": 6})
+        self.disturb().cut("east")
+        (ann, gateway), (stock, _) = self.stranded(token=token), self.stranded("counter")
+        ann.add("tea", 1), ann.add("milk", 5), ann.change("milk", -2), ann.remove("tea"), ann.remove("eggs")
+        self.shows(ann, {"milk": 3})
+        for _ in range(10):
+            ann.add("milk", 1)
+        ann.put("milk", "note", "oat"), ann.change("milk", -1)
+        won = ann.claim("milk", "ann")
+        self.assertEqual((won["outcome"]["quantity"], won["list"]["items"]), (12, {"milk": 12}))
+        self.assertEqual(won["list"]["item_fields"], {"milk": {"note": "oat"}})
+        self.assertEqual(len([it for it in gateway.log() if it.get("answered")]), 16)
+        stock.add(4)
+        self.assertEqual(stock.take(3)["outcome"]["taken"], 3)
+        demo.mend()
+        self.assertEqual(ann.checkout("ann", 0, sync="all")["outcome"]["receipt"]["items"], {"milk": 12})
+        self.assertEqual(stock.reset(sync="all")["outcome"]["taken"], 1)
+
+    def test_a_session_stays_stranded_if_it_has_seen_an_edit_that_it_cannot_send_again(self):
+        self.disturb().cut("east")
+        for how in "read", "resumed", "made long ago":
+            with self.subTest(how):
+                self.name = f"list-{uuid.uuid4()}"
+                token = "" if how == "made long ago" else self.post("east", "add", item="eggs")["token"]
+                ann, _ = self.stranded(token=token if how == "resumed" else "")
+                ann.add("milk", 1)
+                if how == "read":
+                    ann.read()
+                for _ in range(300 if how == "made long ago" else 0):
+                    ann.set("tea", 1)
+                with self.refused("session_unreachable"):
+                    ann.claim("milk", "ann")
 
     def test_a_remove_made_again_takes_only_what_was_there_when_it_was_first_made(self):
         for later in "the same session", "the same client", "another client":
@@ -423,17 +582,17 @@ class Conformance:
                 gateway = self.gateway(["west"])
                 self.post("west", "add", item="milk", quantity=5)
                 ann = self.open_at(gateway.nodes, is_patient=True, deadline=PATIENCE)
-                # It has been shown no list, so it reads one first.
-                gateway.script("pass", "dropped", "forbidden")
+                ann.read()
+                gateway.script("dropped", "forbidden")
                 doubt = self.unknown("forbidden", lambda: ann.remove("milk"))
-                self.assertEqual([request["verb"] for request in gateway.log()], ["read", "remove", "remove"])
+                self.assertEqual([request["verb"] for request in gateway.log()], ["remove", "remove"])
                 self.post("west", "add", item="milk", quantity=1)
                 ann.add("milk", 2)
                 self.shows(ann, {"milk": 8})
                 if later == "the same client":
                     ann = ann.driver.open(self.name)
                 elif later == "another client":
-                    self.unknown("invalid", lambda: self.open("west").remove("milk", id=doubt.id))
+                    self.unknown("stale_token", lambda: self.open("west").remove("milk", id=doubt.id))
                     ann = self.open("west", token=doubt.token)
                 ann.remove("milk", id=doubt.id)
                 self.shows(ann, {"milk": 3})
@@ -445,43 +604,33 @@ class Conformance:
             self.name = f"list-{uuid.uuid4()}"
             ann = self.open_at(gateway.nodes, is_patient=True)
             ann.read()
-            gateway.script("pass", "dropped", "no_replica")
+            gateway.script("dropped", "no_replica")
             ann.order(call(verb, *args))
             first, *_, repeat = [request for request in gateway.log() if request["verb"] == verb]
             # The first copy was only held up. It arrives now, at the node that lacks the repeat.
             region = next(it["region"] for it in gateway.nodes if it["name"] != repeat["node"])
             self.post(region, "add", item="milk", quantity=5)
-            terms = {name: first[name] for name in ("id", "token", "writer", "number", "only_seen") if first.get(name)}
+            terms = {name: first[name] for name in ("id", "token", "only_seen") if first.get(name)}
             self.post(region, verb, **terms, **dict(zip(["item", "quantity"], args)))
             self.shows(self.open(region), {"milk": left})
 
-    def test_a_decrease_does_not_end_while_a_node_would_still_take_a_copy_that_is_in_doubt(self):
-        gateway = self.gateway(["west"])
+    def test_the_late_first_copy_of_a_decrease_takes_nothing_that_was_added_after_the_call(self):
+        self.post("west", "add", item="milk", quantity=5)
+        self.reaches("east", {"milk": 5})
+        gateway = self.gateway(["east"])
+        self.disturb().cut("east")
         ann = self.open_at(gateway.nodes, is_patient=True)
-        ann.add("milk", 5)
         ann.read()
-
-        def seconds_of_a_prompt_decrease():
-            gateway.script("dropped")
-            report = ann.start(call("change", "milk", -1)).result(PATIENCE)
-            self.assertIn("answer", report)
-            return not gateway.log()[0].get("only_seen") and (report["answered_us"] - report["sent_us"]) / 1e6
-
-        # A node takes such a copy for 2 s, and may then wait 1 s for the list.
-        self.assertGreater(eventually("a first copy is not late", seconds_of_a_prompt_decrease), 2.9)
-
-    def test_a_remove_takes_what_its_replica_has_though_the_session_was_not_shown_it(self):
-        ann = self.open("west")
-        ann.read()
-
-        def removes_in_time():
-            self.post("west", "add", item="milk")
-            report = ann.start(call("remove", "milk")).result(PATIENCE)
-            return report["answered_us"] - report["sent_us"] < LATE_AFTER_US
-
-        # The second must not make do with the read of the first.
-        eventually("two removes in a row are not late", lambda: removes_in_time() and removes_in_time())
-        self.shows(ann, {})
+        gateway.script("dropped")
+        ann.change("milk", -1)
+        first = gateway.log()[0]
+        self.post("west", "remove", item="milk"), self.post("west", "add", item="milk")
+        # The node may refuse it as stale.
+        with contextlib.suppress(urllib.error.HTTPError):
+            self.post("west", "change", item="milk", by=-1, id=first["id"], token=first["token"], only_seen=bool(first.get("only_seen")))
+        self.shows(self.open("west"), {"milk": 1})
+        demo.mend()
+        self.assertEqual(ann.claim("milk", "ann", sync="all")["outcome"]["quantity"], 1)
 
     def test_a_repeated_remove_takes_what_was_shown_though_an_older_list_came_last(self):
         for readers in 1, 40:
@@ -497,7 +646,7 @@ class Conformance:
             self.assertIn("milk", ann.read()["list"]["items"])
             for read in slow:
                 read.result(PATIENCE)
-            gateway.script("pass", "dropped")
+            gateway.script("dropped")
             ann.remove("milk")
             self.assertLess(gateway.log()[-1]["token"].count(","), 32)
             self.shows(ann, {})
@@ -508,7 +657,7 @@ class Conformance:
         ann.read()
         self.disturb().cut("east")
         ann.add("milk", 5), ann.add("eggs", 6)
-        gateway.script("pass", "dropped", "no_replica")
+        gateway.script("dropped", "no_replica")
         ann.remove("milk")
         self.assertEqual(gateway.log()[-1]["node"], demo.node("west")["name"])
         with self.refused("behind"):
@@ -520,9 +669,9 @@ class Conformance:
         gateway = self.gateway(["west"])
         ann = self.open_at(gateway.nodes, is_patient=True)
         ann.read(), ann.add("milk", 5)
-        gateway.script("pass", "dropped", "forbidden")
+        gateway.script("dropped", "forbidden")
         doubt = self.unknown("forbidden", lambda: ann.set("milk", 3))
-        self.assertRegex(doubt.token, rf"^[\w,-]+,edit\.{doubt.id}\.[0-9a-f]{{16}}\.2-\d{{13}}\.[\w-]+$")
+        self.assertRegex(doubt.token, r"^[\w,-]+,edit\.[\w-]+$")
         self.post("west", "add", item="milk", quantity=100)
         later = self.open_at(gateway.nodes, token=doubt.token, is_patient=True)
         later.set("milk", 3, id=doubt.id)
@@ -532,11 +681,11 @@ class Conformance:
         gateway = self.gateway(["west"])
         ann = self.open_at(gateway.nodes, is_patient=True)
         ann.read(), ann.add("milk", 5)
-        gateway.script("pass", "dropped", "forbidden")
+        gateway.script("dropped", "forbidden")
         doubt = self.unknown("forbidden", lambda: ann.set("milk", 3))
-        ahead = made_earlier(doubt.id, -600)
-        early = self.open_at(gateway.nodes, token=(token := doubt.token.replace(doubt.id, ahead)), is_patient=True)
-        self.assertEqual(self.unknown("invalid", lambda: early.set("milk", 3, id=ahead)).token, token)
+        gateway.script("forbidden")
+        refused = self.open_at(gateway.nodes, token=doubt.token, is_patient=True)
+        self.assertEqual(self.unknown("forbidden", lambda: refused.set("milk", 3, id=doubt.id)).token, doubt.token)
         later = self.open_at(gateway.nodes, token=doubt.token, deadline=SHORT_DEADLINE)
         gateway.stop()
         with self.assertRaises(Unknown) as raised:
@@ -551,31 +700,30 @@ class Conformance:
         doubt = self.unknown("forbidden", lambda: ann.add("milk", 5))
         later = ann.driver.open(self.name)
         later.read(), later.add("milk", 5, id=doubt.id)
-        gateway.script("pass", "dropped")
+        gateway.script("dropped")
         later.remove("milk")
         self.shows(later, {})
 
-    def test_a_remove_whose_read_fails_takes_what_was_there_or_is_not_sent(self):
+    def test_a_repeat_is_not_acknowledged_if_it_takes_nothing_because_its_session_has_seen_no_list(self):
         gateway = self.gateway(["west"])
         self.post("west", "add", item="milk", quantity=5)
         ann = self.open_at(gateway.nodes, is_patient=True)
-        gateway.script("behind", "disk_full")
-        with self.refused("disk_full"):
-            ann.remove("milk")
-        self.assertEqual([request["verb"] for request in gateway.log()], ["read", "change"])
-        gateway.script("behind", "pass", "dropped")
-        ann.remove("milk")
-        self.assertEqual([it.get("only_seen") for it in gateway.log() if it["verb"] == "remove"], [True, True])
-        self.shows(ann, {})
+        ann.add("tea", 1)
+        gateway.script("dropped")
+        doubt = self.unknown("stale_token", lambda: ann.remove("milk"))
+        self.assertEqual(len({it["token"] for it in gateway.log()}), 1)
+        self.shows(ann, {"milk": 5, "tea": 1})
+        ann.remove("milk", id=doubt.id)
+        self.shows(ann, {"tea": 1})
 
-    def test_no_edit_leaves_under_an_id_from_the_future(self):
-        gateway = self.gateway(["west"])
-        gateway.device_lag(-600)
-        ann = self.open_at(gateway.nodes, is_patient=True)
-        ann.add("milk", 1)
-        self.assertAlmostEqual(seconds_of(gateway.log()[-1]["id"]), time.time(), delta=PATIENCE)
-        self.unknown("invalid", lambda: ann.add("milk", 1, id=made_earlier(ann.new_id(), -600)))
-        self.shows(ann, {"milk": 1})
+    def test_an_edit_counts_once_whatever_the_devices_clock_says(self):
+        for lag in 48 * HOUR, -48 * HOUR, -600:
+            with self.subTest(lag=lag):
+                self.name, gateway = f"list-{uuid.uuid4()}", self.gateway(["west"])
+                gateway.device_lag(lag)
+                ann = self.open_at(gateway.nodes, is_patient=True)
+                ann.add("milk", 1, id=ann.add("milk", 1)["id"])
+                self.shows(ann, {"milk": 1})
 
     def test_a_session_is_told_once_that_its_past_is_lost_and_then_goes_on(self):
         node = SecuredNode()
@@ -643,11 +791,23 @@ class Rust(Conformance, unittest.TestCase):
         ann.read()
         self.assertEqual([request["verb"] for request in gateway.log()], ["read", "read"])
 
+    def test_an_edit_that_is_dropped_in_doubt_still_comes_before_the_next(self):
+        gateway = self.gateway(["west"])
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        ann.read()
+        gateway.script("dropped…")
+        self.assertTrue(ann.order({"op": "abandon", "after": 3, "call": call("add", "milk", 5)}))
+        first = gateway.log()[0]
+        gateway.script()
+        ann.remove("milk")
+        self.post("west", "add", item="milk", quantity=5, id=first["id"], token=first["token"])
+        self.shows(ann, {})
+
 
 class Python(Conformance, unittest.TestCase):
     language = "python"
 
-    def test_forked_workers_get_their_own_answers_and_writers(self):
+    def test_forked_workers_get_their_own_answers_and_ids(self):
         gateway, shoppers = self.gateway(["west"]), ["ann", "bob", "eve"]
         for nodes in [[demo.node("west")]] * 5 + [gateway.nodes]:
             self.name = f"list-{uuid.uuid4()}"
@@ -660,7 +820,7 @@ class Python(Conformance, unittest.TestCase):
         self.assertEqual([request["verb"] for request in gateway.log()].count("claim"), 3)
         parent.order({"op": "forked", "calls": [call("add", "tea", 1), call("add", "tea", 1), call("next")]})
         parent.add("tea", 1)
-        self.assertEqual(len({request["writer"] for request in gateway.log() if request["verb"] == "add"}), 3)
+        self.assertEqual(len({request["id"] for request in gateway.log() if request["verb"] == "add"}), 3)
         self.assertIn("tea", parent.next()["list"]["items"])
 
     def test_an_amount_that_is_no_whole_number_is_refused(self):

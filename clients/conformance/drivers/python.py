@@ -45,12 +45,17 @@ def perform(number, order):
             return getattr(subject, method)(*order["args"], **order["options"])
 
 
+def plain(answer: object) -> dict:
+    """The HTTP API leaves out the fields of a list that has none."""
+    return dataclasses.asdict(answer, dict_factory=lambda it: {name: value for name, value in it if value or "fields" not in name})
+
+
 def in_a_child(number, order):
     """Gives the pipe on which the result will come."""
     reading, writing = os.pipe()
     if os.fork() == 0:
         with open(writing, "w") as pipe:
-            json.dump(result_of(number, order), pipe, default=dataclasses.asdict)
+            json.dump(result_of(number, order), pipe, default=plain)
         os._exit(0)
     os.close(writing)
     return open(reading)
@@ -73,7 +78,7 @@ def obey(order):
     result = result_of(order.get("session"), order)
     report = {"tag": order.get("tag"), "sent_us": sent_us, "answered_us": time.time_ns() // 1000 + 1, **result}
     with printing:
-        print(json.dumps(report, default=dataclasses.asdict), flush=True)
+        print(json.dumps(report, default=plain), flush=True)
 
 
 for line in sys.stdin:

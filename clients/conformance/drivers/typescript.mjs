@@ -38,7 +38,7 @@ async function perform(number, { op, args, options, ...order }) {
     default: {
       // JSON cannot carry these.
       const values = args.map((arg) => arg?.number === undefined ? arg : Number(arg.number));
-      return Object.keys(options).length > 0 ? session.subject[op](...values, options) : session.subject[op](...values);
+      return Object.keys(options).length > 0 ? session.subject[op](...values, { ...options, onlySeen: options.only_seen }) : session.subject[op](...values);
     }
   }
 }
@@ -49,7 +49,12 @@ function toResult(error) {
   throw error;
 }
 
-const plain = (_, value) => (value instanceof Map ? Object.fromEntries(value) : value);
+function plain(_, value) {
+  if (!value?.itemFields) return value instanceof Map ? Object.fromEntries(value) : value;
+  // The HTTP API leaves out the fields of a list that has none.
+  const { fields, itemFields, ...rest } = value;
+  return { ...rest, ...(fields.size && { fields }), ...(itemFields.size && { item_fields: itemFields }) };
+}
 
 async function obey(order) {
   const began = Date.now();

@@ -14,15 +14,3 @@ class LongTokens(unittest.TestCase):
                 past.answered(NOTHING_SENT, f"{answer:0>400}", shows_list=False)
             text, _ = past.to_send(lambda *_: "joined", time.monotonic() + 60)
             self.assertLess(len(text), 7000)
-
-
-class ForeignEdits(unittest.TestCase):
-    def test_a_list_that_was_asked_for_before_one_does_not_hide_it_from_a_repeated_remove(self):
-        past = Past("opened")
-        _, before = past.to_send(lambda *_: "joined", time.monotonic() + 60)
-        past.answered(before, "added", shows_list=False)
-        past.take_edit_of("another writer")
-        past.answered(before, "older", shows_list=True)
-        self.assertEqual(past.place_edit().shown, "added,older")
-        past.answered(past.to_send(lambda *_: "joined", time.monotonic() + 60)[1], "newer", shows_list=True)
-        self.assertEqual(past.place_edit().shown, "newer")

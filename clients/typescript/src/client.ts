@@ -12,7 +12,7 @@ export interface ClientOptions {
   // give them for any node that has it. See journal/security.md.
   /** Sent as a bearer, so every URL must begin with `https://`. */
   credential?: string;
-  /** How long a call may take, retries included. An edit that may have arrived is sent again for at most 50 s. */
+  /** How long a call may take, retries included. */
   deadlineMs?: number;
   /** In place of the global `fetch`. `trusting` from `trellis-client/tls` makes one for a CA file. */
   fetch?: Fetch;

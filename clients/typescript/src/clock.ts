@@ -38,15 +38,7 @@ export function plainId(text: string): string | undefined {
 /** A moment on both of the device's clocks: the monotonic one stops while it sleeps, and the other can be set back. */
 export class Moment {
   readonly #monotonic = performance.now();
-  readonly #wall: number;
-
-  constructor(unixMs = Date.now()) {
-    this.#wall = unixMs;
-  }
-
-  get unixMs(): number {
-    return Math.max(0, Math.floor(this.#wall));
-  }
+  readonly #wall = Date.now();
 
   /** By whichever clock makes it older. */
   get ageMs(): number {
@@ -66,16 +58,6 @@ export class Clock {
     this.#readings.set(node, { leadMs, at: performance.now() });
   }
 
-  /** The time at that node. If it has not been heard yet, the earliest at any, since a later one would hide a delay. */
-  unixMsAt(node: string): number {
-    const reading = this.#readings.get(node);
-    return Math.max(0, Math.round(Date.now() + (reading?.leadMs ?? this.#leads()[0] ?? 0)));
-  }
-
-  get isChecked(): boolean {
-    return this.#readings.size > 0;
-  }
-
   get allAgree(): boolean {
     return this.#leads().every((leadMs) => Math.abs(leadMs) <= TOLERANCE_MS);
   }
@@ -84,14 +66,9 @@ export class Clock {
     return idAt(this.#now() - ageMs);
   }
 
-  /** When the id says that it was made. */
-  momentOf(id: string): Moment {
-    return new Moment(Date.now() - Math.max(0, this.#ageOf(id)));
-  }
-
-  /** Whether the id is from the future, so that it says nothing of when its call was first made. */
-  isAhead(id: string): boolean {
-    return this.#ageOf(id) < -TOLERANCE_MS;
+  /** An id of this time, or of the present if that is later. */
+  newIdFrom(unixMs: number): string {
+    return idAt(Math.max(this.#now(), unixMs));
   }
 
   /** Whether an id that we made then would now be given quite another time. */

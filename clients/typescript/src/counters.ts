@@ -1,6 +1,6 @@
 // Counters: additions merge freely, while resetting and taking are ordered.
 
-import { Subject, type Edited, type EditOptions, type OrderOptions } from "./subject.js";
+import { Subject, type Edited, type EditOptions, type OrderOptions, type PrepareOptions } from "./subject.js";
 
 /** The operation saw `taken + left`. */
 export interface CounterOutcome {
@@ -28,7 +28,12 @@ export interface CounterShown {
 export class Counter extends Subject {
   /** The amount may be negative. */
   add(amount = 1, options: EditOptions = {}): Promise<Edited> {
-    return this.edit("add", "nothing", { amount }, options);
+    return this.edit({ op: "add", amount }, options);
+  }
+
+  /** Seals an addition, as `Session.prepare` does an edit. */
+  prepare(amount = 1, options: PrepareOptions = {}): string {
+    return this.seal({ op: "add", amount }, options);
   }
 
   /** Takes this much, or what there is if that is less. */

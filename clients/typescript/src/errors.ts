@@ -6,6 +6,7 @@ export type RefusalCode =
   | "forbidden"
   | "id_reused"
   | "id_expired"
+  | "stale_token"
   | "token_too_old"
   | "too_large"
   | "overloaded"
@@ -53,17 +54,26 @@ export class Unknown extends TrellisError {
     readonly token = "",
   ) {
     const isTooLate = last === "id_expired" || last === "token_too_old";
-    const advice = isTooLate ? "read the list: it is too late to settle it" : "send it again";
+    const again = last === "stale_token" ? "read the list, and if you still mean it, send it again" : "send it again";
+    const advice = isTooLate ? "read the list: it is too late to settle it" : again;
     super(`it may or may not take effect, so ${advice} under the id ${id} (last attempt: ${last}: ${reason})`);
   }
 }
 
 /** One attempt's failure. What the caller may conclude depends on the others, so this never reaches it. */
 export class Failed extends Error {
+  /** The node would take the edit with this `token`, or under a new id of the time `unixMs`. */
   constructor(
     readonly code: Code,
     message: string,
+    readonly token = "",
+    readonly unixMs = 0,
   ) {
     super(message);
+  }
+
+  /** Whether it has this code, and other edits can cure it. They cannot if it is about the age of the id. */
+  isCurable(code: Code | undefined): boolean {
+    return this.code === code && !this.unixMs;
   }
 }

@@ -11,6 +11,6 @@ export { Client, type ClientOptions } from "./client.js";
 export { newId } from "./clock.js";
 export { Counter, type CounterDecided, type CounterOutcome, type CounterShown } from "./counters.js";
 export { Refused, TrellisError, Unknown, type Code, type RefusalCode } from "./errors.js";
-export { Session, type Contents, type Decided, type List, type Outcome, type Shown, type Verdict } from "./lists.js";
+export { Session, type Contents, type Decided, type Edit, type List, type Outcome, type Shown, type Verdict } from "./lists.js";
 export type { Fetch } from "./node.js";
-export type { Edited, EditOptions, OrderOptions, Sync } from "./subject.js";
+export type { Edited, EditOptions, OrderOptions, PrepareOptions, RemovalOptions, Sync } from "./subject.js";

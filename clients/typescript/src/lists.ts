@@ -1,14 +1,26 @@
 // Shopping lists: their operations, and the answers to them.
 
-import { Subject, type Edited, type EditOptions, type OrderOptions } from "./subject.js";
+import { Subject, type Edited, type EditOptions, type OrderOptions, type PrepareOptions, type RemovalOptions } from "./subject.js";
 
 export type Verdict = "won" | "lost" | "absent" | "released" | "not_held";
 
-/** Maps rather than objects, since an item may be named `constructor`. Both are in the order of the names. */
+/** Without an item, a field is the list's own. */
+export type Edit =
+  | { op: "add"; item: string; quantity?: number }
+  | { op: "change"; item: string; by: number }
+  | { op: "set"; item: string; quantity: number }
+  | { op: "remove"; item: string }
+  | { op: "put"; item?: string | null; field: string; text: string }
+  | { op: "unset"; item?: string | null; field: string };
+
+/** Maps rather than objects, since an item may be named `constructor`. All are in the order of the names. */
 export interface Contents {
   items: Map<string, number>;
   /** The shopper who holds each claimed item. */
   claims: Map<string, string>;
+  fields: Map<string, string>;
+  /** The fields of each item that has any, whatever its quantity. */
+  itemFields: Map<string, Map<string, string>>;
 }
 
 export interface List extends Contents {
@@ -51,7 +63,8 @@ export interface Shown {
 // `brief` saves sending the list (gain not measured). Off, so that the answer shows the agreed list; use it on long
 // lists. No journal entry covers it.
 type ListOrderOptions = OrderOptions & { brief?: boolean };
-type JsonContents = { items: Record<string, number>; claims: Record<string, string> };
+type Texts = Record<string, string>;
+type JsonContents = { items: Record<string, number>; claims: Texts; fields?: Texts; item_fields?: Record<string, Texts> };
 type JsonList = JsonContents & { round: number; position: number };
 type JsonOutcome = Omit<Outcome, "receipt"> & { receipt?: JsonContents };
 type JsonDecided = { id: string; outcome: JsonOutcome; unheard: string[]; list?: JsonList };
@@ -63,19 +76,44 @@ type JsonShown = { list: JsonList; unheard?: string[]; unverified?: boolean };
  */
 export class Session extends Subject {
   add(item: string, quantity = 1, options: EditOptions = {}): Promise<Edited> {
-    return this.edit("add", "nothing", { item, quantity }, options);
+    return this.edit({ op: "add", item, quantity }, options);
   }
 
-  change(item: string, by: number, options: EditOptions = {}): Promise<Edited> {
-    return this.edit("change", by < 0 ? "part" : "nothing", { item, by }, options);
+  change(item: string, by: number, options: RemovalOptions = {}): Promise<Edited> {
+    return this.edit({ op: "change", item, by }, options);
   }
 
-  set(item: string, quantity: number, options: EditOptions = {}): Promise<Edited> {
-    return this.edit("set", "all", { item, quantity }, options);
+  set(item: string, quantity: number, options: RemovalOptions = {}): Promise<Edited> {
+    return this.edit({ op: "set", item, quantity }, options);
   }
 
-  remove(item: string, options: EditOptions = {}): Promise<Edited> {
-    return this.edit("remove", "all", { item }, options);
+  /** Takes the item's fields too. */
+  remove(item: string, options: RemovalOptions = {}): Promise<Edited> {
+    return this.edit({ op: "remove", item }, options);
+  }
+
+  /** Sets a text of up to 4 KiB. Without an item, the field is the list's own. */
+  put(item: string | null, field: string, text: string, options: RemovalOptions = {}): Promise<Edited> {
+    return this.edit({ op: "put", item, field, text }, options);
+  }
+
+  unset(item: string | null, field: string, options: RemovalOptions = {}): Promise<Edited> {
+    return this.edit({ op: "unset", item, field }, options);
+  }
+
+  /** Up to 100 edits under one id, in order. All show, or none. */
+  batch(edits: readonly Edit[], options: RemovalOptions = {}): Promise<Edited> {
+    return this.edit({ op: "batch", edits }, options);
+  }
+
+  /**
+   * Seals an edit, or a batch of them, with what the session has seen, and sends nothing.
+   *
+   * Any process may `send` the text any number of times, and it counts once. The session's later edits of the item come
+   * after it, and send it if need be. So prepare only what you mean to send.
+   */
+  prepare(edit: Edit | readonly Edit[], options: PrepareOptions = {}): string {
+    return this.seal("length" in edit ? { op: "batch", edits: edit } : edit, options);
   }
 
   /** Losing is an answer, not an error: look at the outcome's verdict. */
@@ -130,10 +168,11 @@ function toOutcome({ receipt, ...outcome }: JsonOutcome): Outcome {
 }
 
 /** `JSON.parse` moves names that look like numbers to the front, so the order has to be restored. */
-function toContents({ items, claims }: JsonContents): Contents {
+function toContents({ items, claims, fields = {}, item_fields = {} }: JsonContents): Contents {
   const sorted = <V>(object: Record<string, V>) =>
     new Map(Object.entries(object).sort(([a], [b]) => byCodePoints(a, b)));
-  return { items: sorted(items), claims: sorted(claims) };
+  const itemFields = new Map(Array.from(sorted(item_fields), ([item, texts]) => [item, sorted(texts)]));
+  return { items: sorted(items), claims: sorted(claims), fields: sorted(fields), itemFields };
 }
 
 /** The order of UTF-8, which is not that of `<`. */

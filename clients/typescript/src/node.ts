@@ -4,7 +4,7 @@
 // has a label, which a node repeats. An answer with another label is never believed, and neither is an error without one.
 
 import { Moment, plainId, randomHex, type Clock } from "./clock.js";
-import { Failed } from "./errors.js";
+import { Failed, type Code } from "./errors.js";
 
 /** As much of `fetch` as the client uses. */
 export type Fetch = (
@@ -28,6 +28,8 @@ const WATCH_SILENCE_MS = 20_000;
 const NEVER_SENT = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|(UND_ERR_)?CONNECT_TIMEOUT)$|CERT|^UNABLE_TO_VERIFY/;
 
 export class Node {
+  /** The id of the cluster that answers here, as far as is known. */
+  cluster = "";
   readonly #url: string;
   readonly #fetch: Fetch;
   readonly #headers: Record<string, string>;
@@ -53,10 +55,10 @@ export class Node {
   }
 
   /** The answer, which has a token, the field `expected`, and the id of the body if that has one. */
-  async ask<A extends Answer>(path: string, body: Body | undefined, expected: string, timeoutMs: number): Promise<A> {
+  async ask<A extends Answer>(path: string, body: Body | undefined, expected: string, timeoutMs: number, cluster: string): Promise<A> {
     const [signal, text] = [AbortSignal.timeout(Math.ceil(timeoutMs)), body && JSON.stringify(body)];
     try {
-      const { response, isLabelled } = await this.#send(path, text, signal);
+      const { response, isLabelled } = await this.#send(path, text, cluster, signal);
       const answer = parse<A & { id?: string }>(await response.text(), expected, isLabelled);
       if (body?.id && answer.id !== plainId(body.id)) throw new Failed("unknown", `${this.#url} answered another request`);
       return answer;
@@ -72,6 +74,7 @@ export class Node {
   async *events<A extends Answer>(
     path: string,
     timeoutMs: number,
+    cluster: string,
     patienceMs: () => number,
     stop?: AbortSignal,
   ): AsyncGenerator<A | undefined> {
@@ -84,7 +87,7 @@ export class Node {
     stop?.addEventListener("abort", abort);
     try {
       if (stop?.aborted) return;
-      const { response, isLabelled } = await within(timeoutMs, this.#send(path, undefined, stream.signal));
+      const { response, isLabelled } = await within(timeoutMs, this.#send(path, undefined, cluster, stream.signal));
       if (!response.ok || !response.body) parse(await within(timeoutMs, response.text()), "error", isLabelled);
       const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       for (let unfinished = ""; ; ) {
@@ -104,10 +107,9 @@ export class Node {
     }
   }
 
-  async #send(path: string, body: string | undefined, signal: AbortSignal) {
+  async #send(path: string, body: string | undefined, cluster: string, signal: AbortSignal) {
     const [label, asked] = [randomHex(8), new Moment()];
-    const sent = `${this.#clock.unixMsAt(this.#url)}`;
-    const headers = { ...this.#headers, "trellis-request": label, "trellis-sent": sent };
+    const headers = { ...this.#headers, "trellis-request": label, ...(cluster && { "trellis-cluster": cluster }) };
     const request = body
       ? { method: "POST", headers: { ...headers, "content-type": "application/json" }, body }
       : { method: "GET", headers };
@@ -117,6 +119,7 @@ export class Node {
       await response.body?.cancel();
       throw new Failed("unknown", `${this.#url} answered another request`);
     }
+    if (echo) this.cluster = response.headers.get("trellis-cluster") ?? "";
     if (echo && /^\d+$/.test(time)) this.#clock.heard(this.#url, Number(time), asked);
     return { response, isLabelled: echo !== null };
   }
@@ -127,7 +130,7 @@ export class Node {
     const code = typeof cause.code === "string" ? cause.code : undefined;
     // A connection that was reset may only have been stale, and the next attempt will tell.
     const wasReset = code === "ECONNRESET" || code === "EPIPE" || code === "UND_ERR_SOCKET";
-    if (timedOut || !wasReset) this.#shunnedUntil = performance.now() + SHUN_MS;
+    if (timedOut || !wasReset) [this.#shunnedUntil, this.cluster] = [performance.now() + SHUN_MS, ""];
     return code && NEVER_SENT.test(code)
       ? new Failed("no_replica", `cannot connect to ${this.#url} (${code})`)
       : new Failed("unknown", `${this.#url} did not answer (${code ?? cause})`);
@@ -159,7 +162,8 @@ function parse<A extends Answer>(text: string, expected: string, isLabelled: boo
   } catch {
     answer = undefined;
   }
-  if (isLabelled && typeof answer?.error?.code === "string") throw new Failed(answer.error.code, answer.error.message);
+  const { code, message, token, unix_millis } = answer?.error ?? {};
+  if (isLabelled && typeof code === "string") throw new Failed(code as Code, message, token, unix_millis);
   if (typeof answer?.token === "string" && expected in answer && !("error" in answer)) return answer;
   throw new Failed("unknown", `the answer is not from Trellis: ${text.slice(0, 100)}`);
 }

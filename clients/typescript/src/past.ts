@@ -4,7 +4,8 @@
 // those, and the tokens of concurrent answers stay beside it. Each token has a mark, which rises, and a request
 // remembers the highest that it carried.
 
-import { randomHex, Moment } from "./clock.js";
+import { Log, type Entry } from "./log.js";
+import { Order } from "./order.js";
 
 export const NOTHING_SENT = 0;
 /**
@@ -24,42 +25,21 @@ export interface Carried {
   sent: number;
 }
 
-/** An edit's place in its session. */
-export interface Place {
-  writer: string;
-  number: number;
-  /** The token of the last list that the caller was given, and of any concurrent ones. */
-  shown?: string;
-  /** There are more of those than a request should name. The session's own token covers them. */
-  hasManyShown: boolean;
-  /** The token that the session was opened with. */
-  resumed?: string;
-  /** An earlier edit of the session has been answered. */
-  hasEdited: boolean;
-}
-
 export class Past {
-  /** When a repeated ordered operation last showed a later list than it had at first, or another session's edit was settled. */
-  replayed?: Moment;
+  readonly log: Log;
+  readonly order = new Order();
+  /** The caller has been shown a list, or has given a token. */
+  hasSeen: boolean;
   /** In the order of the marks. */
   #marks = new Map<string, number>();
   #mark = NOTHING_SENT;
-  /** A slow call's list may be older than one that came before it, so those of concurrent calls are all kept. */
-  readonly #shown = new Map<string, number>();
-  #resumed?: string;
-  /** A request that left before this mark may lack an edit that another session numbered. */
-  #foreignMark = NOTHING_SENT;
-  readonly #writer = randomHex(8);
-  #edits = 0;
-  #hasEdited = false;
   #joining?: Promise<Carried>;
-  #glancing?: Promise<void>;
-  #glanced = { token: "", at: -Infinity };
   #watchTurn?: { ended: Promise<void>; end: () => void };
 
   constructor(resumed: string) {
     for (const token of resumed.split(",").filter(Boolean)) this.#take(NOTHING_SENT, token, false);
-    this.#resumed = resumed || undefined;
+    this.hasSeen = resumed !== "";
+    this.log = new Log(resumed);
   }
 
   get token(): string {
@@ -68,28 +48,11 @@ export class Past {
 
   /** Drops the tokens up to a mark, which no node will ever honour again. Those that have come since are good. */
   lose(sent = this.#mark): void {
+    const held = this.#marks.size;
     drop(this.#marks, sent);
-    drop(this.#shown, sent);
-    this.#resumed = undefined;
-  }
-
-  /** Notes an answered edit. If another session numbered it, no later `remove` may go by the lists shown before it. */
-  takeEditOf(writer: string): void {
-    this.#hasEdited = true;
-    if (writer === this.#writer) return;
-    this.#shown.clear();
-    this.#resumed = this.token || undefined;
-    this.#foreignMark = this.#mark;
-    // That token covers all that the replica has by now, so an older edit must not go by it.
-    this.replayed = new Moment();
-  }
-
-  placeEdit(): Place {
-    this.#edits += 1;
-    const hasManyShown = this.#shown.size > MAX_TOKENS_SENT;
-    const shown = hasManyShown ? undefined : [...this.#shown.keys()].join(",") || undefined;
-    const [resumed, hasEdited] = [this.#resumed, this.#hasEdited];
-    return { writer: this.#writer, number: this.#edits, shown, hasManyShown, resumed, hasEdited };
+    if (this.#marks.size === held) return;
+    this.hasSeen = false;
+    this.log.clear();
   }
 
   /** A short text that covers all the answers so far. `join` asks a node for one token in place of many. */
@@ -104,24 +67,16 @@ export class Past {
     }
   }
 
-  /** The token of the list as some replica had it at most `maxAgeMs` ago. `read` must not throw. */
-  async glance(read: () => Promise<string>, maxAgeMs: number): Promise<string> {
-    const since = performance.now() - maxAgeMs;
-    while (this.#glanced.at < since) {
-      const began = performance.now();
-      await (this.#glancing ??= read().then((token) => {
-        // A read that fails does so for all who have waited for it.
-        this.#glanced = { token, at: token ? began : performance.now() };
-        this.#glancing = undefined;
-      }));
-    }
-    return this.#glanced.token;
-  }
-
-  /** Takes the token of an answer that is about to be handed to the caller. */
-  async answered(sent: number, token: string, showsList: boolean): Promise<void> {
+  /** Takes the token of an answer that is about to be handed to the caller. An `edit` enters the log at the same moment. */
+  async answered(sent: number, token: string, showsList: boolean, edit?: Entry): Promise<void> {
     if (this.#watchTurn) await this.#watchTurn.ended;
     this.#take(sent, token, showsList);
+    if (edit) this.log.noteAnswer(edit, token);
+  }
+
+  /** Takes tokens that only together stand for those up to `sent`. */
+  resent(sent: number, tokens: string): void {
+    for (const token of tokens.split(",")) this.#take(sent, token, false);
   }
 
   /** Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far. */
@@ -165,10 +120,7 @@ export class Past {
   #take(sent: number, token: string, showsList: boolean): void {
     drop(this.#marks, sent);
     if (!this.#marks.has(token)) this.#marks.set(token, ++this.#mark);
-    if (!showsList) return;
-    drop(this.#shown, sent);
-    const shown = sent < this.#foreignMark && this.#resumed ? `${this.#resumed},${token}` : token;
-    if (!this.#shown.has(shown)) this.#shown.set(shown, this.#mark);
+    this.hasSeen ||= showsList;
   }
 }
 

@@ -4,18 +4,12 @@
 
 import { Moment, plainId, type Clock } from "./clock.js";
 import { Failed, Refused, Unknown, type Code } from "./errors.js";
+import { FirstCopies } from "./first-copies.js";
 import type { Answer, Body, Node } from "./node.js";
-import {
-  DECREASE_LANDS_WITHIN_MS,
-  FirstCopies,
-  handoverText,
-  isTooOldToRepeat,
-  needsOnlySeen,
-  type FirstCopy,
-  type Handover,
-} from "./repeats.js";
+import { limitedToSeen, type Sealed } from "./sealed.js";
 
 export type Kind = "read" | "watch" | "edit" | "ordered";
+export type EditCall = Call & { edit: Sealed };
 
 /** No other node and no later time would give the same request another answer. */
 export const FINAL = new Set<Code>([
@@ -24,6 +18,7 @@ export const FINAL = new Set<Code>([
   "forbidden",
   "id_reused",
   "id_expired",
+  "stale_token",
   "token_too_old",
   "too_large",
   "session_lost",
@@ -35,8 +30,8 @@ const LOCAL = new Set<Code>(["unknown", "no_majority", "behind", "no_replica", "
  * may be of a second copy. Only the `fetch` of Node.js is known not to.
  */
 const RESENDS_UNSEEN = typeof navigator !== "undefined" && !/^Node\.js/.test(navigator.userAgent);
-/** Whichever node got the first copy refused that too. */
-const OF_EVERY_COPY = new Set<Code>(["invalid", "forbidden", "id_reused", "id_expired"]);
+/** Whichever node got the first copy refused that too. So it is with the `id_expired` of a majority. */
+const OF_EVERY_COPY = new Set<Code>(["invalid", "forbidden", "id_reused"]);
 /** A node answers within five seconds, if only with `unknown`. */
 const ATTEMPT_MS = 6000;
 /** More would turn an overload into a storm of retries. */
@@ -57,24 +52,23 @@ export class Call {
   /** The caller gave the id, so an earlier call under it may have had an effect. */
   readonly isGiven: boolean;
   readonly made = new Moment();
-  /** Of an edit. */
-  first?: FirstCopy;
-  /** The terms that another process gave it. They must be handed on even if it never leaves this one. */
-  handedOver: Handover | undefined;
-  /** Of a new `remove` or `set`: a token for all that the session and a replica had when it was made. */
-  found?: string;
-  /** Some attempt may have taken effect, so only an answer can settle the call. */
-  inDoubt = false;
+  /** The one to try first. */
+  node?: Node;
+  /** The cluster in which some attempt may have taken effect, so that only an answer can settle the call. */
+  doubt?: string;
   /** Every attempt was refused, but a browser's own copy of one may not have been. It ends as early, though as `Unknown`. */
   mayHaveUnseenCopy = false;
-  /** Its copies now carry `first.seen` in place of the session's token. */
-  onlySeen = false;
+  /** Of an edit: its next copy. */
+  edit?: Sealed;
+  /**
+   * Its token tells what the caller has seen, so a repeat says `only_seen`. The repeat of an edit whose caller has seen
+   * no list does not: it could be acknowledged, and yet take nothing.
+   */
+  hasSeen = false;
   /** Of an edit: the session's token when it was made. */
   own = "";
-  /** The edit takes something away, and `own` has grown since the session was opened, perhaps by later adds. */
-  ownMayWiden = false;
-  /** An edit cannot leave before this is answered, so it waits for a replica as an edit does. */
-  precedesEdit = false;
+  /** Of an edit that has failed: the text by which another process can repeat it. */
+  handover = "";
 
   constructor(
     readonly name: string,
@@ -85,6 +79,10 @@ export class Call {
     const given = plainId(id);
     this.id = given ?? id;
     this.isGiven = given !== undefined;
+  }
+
+  get inDoubt(): boolean {
+    return this.doubt !== undefined;
   }
 
   get mayHaveLanded(): boolean {
@@ -99,9 +97,25 @@ export class Call {
     return this.kind === "edit" || this.kind === "ordered";
   }
 
-  /** Whether its latest copy takes from whatever its replica has when it arrives. */
-  get isUnlimitedDecrease(): boolean {
-    return this.first?.takes === "part" && !this.onlySeen;
+  noteDoubt(code: Code, cluster: string): void {
+    this.mayHaveUnseenCopy ||= RESENDS_UNSEEN && !OF_EVERY_COPY.has(code) && !(code === "id_expired" && this.kind === "ordered");
+    if (!leavesDoubt(code)) return;
+    this.doubt = cluster;
+    if (this.hasSeen) this.edit &&= limitedToSeen(this.edit);
+  }
+
+  rename(id: string): void {
+    this.id = id;
+    this.edit &&= { ...this.edit, id };
+  }
+
+  of(edit: Sealed): EditCall {
+    return Object.assign(this, { edit });
+  }
+
+  /** An earlier edit that is sent on this call's behalf, to the same node. */
+  aside(edit: Sealed, doubt?: string): EditCall {
+    return Object.assign(new Call(this.name, "edit", this.until, edit.id), { node: this.node, doubt }).of(edit);
   }
 
   /** What to throw at the caller. */
@@ -109,61 +123,66 @@ export class Call {
     if (!(last instanceof Failed)) return last;
     // After `id_reused` the id is another request's, so this one can never have run under it.
     if (this.mayHaveLanded || (this.isGiven && last.code !== "id_reused")) {
-      const terms = this.handedOver ?? this.first;
-      // With no handover beside it, the next process would take `own` for the token from before the first call.
-      const own = this.ownMayWiden && !terms ? "" : this.own;
-      const token = [own, terms && handoverText(this.id, terms)].filter(Boolean).join(",");
-      return new Unknown(this.id, last.code, last.message, token);
+      return new Unknown(this.id, last.code, last.message, [this.own, this.handover].filter(Boolean).join(","));
     }
     return new Refused(leavesDoubt(last.code) ? "no_replica" : last.code, last.message);
   }
 
   /** The body for its next attempt. */
   copyOf(body: Body): Body {
-    const { id, first } = this;
-    if (!first) return { ...body, id };
-    if (this.mayBeRepeat && isTooOldToRepeat(first)) {
-      throw new Failed("id_expired", "this edit is too old to be sent again, since it might count twice");
-    }
-    this.onlySeen ||= needsOnlySeen(first, this.mayBeRepeat);
-    const token = this.onlySeen ? (first.seen ?? "") : this.found;
-    const limit = token !== undefined && { only_seen: true, token };
-    return { ...body, id, writer: first.writer, number: first.number, ...limit };
+    return { ...body, ...this.edit, id: this.id, op: undefined, list: undefined, counter: undefined };
   }
 }
 
 export class Cluster {
-  readonly firstCopies: FirstCopies;
+  readonly firstCopies = new FirstCopies();
+  #id = "";
 
   constructor(
     readonly nodes: readonly Node[],
     readonly clock: Clock,
     readonly deadlineMs: number,
-  ) {
-    this.firstCopies = new FirstCopies(clock);
+  ) {}
+
+  /**
+   * The cluster to name in a request: the first that answered, until another does at most of the addresses.
+   * That is a restore in place. A rehearsal at a dead member's address, or a forgotten node, is only one.
+   */
+  get id(): string {
+    const told = this.nodes.map((node) => node.cluster).filter(Boolean);
+    const isAtMost = (id: string) => 2 * told.filter((other) => other === id).length > this.nodes.length;
+    this.#id = told.find((id) => id !== this.#id && isAtMost(id)) ?? (this.#id || (told[0] ?? ""));
+    return this.#id;
   }
 
   begin(name: string, kind: Kind, id?: string): Call {
-    return new Call(name, kind, performance.now() + this.deadlineMs, id ?? "");
+    const call = new Call(name, kind, performance.now() + this.deadlineMs, id ?? "");
+    if (call.hasEffect) call.id ||= this.clock.newId();
+    return call;
   }
 
-  /** Throws the last attempt's `Failed`, which `call.error` turns into the caller's. */
-  async send<A extends Answer>(call: Call, path: string, body: Body | undefined, expected: string): Promise<A> {
-    if (call.hasEffect) call.id ||= this.clock.newId(call.made.ageMs);
+  sendEdit(call: EditCall, path: string, yieldsOn?: Code): Promise<Answer> {
+    return this.send(call, `${path}/${call.edit.op}`, {}, "id", yieldsOn);
+  }
+
+  /**
+   * Throws the last attempt's `Failed`, which `call.error` turns into the caller's.
+   * `yieldsOn` is a refusal that the session can cure. It is thrown at once, even in doubt.
+   */
+  async send<A extends Answer>(call: Call, path: string, body: Body | undefined, expected: string, yieldsOn?: Code): Promise<A> {
     const attempts = new Attempts(this, call);
-    let mayLandUntil = 0;
     for (;;) {
-      const copy = body && call.hasEffect ? call.copyOf(body) : body;
-      const sent = performance.now();
+      const [cluster, copy] = [this.id, body && call.hasEffect ? call.copyOf(body) : body];
+      if (call.doubt && call.doubt !== cluster) {
+        throw new Failed("session_lost", "another cluster has replaced the one that this call was sent to; read the list");
+      }
+      call.node = attempts.node;
       try {
-        const answer = await attempts.node.ask<A>(path, copy, expected, attempts.timeoutMs);
-        const waitMs = Math.min(mayLandUntil, call.until) - performance.now();
-        if (waitMs > 0) await sleep(waitMs);
-        return answer;
+        return await call.node.ask<A>(path, copy, expected, attempts.timeoutMs, cluster);
       } catch (failure) {
-        if (failure instanceof Failed && leavesDoubt(failure.code) && call.isUnlimitedDecrease) {
-          mayLandUntil = sent + DECREASE_LANDS_WITHIN_MS;
-        }
+        if (!(failure instanceof Failed)) throw failure;
+        if (call.hasEffect) call.noteDoubt(failure.code, cluster);
+        if (failure.isCurable(yieldsOn)) throw failure;
         await attempts.failed(failure);
       }
     }
@@ -177,12 +196,13 @@ export class Attempts {
   #count = 0;
   #hasStayed = false;
   #missesReplica = false;
+  #redrawnAt?: Node;
 
   constructor(
     readonly cluster: Cluster,
     readonly call: Call,
   ) {
-    this.node = this.#best(cluster.nodes);
+    this.node = call.node ?? this.#best(cluster.nodes);
   }
 
   get timeoutMs(): number {
@@ -194,15 +214,14 @@ export class Attempts {
     if (!(failure instanceof Failed)) throw failure;
     const [{ call }, { code }, hasStayed] = [this, failure, this.#hasStayed];
     this.#count += 1;
-    call.inDoubt ||= leavesDoubt(code) && call.hasEffect;
-    call.mayHaveUnseenCopy ||= RESENDS_UNSEEN && call.hasEffect && !OF_EVERY_COPY.has(code);
     this.#missesReplica ||= code === "no_replica";
     this.#tried.add(this.node);
     this.#hasStayed = false;
     const untried = this.cluster.nodes.filter((node) => !this.#tried.has(node));
     const doubtsClock = this.#doubtsClock(code);
     if (performance.now() >= call.until) throw failure;
-    if (doubtsClock && this.#renewId()) {
+    if (this.#followAdvice(failure)) return;
+    if (doubtsClock && !this.#redrawnAt && this.#renewId()) {
       this.#beginAgain();
     } else if (doubtsClock && untried.length > 0) {
       this.node = this.#best(untried);
@@ -222,11 +241,25 @@ export class Attempts {
     }
   }
 
+  /** Changes a new edit so that the node which has refused it will take it. Says whether it has. */
+  #followAdvice({ code, token, unixMs }: Failed): boolean {
+    const { call } = this;
+    if (!call.edit || call.isGiven || call.inDoubt) return false;
+    // A browser must refresh too, or it could never remove what it had not read. Under one id the edit still counts once.
+    if (code === "stale_token" && token && !call.edit.only_seen) {
+      call.edit = { ...call.edit, token, only_seen: true };
+      return true;
+    }
+    if (!unixMs || call.mayHaveLanded || this.#redrawnAt === this.node) return false;
+    this.#redrawnAt = this.node;
+    call.rename(this.cluster.clock.newIdFrom(unixMs));
+    return true;
+  }
+
   #isWorthWaiting(code: Code): boolean {
-    const { kind, inDoubt, precedesEdit } = this.call;
+    const { kind, inDoubt } = this.call;
     // Any one replica can take an edit, so it waits for one to come back.
-    const isForEdit = kind === "edit" || precedesEdit;
-    const awaitsReplica = isForEdit && (code === "no_replica" || code === "disk_full") && this.#missesReplica;
+    const awaitsReplica = kind === "edit" && (code === "no_replica" || code === "disk_full") && this.#missesReplica;
     const isShed = code === "overloaded" && this.#count < ATTEMPTS_WHEN_OVERLOADED;
     return code === "unknown" || inDoubt || kind === "watch" || awaitsReplica || isShed;
   }
@@ -241,7 +274,7 @@ export class Attempts {
   #renewId(): boolean {
     const [{ call }, { clock }] = [this, this.cluster];
     if (call.mayBeRepeat || !clock.hasMovedSince(call.id, call.made)) return false;
-    call.id = clock.newId(call.made.ageMs);
+    call.rename(clock.newId(call.made.ageMs));
     return true;
   }
 

@@ -1,19 +1,11 @@
 // What lists and counters share: every request about one carries the session's tokens, and every change an id.
 
-import { Moment } from "./clock.js";
-import { Failed, Refused } from "./errors.js";
+import { Editor } from "./editor.js";
+import { Failed, Refused, type Code } from "./errors.js";
 import type { Answer, Body } from "./node.js";
-import { NOTHING_SENT, Past, type Carried, type Place } from "./past.js";
-import {
-  GLANCE_LASTS_MS,
-  HANDED_OVER_AFTER_MS,
-  LATE_AFTER_MS,
-  splitHandovers,
-  type FirstCopy,
-  type Handover,
-  type Takes,
-} from "./repeats.js";
+import { Past, type Carried } from "./past.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
+import { CHANGE_FIELDS, OPS, limitedToSeen, parse, type Change, type Sealed } from "./sealed.js";
 import { Watch } from "./watch.js";
 
 /**
@@ -25,10 +17,22 @@ export type Sync = "reachable" | "all" | "session";
 export interface EditOptions {
   /**
    * That of an `Unknown`, or one from `Client.newId` that you stored beforehand. Either way the call may have been made
-   * before. So it throws `Unknown` where it would be refused, and a `remove` or `set` takes only what the session has
-   * been shown, has added itself, or was opened with.
+   * before. So it throws `Unknown` where it would be refused, and an edit takes only what the session has seen. If its
+   * replica has more that matters, the error's `last` is `stale_token`.
    */
   id?: string;
+}
+
+export interface RemovalOptions extends EditOptions {
+  /** Takes what the session has seen and leaves the rest, whatever else its replica has. */
+  onlySeen?: boolean;
+}
+
+export interface PrepareOptions extends EditOptions {
+  // A writer gains 30 days in which to repeat the edit, in place of a minute. Off, since the list stores each writer
+  // for as long (cost not measured); give one if the device may be offline. See journal/sealed-edits-in-libraries.md.
+  /** Names the device, by up to 64 bytes that are random for each installation. */
+  writer?: string;
 }
 
 export interface OrderOptions extends EditOptions {
@@ -43,23 +47,28 @@ export interface Edited {
 }
 
 const NUMBERS = ["quantity", "by", "amount", "round"];
-const NOTHING_SEEN =
-  "under a given id this takes only what the session has seen, which is nothing; " +
-  "start from the token that it had before the first call, or read the list if this is the first";
-const AFTER_REPLAY =
-  "this id is older than the list that a repeated call has shown, so it could take later adds, and it was not sent; " +
-  "repeat it first, in a session that starts from its stored token, or make it under a new id if this is the first call";
-const ID_AHEAD =
-  "the time in this id is still to come, so nobody could tell when a repeat might count twice, and it was not sent; " +
-  "if this is the first call, make it under a new id";
 
-/** What precedes an edit leaves it half of its time. */
-const halfway = (call: Call) => (performance.now() + call.until) / 2;
-const joined = (...tokens: string[]) => tokens.filter(Boolean).join(",") || undefined;
+/** Makes the rest of the path, and the body, from a token. */
+type Request = (token: string) => { rest: string; body?: Body };
 
-/** Whether it answers a repeated ordered operation, and with a later list than the first answer had. */
-function hasLaterList({ list, outcome }: Answer & { list?: { position: number }; outcome?: { position: number } }): boolean {
-  return list !== undefined && outcome !== undefined && list.position > outcome.position;
+const query = (token: string): string => `?token=${encodeURIComponent(token)}`;
+
+function checkNumbers(fields: Body): void {
+  // JSON has `null` for `NaN`, and a node would take that for an amount that is left out.
+  const flawed = NUMBERS.find((name) => name in fields && !Number.isSafeInteger(fields[name]));
+  if (flawed) throw new Failed("invalid", `give \`${flawed}\` as a whole number, not ${String(fields[flawed])}`);
+}
+
+/** A copy of the caller's edit, in which two that mean the same are equal. */
+function spelledOut(fields: Body): Change {
+  if (!OPS.includes(fields?.op as string) || Object.keys(fields).some((name) => !CHANGE_FIELDS.includes(name))) {
+    throw new Failed("invalid", 'that is no edit; write one as { op: "add", item: "milk", quantity: 2 }');
+  }
+  const edit: Body = { ...fields, item: fields.item ?? undefined };
+  if (edit.op === "add" && "item" in fields && edit.quantity === undefined) edit.quantity = 1;
+  if (edit.edits) edit.edits = Array.from(edit.edits as Body[], spelledOut);
+  checkNumbers(edit);
+  return edit as Change;
 }
 
 export abstract class Subject {
@@ -67,8 +76,7 @@ export abstract class Subject {
   readonly #kind: "list" | "counter";
   readonly #path: string;
   readonly #past: Past;
-  readonly #openedWith: string;
-  readonly #handovers: ReadonlyMap<string, Handover>;
+  readonly #editor: Editor;
 
   constructor(
     cluster: Cluster,
@@ -80,10 +88,10 @@ export abstract class Subject {
     this.#cluster = cluster;
     this.#kind = kind;
     this.#path = `/v1/${kind}s/${encodeURIComponent(name)}`;
-    const { plain, handovers } = splitHandovers(token);
-    this.#past = new Past(plain);
-    this.#openedWith = this.token;
-    this.#handovers = handovers;
+    const parts = token.split(",");
+    this.#past = new Past(parts.filter((part) => !this.#ownEdit(part)).join(","));
+    this.#editor = new Editor(cluster, this.#path, this.#past, (call) => this.#tokenToSend(call));
+    for (const edit of parts.flatMap((part) => this.#ownEdit(part) ?? [])) this.#editor.adopt({ edit, knew: 0 });
   }
 
   /** All that the session has seen. Another process can carry on from it. */
@@ -94,58 +102,61 @@ export abstract class Subject {
   /** Drops what the session has seen: the way on without edits that are out of reach. `session_lost` does so too. */
   forget(): void {
     this.#past.lose();
+    this.#past.log.clear();
   }
 
-  protected edit(verb: string, takes: Takes, fields: Body, { id }: EditOptions): Promise<Edited> {
-    return this.#call("edit", id, fields, async (call) => {
-      call.first = this.#cluster.firstCopies.get(this.#path, call.id);
-      call.handedOver = this.#handovers.get(call.id);
-      call.own = this.token;
-      call.ownMayWiden = takes !== "nothing" && call.own !== this.#openedWith;
-      // Edits are numbered in the order in which they were made, so this comes before anything is awaited.
-      const terms = call.first ?? call.handedOver ?? this.#past.placeEdit();
-      const { token, sent } = await this.#tokenToSend(call);
-      call.own = token;
-      call.first ??= await this.#firstCopy(call, takes, terms, fields);
-      if (call.isGiven) this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
-      try {
-        const answer = await this.#send<Edited>(call, sent, `/${verb}`, { ...fields, token }, "id");
-        if (takes !== "nothing") this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
-        this.#past.takeEditOf(call.first.writer);
-        return { id: answer.id };
-      } catch (failure) {
-        if (call.mayHaveLanded) this.#cluster.firstCopies.remember(this.#path, call.id, call.first);
-        throw failure;
-      }
+  /**
+   * Sends what `prepare` gave, in any process and any library.
+   * It may have been sent before, so it throws `Unknown` where it would be refused.
+   */
+  async send(prepared: string): Promise<Edited> {
+    const edit = this.#ownEdit(prepared);
+    if (!edit) throw new Refused("invalid", `this is no prepared edit of ${this.name}; send the whole text that \`prepare\` gave`);
+    await this.#call("edit", edit.id, {}, (call) => this.#editor.perform(call.of(edit), true));
+    return { id: edit.id };
+  }
+
+  protected edit(fields: Body, { id, onlySeen }: RemovalOptions): Promise<Edited> {
+    return this.#call("edit", id, {}, async (call) => {
+      const edit = this.#newEdit(fields, call.id);
+      await this.#editor.perform(call.of(onlySeen ? limitedToSeen(edit) : edit), false);
+      return { id: call.id };
     });
+  }
+
+  protected seal(fields: Body, { id, writer }: PrepareOptions): string {
+    const call = this.#cluster.begin(this.name, "edit", id);
+    try {
+      if (id && !call.isGiven) throw new Failed("invalid", "give the id as a UUIDv7");
+      return this.#editor.prepare({ ...this.#newEdit(fields, call.id), writer: writer || undefined });
+    } catch (failure) {
+      throw call.error(failure);
+    }
   }
 
   protected decide<A>(verb: string, fields: Body, id?: string): Promise<A> {
     return this.#call("ordered", id, fields, async (call) => {
-      const { token, sent } = await this.#tokenToSend(call);
-      return this.#send<A>(call, sent, `/${verb}`, { ...fields, token }, "outcome");
+      const { answers } = this.#past.log;
+      const answer = await this.#ask<A>(call, (token) => ({ rest: `/${verb}`, body: { ...fields, token } }), "outcome");
+      if (!call.isGiven) this.#past.log.noteAgreed(answers);
+      return answer;
     });
   }
 
   protected show<A>(ordered: boolean): Promise<A> {
-    return this.#call("read", undefined, {}, async (call) => {
-      const { query, sent } = await this.#query(call);
-      return this.#send<A>(call, sent, query + (ordered ? "&ordered=true" : ""), undefined, this.#kind);
-    });
+    const request: Request = (token) => ({ rest: query(token) + (ordered ? "&ordered=true" : "") });
+    return this.#call("read", undefined, {}, (call) => this.#ask<A>(call, request, this.#kind));
   }
 
   protected lookUp<O>(id: string): Promise<O> {
-    return this.#call("read", id, {}, async (call) => {
-      const { query, sent } = await this.#query(call);
-      const rest = `/outcomes/${encodeURIComponent(id)}${query}`;
-      return (await this.#send<{ outcome: O }>(call, sent, rest, undefined, "outcome")).outcome;
-    });
+    const request: Request = (token) => ({ rest: `/outcomes/${encodeURIComponent(id)}${query(token)}` });
+    return this.#call("read", id, {}, async (call) => (await this.#ask<{ outcome: O }>(call, request, "outcome")).outcome);
   }
 
   protected follow<E extends Answer & { list: unknown }>(stop?: AbortSignal): Watch<E> {
     const opening = async (call: Call) => {
-      const { query, sent } = await this.#query(call);
-      return { path: `${this.#path}/watch${query}`, sent };
+      const { token, sent } = await this.#tokenToSend(call);
+      return { path: `${this.#path}/watch${query(token)}`, sent };
     };
     return new Watch(this.#cluster, this.name, this.#past, opening, stop);
   }
@@ -154,58 +165,37 @@ export abstract class Subject {
   async #call<A>(kind: Kind, id: string | undefined, fields: Body, perform: (call: Call) => Promise<A>): Promise<A> {
     const call = this.#cluster.begin(this.name, kind, id);
     try {
-      // JSON has `null` for `NaN`, and a node would take that for an amount that is left out.
-      const flawed = NUMBERS.find((name) => name in fields && !Number.isSafeInteger(fields[name]));
-      if (flawed) throw new Failed("invalid", `give \`${flawed}\` as a whole number, not ${String(fields[flawed])}`);
+      checkNumbers(fields);
       return await perform(call);
     } catch (failure) {
       throw call.error(failure);
     }
   }
 
-  async #firstCopy(call: Call, takes: Takes, place: Place | Handover, fields: Body): Promise<FirstCopy> {
-    const { clock } = this.#cluster;
-    if (takes === "all" && !call.isGiven) call.found = await this.#find(call, fields.item);
-    const seen = "hasManyShown" in place ? await this.#seenBefore(call, takes, place) : place.seen;
-    const first = { writer: place.writer, number: place.number, made: call.made, takes, seen };
-    if (!clock.isChecked) {
-      // Another process goes by the time in the id to stop a repeat, so that must be the nodes' time.
-      const asking = new Call(this.name, "read", call.until);
-      asking.precedesEdit = true;
-      await this.#cluster.send(asking, `${this.#path}/join`, { token: "" }, "token");
-    }
-    if (call.isGiven) {
-      if (clock.isAhead(call.id)) throw new Failed("invalid", ID_AHEAD);
-      const [byId, byDevice] = [clock.momentOf(call.id), call.handedOver?.made];
-      first.made = byDevice && byDevice.ageMs > byId.ageMs ? byDevice : byId;
-      // It always counts as late, since both times may be from a device that is fast.
-      if (call.handedOver && first.made.ageMs < HANDED_OVER_AFTER_MS) first.made = new Moment(Date.now() - HANDED_OVER_AFTER_MS);
-    }
-    if (call.isGiven && !call.handedOver && takes !== "nothing") {
-      // Its first terms are not known, so it could take what was added since it was first made.
-      const [{ ageMs }, { replayed }] = [first.made, this.#past];
-      if (replayed && ageMs > replayed.ageMs + LATE_AFTER_MS) throw new Failed("invalid", AFTER_REPLAY);
-      if (takes === "part" && seen === undefined && ageMs > LATE_AFTER_MS) throw new Failed("invalid", NOTHING_SEEN);
-    }
-    return first;
+  #newEdit(fields: Body, id: string): Sealed {
+    return { [this.#kind]: this.name, ...spelledOut(fields), id, token: "" };
   }
 
-  /** The token for the edit's copies that leave again, or late. */
-  async #seenBefore(call: Call, takes: Takes, place: Place): Promise<string | undefined> {
-    const { own } = call;
-    if (takes === "nothing") return undefined;
-    if (place.shown || place.hasManyShown) return place.shown ?? own;
-    if (!call.isGiven) return takes === "all" ? call.found : joined(own, await this.#glance(halfway(call), GLANCE_LASTS_MS));
-    // Reading now could show what was added after the first copy, so the caller's word is all that there is.
-    if (takes === "all" && !(own && (place.resumed || place.hasEdited))) throw new Failed("invalid", NOTHING_SEEN);
-    return place.resumed;
+  #ownEdit(text: string): Sealed | undefined {
+    const edit = parse(text);
+    return edit?.[this.#kind] === this.name ? edit : undefined;
   }
 
-  async #send<A>(call: Call, sent: number, rest: string, body: Body | undefined, expected: string): Promise<A> {
-    const answer = await this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected));
-    if (call.isGiven && hasLaterList(answer)) this.#past.replayed = new Moment();
-    // With `only_seen` the request did not carry the session's tokens, so its answer need not cover them.
-    await this.#past.answered(call.onlySeen ? NOTHING_SENT : sent, answer.token, "list" in answer);
+  async #ask<A>(call: Call, request: Request, expected: string): Promise<A> {
+    try {
+      return await this.#send<A>(call, request, expected, "session_unreachable");
+    } catch (failure) {
+      const isStranded = failure instanceof Failed && failure.code === "session_unreachable";
+      if (!isStranded || !((await this.#editor.resend(call)) || call.inDoubt)) throw failure;
+    }
+    return this.#send<A>(call, request, expected);
+  }
+
+  async #send<A>(call: Call, request: Request, expected: string, yieldsOn?: Code): Promise<A> {
+    const { token, sent } = await this.#tokenToSend(call);
+    const { rest, body } = request(token);
+    const answer = await this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected, yieldsOn));
+    await this.#past.answered(sent, answer.token, "list" in answer);
     return answer;
   }
 
@@ -218,42 +208,12 @@ export abstract class Subject {
     }
   }
 
-  async #query(call: Call): Promise<{ query: string; sent: number }> {
-    const { token, sent } = await this.#tokenToSend(call);
-    return { query: `?token=${encodeURIComponent(token)}`, sent };
-  }
-
   #tokenToSend({ until }: Call): Promise<Carried> {
-    return this.#past.toSend(({ token, sent }) => this.#carrying(sent, this.#askAside(until, "/join", { token }, "token")));
+    return this.#past.toSend(({ token, sent }) => this.#carrying(sent, this.#join(token, until)));
   }
 
-  /**
-   * A token for what a new `remove` or `set` is to take: all that the session and some replica have.
-   *
-   * A replica that will not show the list still takes an edit, whose token serves as well. If that fails too, the call
-   * goes on with what the session has seen. With nothing at all it fails, since it could take nothing.
-   */
-  async #find(call: Call, item: unknown): Promise<string | undefined> {
-    const until = call.own ? halfway(call) : call.until;
-    let found = await this.#glance(halfway(call), 0);
-    if (!found && (!call.own || performance.now() < until)) {
-      try {
-        const nothing = new Call(this.name, "edit", until);
-        found = (await this.#cluster.send(nothing, `${this.#path}/change`, { item, by: 0 }, "id")).token;
-      } catch (failure) {
-        if (!call.own) throw failure;
-      }
-    }
-    return joined(call.own, found);
-  }
-
-  /** The token of the list at some replica, or nothing. The read carries no token, so that it waits for nothing. */
-  #glance(until: number, maxAgeMs: number): Promise<string> {
-    return this.#past.glance(() => this.#askAside(until, "", undefined, "list").catch(() => ""), maxAgeMs);
-  }
-
-  /** The token from a request of which the caller is told nothing. */
-  async #askAside(until: number, rest: string, body: Body | undefined, expected: string): Promise<string> {
-    return (await this.#cluster.send(new Call(this.name, "read", until), this.#path + rest, body, expected)).token;
+  /** Asks a node for one token in place of many. */
+  async #join(token: string, until: number): Promise<string> {
+    return (await this.#cluster.send(new Call(this.name, "read", until), `${this.#path}/join`, { token }, "token")).token;
   }
 }

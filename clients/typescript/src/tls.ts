@@ -27,6 +27,9 @@ export function trusting(caFile: string | URL): Fetch {
       // Nothing is sent before the node is verified, so a deadline that ends a handshake leaves no doubt.
       const isUnsent = () => signal.aborted && !socket?.authorized;
       const unsent = () => Object.assign(new Error("the handshake did not end in time"), { code: "CONNECT_TIMEOUT" });
+      // If a firewall has forgotten this connection, it has forgotten the idle ones too.
+      const closeIdle = () => Object.values(agent.freeSockets).flat().forEach((idle) => idle?.destroy());
+      outgoing.on("error", () => signal.aborted && outgoing.reusedSocket && closeIdle());
       outgoing.on("error", (error) => reject(isUnsent() ? unsent() : error)).end(body);
     });
 }

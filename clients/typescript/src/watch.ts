@@ -75,7 +75,8 @@ export class Watch<E extends Event> {
       const { path, sent } = await this.opening(call);
       [this.#covers, this.#lastToken, this.#giveUpAt] = [sent, "", Infinity];
       try {
-        return yield* this.#untilOvertaken(attempts.node.events<E>(path, attempts.timeoutMs, this.#patienceMs, this.stop));
+        const events = attempts.node.events<E>(path, attempts.timeoutMs, this.cluster.id, this.#patienceMs, this.stop);
+        return yield* this.#untilOvertaken(events);
       } catch (failure) {
         if (this.#wasServed && failure instanceof Failed && !FINAL.has(failure.code)) return void (await sleep(FIRST_PAUSE_MS));
         await attempts.failed(failure);

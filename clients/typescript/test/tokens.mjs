@@ -13,15 +13,3 @@ test("long tokens are joined before a proxy would refuse them", async () => {
     assert.ok(token.length < 7000, `${count} answers leave ${token.length} characters`);
   }
 });
-
-test("a list that was asked for before another writer's edit does not hide it from a repeated remove", async () => {
-  const past = new Past("opened");
-  const mark = async () => (await past.toSend(async () => "joined")).sent;
-  const before = await mark();
-  await past.answered(before, "added", false);
-  past.takeEditOf("another writer");
-  await past.answered(before, "older", true);
-  assert.equal(past.placeEdit().shown, "added,older");
-  await past.answered(await mark(), "newer", true);
-  assert.equal(past.placeEdit().shown, "newer");
-});

@@ -16,8 +16,7 @@ class Client:
 
     `nodes` are HTTP addresses, nearest first, each a `host:port` or a URL. A call goes to the first that works.
     `credential` is sent as a bearer, and only over TLS. `ca_file` names the authority to trust. With either, `host:port` means TLS.
-    `deadline` is how many seconds a call may take, retries included. An edit that may have arrived is sent again
-    for at most 50 s.
+    `deadline` is how many seconds a call may take, retries included.
     """
 
     def __init__(

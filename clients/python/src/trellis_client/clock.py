@@ -63,27 +63,15 @@ class Clock:
         now = time.time()
         self._readings[node] = (seconds - min(max(seconds, now - asked.age()), now), time.monotonic())
 
-    def millis_at(self, node: str) -> int:
-        """The time at that node. If it has not been heard yet, the earliest at any, since a later one would hide a delay."""
-        reading = self._readings.get(node)
-        return max(0, int((time.time() + (reading[0] if reading else min(self._leads(), default=0.0))) * 1000))
-
-    def is_checked(self) -> bool:
-        return bool(self._readings)
-
     def all_agree(self) -> bool:
         return all(abs(lead) <= TOLERANCE_SECONDS for lead in self._leads())
 
     def new_id(self, age: float = 0.0) -> str:
         return _id_at(self._now() - age)
 
-    def moment_of(self, id: str) -> Moment:
-        """When the id says that it was made."""
-        return Moment(time.monotonic(), time.time() - max(0.0, self._age_of(id)))
-
-    def is_ahead(self, id: str) -> bool:
-        """Whether the id is from the future, so that it says nothing of when its call was first made."""
-        return self._age_of(id) < -TOLERANCE_SECONDS
+    def new_id_from(self, unix_millis: int) -> str:
+        """An id of this time, or of the present if that is later."""
+        return _id_at(max(self._now(), (unix_millis + 0.5) / 1000))
 
     def has_moved_since(self, id: str, made: Moment) -> bool:
         """Whether an id that we made then would now be given quite another time."""

@@ -43,7 +43,11 @@ class Counter(Subject):
 
     def add(self, amount: int = 1, *, id: str | None = None) -> Edited:
         """The amount may be negative."""
-        return self._edit("add", "nothing", id, amount=amount)
+        return self._edit(id, op="add", amount=amount)
+
+    def prepare(self, amount: int = 1, *, id: str | None = None, writer: str | None = None) -> str:
+        """Seals an addition, as `Session.prepare` does an edit."""
+        return self._prepare({"op": "add", "amount": amount}, id, writer)
 
     # `claim` in lists.py says what each `sync` gains, and when to use it. None was measured on counters.
     def take(self, amount: int, *, id: str | None = None, sync: Sync = "reachable") -> CounterDecided:

@@ -27,6 +27,8 @@ class Unknown(TrellisError):
     def __init__(self, id: str, last: str, reason: str, token: str = "") -> None:
         too_late = last in ("id_expired", "token_too_old")
         advice = "read the list: it is too late to settle it" if too_late else "send it again"
+        if last == "stale_token":
+            advice = "read the list, and if you still mean it, send it again"
         attempt = f"last attempt: {last}: {reason}"
         super().__init__("unknown", f"it may or may not take effect, so {advice} under the id {id} ({attempt})")
         self.args = (id, last, reason, token)
@@ -37,3 +39,12 @@ class Unknown(TrellisError):
 
 class Failed(TrellisError):
     """One attempt's failure. What the caller may conclude depends on the others, so this never reaches it."""
+
+    def __init__(self, code: str, message: str, token: str = "", unix_millis: int = 0) -> None:
+        """The node would take the edit with this `token`, or under a new id of the time `unix_millis`."""
+        super().__init__(code, message)
+        self.token, self.unix_millis = token, unix_millis
+
+    def is_curable(self, code: str | None) -> bool:
+        """Whether it has this code, and other edits can cure it. They cannot if it is about the age of the id."""
+        return self.code == code and not self.unix_millis

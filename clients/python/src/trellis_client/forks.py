@@ -1,7 +1,7 @@
 """State that a forked process must not share with its parent.
 
-Two processes on one socket read each other's answers, two with one writer give two edits one number, and a lock that
-another thread held at the fork is never released. Servers that fork in C skip Python's hooks, so this goes by the pid.
+Two processes on one socket read each other's answers, and a lock that another thread held at the fork is never
+released. Servers that fork in C skip Python's hooks, so this goes by the pid.
 """
 
 import os

@@ -1,12 +1,12 @@
 """Shopping lists: their operations, and the answers to them."""
 
-from collections.abc import Generator
+import dataclasses
+from collections.abc import Generator, Iterable
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Literal
 
 from .node import Json
-from .repeats import Takes
 from .subject import Edited, Subject, Sync
 
 Verdict = Literal["won", "lost", "absent", "released", "not_held"]
@@ -20,12 +20,17 @@ class List:
     round: int
     position: int
     """How many ordered operations the list has taken."""
+    fields: dict[str, str] = dataclasses.field(default_factory=dict)
+    item_fields: dict[str, dict[str, str]] = dataclasses.field(default_factory=dict)
+    """The fields of each item that has any, whatever its quantity."""
 
 
 @dataclass(frozen=True)
 class Receipt:
     items: dict[str, int]
     claims: dict[str, str]
+    fields: dict[str, str] = dataclasses.field(default_factory=dict)
+    item_fields: dict[str, dict[str, str]] = dataclasses.field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -67,22 +72,44 @@ class Session(Subject):
 
     Threads may share it. Each call sees all those of the session that returned before it began.
 
-    A call with an `id` may have been made before. So it raises `Unknown` where it would be refused, and a `remove`
-    or `set` takes only what the session has been shown, has added itself, or was opened with.
+    A call with an `id` may have been made before. So it raises `Unknown` where it would be refused, and an edit takes
+    only what the session has seen. If its replica has more that matters, the error's `last` is `stale_token`.
+    With `only_seen`, an edit takes what the session has seen and leaves the rest, whatever else its replica has.
     """
 
     def add(self, item: str, quantity: int = 1, *, id: str | None = None) -> Edited:
-        return self._edit("add", "nothing", id, item=item, quantity=quantity)
+        return self._edit(id, op="add", item=item, quantity=quantity)
 
-    def change(self, item: str, by: int, *, id: str | None = None) -> Edited:
-        takes: Takes = "part" if isinstance(by, int) and by < 0 else "nothing"
-        return self._edit("change", takes, id, item=item, by=by)
+    def change(self, item: str, by: int, *, id: str | None = None, only_seen: bool = False) -> Edited:
+        return self._edit(id, only_seen, op="change", item=item, by=by)
 
-    def set(self, item: str, quantity: int, *, id: str | None = None) -> Edited:
-        return self._edit("set", "all", id, item=item, quantity=quantity)
+    def set(self, item: str, quantity: int, *, id: str | None = None, only_seen: bool = False) -> Edited:
+        return self._edit(id, only_seen, op="set", item=item, quantity=quantity)
 
-    def remove(self, item: str, *, id: str | None = None) -> Edited:
-        return self._edit("remove", "all", id, item=item)
+    def remove(self, item: str, *, id: str | None = None, only_seen: bool = False) -> Edited:
+        """Takes the item's fields too."""
+        return self._edit(id, only_seen, op="remove", item=item)
+
+    def put(self, item: str | None, field: str, text: str, *, id: str | None = None, only_seen: bool = False) -> Edited:
+        """Sets a text of up to 4 KiB. Without an item, the field is the list's own."""
+        return self._edit(id, only_seen, op="put", item=item, field=field, text=text)
+
+    def unset(self, item: str | None, field: str, *, id: str | None = None, only_seen: bool = False) -> Edited:
+        return self._edit(id, only_seen, op="unset", item=item, field=field)
+
+    def batch(self, edits: Iterable[Json], *, id: str | None = None, only_seen: bool = False) -> Edited:
+        """Up to 100 edits such as `{"op": "add", "item": "milk"}` under one id, in order. All show, or none."""
+        return self._edit(id, only_seen, op="batch", edits=edits)
+
+    # A `writer` gains 30 days in which to repeat the edit, in place of a minute. Off, since the list stores each writer
+    # for as long (cost not measured); give one if the device may be offline. See journal/sealed-edits-in-libraries.md.
+    def prepare(self, edit: Json | Iterable[Json], *, id: str | None = None, writer: str | None = None) -> str:
+        """Seals an edit, or a batch of them, with what the session has seen, and sends nothing.
+
+        Any process may `send` the text any number of times, and it counts once. The session's later edits of the item
+        come after it, and send it if need be. So prepare only what you mean to send.
+        """
+        return self._prepare(edit if isinstance(edit, dict) else {"op": "batch", "edits": edit}, id, writer)
 
     # Here and in `release` and `checkout`:
     # `sync`: "session" cut a claim's p50 from 127-159 ms to 98-148, but can miss others' edits; use it where those do
@@ -130,7 +157,11 @@ class Session(Subject):
 
 def _list(json: Json) -> List:
     # A watch keeps its last list to compare, and the caller may change this one.
-    return List(dict(json["items"]), dict(json["claims"]), json["round"], json["position"])
+    return List(dict(json["items"]), dict(json["claims"]), json["round"], json["position"], *_fields(json))
+
+
+def _fields(json: Json) -> tuple[dict[str, str], dict[str, dict[str, str]]]:
+    return dict(json.get("fields", {})), {item: dict(fields) for item, fields in json.get("item_fields", {}).items()}
 
 
 def _shown(json: Json) -> Shown:
@@ -146,5 +177,5 @@ def _outcome(json: Json) -> Outcome:
         stamp=json["stamp"],
         holder=json.get("holder"),
         quantity=json.get("quantity"),
-        receipt=Receipt(receipt["items"], receipt["claims"]) if receipt else None,
+        receipt=Receipt(receipt["items"], receipt["claims"], *_fields(receipt)) if receipt else None,
     )

@@ -55,6 +55,8 @@ class Node:
             self._headers["Authorization"] = f"Bearer {credential}"
         self._idle = PerProcess(deque[http.client.HTTPConnection](), _close_all)
         self._shunned_until = -math.inf
+        # The id of the cluster that answers here, as far as is known.
+        self.cluster = ""
 
     def is_shunned(self) -> bool:
         return time.monotonic() < self._shunned_until
@@ -64,13 +66,12 @@ class Node:
         turn = zlib.crc32(name.encode()) / 2**32 * RETURN_SECONDS
         return self.is_shunned() + (time.monotonic() < self._shunned_until + turn)
 
-    def ask(self, path: str, body: Json | None, expected: str, timeout: float) -> Json:
+    def ask(self, path: str, body: Json | None, expected: str, timeout: float, cluster: str) -> Json:
         """The answer, which has a token, the field `expected`, and the id of the body if that has one."""
-        # The caller counts a copy's time from now, so the node must too, however long it takes to connect.
-        until, sent = time.monotonic() + timeout, self._clock.millis_at(self._address)
+        until = time.monotonic() + timeout
         connection = self._connection(timeout)
         try:
-            response, is_labelled = self._send(connection, path, body, sent, _Reader(connection.sock, until))
+            response, is_labelled = self._send(connection, path, body, cluster, _Reader(connection.sock, until))
             answer = _parse(response.read(), expected, is_labelled)
             if body and "id" in body and answer.get("id") != plain_id(body["id"]):
                 raise Failed("unknown", f"{self._address} answered another request")
@@ -86,12 +87,12 @@ class Node:
             connection.close()
         return answer
 
-    def events(self, path: str, timeout: float) -> "Events":
-        until, sent = time.monotonic() + timeout, self._clock.millis_at(self._address)
+    def events(self, path: str, timeout: float, cluster: str) -> "Events":
+        until = time.monotonic() + timeout
         connection = self._connection(timeout)
         sock = connection.sock
         try:
-            response, is_labelled = self._send(connection, path, None, sent, reader := _Reader(sock, until))
+            response, is_labelled = self._send(connection, path, None, cluster, reader := _Reader(sock, until))
             if response.status != 200:
                 _parse(response.read(), "error", is_labelled)
             reader.until = None
@@ -110,22 +111,26 @@ class Node:
     def broken(self, error: Exception) -> Failed:
         if isinstance(error, TimeoutError):
             self._shun()
+            # If a firewall has forgotten this connection, it has forgotten the idle ones too.
+            self.close()
         return Failed("unknown", f"{self._address} did not answer ({error})")
 
     def _send(
-        self, connection: http.client.HTTPConnection, path: str, body: Json | None, sent: int, reader: "_Reader"
+        self, connection: http.client.HTTPConnection, path: str, body: Json | None, cluster: str, reader: "_Reader"
     ) -> tuple[http.client.HTTPResponse, bool]:
         """The response, and whether it has the request's label."""
         reader.limit_next_wait()
         connection.response_class = cast(type[http.client.HTTPResponse], reader.response)
         payload = None if body is None else json.dumps(body).encode()
         label, asked = secrets.token_hex(8), Moment.now()
-        headers = {**self._headers, "Trellis-Request": label, "Trellis-Sent": str(sent)}
+        headers = {**self._headers, "Trellis-Request": label, **({"Trellis-Cluster": cluster} if cluster else {})}
         connection.request("GET" if body is None else "POST", self._root + path, payload, headers)
         response = connection.getresponse()
         echo, millis = response.getheader("Trellis-Request"), response.getheader("Trellis-Time", "")
         if echo not in (label, None):
             raise Failed("unknown", f"{self._address} answered another request")
+        if echo:
+            self.cluster = response.getheader("Trellis-Cluster", "")
         if echo and millis.isdecimal():
             self._clock.heard(self._address, int(millis) / 1000, asked)
         return response, echo is not None
@@ -149,7 +154,7 @@ class Node:
         return connection
 
     def _shun(self) -> None:
-        self._shunned_until = time.monotonic() + SHUN_SECONDS
+        self._shunned_until, self.cluster = time.monotonic() + SHUN_SECONDS, ""
 
 
 class _Reader(io.RawIOBase):
@@ -252,8 +257,8 @@ def _is_open(connection: http.client.HTTPConnection) -> bool:
 def _parse(text: bytes, expected: str, is_labelled: bool) -> Json:
     with suppress(ValueError):
         match json.loads(text):
-            case {"error": {"code": str(code), "message": str(message)}} if is_labelled:
-                raise Failed(code, message)
+            case {"error": {"code": str(code), "message": str(message), **more}} if is_labelled:
+                raise Failed(code, message, more.get("token", ""), more.get("unix_millis", 0))
             case {"token": str()} as answer if expected in answer and "error" not in answer:
                 return dict(answer)
     raise Failed("unknown", f"the answer is not from Trellis: {text[:100]!r}")

@@ -11,15 +11,16 @@ from typing import Literal
 
 from .clock import Clock, Moment, plain_id
 from .errors import Failed, Refused, TrellisError, Unknown
+from .first_copies import FirstCopies
 from .forks import PerProcess
 from .node import Json, Node
-from .repeats import DECREASE_LANDS_WITHIN_SECONDS, FirstCopies, FirstCopy, Handover
+from .sealed import IN_PATH, Edit, limited_to_seen, without
 
 Kind = Literal["read", "watch", "edit", "ordered"]
 
 # No other node and no later time would give the same request another answer.
 FINAL = frozenset(
-    "invalid unauthenticated forbidden id_reused id_expired token_too_old too_large session_lost".split()
+    "invalid unauthenticated forbidden id_reused id_expired stale_token token_too_old too_large session_lost".split()
 )
 # `not_found` means "not so far", so it is no more a refusal than `unknown` is.
 DOUBTFUL = frozenset(["unknown", "not_found"])
@@ -44,84 +45,92 @@ class Call:
     is_given: bool = False
     """The caller gave the id, so an earlier call under it may have had an effect."""
     made: Moment = field(default_factory=Moment.now)
-    first: FirstCopy | None = None
-    """Of an edit."""
-    handed_over: Handover | None = None
-    """The terms that another process gave it. They must be handed on even if it never leaves this one."""
-    found: str | None = None
-    """Of a new `remove` or `set`: a token for all that the session and a replica had when it was made."""
-    in_doubt: bool = False
-    """Some attempt may have taken effect, so only an answer can settle the call."""
-    only_seen: bool = False
-    """Its copies now carry `first.seen` in place of the session's token."""
+    node: Node | None = None
+    """The one to try first."""
+    doubt: str | None = None
+    """The cluster in which some attempt may have taken effect, so that only an answer can settle the call."""
+    edit: Edit = field(default_factory=dict)
+    """Of an edit: its next copy."""
+    has_seen: bool = False
+    """Its token tells what the caller has seen, so a repeat says `only_seen`. The repeat of an edit whose caller has
+    seen no list does not: it could be acknowledged, and yet take nothing."""
     own: str = ""
     """Of an edit: the session's token when it was made."""
-    own_may_widen: bool = False
-    """The edit takes something away, and `own` has grown since the session was opened, perhaps by later adds."""
-    precedes_edit: bool = False
-    """An edit cannot leave before this is answered, so it waits for a replica as an edit does."""
+    handover: str = ""
+    """Of an edit that has failed: the text by which another process can repeat it."""
+
+    @property
+    def in_doubt(self) -> bool:
+        return self.doubt is not None
 
     def may_be_repeat(self) -> bool:
         return self.in_doubt or self.is_given
 
-    def is_unlimited_decrease(self) -> bool:
-        """Whether its latest copy takes from whatever its replica has when it arrives."""
-        return self.first is not None and self.first.takes == "part" and not self.only_seen
+    def rename(self, id: str) -> None:
+        self.id, self.edit = id, self.edit and {**self.edit, "id": id}
+
+    def aside(self, edit: Edit, doubt: str | None = None) -> "Call":
+        """An earlier edit that is sent on this call's behalf, to the same node."""
+        return Call(self.name, "edit", self.until, edit["id"], is_given=True, node=self.node, doubt=doubt, edit=edit)
 
     def error(self, last: Failed) -> TrellisError:
         # After `id_reused` the id is another request's, so this one can never have run under it.
         if self.in_doubt or (self.is_given and last.code != "id_reused"):
-            handover = self.handed_over or (self.first and Handover.of(self.id, self.first))
-            # With no handover beside it, the next process would take `own` for the token from before the first call.
-            own = "" if self.own_may_widen and not handover else self.own
-            token = f"{own},{handover or ''}".strip(",")
-            return Unknown(self.id, last.code, last.message, token)
+            return Unknown(self.id, last.code, last.message, f"{self.own},{self.handover}".strip(","))
         return Refused("no_replica" if last.code in DOUBTFUL else last.code, last.message)
 
 
 class Cluster:
     def __init__(self, nodes: Sequence[Node], clock: Clock, deadline: float) -> None:
         self.nodes, self.clock, self.deadline = nodes, clock, deadline
-        self.first_copies = PerProcess(FirstCopies(clock), FirstCopies.after_fork)
+        self.first_copies = PerProcess(FirstCopies(), FirstCopies.after_fork)
+        self._id = ""
+
+    def id(self) -> str:
+        """The cluster to name in a request: the first that answered, until another does at most of the addresses.
+
+        That is a restore in place. A rehearsal at a dead member's address, or a forgotten node, is only one.
+        """
+        told = [cluster for node in self.nodes if (cluster := node.cluster)]
+        commonest = max(told, key=told.count, default="")
+        if commonest and (not self._id or 2 * told.count(commonest) > len(self.nodes)):
+            self._id = commonest
+        return self._id
 
     def begin(self, name: str, kind: Kind, id: str | None = None) -> Call:
         call = Call(name, kind, time.monotonic() + self.deadline, id or "")
         if given := plain_id(call.id):
             call.id, call.is_given = given, True
+        elif kind in ("edit", "ordered") and not call.id:
+            call.id = self.clock.new_id()
         return call
 
-    def send(self, call: Call, path: str, body: Json | None, expected: str) -> Json:
-        """Raises the last attempt's `Failed`, which `call.error` turns into the caller's."""
-        if call.kind != "read" and not call.id:
-            call.id = self.clock.new_id(call.made.age())
-        attempts, may_land_until = Attempts(self, call), 0.0
+    def send_edit(self, call: Call, path: str, yields_on: str | None = None) -> Json:
+        return self.send(call, f"{path}/{call.edit['op']}", {}, "id", yields_on)
+
+    def send(self, call: Call, path: str, body: Json | None, expected: str, yields_on: str | None = None) -> Json:
+        """Raises the last attempt's `Failed`, which `call.error` turns into the caller's.
+
+        `yields_on` is a refusal that the session can cure. It is raised at once, even in doubt.
+        """
+        attempts = Attempts(self, call)
         while True:
-            this_copy = body if body is None or call.kind == "read" else _copy_of(call, body)
-            sent = time.monotonic()
+            cluster, call.node = self.id(), attempts.node
+            if call.doubt and call.doubt != cluster:
+                raise Failed("session_lost", "another cluster has replaced the one that this call was sent to; read the list")
+            if body is not None and call.kind != "read":
+                body = {**body, **without(call.edit, IN_PATH), "id": call.id}
             try:
-                answer = attempts.node.ask(path, this_copy, expected, attempts.timeout())
+                answer = call.node.ask(path, body, expected, attempts.timeout(), cluster)
             except Failed as failure:
-                if failure.code in DOUBTFUL and call.is_unlimited_decrease():
-                    may_land_until = sent + DECREASE_LANDS_WITHIN_SECONDS
+                if failure.is_curable(yields_on):
+                    raise
+                if failure.code in DOUBTFUL and call.kind != "read":
+                    call.doubt = cluster
+                    call.edit = limited_to_seen(call.edit) if call.has_seen else call.edit
                 attempts.failed(failure)
             else:
-                if (wait := min(may_land_until, call.until) - time.monotonic()) > 0:
-                    time.sleep(wait)
                 return answer
-
-
-def _copy_of(call: Call, body: Json) -> Json:
-    body = {**body, "id": call.id}
-    if first := call.first:
-        if call.may_be_repeat() and first.is_too_old_to_repeat():
-            raise Failed("id_expired", "this edit is too old to be sent again, since it might count twice")
-        body.update(writer=first.writer, number=first.number)
-        call.only_seen |= first.needs_only_seen(call.may_be_repeat())
-        if call.only_seen:
-            body.update(only_seen=True, token=first.seen or "")
-        elif call.found:
-            body.update(only_seen=True, token=call.found)
-    return body
 
 
 class Attempts:
@@ -132,7 +141,8 @@ class Attempts:
         self._count = 0
         self._tried: set[Node] = set()
         self._has_stayed = self._misses_replica = False
-        self.node = self._best(self._nodes)
+        self._redrawn_at: Node | None = None
+        self.node = call.node or self._best(self._nodes)
 
     def timeout(self) -> float:
         return max(0.001, min(ATTEMPT_SECONDS, self._call.until - time.monotonic()))
@@ -141,7 +151,6 @@ class Attempts:
         """Returns when it is time to try `self.node`, or else raises the failure."""
         call, code = self._call, failure.code
         self._count += 1
-        call.in_doubt |= code in DOUBTFUL and call.kind in ("edit", "ordered")
         self._misses_replica |= code == "no_replica"
         self._tried.add(self.node)
         has_stayed, self._has_stayed = self._has_stayed, False
@@ -149,7 +158,9 @@ class Attempts:
         doubts_clock = self._doubts_clock(code)
         if time.monotonic() >= call.until:
             raise failure
-        if doubts_clock and self._renew_id():
+        if self._follow_advice(failure):
+            return
+        if doubts_clock and not self._redrawn_at and self._renew_id():
             self._begin_again()
         elif doubts_clock and untried:
             self.node = self._best(untried)
@@ -167,11 +178,24 @@ class Attempts:
         else:
             raise failure
 
+    def _follow_advice(self, refusal: Failed) -> bool:
+        """Changes a new edit so that the node which has refused it will take it. Says whether it has."""
+        call = self._call
+        if call.kind != "edit" or call.may_be_repeat():
+            return False
+        if refusal.code == "stale_token" and refusal.token and not call.edit.get("only_seen"):
+            call.edit = {**call.edit, "token": refusal.token, "only_seen": True}
+            return True
+        if refusal.unix_millis and self._redrawn_at is not self.node:
+            self._redrawn_at = self.node
+            call.rename(self._clock.new_id_from(refusal.unix_millis))
+            return True
+        return False
+
     def _is_worth_waiting(self, code: str) -> bool:
         call = self._call
         # Any one replica can take an edit, so it waits for one to come back.
-        is_for_edit = call.kind == "edit" or call.precedes_edit
-        awaits_replica = is_for_edit and code in ("no_replica", "disk_full") and self._misses_replica
+        awaits_replica = call.kind == "edit" and code in ("no_replica", "disk_full") and self._misses_replica
         is_shed = code == "overloaded" and self._count < ATTEMPTS_WHEN_OVERLOADED
         return code == "unknown" or call.in_doubt or call.kind == "watch" or awaits_replica or is_shed
 
@@ -186,7 +210,7 @@ class Attempts:
         call = self._call
         if call.may_be_repeat() or not self._clock.has_moved_since(call.id, call.made):
             return False
-        call.id = self._clock.new_id(call.made.age())
+        call.rename(self._clock.new_id(call.made.age()))
         return True
 
     def _pause(self, failure: Failed) -> None:

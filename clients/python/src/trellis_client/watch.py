@@ -56,7 +56,7 @@ class Watch:
                 past.give_watch_a_turn()
             path, self._covers = self._opening(call)
             try:
-                with closing(attempts.node.events(path, attempts.timeout())) as events:
+                with closing(attempts.node.events(path, attempts.timeout(), self._cluster.id())) as events:
                     yield from self._until_overtaken(events, past)
                     return
             except Failed as failure:

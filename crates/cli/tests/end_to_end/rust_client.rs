@@ -108,11 +108,11 @@ fn a_bare_remove_takes_what_its_replica_had_and_nothing_that_is_added_after_the_
     let cluster = Cluster::healthy();
     let list = cluster.list();
     list.add(WEST, "milk", 5);
-    let first_copy = Arc::new(Mutex::new(None));
-    let noted = first_copy.clone();
+    let copies = Arc::new(Mutex::new(Vec::new()));
+    let noted = copies.clone();
     let observer: Observer = Arc::new(move |attempt| {
         if let Call::Remove(remove) = attempt.call {
-            noted.lock().unwrap().get_or_insert(remove.clone());
+            noted.lock().unwrap().push(remove.clone());
         }
     });
     block_on(async {
@@ -124,12 +124,19 @@ fn a_bare_remove_takes_what_its_replica_had_and_nothing_that_is_added_after_the_
             at(&client.session(list.name.as_str()), WEST).read().await.unwrap().list.unwrap().items,
             []
         );
+        let ann = at(&client.session(list.name.as_str()), WEST);
+        ann.add("milk", 2).await.unwrap();
+        // Each copy arrives again, under an id that the node cannot recognise.
+        let sent = copies.lock().unwrap().clone();
+        assert_eq!(sent.len(), 2, "one is stale, and one refreshed");
+        for copy in sent {
+            let _ = client.call(bare(Call::Remove(RemoveRequest { id: client.new_id(), ..copy }))).await;
+        }
         // Under the caller's id and with no token it could take nothing, so it is not acknowledged.
         let blind = client.call(bare(Call::Remove(RemoveRequest { id: client.new_id(), ..remove }))).await;
-        assert_eq!(blind.unwrap_err().last().code(), ErrorCode::Invalid);
+        assert_eq!(blind.unwrap_err().last().code(), ErrorCode::StaleToken);
+        assert_eq!(ann.read().await.unwrap().list.unwrap().items, milk(2));
     });
-    let sent = first_copy.lock().unwrap().take().unwrap();
-    assert!(sent.only_seen, "if this copy is held up, it takes whatever its replica has by then");
 }
 
 #[test]

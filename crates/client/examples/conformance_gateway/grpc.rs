@@ -23,7 +23,7 @@ use trellis_client::api::{
 };
 
 use crate::Front;
-use crate::plan::Fate;
+use crate::plan::{Fate, least_id_millis};
 
 pub fn routes() -> Router<Front> {
     Router::new()
@@ -124,6 +124,10 @@ async fn serve(front: Front, channel: Channel, request: Request, fate: Fate) -> 
             let answer = Some(Answer::Error(Error::new(code, "said by the gateway")));
             Ok(Response { tag, answer, ..Default::default() })
         }
+        (Fate::Aged(code), _) => {
+            let error = Error { unix_millis: least_id_millis(), ..Error::new(code, "said by the gateway") };
+            Ok(Response { tag, answer: Some(Answer::Error(error)), ..Default::default() })
+        }
         _ => Err(own_status(fate)),
     }
 }
@@ -169,12 +173,19 @@ fn id_of(response: &mut Response) -> Option<&mut String> {
 
 /// The verb, and the fields that the suite looks at, as HTTP would have them.
 fn describe(call: &mut Call) -> (&'static str, Value) {
-    let numbered = |writer: &str, number: u64, only_seen: bool| json!({"writer": writer, "number": number, "only_seen": only_seen});
+    macro_rules! terms {
+        ($edit:ident) => {
+            json!({"writer": $edit.writer, "only_seen": $edit.only_seen, "after": $edit.after, "answered": $edit.answered})
+        };
+    }
     let (verb, mut fields) = match &*call {
-        Call::Add(edit) => ("add", numbered(&edit.writer, edit.number, edit.only_seen)),
-        Call::Change(edit) => ("change", numbered(&edit.writer, edit.number, edit.only_seen)),
-        Call::Set(edit) => ("set", numbered(&edit.writer, edit.number, edit.only_seen)),
-        Call::Remove(edit) => ("remove", numbered(&edit.writer, edit.number, edit.only_seen)),
+        Call::Add(edit) => ("add", terms!(edit)),
+        Call::Change(edit) => ("change", terms!(edit)),
+        Call::Set(edit) => ("set", terms!(edit)),
+        Call::Remove(edit) => ("remove", terms!(edit)),
+        Call::Put(edit) => ("put", terms!(edit)),
+        Call::Unset(edit) => ("unset", terms!(edit)),
+        Call::Batch(edit) => ("batch", terms!(edit)),
         Call::Claim(_) => ("claim", json!({})),
         Call::Read(_) => ("read", json!({})),
         Call::Outcome(_) => ("outcome", json!({})),

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use trellis_client::api::{ErrorCode, REQUEST_HEADER, TIME_HEADER};
 
 use crate::Front;
-use crate::plan::Fate;
+use crate::plan::{Fate, least_id_millis};
 
 pub fn routes() -> Router<Front> {
     Router::new().fallback(serve)
@@ -60,6 +60,10 @@ async fn serve(
         (Fate::Timeout, _) => error(504, "GatewayTimeout"),
         (Fate::Fake(code), _) => error(code.http_status(), code.name()),
         (Fate::Node(code, _), _) => as_node(code, label),
+        (Fate::Aged(code), _) => {
+            rewritten(as_node(code, label), |page| page["error"]["unix_millis"] = least_id_millis().into())
+                .await
+        }
         _ => broken(),
     };
     if let Some(time) = response.headers_mut().get_mut(TIME_HEADER) {

@@ -1,7 +1,7 @@
 //! What is to become of each request, in either protocol.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -10,7 +10,6 @@ use serde_json::Value;
 use trellis_client::api::ErrorCode;
 use uuid::Uuid;
 
-/// Long enough for whatever a client sends next to be late.
 const SLOW: Duration = Duration::from_millis(1200);
 const FAR: Duration = Duration::from_millis(250);
 const RANDOM_STEPS: [&str; 8] =
@@ -34,6 +33,8 @@ pub enum Fate {
     Stranger,
     /// The gateway answers as the node itself would, after a pause. Only with `unknown` does the node get the request.
     Node(ErrorCode, Duration),
+    /// The gateway refuses the id for its age, and names a time that it would take.
+    Aged(ErrorCode),
 }
 
 impl Fate {
@@ -49,6 +50,7 @@ impl Fate {
             ("timeout", _) => Self::Timeout,
             ("stranger", _) => Self::Stranger,
             (_, Some(("fake", name))) => Self::Fake(code(name)),
+            (_, Some(("aged", name))) => Self::Aged(code(name)),
             (_, Some(("slow", name))) => Self::Node(code(name), SLOW),
             _ => Self::Node(code(name), Duration::ZERO),
         }
@@ -60,7 +62,7 @@ impl Fate {
         asking: impl Future<Output = Option<T>> + Send + 'static,
     ) -> Option<T> {
         match self {
-            Self::Dropped => None,
+            Self::Dropped | Self::Aged(_) => None,
             Self::Delayed(pause) => {
                 tokio::spawn(async move {
                     tokio::time::sleep(pause).await;
@@ -83,6 +85,11 @@ impl Fate {
             _ => asking.await,
         }
     }
+}
+
+/// The time that [`Fate::Aged`] names. It is ahead, so that a test can tell an id of that time from one of the client's.
+pub fn least_id_millis() -> u64 {
+    (SystemTime::now() + Duration::from_secs(30)).duration_since(UNIX_EPOCH).unwrap().as_millis() as u64
 }
 
 #[derive(Default)]

@@ -1,0 +1,67 @@
+"""An edit as every copy of it is sent, and as the text that every library writes and reads alike.
+
+An edit's id, body, token and `after` fix its meaning, so any copy may go to any node at any time. Its text is `edit.`
+and then JSON in URL-safe Base64. That has no comma, and no node's token has a dot, so it can travel as a part of one.
+"""
+
+import base64
+import json
+from contextlib import suppress
+from typing import Literal
+
+from .clock import plain_id
+from .node import Json
+
+Edit = Json
+"""The body of the HTTP request, with `op` and the name of the `list` or `counter`. It is never changed in place."""
+
+Takes = Literal["nothing", "part", "all"]
+"""What an edit takes away: a decrease takes a part, and an edit that replaces what it has seen, all."""
+
+PREFIX = "edit."
+OPS = ("add", "change", "set", "remove", "put", "unset", "batch")
+IN_PATH = ("list", "counter", "op")
+TERMS = ("id", "token", "after", "only_seen", "writer")
+
+
+def takes(edit: Edit) -> Takes:
+    match edit:
+        case {"op": "batch", "edits": parts}:
+            return "nothing" if all(takes(part) == "nothing" for part in parts) else "all"
+        case {"op": "change", "by": int(by)} if by < 0:
+            return "part"
+        case {"op": "add" | "change"}:
+            return "nothing"
+    return "all"
+
+
+def parts_of(edit: Edit) -> list[Json]:
+    return list(edit.get("edits", [edit]))
+
+
+def items_of(edit: Edit) -> set[str]:
+    """The list's own fields count as an item without a name."""
+    return set() if "counter" in edit else {str(part.get("item", "")) for part in parts_of(edit)}
+
+
+def limited_to_seen(edit: Edit) -> Edit:
+    return edit if takes(edit) == "nothing" else {**edit, "only_seen": True}
+
+
+def without(edit: Edit, names: tuple[str, ...]) -> Json:
+    return {name: value for name, value in edit.items() if name not in names}
+
+
+def to_text(edit: Edit) -> str:
+    kept = {name: value for name, value in edit.items() if value or name not in TERMS}
+    return PREFIX + base64.urlsafe_b64encode(json.dumps(kept, separators=(",", ":")).encode()).decode().rstrip("=")
+
+
+def parse(text: str) -> Edit | None:
+    if not text.startswith(PREFIX):
+        return None
+    with suppress(ValueError):
+        match json.loads(base64.urlsafe_b64decode(text.removeprefix(PREFIX) + "==")):
+            case {"op": op, "id": str(id)} as edit if op in OPS and plain_id(id) == id:
+                return {"token": "", **edit}
+    return None

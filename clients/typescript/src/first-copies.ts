@@ -1,0 +1,26 @@
+// The edits that a caller may make again under their ids, in any session of one client.
+//
+// With its session's newer token, such a repeat would take what has been added since the first call.
+
+import type { Sealed } from "./sealed.js";
+
+const MAX_REMEMBERED = 10_000;
+
+const keyOf = ({ list, counter, id }: Sealed): string => JSON.stringify([list, counter, id]);
+
+export class FirstCopies {
+  readonly #copies = new Map<string, Sealed>();
+
+  get(repeat: Sealed): Sealed | undefined {
+    return this.#copies.get(keyOf(repeat));
+  }
+
+  remember(edit: Sealed): void {
+    this.#copies.set(keyOf(edit), edit);
+    if (this.#copies.size > MAX_REMEMBERED) this.forget(this.#copies.values().next().value!);
+  }
+
+  forget(edit: Sealed): void {
+    this.#copies.delete(keyOf(edit));
+  }
+}

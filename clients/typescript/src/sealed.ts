@@ -1,0 +1,61 @@
+// An edit as every copy of it is sent, and as the text that every library writes and reads alike.
+//
+// An edit's id, body, token and `after` fix its meaning, so any copy may go to any node at any time. Its text is `edit.`
+// and then JSON in URL-safe Base64. That has no comma, and no node's token has a dot, so it can travel as a part of one.
+
+import { plainId } from "./clock.js";
+
+export type Part = { op: string; item?: string; quantity?: number; by?: number; amount?: number; field?: string; text?: string };
+export type Change = Part & { edits?: readonly Part[] };
+type Terms = { id: string; token: string; after?: readonly string[]; only_seen?: boolean; writer?: string; answered?: string };
+
+/** The body of the HTTP request, with `op` and the name of the `list` or `counter`. */
+export type Sealed = Readonly<Change & Terms & { list?: string; counter?: string }>;
+
+/** What an edit takes away: a decrease takes a part, and an edit that replaces what it has seen, all. */
+export type Takes = "nothing" | "part" | "all";
+
+const PREFIX = "edit.";
+export const OPS = ["add", "change", "set", "remove", "put", "unset", "batch"];
+export const CHANGE_FIELDS = ["op", "item", "quantity", "by", "amount", "field", "text", "edits"];
+
+export function takes({ op, by = 0, edits }: Change): Takes {
+  if (edits) return edits.every((part) => takes(part) === "nothing") ? "nothing" : "all";
+  if (op === "change" && by < 0) return "part";
+  return op === "add" || op === "change" ? "nothing" : "all";
+}
+
+export const partsOf = (edit: Sealed): readonly Part[] => edit.edits ?? [edit];
+
+/** The list's own fields count as an item without a name. */
+export function itemsOf(edit: Sealed): Set<string> {
+  return new Set(edit.counter === undefined ? partsOf(edit).map(({ item }) => item ?? "") : []);
+}
+
+export function isAbout(edit: Sealed, items: ReadonlySet<string>): boolean {
+  return partsOf(edit).some(({ item }) => items.has(item ?? ""));
+}
+
+export function limitedToSeen(edit: Sealed): Sealed {
+  return takes(edit) === "nothing" ? edit : { ...edit, only_seen: true };
+}
+
+export function isSameChange(one: Change, other: Change): boolean {
+  return JSON.stringify(one, CHANGE_FIELDS) === JSON.stringify(other, CHANGE_FIELDS);
+}
+
+export function toText(edit: Sealed): string {
+  const bytes = Array.from(new TextEncoder().encode(JSON.stringify(edit)), (byte) => String.fromCharCode(byte));
+  return PREFIX + btoa(bytes.join("")).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+}
+
+export function parse(text: string): Sealed | undefined {
+  if (!text.startsWith(PREFIX)) return undefined;
+  try {
+    const binary = atob(text.slice(PREFIX.length).replaceAll("-", "+").replaceAll("_", "/"));
+    const edit = JSON.parse(new TextDecoder().decode(Uint8Array.from(binary, (byte) => byte.charCodeAt(0))));
+    return OPS.includes(edit.op) && plainId(edit.id) === edit.id ? { ...edit, token: edit.token ?? "" } : undefined;
+  } catch {
+    return undefined;
+  }
+}
