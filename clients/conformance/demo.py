@@ -17,7 +17,7 @@ PATIENCE = 60
 # From this age of a cut, what cannot be served is refused rather than left in doubt.
 CUT_IS_KNOWN = 3
 # The Fetch standard forbids port 10080.
-FIRST_PORT = int(os.environ.get("PORT", 10_100))
+FIRST_PORT = int(os.environ.get("PORT", "10100"))
 REGIONS = ["west", "central", "north", "south", "east"]
 
 direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))

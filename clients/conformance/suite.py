@@ -447,7 +447,7 @@ class Conformance:
         id = ann.new_id()
         stale = self.unknown("stale_token", lambda: ann.set("milk", 2, id=id))
         for session in ann, self.open("west", token=stale.token):
-            self.unknown("stale_token", lambda: session.set("milk", 2, id=id))
+            self.unknown("stale_token", lambda session=session: session.set("milk", 2, id=id))
         # A later edit does not send it either.
         self.unknown("stale_token", lambda: ann.change("milk", -1, id=ann.new_id()))
         self.shows(ann, {"milk": 5})
@@ -499,7 +499,7 @@ class Conformance:
         for item, sender in ("milk", other), ("tea", ann):
             add, set = (ann.prepare({"op": op, "item": item, "quantity": n}) for op, n in [("add", 5), ("set", 3)])
             if sender is other:
-                self.unknown("behind", lambda: other.send(set))
+                self.unknown("behind", lambda set=set: other.send(set))
                 other.send(add)
             sender.send(set), sender.send(add)
         self.shows(ann, {"milk": 3, "tea": 3})

@@ -38,6 +38,11 @@ class Process:
         need("answer" in (report := self.call(op, *args, **options)), f"(setup) {op} gave {report}")
         return report["answer"]
 
+    def repeat(self, op, *args, id):
+        """A call under a stored id. If the node has more than the token covers, the caller says that it meant only that."""
+        report = self.call(op, *args, id=id)
+        return self.call(op, *args, id=id, only_seen=True) if report.get("last") == "stale_token" else report
+
     def close(self): self.process.kill(), self.process.wait()
 
 

@@ -257,8 +257,9 @@ def _is_open(connection: http.client.HTTPConnection) -> bool:
 def _parse(text: bytes, expected: str, is_labelled: bool) -> Json:
     with suppress(ValueError):
         match json.loads(text):
-            case {"error": {"code": str(code), "message": str(message), **more}} if is_labelled:
-                raise Failed(code, message, more.get("token", ""), more.get("unix_millis", 0))
+            case {"error": {"code": str(code), "message": str(message)} as error} if is_labelled:
+                advice = cast(Json, error)
+                raise Failed(code, message, advice.get("token", ""), advice.get("unix_millis", 0))
             case {"token": str()} as answer if expected in answer and "error" not in answer:
                 return dict(answer)
     raise Failed("unknown", f"the answer is not from Trellis: {text[:100]!r}")
