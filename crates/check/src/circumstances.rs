@@ -5,6 +5,9 @@ use crate::history::{Attempt, Fault, Setup, Text};
 const OUTCOME_MEMORY_US: u64 = 3_600_000_000;
 const EDIT_MEMORY_US: u64 = 60_000_000;
 const NUMBER_MEMORY_US: u64 = 30 * 86_400_000_000;
+const MAX_STANDING_EDITS: usize = 512;
+/// By how much a node's sound clock may be ahead of the recorder's.
+const CLOCK_ERROR_US: u64 = 2_000_000;
 
 pub struct Circumstances {
     uncertainty_us: u64,
@@ -15,6 +18,7 @@ pub struct Circumstances {
     pub outcome_memory_us: u64,
     pub edit_memory_us: u64,
     pub number_memory_us: u64,
+    pub max_standing_edits: usize,
     disks: Vec<DiskFault>,
     sides: Vec<Side>,
     /// Each node that was asked to stop, since when, and until when.
@@ -112,6 +116,7 @@ impl Circumstances {
             outcome_memory_us: setup.outcome_memory_us.unwrap_or(OUTCOME_MEMORY_US),
             edit_memory_us: setup.edit_memory_us.unwrap_or(EDIT_MEMORY_US),
             number_memory_us: setup.number_memory_us.unwrap_or(NUMBER_MEMORY_US),
+            max_standing_edits: setup.max_standing_edits.map_or(MAX_STANDING_EDITS, |max| max as usize),
             disks: faults.iter().filter_map(disk).collect(),
             sides,
             stops,
@@ -129,6 +134,39 @@ impl Circumstances {
         self.latest(earlier_us) < later_us
     }
 
+    /// An id is as old as the time in it says, or as its first sending if that is earlier. Counted from 1970.
+    pub fn born_us(&self, attempt: &Attempt, first_sent_us: u64) -> u64 {
+        let made = uuid::Uuid::try_parse(&attempt.id).ok().and_then(|id| id.get_timestamp());
+        let made_us =
+            made.map(|time| time.to_unix()).map(|(s, ns)| s.saturating_mul(1_000_000) + u64::from(ns / 1000));
+        made_us.unwrap_or(u64::MAX).min(first_sent_us.saturating_add(self.zero_us))
+    }
+
+    /// Whether a node may think at `at_us` that such an id has outlived `memory_us`.
+    pub fn is_aged(&self, born_us: u64, at_us: u64, memory_us: u64) -> bool {
+        // The id was made by another clock than the node's. No leap of any clock excuses more than this.
+        let allowance_us =
+            if self.node_clocks_skewed { memory_us / 2 } else { CLOCK_ERROR_US.min(memory_us / 20) };
+        self.latest(at_us).saturating_add(self.zero_us).saturating_sub(born_us) >= memory_us - allowance_us
+    }
+
+    /// Whether the attempt may have left a copy on a disk that nobody waited for, and that came back.
+    pub fn was_given_up(&self, attempt: &Attempt) -> bool {
+        self.disks_after(attempt).any(|disk| disk.kind == Harm::Away && !self.is_older_than(attempt, disk))
+    }
+
+    /// Whether the attempt may have left a copy on an old, empty or given-up disk.
+    pub fn may_straggle(&self, attempt: &Attempt) -> bool {
+        let is_late = |disk: &DiskFault| {
+            attempt.answer.token().is_none() || !self.precedes(attempt.answered_us, disk.at_us)
+        };
+        let is_unsettled =
+            |disk: &DiskFault| is_late(disk) && !self.precedes(disk.refilled_us, attempt.sent_us);
+        self.was_given_up(attempt)
+            || self.may_lack_list(attempt)
+            || self.disks_behind(attempt).any(is_unsettled)
+    }
+
     pub fn custody(&self, acknowledged: &Attempt) -> Custody {
         let mut custody = Custody { sure_until_us: u64::MAX, lost_for_good: false };
         for disk in self.disks_after(acknowledged) {
@@ -143,10 +181,11 @@ impl Circumstances {
 
     /// Whether all that the attempt may have written, however late, stayed where it was written.
     pub fn keeps_disk(&self, attempt: &Attempt) -> bool {
-        let is_safe = |disk: &DiskFault| {
-            attempt.answer.token().is_some() && self.precedes(attempt.answered_us, disk.since_us)
-        };
-        self.disks_after(attempt).all(is_safe)
+        self.disks_after(attempt).all(|disk| self.is_older_than(attempt, disk))
+    }
+
+    fn is_older_than(&self, attempt: &Attempt, disk: &DiskFault) -> bool {
+        attempt.answer.token().is_some() && self.precedes(attempt.answered_us, disk.since_us)
     }
 
     /// Whether the disk that a read was answered from may since have been lost as a whole.

@@ -23,17 +23,18 @@
 //! | `ClaimsSeeSession`, `ReadsCoverToken` | The items include every edit made or shown along the chain of tokens. |
 //! | `ClaimsSeeEarlier`, `ReadsAfterResults` | The items at a position include all that the operations up to it saw or had to see. A read is at or past the position that its token covers. |
 //! | `ClaimsSeeSynced` | The items include every edit acknowledged before the request, outside the regions that every answer to it names in `unheard`; with `sync = all`, anywhere. |
-//! | `EditsSurvive` | A read includes what its own replica acknowledged before. The final reads include all that was acknowledged, or shown by a second replica. No decrease takes from what it never saw once its own increases are gone, nor from an increase that came after it. An `only_seen` edit takes nothing that was sent after its token was given, and no edit takes its writer's higher numbers. A list that every replica had shown never shows as untouched. |
+//! | `EditsSurvive` | A read includes what its own replica acknowledged before. The final reads include all that was acknowledged, or shown by a second replica. A decrease counts only while an increase that it may have seen stands, and takes from none that came after it. An edit with an id or a number takes nothing that was sent after its token was given, unless `after` names it. Where one part of a batch shows, all have arrived. A list that every replica had shown never shows as untouched. |
 //! | `EditsCountOnce` | No quantity counts an edit twice, and what a receipt counts never shows again, at whichever nodes it was repeated. |
-//! | `RemovalsHold` | A set or remove takes what its session knew, its writer's lower numbers, and unless `only_seen` what its replica had acknowledged. What a session or an ordered operation found gone does not come back. |
+//! | `RemovalsHold` | A set, remove, put or unset takes what its session knew and what `after` names. Without an id it takes what its replica had acknowledged too; with one it must get `stale_token` if that changes its result. What a session or an ordered operation found gone does not come back. |
 //! | `NothingInvented` | Every quantity is a sum of edits that had been sent. |
 //! | `ReplicasConverge` | The final reads of a list are equal. |
-//! | `ErrorsJustified` | No edit fails for want of a majority or a token. `behind` needs a token or a refilling node, `session_unreachable` a token, `no_replica` a node that holds none or is [stopping](history::Fault::Stopping), `no_majority` a cluster that is not [healthy](history::Fault::Healthy), `disk_full` more than a read, `session_lost` a lost disk, `invalid` a flaw, `id_reused` another request, `id_expired` an old id, `token_too_old` an old token and over 32 edits since, `too_large` 50,000 items, and `not_found` an id whose position had not been shown. |
-//! | `WellFormed` | Answers fit their requests, names are in order, quantities positive and tokens URL-safe. Invalid requests fail. |
+//! | `ErrorsJustified` | No edit fails for want of a majority. A read's `behind` needs a token or a refilling node, an edit's an old id or one in `after` that its replica may lack, `stale_token` an increase or a put that the token may lack, `session_unreachable` a token, `no_replica` a node that holds none or is [stopping](history::Fault::Stopping), `no_majority` a cluster that is not [healthy](history::Fault::Healthy), `disk_full` more than a read, `session_lost` a lost disk, `invalid` a flaw, `id_reused` another request, `id_expired` an old id or an old higher one of the same writer, `token_too_old` over 512 edits with 256 since the token, `too_large` 50,000 items, and `not_found` an id whose position had not been shown. |
+//! | `WellFormed` | Answers fit their requests, names are in order, quantities positive and tokens URL-safe. Invalid requests fail, and so does an edit at a node that must lack a young one in its `after`. |
 //!
 //! To "include" an edit is to count it, unless a receipt may have it or a set or remove may have
 //! seen it. So every acknowledged edit ends in one receipt, on the list, or removed. A decrease counts
-//! in full while all that it may have decreased does, and some causal order stays at or above zero.
+//! in full while the standing increases that it saw can cover it. A field is judged like an item that has only
+//! sets and removes.
 //!
 //! Calls that were [recorded above a client library](history::LibraryCall) are held to the same, and so
 //! are the events of its watches.
@@ -46,18 +47,20 @@
 //! - Nor need one that only one other replica showed, if that disk was then damaged too, before the cluster
 //!   was next [healthy](history::Fault::Healthy).
 //! - A node that is refilling may answer a read with `behind`, and treat a set or remove as `only_seen`.
-//! - An edit that is repeated after a minute, or after 30 days under a number, may count again. So may
-//!   one that was removed before its first copy's disk was lost.
-//! - A set or remove that is repeated at another node without `only_seen` may take what came in between.
-//! - What the first copy of a set or remove took may return, if an `only_seen` repeat made a copy of its own. What was
-//!   sent after that repeat's answer must: the final reads include it, unless a checkout may have bought it.
+//! - An edit may count again if it is repeated under a number after 30 days, or if a disk that was given up brings
+//!   a copy back after a minute. So may one that was removed before its first copy's disk was lost.
+//! - A removal or a decrease that is repeated with a newer token may take what that covers, or leave no copy.
+//! - It may miss the second copy of an edit that it does not name, until the copies meet.
+//! - An item with over 512 edits, one of them from an old, empty or given-up disk, may show anything up to the
+//!   sum of its increases.
 //! - A claim on an item that is held but removed may be `lost` or `absent`.
 //! - While the nodes' clocks are wrong, an id may expire after half its time.
 //!
 //! # What it cannot see
 //!
-//! - What a replica had received. A remove is allowed to take any edit that was sent before the
-//!   remove was answered, unless a [noted cut](history::Fault::Cut) lay between them.
+//! - What a replica had received. A token is allowed to cover any edit that was sent before it was given,
+//!   unless a [noted cut](history::Fault::Cut) lay between them.
+//! - That a batch has arrived, if it shows only by what it took away.
 //! - Whether `behind` or `unheard` was needed, nor `no_majority` during a fault.
 //! - Whose fault a late answer was. [`Waits`] counts them.
 //! - Which bytes a damaged disk lost. Any edit that is not known to have spread may have been among them.
@@ -74,6 +77,7 @@
 //! - ask nodes that hold the list, send tokens, and leave `brief` off;
 //! - record with one clock, note every cut, and end with a final read at every replica.
 
+pub mod batch;
 mod circumstances;
 mod command;
 pub mod history;

@@ -225,9 +225,16 @@ impl fmt::Display for Violation {
             writeln!(f, "  {sent}..{until} session {session} at {node}, list {list}{last}")?;
             let numbered = attempt.numbered.as_ref().map(|it| format!(" {}#{}", it.writer, it.number));
             let only_seen = if attempt.only_seen { " only_seen" } else { "" };
-            let manner = numbered.unwrap_or_default() + only_seen;
+            let labelled = |label: &str, text: &str| {
+                if text.is_empty() { String::new() } else { format!(" {label}={text}") }
+            };
+            let manner = numbered.unwrap_or_default()
+                + only_seen
+                + if attempt.id_was_made { " without an id," } else { "" }
+                + &labelled("after", &attempt.after.join(","))
+                + &labelled("answered", &attempt.answered_token);
             writeln!(f, "      sent {}{manner} id={id} token={token}", json(call)?)?;
-            writeln!(f, "      got  {}", json(answer)?)?;
+            writeln!(f, "      got  {}{}", json(answer)?, labelled("token", &attempt.fresh_token))?;
         }
         Ok(())
     }

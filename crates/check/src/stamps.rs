@@ -30,17 +30,10 @@ impl Stamped {
             receipt: None,
         };
         let attempt = Attempt {
-            route: route.clone(),
-            sent_us,
             answered_us: *answered_us,
-            list: list.clone(),
             id: id.clone(),
-            token: Text::default(),
-            call: call.clone(),
-            numbered: None,
-            only_seen: false,
             answer: Answer::Recorded { token: Text::default(), outcome: Box::new(outcome) },
-            is_final: false,
+            ..Attempt::new(route.clone(), sent_us, list.clone(), call.clone())
         };
         Self { stamp: stamp.clone(), attempt }
     }

@@ -7,26 +7,28 @@ use trellis_api::request::Call as ApiCall;
 use trellis_api::response::Answer as ApiAnswer;
 
 use super::{Answer, Attempt, Call, Code, List, Numbered, Outcome, Receipt, Route, SyncLevel, Text, Verdict};
+use crate::batch;
 
 impl Attempt {
     /// An attempt that has had no answer so far. Record it as it is if none comes.
     pub fn sent(route: Route, sent_us: u64, request: &ApiCall) -> Self {
+        if let Some(edit) = batch::of_call(request) {
+            let call = match request {
+                ApiCall::Batch(_) => Call::Batch(edit.edits.iter().map(part).collect()),
+                _ => part(&edit.edits[0]),
+            };
+            let numbered = Numbered { writer: text(&edit.writer), number: edit.number };
+            return Self {
+                id: text(&edit.id),
+                token: text(&edit.token),
+                numbered: Some(numbered).filter(|it| !it.writer.is_empty() || it.number > 0),
+                only_seen: edit.only_seen,
+                after: edit.after.iter().map(Text::from).collect(),
+                answered_token: text(&edit.answered),
+                ..Self::new(route, sent_us, text(&edit.list), call)
+            };
+        }
         let (list, id, token, call) = match request {
-            ApiCall::Add(add) => {
-                let call = Call::Add { item: text(&add.item), quantity: add.quantity.unwrap_or(1) };
-                (&add.list, add.id.as_str(), &add.token, call)
-            }
-            ApiCall::Change(change) => {
-                let call = Call::Change { item: text(&change.item), by: change.by };
-                (&change.list, change.id.as_str(), &change.token, call)
-            }
-            ApiCall::Set(set) => {
-                let call = Call::Set { item: text(&set.item), quantity: set.quantity };
-                (&set.list, set.id.as_str(), &set.token, call)
-            }
-            ApiCall::Remove(remove) => {
-                (&remove.list, remove.id.as_str(), &remove.token, Call::Remove { item: text(&remove.item) })
-            }
             ApiCall::Claim(claim) => {
                 let (item, shopper, sync) = (text(&claim.item), text(&claim.shopper), claim.sync().into());
                 (&claim.list, claim.id.as_str(), &claim.token, Call::Claim { item, shopper, sync })
@@ -47,31 +49,25 @@ impl Attempt {
             ApiCall::Outcome(ask) => (&ask.list, ask.id.as_str(), &ask.token, Call::GetOutcome),
             other => panic!("a history is of lists, and {other:?} is not about one"),
         };
-        let (list, id, token) = (text(list), text(id), text(token));
-        let (writer, number, only_seen) = match request {
-            ApiCall::Add(edit) => (edit.writer.as_str(), edit.number, edit.only_seen),
-            ApiCall::Change(edit) => (edit.writer.as_str(), edit.number, edit.only_seen),
-            ApiCall::Set(edit) => (edit.writer.as_str(), edit.number, edit.only_seen),
-            ApiCall::Remove(edit) => (edit.writer.as_str(), edit.number, edit.only_seen),
-            _ => ("", 0, false),
-        };
-        let numbered = (!writer.is_empty() || number > 0).then(|| Numbered { writer: text(writer), number });
-        let (answered_us, answer, is_final) = (sent_us, Answer::None, false);
-        Self { route, sent_us, answered_us, list, id, token, call, numbered, only_seen, answer, is_final }
+        Self { id: text(id), token: text(token), ..Self::new(route, sent_us, text(list), call) }
     }
 
     #[must_use]
     pub fn answered(mut self, answered_us: u64, answer: &ApiAnswer) -> Self {
         self.answered_us = answered_us;
         self.answer = convert(answer).unwrap_or_else(|flaw| Answer::Malformed(format!("{flaw}: {answer:?}")));
-        if let ApiAnswer::Edited(api::Edited { id, .. }) | ApiAnswer::Decided(api::Decided { id, .. }) =
-            answer
-        {
-            if self.id.is_empty() && self.numbered.is_none() {
-                self.id = text(id);
-            } else if !self.id.eq_ignore_ascii_case(id) {
-                self.answer = Answer::Malformed(format!("another id than the one sent: {answer:?}"));
+        let id = match answer {
+            ApiAnswer::Edited(api::Edited { id, .. }) | ApiAnswer::Decided(api::Decided { id, .. }) => id,
+            ApiAnswer::Error(error) if error.code() == api::ErrorCode::Unknown && !error.id.is_empty() => {
+                &error.id
             }
+            ApiAnswer::Error(error) => return Self { fresh_token: text(&error.token), ..self },
+            _ => return self,
+        };
+        if self.id.is_empty() && self.numbered.is_none() {
+            (self.id, self.id_was_made) = (text(id), true);
+        } else if !self.id.eq_ignore_ascii_case(id) {
+            self.answer = Answer::Malformed(format!("another id than the one sent: {answer:?}"));
         }
         self
     }
@@ -90,6 +86,20 @@ impl From<api::Sync> for SyncLevel {
             api::Sync::All => Self::All,
             api::Sync::Session => Self::Session,
         }
+    }
+}
+
+fn part(edit: &api::BatchEdit) -> Call {
+    let (item, owner, field) = (text(edit.item()), edit.item.as_deref().map(text), text(edit.field()));
+    match edit.op() {
+        api::Op::Add => Call::Add { item, quantity: edit.quantity.unwrap_or(1) },
+        api::Op::Change => Call::Change { item, by: edit.by() },
+        api::Op::Set => Call::Set { item, quantity: edit.quantity() },
+        api::Op::Remove => Call::Remove { item },
+        api::Op::Put => Call::Put { item: owner, field, text: text(edit.text()) },
+        api::Op::Unset => Call::Unset { item: owner, field },
+        // Invalid, as an empty batch is.
+        api::Op::Unspecified => Call::Batch(Vec::new()),
     }
 }
 
@@ -132,7 +142,8 @@ fn outcome(outcome: Option<&api::Outcome>) -> Result<Box<Outcome>, Flaw> {
         api::Verdict::Released => Verdict::Released,
         api::Verdict::NotHeld => Verdict::NotHeld,
     };
-    let receipt = outcome.receipt.as_ref().map(|receipt| contents(&receipt.items, &receipt.claims));
+    let receipt =
+        outcome.receipt.as_ref().map(|it| contents(&it.items, &it.claims, &it.fields, &it.item_fields));
     Ok(Box::new(Outcome {
         verdict,
         position: outcome.position,
@@ -145,15 +156,31 @@ fn outcome(outcome: Option<&api::Outcome>) -> Result<Box<Outcome>, Flaw> {
 }
 
 fn list(list: &api::List) -> Result<List, Flaw> {
-    let Receipt { items, claims } = contents(&list.items, &list.claims)?;
-    Ok(List { items, claims, round: list.round, position: list.position })
+    let Receipt { items, claims, fields, item_fields } =
+        contents(&list.items, &list.claims, &list.fields, &list.item_fields)?;
+    Ok(List { items, claims, fields, item_fields, round: list.round, position: list.position })
 }
 
-fn contents(items: &[api::Item], claims: &[api::Claim]) -> Result<Receipt, Flaw> {
-    if !items.is_sorted_by(|a, b| a.name < b.name) || !claims.is_sorted_by(|a, b| a.item < b.item) {
+fn contents(
+    items: &[api::Item],
+    claims: &[api::Claim],
+    fields: &[api::Field],
+    of_items: &[api::ItemField],
+) -> Result<Receipt, Flaw> {
+    let is_sorted = items.is_sorted_by(|a, b| a.name < b.name)
+        && claims.is_sorted_by(|a, b| a.item < b.item)
+        && fields.is_sorted_by(|a, b| a.name < b.name)
+        && of_items.is_sorted_by(|a, b| (&a.item, &a.name) < (&b.item, &b.name));
+    if !is_sorted {
         return Err("names are repeated or out of order");
     }
+    let mut item_fields = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for field in of_items {
+        item_fields.entry(text(&field.item)).or_default().insert(text(&field.name), text(&field.text));
+    }
     Ok(Receipt {
+        fields: fields.iter().map(|field| (text(&field.name), text(&field.text))).collect(),
+        item_fields,
         items: items.iter().map(|item| (text(&item.name), item.quantity)).collect::<BTreeMap<_, _>>(),
         claims: claims.iter().map(|claim| (text(&claim.item), text(&claim.shopper))).collect(),
     })

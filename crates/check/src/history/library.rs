@@ -11,6 +11,8 @@
 //! |---|---|---|---|
 //! | `add`, `change`, `set` | item, amount | `id` | `{"id"}` |
 //! | `remove` | item | `id` | `{"id"}` |
+//! | `put`, `unset` | item or null, field, and a put's text | `id` | `{"id"}` |
+//! | `batch` | a list of edits, as over HTTP | `id` | `{"id"}` |
 //! | `claim`, `release` | item, shopper | `id`, `sync` | `{"id", "outcome", "unheard", "list"}` |
 //! | `checkout` | shopper, round | `id`, `sync` | the same |
 //! | `read`, `watch` | | `ordered` | `{"list", "unheard", "unverified"}` |
@@ -53,6 +55,9 @@ enum Op {
     Change,
     Set,
     Remove,
+    Put,
+    Unset,
+    Batch,
     Claim,
     Release,
     Checkout,
@@ -99,12 +104,18 @@ impl LibraryCall {
     pub(crate) fn as_attempt(&self, token: Text) -> Option<Attempt> {
         let text = |at: usize| Text::from(self.args.get(at).and_then(Value::as_str).unwrap_or_default());
         let number = self.args.get(1).map_or(1, |number| number.as_i64().unwrap_or(i64::MAX));
+        let owner = self.args.first().and_then(Value::as_str).map(Text::from);
         let sync = self.options.sync.unwrap_or_default();
         let call = match self.op {
             Op::Add => Call::Add { item: text(0), quantity: number },
             Op::Change => Call::Change { item: text(0), by: number },
             Op::Set => Call::Set { item: text(0), quantity: number },
             Op::Remove => Call::Remove { item: text(0) },
+            Op::Put => Call::Put { item: owner, field: text(1), text: text(2) },
+            Op::Unset => Call::Unset { item: owner, field: text(1) },
+            Op::Batch => Call::Batch(
+                self.args.first().and_then(Value::as_array).into_iter().flatten().map(part).collect(),
+            ),
             Op::Claim => Call::Claim { item: text(0), shopper: text(1), sync },
             Op::Release => Call::Release { item: text(0), shopper: text(1), sync },
             Op::Checkout => Call::Checkout { shopper: text(0), round: number.unsigned_abs(), sync },
@@ -128,19 +139,31 @@ impl LibraryCall {
         }
         let is_read = matches!(call, Call::Read | Call::OrderedRead);
         let (session, node) = (self.session, "a library".into());
+        let route = Route { session, node, passed_on: true, through_library: true, ..Route::default() };
         Some(Attempt {
-            route: Route { session, node, passed_on: true, through_library: true, ..Route::default() },
-            sent_us: self.sent_us,
             answered_us: self.answered_us,
-            list: self.list.clone(),
+            id_was_made: asked.is_none(),
             id: asked.or(told).filter(|_| !is_read).unwrap_or_default(),
-            token: Text::default(),
-            call,
-            numbered: None,
-            only_seen: false,
             answer,
             is_final: self.is_final,
+            ..Attempt::new(route, self.sent_us, self.list.clone(), call)
         })
+    }
+}
+
+/// One edit of a batch.
+fn part(edit: &Value) -> Call {
+    let text = |name: &str| Text::from(edit[name].as_str().unwrap_or_default());
+    let (item, owner, field) = (text("item"), edit["item"].as_str().map(Text::from), text("field"));
+    match text("op").as_str() {
+        "add" => Call::Add { item, quantity: edit["quantity"].as_i64().unwrap_or(1) },
+        "change" => Call::Change { item, by: edit["by"].as_i64().unwrap_or(i64::MAX) },
+        "set" => Call::Set { item, quantity: edit["quantity"].as_i64().unwrap_or(0) },
+        "remove" => Call::Remove { item },
+        "put" => Call::Put { item: owner, field, text: text("text") },
+        "unset" => Call::Unset { item: owner, field },
+        // Invalid, as an empty batch is.
+        _ => Call::Batch(Vec::new()),
     }
 }
 

@@ -25,6 +25,19 @@ pub enum Call {
     Remove {
         item: Text,
     },
+    /// Without an item, the field is the list's own.
+    Put {
+        #[serde(default, skip_serializing_if = "is_default")]
+        item: Option<Text>,
+        field: Text,
+        text: Text,
+    },
+    Unset {
+        #[serde(default, skip_serializing_if = "is_default")]
+        item: Option<Text>,
+        field: Text,
+    },
+    Batch(Vec<Call>),
     Claim {
         item: Text,
         shopper: Text,
@@ -54,6 +67,9 @@ impl Call {
             Self::Change { .. } => "change",
             Self::Set { .. } => "set",
             Self::Remove { .. } => "remove",
+            Self::Put { .. } => "put",
+            Self::Unset { .. } => "unset",
+            Self::Batch(_) => "batch",
             Self::Claim { .. } => "claim",
             Self::Release { .. } => "release",
             Self::Checkout { .. } => "checkout",
@@ -71,6 +87,7 @@ impl Call {
             | Self::Remove { item }
             | Self::Claim { item, .. }
             | Self::Release { item, .. } => Some(item),
+            Self::Put { item, .. } | Self::Unset { item, .. } => item.as_ref(),
             _ => None,
         }
     }
@@ -100,8 +117,19 @@ impl Call {
         }
     }
 
+    /// The edits of a batch, or else the call itself.
+    pub fn parts(&self) -> &[Self] {
+        if let Self::Batch(parts) = self { parts } else { std::slice::from_ref(self) }
+    }
+
     pub fn is_edit(&self) -> bool {
-        matches!(self, Self::Add { .. } | Self::Change { .. } | Self::Set { .. } | Self::Remove { .. })
+        !self.is_ordered() && !matches!(self, Self::Read | Self::OrderedRead | Self::GetOutcome)
+    }
+
+    /// Whether what it does depends on what it has seen.
+    pub fn takes_away(&self) -> bool {
+        let only_adds = |part: &Self| matches!(part, Self::Add { .. } | Self::Change { by: 0.., .. });
+        self.is_edit() && !self.parts().iter().all(only_adds)
     }
 
     pub fn is_ordered(&self) -> bool {
@@ -191,6 +219,9 @@ impl Answer {
     }
 }
 
+/// Texts by the names of their fields.
+pub type Fields = BTreeMap<Text, Text>;
+
 /// An error code, written by its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Code(pub ErrorCode);
@@ -214,6 +245,10 @@ impl<'de> Deserialize<'de> for Code {
 pub struct List {
     pub items: BTreeMap<Text, i64>,
     pub claims: BTreeMap<Text, Text>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub fields: Fields,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub item_fields: BTreeMap<Text, Fields>,
     pub round: u64,
     pub position: u64,
 }
@@ -223,6 +258,10 @@ pub struct List {
 pub struct Receipt {
     pub items: BTreeMap<Text, i64>,
     pub claims: BTreeMap<Text, Text>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub fields: Fields,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub item_fields: BTreeMap<Text, Fields>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

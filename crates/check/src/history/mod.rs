@@ -21,7 +21,7 @@ pub use file::{Reader, Writer};
 pub(crate) use file::{is_compressed, open};
 pub(crate) use library::Ending;
 pub use library::LibraryCall;
-pub use message::{Answer, Call, Code, List, Outcome, Receipt, SyncLevel, Verdict};
+pub use message::{Answer, Call, Code, Fields, List, Outcome, Receipt, SyncLevel, Verdict};
 use serde::{Deserialize, Serialize};
 
 /// Names, ids, tokens and stamps. Made from `&str` or `String` with `.into()`.
@@ -105,6 +105,9 @@ pub struct Setup {
     /// How long it knows one by its writer and number, if not the default 30 days.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub number_memory_us: Option<u64>,
+    /// An item with more standing edits than this may be summed, if not the default 512.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_standing_edits: Option<u64>,
 }
 
 impl Setup {
@@ -119,6 +122,7 @@ impl Setup {
         self.outcome_memory_us = shorter(self.outcome_memory_us, other.outcome_memory_us);
         self.edit_memory_us = shorter(self.edit_memory_us, other.edit_memory_us);
         self.number_memory_us = shorter(self.number_memory_us, other.number_memory_us);
+        self.max_standing_edits = shorter(self.max_standing_edits, other.max_standing_edits);
     }
 }
 
@@ -159,26 +163,81 @@ pub struct Attempt {
     /// As sent, or else as the node made it. Empty for a read.
     #[serde(default, skip_serializing_if = "Text::is_empty")]
     pub id: Text,
+    /// The caller gave no id, and the node or the library made that one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub id_was_made: bool,
     /// As sent: empty, one token, or several joined by commas.
     #[serde(default, skip_serializing_if = "Text::is_empty")]
     pub token: Text,
     pub call: Call,
-    /// Of an edit that was given a place in its writer's order. Without an `id`, that is also its name.
+    /// Of an edit with a `writer`. Without an `id`, this is its name.
     #[serde(default, skip_serializing_if = "is_default")]
     pub numbered: Option<Numbered>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub only_seen: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub after: Vec<Text>,
+    /// The request's `answered`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub answered_token: Text,
     pub answer: Answer,
+    /// The token that came with `stale_token`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub fresh_token: Text,
     /// A read made after every fault was healed, every other request was over, and the replicas had
     /// been given time to meet. It must show everything.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_final: bool,
 }
 
+impl Attempt {
+    /// A call with no id and no token, that has had no answer so far.
+    pub fn new(route: Route, sent_us: u64, list: Text, call: Call) -> Self {
+        Self {
+            route,
+            sent_us,
+            answered_us: sent_us,
+            list,
+            id: Text::default(),
+            id_was_made: false,
+            token: Text::default(),
+            call,
+            numbered: None,
+            only_seen: false,
+            after: Vec::new(),
+            answered_token: Text::default(),
+            answer: Answer::None,
+            fresh_token: Text::default(),
+            is_final: false,
+        }
+    }
+
+    /// Whether the caller gave an id or a number.
+    pub(crate) fn is_named(&self) -> bool {
+        !self.id_was_made && (!self.id.is_empty() || self.numbered.is_some())
+    }
+
+    /// Whether an edit has seen what its replica had, beyond its token and `after`.
+    pub(crate) fn sees_replica(&self) -> bool {
+        !self.is_named() && !self.only_seen
+    }
+
+    /// A library may have got that as a fresh token.
+    pub(crate) fn may_see_replica(&self) -> bool {
+        self.sees_replica() || self.route.through_library
+    }
+
+    /// The token of the answer, or of the error.
+    pub(crate) fn token_given(&self) -> Option<&Text> {
+        self.answer.token().or(Some(&self.fresh_token).filter(|token| !token.is_empty()))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Numbered {
     pub writer: Text,
+    /// Zero if the writer went beside an id.
     pub number: u64,
 }
 

@@ -3,7 +3,8 @@
 //! That the quantity is wrong is already certain. This looks for the simplest mistake that would
 //! produce it, which is a guess when amounts are not distinct.
 
-use super::edits::Kind;
+use super::answers::is_valid;
+use super::edits::{Key, Kind};
 use super::knowledge::Knowledge;
 use super::quantity::{Part, Role, explain};
 use super::view::{Judge, Sight};
@@ -36,7 +37,8 @@ pub fn blame(
     candidates: &[(usize, Part)],
     report: &mut Report,
 ) {
-    let of_item = judge.edits.item_named.get(item).map_or(&[][..], |&at| &judge.edits.items[at].edits);
+    let of_item =
+        judge.edits.slot_of.get(&Key::quantity(item)).map_or(&[][..], |&at| &judge.edits.slots[at].edits);
     let was_sent = |index: &usize| !judge.run.precedes(sight.answered_us, judge.edits.all[*index].sent_us);
     let edits = of_item.iter().rev().copied().filter(was_sent).take(MOST_SUSPECTS).collect();
     let case = Case { judge, sight, past, item, quantity, candidates, edits };
@@ -50,6 +52,49 @@ pub fn blame(
     let proof = proof.into_iter().chain([sight.asker, sight.answer]);
     let proof = proof.map(|at| about(item, judge.timeline.attempts[at]));
     report.violated(promise, format!("{item} is {state}, {how}. (Other items are left out below.)"), proof);
+}
+
+/// The same for a field, which shows `text` or nothing.
+pub fn blame_field(
+    judge: &Judge,
+    sight: &Sight,
+    past: &Knowledge,
+    key: Key,
+    text: Option<&Text>,
+    candidates: &[(usize, Part)],
+    report: &mut Report,
+) {
+    let (edits, attempts) = (&judge.edits, &judge.timeline.attempts);
+    let of_slot = edits.slot_of.get(&key).map_or(&[][..], |&at| &edits.slots[at].edits);
+    let was_sent = |us: u64| !judge.run.precedes(sight.answered_us, us);
+    let puts_it = |part: &Call| {
+        matches!(part, Call::Put { item, field, text: its }
+            if (item.as_ref(), Some(field), Some(its)) == (key.item, key.field, text))
+    };
+    let mut proof: Vec<_> = (0..attempts.len()).filter(|&at| was_sent(attempts[at].sent_us)).collect();
+    proof.retain(|&at| attempts[at].call.parts().iter().any(puts_it));
+    let (promise, how) = match candidates.iter().find(|(_, part)| part.certain && text.is_none()) {
+        Some(&(index, _)) => {
+            proof.extend(&edits.all[index].attempts);
+            (judge.promise_to_show(sight, past, index), "although nothing can have removed or bought a put")
+        }
+        None if proof.is_empty() => (Promise::NothingInvented, "which no one had put there"),
+        None if proof.iter().all(|&at| attempts[at].answer.is_refusal()) => {
+            (Promise::RefusedMeansNever, "whose put was refused")
+        }
+        None => {
+            let is_put = |taken: &usize| edits.all[*taken].text == text;
+            let mut takers = of_slot.iter().map(|&at| &edits.all[at]);
+            let taker = takers.find(|it| it.takes.iter().chain(&it.takes_in_the_end).any(is_put));
+            proof.extend(taker.map(|taker| taker.attempts[0]));
+            (Promise::RemovalsHold, "which was already gone")
+        }
+    };
+    let (field, owner) = (key.field.map_or("", Text::as_str), key.item.map_or("the list", Text::as_str));
+    let what =
+        format!("{field} of {owner} is {}, {how}", text.map_or("absent".into(), |it| format!("{it:?}")));
+    let proof = proof.into_iter().rev().take(MOST_SHOWN).chain([sight.asker, sight.answer]);
+    report.violated(promise, what, proof.map(|at| attempts[at].clone()));
 }
 
 impl Case<'_> {
@@ -135,13 +180,10 @@ impl Case<'_> {
     }
 
     fn refused(&self) -> Option<Finding> {
-        let refused = self
-            .judge
-            .timeline
-            .iter()
-            .filter(|(_, it)| it.answer.is_refusal() && it.call.item() == Some(self.item));
-        let (at, _) = refused.take(MOST_SUSPECTS).find(|(_, attempt)| match attempt.call {
-            _ if !super::answers::is_valid(attempt) => false,
+        let refused = self.judge.timeline.iter().filter(|(_, it)| it.answer.is_refusal() && is_valid(it));
+        let parts = refused.flat_map(|(at, it)| it.call.parts().iter().map(move |part| (at, part)));
+        let mut suspects = parts.filter(|(_, part)| part.item() == Some(self.item)).take(MOST_SUSPECTS);
+        let (at, _) = suspects.find(|(_, part)| match **part {
             Call::Add { quantity: amount, .. } | Call::Change { by: amount, .. } => {
                 self.explained_with(Part { amount, is_set: false, certain: true })
             }
@@ -173,7 +215,8 @@ impl Case<'_> {
     }
 
     fn ancestor(&self, wanted: impl Fn(&Attempt) -> bool) -> Option<usize> {
-        self.judge.timeline.ancestor(self.sight.asker, wanted)
+        let timeline = self.judge.timeline;
+        timeline.ancestors(self.sight.asker).find(|&at| wanted(timeline.attempts[at]))
     }
 }
 

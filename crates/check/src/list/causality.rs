@@ -1,18 +1,19 @@
-//! What the edits of an item had seen of each other, and so what its sets and removes take away.
+//! What the edits of a slot had seen of each other, and so what its sets and removes take away.
 //!
-//! No answer says what a replica had received, so there are two bounds. An edit *surely saw* what its session knew,
-//! what its replica had acknowledged, and its writer's lower numbers. It *may have seen* whatever was sent before
-//! it was answered, unless a cut lay between them. One that is `only_seen` goes by its token instead of its replica.
+//! Tokens are opaque, so there are two bounds. An edit *surely saw* what its session had made or been shown, and what
+//! it names. It *may have seen* whatever was sent before its token was given, unless a cut lay between them. One without
+//! an id also surely saw what its replica had acknowledged, and may have seen whatever was sent before its answer.
 
 use fixedbitset::FixedBitSet;
 
 use super::cuts::never_heard;
 use super::decreases::{Decrease, Ties};
-use super::edits::{Edit, Edits, FOLD_AFTER, Kind, NEVER};
+use super::edits::{Edit, Edits, Kind, NEVER, Slot};
 use super::knowledge::Knowledge;
 use super::timeline::Timeline;
-use crate::circumstances::{Circumstances, Side};
+use crate::circumstances::Circumstances;
 use crate::history::{Attempt, Call, Verdict};
+use crate::{Promise, Report};
 
 /// The bounds take room for each pair of an item's edits. With more than this, its decreases may take anything.
 const MAX_EDITS_RELATED: usize = 4096;
@@ -23,34 +24,36 @@ pub struct Causality<'a> {
     checkouts: Spans,
     /// For each edit of an item that has decreases.
     outlooks: Vec<Option<Box<Outlook>>>,
-    /// For each edit, what the sessions of its attempts so far all knew, and how many attempts are left.
-    pasts: Vec<(Option<Past>, usize)>,
+    /// For each edit, what the sessions of its makers so far all knew, and how many makers are left.
+    pasts: Vec<(Option<FixedBitSet>, usize)>,
 }
 
 /// Sets of the edits of one item, by their rank.
 struct Outlook {
+    /// Of a decrease.
     may_see: FixedBitSet,
+    /// What a decrease surely saw, or what an increase surely came after.
     sees: FixedBitSet,
-    knew_gone: FixedBitSet,
-    /// Of a decrease: the increases and sets that it saw, and cannot have seen taken away.
-    found: FixedBitSet,
 }
 
-/// Likewise by rank.
-type Past = Knowledge;
-
 impl<'a> Causality<'a> {
-    /// Also tells each edit what times and numbers alone say about its being taken away.
-    pub fn new(edits: &mut Edits<'a>, timeline: &'a Timeline<'a>, run: &'a Circumstances) -> Self {
+    /// Also tells each edit what times and names alone say about its being taken away.
+    pub fn new(
+        edits: &mut Edits<'a>,
+        timeline: &'a Timeline<'a>,
+        run: &'a Circumstances,
+        report: &mut Report,
+    ) -> Self {
         let outlooks = std::iter::repeat_with(|| None).take(edits.all.len()).collect();
-        let pasts = edits.all.iter().map(|edit| (None, edit.attempts.len())).collect();
+        let pasts = edits.all.iter().map(|edit| (None, edit.makers.len())).collect();
         let mut causality = Self { timeline, run, checkouts: checkouts(timeline, run), outlooks, pasts };
-        for item in &edits.items {
-            causality.relate_takers(&mut edits.all, &item.edits);
-            if item.edits.len() <= MAX_EDITS_RELATED
-                && item.edits.iter().any(|&at| edits.all[at].is_decrease())
+        for slot in &edits.slots {
+            causality.relate_takers(&mut edits.all, slot, report);
+            if slot.edits.len() <= MAX_EDITS_RELATED
+                && slot.edits.iter().any(|&at| edits.all[at].is_decrease())
             {
-                causality.relate_amounts(&edits.all, &item.edits);
+                causality.relate_amounts(&edits.all, &slot.edits);
+                causality.check_idle_decreases(&edits.all, slot, report);
             }
         }
         causality
@@ -58,41 +61,37 @@ impl<'a> Causality<'a> {
 
     /// Takes note of what the session of one attempt knew. Once that is settled for the edit, returns the edits
     /// that it takes and that are gone for its session from now on.
-    pub fn learn_past(&mut self, index: usize, past: &Knowledge, edits: &mut Edits) -> Option<Vec<usize>> {
+    pub fn learn_past(
+        &mut self,
+        index: usize,
+        attempt: usize,
+        past: &Knowledge,
+        edits: &mut Edits,
+    ) -> Option<Vec<usize>> {
         let (edit, (so_far, left)) = (&edits.all[index], &mut self.pasts[index]);
-        if *left == 0 || (edit.kind == Kind::Amount && self.outlooks[index].is_none()) {
+        let matters = edit.kind != Kind::Amount || self.outlooks[index].is_some();
+        if *left == 0 || !matters || !edit.makers.contains(&attempt) {
             return None;
         }
-        let of_item = &edits.items[edit.item].edits;
-        let mut known = Past::none(of_item.len());
-        // A node that could not get the list leaves the edits that have been summed.
-        if edit.is_genuine() && !(edit.may_lack_list && of_item.len() > FOLD_AFTER) {
-            for (rank, &other) in of_item.iter().enumerate() {
-                let is_earlier = other != index && !edits.all[other].is_numbered_after(edit);
-                known.arrived.set(rank, past.arrived[other] && is_earlier);
-                known.gone.set(rank, past.gone[other]);
-            }
-        }
-        let known = so_far.take().into_iter().fold(known, Past::meet);
+        let of_slot = &edits.slots[edit.slot].edits;
+        let is_known =
+            |other: usize| past.arrived[other] && !edit.parts.contains(&other) && edit.is_genuine();
+        let mut known = FixedBitSet::with_capacity(of_slot.len());
+        known.extend((0..of_slot.len()).filter(|&rank| is_known(of_slot[rank])));
+        so_far.take().inspect(|so_far| known.intersect_with(so_far));
         let token = |at: usize| &self.timeline.attempts[at].token;
-        let has_one_token = edit.attempts.iter().all(|&at| token(at) == token(edit.attempts[0]));
+        let has_one_token = edit.makers.iter().all(|&at| token(at) == token(attempt));
         *left = if has_one_token { 0 } else { *left - 1 };
         if *left > 0 {
             *so_far = Some(known);
             return None;
         }
 
-        if let Some(mut outlook) = self.outlooks[index].take() {
-            outlook.sees.union_with(&known.arrived);
-            outlook.may_see.union_with(&known.arrived);
-            outlook.knew_gone = known.gone;
-            self.find(&mut outlook, index, &edits.all, of_item);
-            self.outlooks[index] = Some(outlook);
+        if let Some(outlook) = &mut self.outlooks[index] {
+            outlook.sees.union_with(&known);
+            outlook.may_see.union_with(&known);
         }
-        let may_take = |&other: &usize| {
-            edit.kind != Kind::Amount && edits.all[other].kind != Kind::Remove && edits.all[other].counts_once
-        };
-        let taken = known.arrived.ones().map(|rank| of_item[rank]).filter(may_take);
+        let taken = known.ones().map(|rank| of_slot[rank]).filter(|&other| can_take(edit, &edits.all[other]));
         let (alone, mut copied): (Vec<_>, Vec<_>) = taken.partition(|&other| edits.all[other].copies == 1);
         copied.retain(|&other| edits.all[other].copies_meet);
         edits.all[index].takes.extend(alone);
@@ -100,195 +99,171 @@ impl<'a> Causality<'a> {
         Some(copied)
     }
 
-    /// How these edits of one item bear on each other where `arrived` have arrived. `None` if none is a decrease.
-    pub fn ties(
-        &self,
-        chosen: &[usize],
-        arrived: &FixedBitSet,
-        at_the_end: bool,
-        edits: &Edits,
-    ) -> Option<Ties> {
+    /// How these edits of one item bear on each other. `None` if none is a decrease.
+    pub fn ties(&self, chosen: &[usize], at_the_end: bool, edits: &Edits) -> Option<Ties> {
         let all = &edits.all;
-        let of_item = &edits.items[all[*chosen.iter().find(|&&at| all[at].is_decrease())?].item].edits;
         // Until all copies of an edit have met, the one that is here need not be the one that was seen.
-        let is_whole =
-            |at: usize| all[at].copies == 1 || (at_the_end && all[at].counts_once && all[at].copies_meet);
-        let among_chosen = |holds: &dyn Fn(usize) -> bool| {
-            let mut bits = FixedBitSet::with_capacity(chosen.len());
-            bits.extend((0..chosen.len()).filter(|&part| holds(chosen[part])));
-            bits
+        let is_whole = |it: &Edit| it.copies == 1 || (at_the_end && it.counts_once && it.copies_meet);
+        let sees = |edit: usize, other: usize| {
+            let other = &all[other];
+            let is_same_everywhere =
+                other.is_decrease() && other.copies_agree || other.parts == all[edit].parts;
+            self.outlooks[edit].as_ref().is_some_and(|it| it.sees[other.rank])
+                && (is_whole(other) || is_same_everywhere && other.counts_once)
         };
-        let reordered = among_chosen(&|at| all[at].is_decrease() && self.may_be_reordered(at, chosen, all));
-        let mut ties =
-            Ties { may_see: Vec::new(), sees: Vec::new(), may_follow: Vec::new(), decreases: Vec::new() };
-        for (part, &index) in chosen.iter().enumerate() {
-            let (edit, outlook) = (&all[index], self.outlooks[index].as_deref());
-            let may_see = |at: usize| outlook.is_none_or(|it| it.may_see[all[at].rank]);
-            let sees = |at: usize| outlook.is_some_and(|it| it.sees[all[at].rank]) && is_whole(at);
-            ties.may_see.push(among_chosen(&may_see));
-            let may_follow = |at: usize| may_see(at) || self.may_cross_cut(at, edit, chosen, all);
-            let mut follows = among_chosen(&|at| all[at].is_decrease() && may_follow(at));
-            follows.union_with(&reordered);
-            ties.may_follow.push(follows);
-            ties.sees.push(among_chosen(&sees));
-            if !edit.is_decrease() {
-                continue;
-            }
-            // What its session knew to be gone is still there for it where the removal has not arrived.
-            let has_same_takers = outlook.is_some_and(|it| {
-                it.sees.ones().map(|rank| of_item[rank]).all(|at| all[at].kind == Kind::Amount || arrived[at])
-            });
-            let knew_gone =
-                |at: usize| has_same_takers && outlook.is_some_and(|it| it.knew_gone[all[at].rank]);
-            let may_find = |at: usize| may_see(at) && !knew_gone(at);
-            let amounts = || of_item.iter().filter(|&&at| may_find(at)).map(|&at| all[at].amount);
-            let found = outlook.into_iter().flat_map(|it| it.found.ones()).map(|rank| of_item[rank]);
-            let (mut added, mut set) = (0, 0);
-            for other in found.filter(|&at| arrived[at] && is_whole(at)).map(|at| &all[at]) {
-                if other.kind == Kind::Set { set = other.amount.max(set) } else { added += other.amount }
-            }
-            let rests_on = among_chosen(&|at| all[at].amount > 0 && may_find(at) && is_whole(at));
-            ties.decreases.push(Decrease {
+        let increases = |holds: &dyn Fn(usize) -> bool| {
+            (0..chosen.len()).filter(|&part| all[chosen[part]].amount > 0 && holds(chosen[part])).collect()
+        };
+        let decrease = |(part, &index): (usize, &usize)| {
+            let may_see = |at: usize| self.outlooks[index].as_ref().is_none_or(|it| it.may_see[all[at].rank]);
+            Decrease {
                 part,
-                most_found: amounts().filter(|amount| *amount > 0).sum(),
-                rests_on: rests_on.ones().collect(),
-                backed: (added + set + amounts().filter(|amount| *amount < 0).sum::<i64>())
-                    .clamp(0, -edit.amount),
-                may_be_only_seen: edit.may_be_only_seen,
-                is_only_seen: edit.is_only_seen,
-            });
-        }
-        Some(ties)
-    }
-
-    /// An edit that came late may have seen a decrease that its writer's higher numbers did not. They follow the
-    /// decrease all the same, and so does whatever saw them, however early that was.
-    fn may_be_reordered(&self, decrease: usize, others: &[usize], all: &[Edit]) -> bool {
-        let may_know =
-            |at: &&usize| self.outlooks[**at].as_ref().is_none_or(|it| it.may_see[all[decrease].rank]);
-        let (late, early): (Vec<&usize>, Vec<_>) =
-            others.iter().filter(|&&at| at != decrease).partition(may_know);
-        early.iter().any(|&&early| late.iter().any(|&&late| all[early].is_numbered_after(&all[late])))
-    }
-
-    /// A token can carry news of a decrease over a cut, to an edit that others on the far side then see.
-    fn may_cross_cut(&self, decrease: usize, edit: &Edit, carriers: &[usize], all: &[Edit]) -> bool {
-        let in_time = |other: &Edit| !self.run.precedes(edit.horizon_us, other.sent_us);
-        let carries = |&at: &usize| {
-            let is_beside = |side: &&Side| all[decrease].sides.iter().any(|its| std::ptr::eq(*side, *its));
-            let may_know = self.outlooks[at].as_ref().is_none_or(|it| it.may_see[all[decrease].rank]);
-            may_know && in_time(&all[at]) && !all[at].sides.iter().any(is_beside)
+                may_have_seen: increases(&may_see),
+                saw: increases(&|at| sees(index, at)),
+                later: increases(&|at| sees(at, index) && !may_see(at)),
+            }
         };
-        in_time(&all[decrease]) && carriers.iter().any(carries)
+        let decreases: Vec<_> =
+            chosen.iter().enumerate().filter(|(_, at)| all[**at].is_decrease()).map(decrease).collect();
+        (!decreases.is_empty()).then_some(Ties { decreases })
     }
 
-    /// Whether a cut kept from `edit` whatever was sent into one of its `sides` from `sent_us` on.
-    fn is_cut_off(&self, edit: &Edit, sides: &[&Side], sent_us: u64) -> bool {
-        sides.iter().any(|side| never_heard(&edit.attempts, side, sent_us, self.timeline, self.run))
+    fn may_see(&self, index: usize, other: usize, all: &[Edit]) -> bool {
+        let (edit, other) = (&all[index], &all[other]);
+        let is_cut_off = |side| {
+            edit.makers.iter().all(|maker| {
+                let sources = match self.timeline.attempts[*maker].may_see_replica()
+                    || !self.timeline.links[*maker].traced
+                {
+                    true => std::slice::from_ref(maker),
+                    false => &self.timeline.links[*maker].parents,
+                };
+                never_heard(sources, side, other.sent_us, self.timeline, self.run)
+            })
+        };
+        let in_time = edit.parts != other.parts && !self.run.precedes(edit.horizon_us, other.sent_us);
+        other.namers.contains(&index) || in_time && !other.sides.iter().copied().any(is_cut_off)
     }
 
-    fn may_see(&self, edit: &Edit, other: &Edit) -> bool {
-        let in_time = !self.run.precedes(edit.horizon_us, other.sent_us);
-        edit.is_numbered_after(other)
-            || (in_time && !other.follows(edit) && !self.is_cut_off(edit, &other.sides, other.sent_us))
+    /// Whether its one copy was made, by an attempt of that `manner`, at a replica that had acknowledged the other edit.
+    fn is_made_beside(&self, edit: &Edit, other: &Edit, manner: fn(&Attempt) -> bool) -> bool {
+        let fits =
+            |it: &Attempt| manner(it) && other.was_held_for(it, self.run) && !self.run.may_lack_list(it);
+        edit.only_ack().is_some() && edit.makers.iter().all(|&at| fits(self.timeline.attempts[at]))
     }
 
-    /// Works out what may take away each edit of one item, and what must.
-    fn relate_takers(&self, all: &mut [Edit], of_item: &[usize]) {
+    /// Whether the replica had to say `stale_token` to `edit`, if `other` stood there and the edit had not seen it.
+    fn would_be_stale(&self, edit: &Edit, other: &Edit, all: &[Edit], slot: &Slot) -> bool {
+        let sent = slot
+            .edits
+            .iter()
+            .map(|&at| &all[at])
+            .take_while(|it| !self.run.precedes(edit.done_us, it.sent_us));
+        let most_hidden = || -sent.filter(|it| it.rank != edit.rank).map(|it| it.amount.min(0)).sum::<i64>();
+        let outdone = if (edit.kind, other.kind) == (Kind::Set, Kind::Set) { edit.amount } else { 0 };
+        let is_alone = || all[edit.parts.clone()].iter().filter(|it| it.slot == edit.slot).count() == 1;
+        self.is_made_beside(edit, other, |it| it.is_named() && !it.only_seen)
+            && self.run.precedes(edit.done_us, slot.may_miscount_from_us)
+            && is_alone()
+            && other.amount - outdone > most_hidden()
+    }
+
+    /// Works out what may take away each edit of one slot, and what must.
+    fn relate_takers(&self, all: &mut [Edit], slot: &Slot, report: &mut Report) {
         let run = self.run;
-        let taker_list: Vec<_> = of_item.iter().copied().filter(|&at| all[at].kind != Kind::Amount).collect();
-        let takers = Spans::new(taker_list.iter().map(|&at| (at, all[at].sent_us, all[at].horizon_us)), run);
-        let has_mixed_copies = taker_list.iter().any(|&at| all[at].has_mixed_copies);
-        for &index in of_item {
+        let takers = slot.edits.iter().filter(|&&at| all[at].kind != Kind::Amount);
+        let takers = Spans::new(takers.map(|&at| (at, all[at].sent_us, all[at].horizon_us)), run);
+        for &index in &slot.edits {
+            let named = all[index].names.iter().filter(|&&at| can_take(&all[index], &all[at]));
+            let named: Vec<_> = named.copied().collect();
+            all[index].takes.extend(named);
             let edit = &all[index];
             if edit.kind == Kind::Remove {
                 continue;
             }
-            let higher: Vec<_> =
-                taker_list.iter().copied().filter(|&at| all[at].is_numbered_after(edit)).collect();
             let first_taker_us = |counts: &dyn Fn(usize) -> bool| {
-                let may_take = |taker| taker != index && counts(taker) && self.may_see(&all[taker], edit);
-                let by_number =
-                    higher.iter().filter(|&&taker| counts(taker)).map(|&taker| all[taker].sent_us);
-                by_number.fold(takers.first_after(edit.sent_us, may_take), u64::min)
+                let may_take = |taker| counts(taker) && self.may_see(taker, index, all);
+                let namers = edit.namers.iter().filter(|&&at| all[at].kind != Kind::Amount && counts(at));
+                namers.map(|&at| all[at].sent_us).fold(takers.first_after(edit.sent_us, may_take), u64::min)
             };
             let safe_until_us = edit.safe_until_us.min(first_taker_us(&|_| true));
-            let (mut may_return, mut is_safe_in_the_end) = (false, false);
-            if has_mixed_copies {
-                let keeps = |taker: usize| {
-                    all[taker].is_numbered_after(edit)
-                        || !run.precedes(all[taker].final_horizon_us, edit.sent_us)
-                };
-                may_return = first_taker_us(&|taker| all[taker].has_mixed_copies) != NEVER;
-                is_safe_in_the_end = edit.safe_until_us.min(first_taker_us(&keeps)) == NEVER;
-            }
 
-            let acknowledged_us = edit.acks.first().map_or(NEVER, |ack| ack.attempt.answered_us);
             let is_one = edit.copies == 1 || (edit.counts_once && edit.copies_meet);
-            let mut later = takers.sent_after(acknowledged_us, run);
-            if let Some(taker) = later.find(|&taker| is_one && all[taker].is_made_beside(edit, run)) {
-                let bought_us = self.checkouts.first_after(edit.sent_us, |_| true);
-                let otherwise_us = first_taker_us(&|other| other != taker).min(bought_us);
-                let may_vanish = |other: usize| other != index && other != taker && !all[other].is_durable();
-                let fleeting_us = first_taker_us(&may_vanish);
-                // A taker need not name an edit that was already gone at its replica, so it is
-                // only as sure as whatever may have come first.
-                if edit.copies == 1 && run.precedes(all[taker].done_us, otherwise_us) {
-                    all[taker].takes.push(index);
-                } else if run.precedes(all[taker].done_us, fleeting_us) {
-                    all[taker].takes_in_the_end.push(index);
+            let acknowledged = edit.acks.first().filter(|_| is_one);
+            let later = || takers.sent_after(acknowledged.map_or(NEVER, |ack| ack.attempt.answered_us), run);
+            // Each with whether it takes the edit at once.
+            let plain = later().find(|&taker| self.is_made_beside(&all[taker], edit, Attempt::sees_replica));
+            let plain = plain.map(|taker| (taker, true));
+            // One that was not stale had seen the edit, unless something else had taken that already.
+            let fresh = later().find(|&taker| self.would_be_stale(&all[taker], edit, all, slot));
+            let fresh = fresh.and_then(|taker| {
+                let otherwise_us = first_taker_us(&|other| other != taker).min(self.bought_us(edit, slot));
+                let fleeting_us = first_taker_us(&|other| other != taker && !all[other].is_durable());
+                let stood = run.precedes(all[taker].done_us, otherwise_us);
+                if stood && !self.check_fresh(self.may_see(taker, index, all), &all[taker], edit, report) {
+                    return None;
                 }
-            }
-            for taker in higher {
-                if all[taker].follows(&all[index]) && all[index].counts_once {
-                    all[taker].takes.push(index);
-                }
-            }
+                run.precedes(all[taker].done_us, fleeting_us).then_some((taker, stood))
+            });
             all[index].safe_until_us = safe_until_us;
-            (all[index].may_return, all[index].is_safe_in_the_end) = (may_return, is_safe_in_the_end);
+            for (taker, at_once) in plain.into_iter().chain(fresh) {
+                match at_once && all[index].copies == 1 {
+                    true => all[taker].takes.push(index),
+                    false => all[taker].takes_in_the_end.push(index),
+                }
+            }
         }
+    }
+
+    /// No checkout that was sent before this can have taken the edit.
+    fn bought_us(&self, edit: &Edit, slot: &Slot) -> u64 {
+        self.checkouts.first_after(edit.sent_us, |_| slot.key.item.is_some())
+    }
+
+    fn check_fresh(&self, is_fresh: bool, taker: &Edit, standing: &Edit, report: &mut Report) -> bool {
+        report.demand(Promise::RemovalsHold, is_fresh, || {
+            let what = "an edit was not told `stale_token`, although its replica had an unseen one that changes its result";
+            (what, [standing, taker].map(|edit| edit.acks[0].attempt))
+        });
+        is_fresh
     }
 
     fn relate_amounts(&mut self, all: &[Edit], of_item: &[usize]) {
         for &index in of_item.iter().filter(|&&index| all[index].kind != Kind::Remove) {
             let (edit, none) = (&all[index], FixedBitSet::with_capacity(of_item.len()));
-            let mut outlook =
-                Outlook { may_see: none.clone(), sees: none.clone(), knew_gone: none.clone(), found: none };
-            for other in of_item.iter().filter(|&&other| other != index).map(|&other| &all[other]) {
-                if (edit.is_decrease() || other.is_decrease()) && self.may_see(edit, other) {
-                    outlook.may_see.insert(other.rank);
-                    outlook.sees.set(other.rank, edit.follows(other) || edit.is_made_beside(other, self.run));
-                }
+            let mut outlook = Outlook { may_see: none.clone(), sees: none };
+            // An increase is later than all that its replica had, whatever it has seen.
+            let manner = if edit.is_decrease() { Attempt::sees_replica } else { |_: &Attempt| true };
+            for &at in of_item.iter().filter(|&&at| all[at].is_decrease() != edit.is_decrease()) {
+                outlook.may_see.set(all[at].rank, edit.is_decrease() && self.may_see(index, at, all));
+                outlook.sees.set(all[at].rank, self.is_made_beside(edit, &all[at], manner));
             }
-            self.find(&mut outlook, index, all, of_item);
+            outlook.sees.extend(edit.names.iter().map(|&at| all[at].rank));
             self.outlooks[index] = Some(outlook.into());
         }
     }
 
-    /// Works out what a decrease surely found. Even an `only_seen` one heeds the removals that its replica has.
-    fn find(&self, outlook: &mut Outlook, index: usize, all: &[Edit], of_item: &[usize]) {
-        let decrease = &all[index];
-        if !decrease.is_decrease() {
-            return;
-        }
-        let may_have = |sides: &[&Side], sent_us| {
-            !self.run.precedes(decrease.done_us, sent_us) && !self.is_cut_off(decrease, sides, sent_us)
-        };
-        let takers = of_item.iter().map(|&at| &all[at]).filter(|edit| edit.kind != Kind::Amount);
-        let takers: Vec<_> =
-            takers.filter(|it| decrease.is_numbered_after(it) || may_have(&it.sides, it.sent_us)).collect();
-        outlook.found.clear();
-        for edit in outlook.sees.difference(&outlook.knew_gone).map(|rank| &all[of_item[rank]]) {
-            let may_know_of = |checkout: usize| {
-                let checkout = self.timeline.attempts[checkout];
-                may_have(&self.run.sides_of(checkout).collect::<Vec<_>>(), checkout.sent_us)
+    /// A decrease that saw no increase counts for nothing, so it is stale wherever the item shows.
+    fn check_idle_decreases(&self, all: &[Edit], slot: &Slot, report: &mut Report) {
+        for &index in slot.edits.iter().filter(|&&at| all[at].is_decrease()) {
+            let (decrease, mut others) = (&all[index], slot.edits.iter().map(|&at| &all[at]));
+            let mut may_see = self.outlooks[index].iter().flat_map(|it| it.may_see.ones());
+            let shows = |it: &&Edit| {
+                self.run.precedes(decrease.done_us, it.safe_until_us.min(self.bought_us(it, slot)))
+                    && self.would_be_stale(decrease, it, all, slot)
             };
-            let stood = edit.amount > 0
-                && !takers.iter().rev().any(|taker| taker.rank != edit.rank && self.may_see(taker, edit))
-                && self.checkouts.first_after(edit.sent_us, may_know_of) == NEVER;
-            outlook.found.set(edit.rank, stood);
+            if may_see.all(|rank| all[slot.edits[rank]].amount <= 0)
+                && let Some(standing) = others.find(shows)
+            {
+                self.check_fresh(false, decrease, standing, report);
+            }
         }
     }
+}
+
+/// Whether `taker` takes away the other edit if it has seen it.
+fn can_take(taker: &Edit, other: &Edit) -> bool {
+    taker.kind != Kind::Amount && other.kind != Kind::Remove && other.counts_once
 }
 
 /// The attempts that may have closed a round. One in doubt can do so only until that round is seen to be over.

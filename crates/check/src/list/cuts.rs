@@ -94,12 +94,13 @@ pub fn never_heard(
     for _ in 0..MOST_ANCESTORS {
         let Some(at) = unvisited.pop() else { return true };
         let (attempt, link) = (timeline.attempts[at], &timeline.links[at]);
-        let is_answered = attempt.answer.token().is_some();
+        let is_answered = attempt.token_given().is_some();
         if is_answered && run.precedes(attempt.answered_us, sent_us) {
             continue;
         }
         let is_across = side.others.contains(&attempt.route.region);
-        if !(is_answered && is_across && link.traced && run.precedes(attempt.answered_us, side.until_us)) {
+        let is_traced = link.traced && attempt.answered_token.is_empty();
+        if !(is_answered && is_across && is_traced && run.precedes(attempt.answered_us, side.until_us)) {
             return false;
         }
         unvisited.extend(&link.parents);

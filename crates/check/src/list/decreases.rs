@@ -1,8 +1,8 @@
-//! How much a decrease still takes from an item.
+//! How much the decreases of an item take from it.
 //!
-//! The guarantees say three things of it. A decrease dies with what it decreased. Changes add up, if any causal
-//! order of them stays at or above zero. And an increase is never swallowed by decreases that it came after.
-//! Each depends on what the edits had seen of each other, of which a history gives only bounds. So each rule is
+//! The guarantees say three things. A decrease counts only while some increase that it saw stands. Changes add up
+//! if the increases that the decreases saw can cover them. Beyond that a decrease may take a concurrent increase,
+//! and never a later one. A history gives only bounds on what the edits had seen of each other, so each rule is
 //! applied with whichever bound demands less.
 
 use fixedbitset::FixedBitSet;
@@ -19,87 +19,81 @@ pub enum Fate {
     Absent,
 }
 
-/// What is known of how the parts of one quantity came about. All is by their index.
+/// What is known of how the parts of one quantity came about.
 pub struct Ties {
-    /// For each part, the parts that it may have seen.
-    pub may_see: Vec<FixedBitSet>,
-    /// Those that it surely saw.
-    pub sees: Vec<FixedBitSet>,
-    /// The decreases that it may come after, also by way of other parts.
-    pub may_follow: Vec<FixedBitSet>,
     pub decreases: Vec<Decrease>,
 }
 
+/// A decrease and the increases around it, all by their index among the parts.
 pub struct Decrease {
     pub part: usize,
-    /// The most that it can have found of increases and sets, whether or not they are still there.
-    pub most_found: i64,
-    /// The parts that are in `most_found`, and that it goes on taking from if they are live.
-    pub rests_on: Vec<usize>,
-    /// The least that it had to take from, up to its own amount. The rest may have been an overdraft.
-    pub backed: i64,
-    /// An `only_seen` decrease makes no overdraft.
-    pub may_be_only_seen: bool,
-    pub is_only_seen: bool,
+    pub may_have_seen: FixedBitSet,
+    pub saw: FixedBitSet,
+    /// Those that surely came after it.
+    pub later: FixedBitSet,
+}
+
+/// An add, or what a set has above the next smaller one.
+struct Share {
+    amount: i64,
+    /// The add, or all the sets that are at least so large.
+    givers: FixedBitSet,
 }
 
 impl Ties {
     /// What each decrease takes if it is live. `None` if the item must show as more than `shown` whatever they take.
     pub fn worths(&self, parts: &[Part], fates: &[Fate], shown: i64) -> Option<Vec<(usize, Span)>> {
-        let mut worths: Vec<_> =
-            self.decreases.iter().map(|it| (it.part, self.worth(it, parts, fates))).collect();
-        let increases: Vec<_> = (0..parts.len()).filter(|&at| fates[at] == Fate::Adds).collect();
-        for &increase in &increases {
-            let is_later = |decrease| self.sees[increase][decrease] && !self.may_see[decrease][increase];
-            let others = worths.iter().filter(|&&(decrease, _)| !is_later(decrease));
-            if parts[increase].amount - others.map(|(_, (_, most))| most).sum::<i64>() > shown {
-                return None;
-            }
+        let may_count = |it: &Decrease| it.may_have_seen.ones().any(|at| fates[at] != Fate::Absent);
+        let most: Vec<_> =
+            self.decreases.iter().map(|it| if may_count(it) { -parts[it.part].amount } else { 0 }).collect();
+        if self.least_left(&shares(parts, |at| fates[at] != Fate::Absent), &most) > shown {
+            return None;
         }
-        if !self.surely_add_up(&increases, &worths, parts) {
-            // The quantity may have stopped at zero on the way. Only what came before a decrease is sure to feel it.
-            let mut left: Vec<_> = increases.iter().map(|&at| (at, parts[at].amount)).collect();
-            for (decrease, (least, _)) in &mut worths {
-                let mut taken = 0;
-                for (_, left) in left.iter_mut().filter(|(increase, _)| self.sees[*decrease][*increase]) {
-                    let share = (*least - taken).min(*left);
-                    (*left, taken) = (*left - share, taken + share);
-                }
-                *least = taken;
+        // However the decreases share out what they saw, they take at least that. The certain ones go first, and
+        // those that saw least, so that little is left over.
+        let mut shares = shares(parts, |at| matches!(fates[at], Fate::Adds | Fate::Outdone));
+        let mut decreases: Vec<_> = self.decreases.iter().zip(most).collect();
+        decreases.sort_by_cached_key(|(it, _)| (!parts[it.part].certain, it.saw.count_ones(..)));
+        let saw = |decrease: &Decrease, share: &Share| !decrease.saw.is_disjoint(&share.givers);
+        shares.sort_by_cached_key(|share| self.decreases.iter().filter(|it| saw(it, share)).count());
+        let worth = |(decrease, most): (&Decrease, i64)| {
+            let mut least = 0;
+            for share in shares.iter_mut().filter(|share| saw(decrease, share)) {
+                let taken = (most - least).min(share.amount);
+                (share.amount, least) = (share.amount - taken, least + taken);
             }
-        }
-        Some(worths)
-    }
-
-    fn worth(&self, decrease: &Decrease, parts: &[Part], fates: &[Fate]) -> Span {
-        let asked = -parts[decrease.part].amount;
-        let may_be_live = self.may_see[decrease.part].ones().filter(|&at| fates[at] != Fate::Absent);
-        let most_kept: i64 = may_be_live.map(|at| parts[at].amount).sum();
-        let live = decrease.rests_on.iter().filter(|&&at| matches!(fates[at], Fate::Adds | Fate::Outdone));
-        let most_gone = decrease.most_found - live.map(|&at| parts[at].amount).sum::<i64>();
-        let most = match decrease.is_only_seen {
-            true => asked.min(most_kept),
-            false => asked - (decrease.backed - most_kept).max(0),
+            (decrease.part, (least, most))
         };
-        let least = if decrease.may_be_only_seen { decrease.backed } else { asked } - most_gone;
-        (least.clamp(0, most), most)
+        Some(decreases.into_iter().map(worth).collect())
     }
 
-    /// Whether some order stays at or above zero, even if every increase has to wait for each decrease that it may
-    /// have seen. An order that suits the most that can have been seen also suits what really was.
-    fn surely_add_up(&self, increases: &[usize], worths: &[(usize, Span)], parts: &[Part]) -> bool {
-        let mut increases = increases.to_vec();
-        increases
-            .sort_by_cached_key(|&at| worths.iter().filter(|(other, _)| self.may_follow[at][*other]).count());
-        let (mut waiting, mut total) = (worths.to_vec(), 0);
-        for increase in increases {
-            let before = waiting.extract_if(.., |(decrease, _)| self.may_follow[increase][*decrease]);
-            total -= before.map(|(_, (_, most))| most).sum::<i64>();
-            if total < 0 {
-                return false;
-            }
-            total += parts[increase].amount;
+    /// Any group of shares keeps what exceeds the decreases that may take from it. This tries each share alone, and
+    /// together with all that fewer decreases can reach.
+    fn least_left(&self, shares: &[Share], most: &[i64]) -> i64 {
+        let takers = |share: &Share| -> FixedBitSet {
+            (0..most.len()).filter(|&at| !share.givers.is_subset(&self.decreases[at].later)).collect()
+        };
+        let taken_by = |takers: &FixedBitSet| takers.ones().map(|at| most[at]).sum::<i64>();
+        let mut shares: Vec<_> = shares.iter().map(|share| (share.amount, takers(share))).collect();
+        shares.sort_by_cached_key(|(_, takers)| taken_by(takers));
+        let (mut least, mut total, mut all_takers) = (0, 0, FixedBitSet::new());
+        for (amount, takers) in shares {
+            total += amount;
+            all_takers.union_with(&takers);
+            least = least.max(amount - taken_by(&takers)).max(total - taken_by(&all_takers));
         }
-        total >= waiting.iter().map(|(_, (_, most))| most).sum()
+        least
     }
+}
+
+fn shares(parts: &[Part], stands: impl Fn(usize) -> bool) -> Vec<Share> {
+    let (mut sets, adds): (Vec<_>, Vec<_>) =
+        (0..parts.len()).filter(|&at| stands(at)).partition(|&at| parts[at].is_set);
+    sets.sort_by_key(|&at| parts[at].amount);
+    let of_set = |nth: usize| Share {
+        amount: parts[sets[nth]].amount - sets[..nth].last().map_or(0, |&smaller| parts[smaller].amount),
+        givers: sets[nth..].iter().copied().collect(),
+    };
+    let of_add = |at: usize| Share { amount: parts[at].amount, givers: [at].into_iter().collect() };
+    (0..sets.len()).map(of_set).chain(adds.into_iter().map(of_add)).collect()
 }

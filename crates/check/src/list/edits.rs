@@ -1,8 +1,13 @@
-//! From attempts to edits: which attempts are one edit, and how many copies of it they may have left.
+//! From attempts to edits: which attempts are one request, and how many copies of it they may have left.
 //!
-//! An edit is named by its id, or else by its writer and number. A retry that reaches a replica which has
-//! acknowledged the edit is an echo and changes nothing. Any other may leave a copy of its own. The copies count
-//! as one, but each has seen other things, and a replica may hold one without the others.
+//! A request is named by its id, or else by its writer and number. A retry that reaches a replica which has
+//! acknowledged it is an echo and changes nothing. Any other may leave a copy of its own. The copies count
+//! as one, but a replica may hold one without the others.
+//!
+//! An [`Edit`] is what a request does to one quantity or one field. A batch has several, and so has the remove of an
+//! item with fields.
+
+use std::ops::Range;
 
 use foldhash::{HashMap, HashMapExt};
 use smallvec::SmallVec;
@@ -14,8 +19,6 @@ use crate::circumstances::{Circumstances, Custody, Side};
 use crate::history::{Answer, Attempt, Call, Numbered, Text};
 
 pub const NEVER: u64 = u64::MAX;
-/// An item with no more edits than this has had none of them summed into one.
-pub const FOLD_AFTER: usize = 32;
 /// How late a node is taken to act on a request that it never answered, when judging whether it
 /// still knew the id.
 const LINGER_US: u64 = 10_000_000;
@@ -24,55 +27,67 @@ const LINGER_US: u64 = 10_000_000;
 pub enum Kind {
     /// An add or a change.
     Amount,
+    /// A put too.
     Set,
+    /// An unset too.
     Remove,
+}
+
+/// An item's quantity, a field of an item, or a field of the list.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Key<'a> {
+    pub item: Option<&'a Text>,
+    pub field: Option<&'a Text>,
+}
+
+/// The edits of one key.
+pub struct Slot<'a> {
+    pub key: Key<'a>,
+    pub edits: Vec<usize>,
+    /// From then on it may have been summed, and met an edit from an old, empty or given-up disk.
+    pub may_miscount_from_us: u64,
 }
 
 #[derive(Clone)]
 pub struct Edit<'a> {
-    pub item: usize,
-    /// Its index among the item's edits.
+    pub slot: usize,
+    /// Its index among the slot's edits.
     pub rank: usize,
     pub kind: Kind,
+    /// 1 for a put.
     pub amount: i64,
+    pub text: Option<&'a Text>,
+    /// All the edits of its request, in their order. They arrive together.
+    pub parts: Range<usize>,
     /// Those that were not refused.
     pub attempts: SmallVec<[usize; 2]>,
+    /// Those of them that may have made a copy.
+    pub makers: SmallVec<[usize; 2]>,
     pub acks: Vec<Ack<'a>>,
     pub sent_us: u64,
     /// No copy was made after this.
     pub done_us: u64,
-    /// No copy saw an edit that was first sent after this, but for its writer's lower numbers.
+    /// No copy saw an edit that was first sent after this, but for those in its `after`.
     pub horizon_us: u64,
     /// The most copies that there may be.
     pub copies: u32,
-    /// False if a copy came after the name may have been forgotten, so that each is bought or removed by itself.
+    /// False if a copy may have come after its name was forgotten, so that each is bought or removed by itself.
     pub counts_once: bool,
     /// No disk that may have taken a copy was lost, so all copies meet in the end.
     pub copies_meet: bool,
+    /// All copies have seen the same.
+    pub copies_agree: bool,
     /// The sides of cuts that all its attempts were sent into.
     pub sides: Vec<&'a Side>,
-    pub may_be_only_seen: bool,
-    pub is_only_seen: bool,
-    /// Some copy was made by a node that may have been without the list.
-    pub may_lack_list: bool,
-    numbered: Option<&'a Numbered>,
-    /// Until when its name is remembered, and by when its last copy is taken to have been made.
-    named_until_us: u64,
-    acted_us: u64,
+    /// The slot's edits that every copy has seen by name, and so whichever copy of them has come.
+    pub names: Vec<usize>,
+    /// The slot's edits that have it in the `after` of some copy, or follow it in its batch.
+    pub namers: Vec<usize>,
     /// No answer before this can lack the edit because another edit took it away.
     pub safe_until_us: u64,
-    /// The same for the final reads, by when every late first copy has met its repeat.
-    pub is_safe_in_the_end: bool,
-    /// The first copy of a set or remove may take it, and give it back on meeting an `only_seen` repeat.
-    pub may_return: bool,
-    /// Of a set or remove: it has a copy with `only_seen`, and one without.
-    pub has_mixed_copies: bool,
-    /// Once its copies have met, it takes no edit that was first sent after this, but for its writer's lower numbers.
-    pub final_horizon_us: u64,
     /// Of a set or remove: edits that are gone wherever it has arrived.
     pub takes: Vec<usize>,
-    /// Those that are gone by the end. Something else may have taken them first at its replica, or it may have
-    /// seen another copy of them, and that need not have arrived with it.
+    /// Those that are gone by the end. It may have seen another copy of them, and that need not have arrived with it.
     pub takes_in_the_end: Vec<usize>,
 }
 
@@ -82,18 +97,16 @@ pub struct Ack<'a> {
     pub custody: Custody,
 }
 
-pub struct Item<'a> {
-    pub name: &'a Text,
-    pub edits: Vec<usize>,
-}
-
+#[derive(Default)]
 pub struct Edits<'a> {
     /// In the order of their first sending.
     pub all: Vec<Edit<'a>>,
-    pub items: Vec<Item<'a>>,
-    pub item_named: HashMap<&'a Text, usize>,
-    /// The edit that each attempt of the timeline belongs to.
-    pub of_attempt: Vec<Option<usize>>,
+    pub slots: Vec<Slot<'a>>,
+    pub slot_of: HashMap<Key<'a>, usize>,
+    /// The slots of each item's fields.
+    fields_of: HashMap<&'a Text, Vec<usize>>,
+    /// The edits that each attempt of the timeline asked for, unless it was refused.
+    pub of_attempt: Vec<Range<usize>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -112,64 +125,166 @@ impl<'a> Name<'a> {
     }
 }
 
+impl<'a> Key<'a> {
+    pub fn quantity(item: &'a Text) -> Self {
+        Self { item: Some(item), field: None }
+    }
+
+    fn of(part: &'a Call) -> Self {
+        match part {
+            Call::Put { item, field, .. } | Call::Unset { item, field } => {
+                Self { item: item.as_ref(), field: Some(field) }
+            }
+            _ => Self { item: part.item(), field: None },
+        }
+    }
+}
+
 impl<'a> Edits<'a> {
     pub fn collect(timeline: &Timeline<'a>, run: &'a Circumstances, report: &mut Report) -> Self {
         let attempts = &timeline.attempts;
         let may_count = |it: &Attempt| it.call.is_edit() && !it.answer.is_refusal() && is_valid(it);
         let mut sent: Vec<_> = (0..attempts.len()).filter(|&at| may_count(attempts[at])).collect();
+        let mut edits = Self { of_attempt: vec![0..0; attempts.len()], ..Self::default() };
+        sent.iter().flat_map(|&at| attempts[at].call.parts()).for_each(|part| edits.open_slot(Key::of(part)));
+
         let name = |at: usize| Name::of(attempts[at]);
         sent.sort_by_key(|&at| name(at));
-        let of_attempt = vec![None; attempts.len()];
-        let mut edits = Self { all: Vec::new(), items: Vec::new(), item_named: HashMap::new(), of_attempt };
+        let mut requests = Vec::new();
         for same_name in sent.chunk_by(|&a, &b| name(a).is_some() && name(a) == name(b)) {
             if same_name.iter().all(|&at| attempts[at].call == attempts[same_name[0]].call) {
-                edits.add(same_name, timeline, run);
+                let (request, forgotten) = Edit::of_request(same_name, timeline, run);
+                // A copy that came after the name was forgotten may count beside the others.
+                let extra = |_| Edit { acks: Vec::new(), ..request.clone() }.promising_nothing();
+                let extras: Vec<_> = (0..forgotten).map(extra).collect();
+                requests.extend([request].into_iter().chain(extras));
             } else {
                 // Different edits under one name may each count, or be taken for one another.
-                let from = edits.all.len();
-                same_name.chunks(1).for_each(|alone| edits.add(alone, timeline, run));
-                edits.all[from..].iter_mut().for_each(Edit::promise_nothing);
+                let alone = same_name.chunks(1).map(|alone| Edit::of_request(alone, timeline, run).0);
+                requests.extend(alone.map(Edit::promising_nothing));
             }
         }
-
-        edits.all.sort_by_key(|edit| edit.sent_us);
-        for (index, edit) in edits.all.iter_mut().enumerate() {
-            edit.rank = edits.items[edit.item].edits.len();
-            edits.items[edit.item].edits.push(index);
-            edit.attempts.iter().for_each(|&at| _ = edits.of_attempt[at].get_or_insert(index));
-            let lost = !edit.acks.is_empty() && edit.acks.iter().all(|ack| ack.custody.lost_for_good);
+        requests.sort_by_key(|request| request.sent_us);
+        for request in requests {
+            let lost = !request.acks.is_empty() && request.acks.iter().all(|ack| ack.custody.lost_for_good);
             report.coverage.edits_excused += u64::from(lost);
+            edits.add_parts(&request, &attempts[request.attempts[0]].call);
         }
+        edits.note_names(timeline);
+        edits.note_stragglers(timeline, run);
         edits
     }
 
-    fn add(&mut self, same_name: &[usize], timeline: &Timeline<'a>, run: &'a Circumstances) {
+    /// The slots that one part of a call is about, as far as any edit has reached them.
+    pub fn slots_of(&self, part: &'a Call) -> impl Iterator<Item = usize> {
+        let fields = if let Call::Remove { item } = part { self.fields_of.get(item) } else { None };
+        self.slot_of.get(&Key::of(part)).into_iter().chain(fields.into_iter().flatten()).copied()
+    }
+
+    /// A checkout leaves the list's own fields.
+    pub fn can_be_bought(&self, edit: usize) -> bool {
+        self.slots[self.all[edit].slot].key.item.is_some()
+    }
+
+    fn open_slot(&mut self, key: Key<'a>) {
+        self.slot_of.entry(key).or_insert_with(|| {
+            if let Key { item: Some(item), field: Some(_) } = key {
+                self.fields_of.entry(item).or_default().push(self.slots.len());
+            }
+            self.slots.push(Slot { key, edits: Vec::new(), may_miscount_from_us: NEVER });
+            self.slots.len() - 1
+        });
+    }
+
+    fn add_parts(&mut self, request: &Edit<'a>, call: &'a Call) {
+        let first = self.all.len();
+        for part in call.parts() {
+            let (kind, amount, text) = match part {
+                Call::Add { quantity: amount, .. } | Call::Change { by: amount, .. } => {
+                    (Kind::Amount, *amount, None)
+                }
+                Call::Set { quantity, .. } => (Kind::Set, *quantity, None),
+                Call::Put { text, .. } => (Kind::Set, 1, Some(text)),
+                _ => (Kind::Remove, 0, None),
+            };
+            for slot in self.slots_of(part).collect::<SmallVec<[_; 2]>>() {
+                let rank = self.slots[slot].edits.len();
+                self.slots[slot].edits.push(self.all.len());
+                self.all.push(Edit { slot, rank, kind, amount, text, ..request.clone() });
+            }
+        }
+        let parts = first..self.all.len();
+        self.all[first..].iter_mut().for_each(|edit| edit.parts = parts.clone());
+        for &at in &request.attempts {
+            if self.of_attempt[at].is_empty() {
+                self.of_attempt[at] = parts.clone();
+            }
+        }
+    }
+
+    /// An edit names those in its `after`, the earlier parts of its batch, and the one whose answer gave its token.
+    fn note_names(&mut self, timeline: &Timeline) {
+        let mut by_id = HashMap::<&str, Vec<usize>>::new();
+        if timeline.attempts.iter().any(|attempt| !attempt.after.is_empty()) {
+            for (index, edit) in self.all.iter().enumerate() {
+                by_id.entry(&timeline.attempts[edit.attempts[0]].id).or_default().push(index);
+            }
+        }
+        for index in 0..self.all.len() {
+            let edit = &self.all[index];
+            let is_other = |at: &usize| self.all[*at].slot == edit.slot && !edit.parts.contains(at);
+            let after = |maker: usize| {
+                let ids = timeline.attempts[maker].after.iter();
+                ids.filter_map(|id| by_id.get(id.as_str())).flatten().copied().filter(is_other)
+            };
+            let named = |maker: usize| {
+                let giver = match timeline.links[maker].parents[..] {
+                    [giver] if !timeline.attempts[maker].route.through_library => {
+                        self.of_attempt[giver].clone()
+                    }
+                    _ => 0..0,
+                };
+                after(maker).chain(giver.filter(is_other))
+            };
+            let earlier_parts = (edit.parts.start..index).filter(|&at| self.all[at].slot == edit.slot);
+            let by_all = |at: &usize| edit.makers[1..].iter().all(|&maker| named(maker).any(|it| it == *at));
+            let names = named(edit.makers[0]).filter(by_all).chain(earlier_parts.clone());
+            let names = names.filter(|_| edit.is_genuine()).collect();
+            let may_name: Vec<_> = edit.makers.iter().copied().flat_map(after).chain(earlier_parts).collect();
+            self.all[index].names = names;
+            may_name.into_iter().for_each(|named| self.all[named].namers.push(index));
+        }
+    }
+
+    fn note_stragglers(&mut self, timeline: &Timeline, run: &Circumstances) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.key.field.is_none()) {
+            let edits = || slot.edits.iter().map(|&at| &self.all[at]);
+            let straggles = |it: &&Edit| it.makers.iter().any(|&at| run.may_straggle(timeline.attempts[at]));
+            if let Some(one_too_many) =
+                edits().filter(|it| it.kind != Kind::Remove).nth(run.max_standing_edits)
+                && let Some(straggler) = edits().find(straggles)
+            {
+                slot.may_miscount_from_us = one_too_many.sent_us.max(straggler.sent_us);
+            }
+        }
+    }
+}
+
+impl<'a> Edit<'a> {
+    /// What all parts of a request have in common, and how many of its copies may count a second time.
+    fn of_request(same_name: &[usize], timeline: &Timeline<'a>, run: &'a Circumstances) -> (Self, u32) {
         let tries = || same_name.iter().map(|&at| timeline.attempts[at]);
         let first = timeline.attempts[same_name[0]];
-        let (name, kind, amount) = match &first.call {
-            Call::Add { item, quantity: amount } | Call::Change { item, by: amount } => {
-                (item, Kind::Amount, *amount)
-            }
-            Call::Set { item, quantity } => (item, Kind::Set, *quantity),
-            Call::Remove { item } => (item, Kind::Remove, 0),
-            _ => return,
-        };
-        let item = *self.item_named.entry(name).or_insert_with(|| {
-            self.items.push(Item { name, edits: Vec::new() });
-            self.items.len() - 1
-        });
         let sent_us = tries().map(|attempt| attempt.sent_us).min().unwrap_or(first.sent_us);
-        let memory_us = if first.id.is_empty() && first.numbered.is_some() {
-            run.number_memory_us
-        } else {
-            run.edit_memory_us
-        };
-        let mut edit = Edit {
-            item,
+        let mut edit = Self {
+            slot: 0,
             rank: 0,
-            kind,
-            amount,
+            kind: Kind::Remove,
+            amount: 0,
+            text: None,
+            parts: 0..0,
             attempts: same_name.into(),
+            makers: SmallVec::new(),
             acks: Vec::new(),
             sent_us,
             done_us: 0,
@@ -177,95 +292,65 @@ impl<'a> Edits<'a> {
             copies: 0,
             counts_once: true,
             copies_meet: tries().all(|attempt| run.keeps_disk(attempt)),
+            copies_agree: tries()
+                .all(|it| !it.may_see_replica() && (&it.token, &it.after) == (&first.token, &Vec::new())),
             sides: run.sides_of(first).filter(|side| tries().all(|it| run.is_sent_into(it, side))).collect(),
-            may_be_only_seen: false,
-            is_only_seen: true,
-            may_lack_list: false,
-            numbered: first.numbered.as_ref().filter(|_| tries().all(|it| it.numbered == first.numbered)),
-            named_until_us: sent_us.saturating_add(memory_us),
-            acted_us: 0,
+            names: Vec::new(),
+            namers: Vec::new(),
             safe_until_us: NEVER,
-            is_safe_in_the_end: false,
-            may_return: false,
-            has_mixed_copies: false,
-            final_horizon_us: NEVER,
             takes: Vec::new(),
             takes_in_the_end: Vec::new(),
         };
+        let memory_us = if first.numbered.is_some() { run.number_memory_us } else { run.edit_memory_us };
+        let is_forgotten = |us: u64| run.is_aged(run.born_us(first, sent_us), us, memory_us);
         let mut forgotten = 0;
         for &at in same_name {
             let attempt = timeline.attempts[at];
             let acknowledged = matches!(attempt.answer, Answer::Edited { .. });
             let acted_us =
                 if acknowledged { attempt.answered_us } else { attempt.sent_us.saturating_add(LINGER_US) };
-            let name_is_known = run.latest(acted_us).saturating_sub(sent_us) < memory_us;
-            let echoes = |ack: &Ack| {
-                ack.was_held_for(attempt, acted_us, run)
-                    && (acknowledged || run.precedes(ack.attempt.answered_us, attempt.sent_us))
-            };
-            if !(name_is_known && edit.acks.iter().any(echoes)) {
-                edit.add_copy(at, timeline, run);
-                edit.acted_us = edit.acted_us.max(run.latest(acted_us));
-                forgotten += u32::from(!name_is_known);
-            } else if !edit.acks.iter().any(|ack| run.precedes(ack.attempt.answered_us, attempt.sent_us)) {
-                // There is one copy, but a repeat that was sent before any answer may have been the one to make it.
-                edit.may_be_only_seen |= edit.takes_only_seen(attempt);
+            // An id that is forgotten is refused. A number has no date to refuse it by.
+            let is_new_again = first.id.is_empty() && is_forgotten(acted_us);
+            let is_before = |ack: &Ack| run.precedes(ack.attempt.answered_us, attempt.sent_us);
+            let echoes = |ack: &Ack| ack.was_held_for(attempt, acted_us, run) && !is_new_again;
+            if !edit.acks.iter().any(|ack| echoes(ack) && is_before(ack)) {
+                // Of two attempts that overlap at one replica, either may have made the one copy.
+                edit.copies += u32::from(!(acknowledged && edit.acks.iter().any(echoes)));
+                edit.add_maker(at, timeline);
+                let returns_late = run.was_given_up(attempt) && is_forgotten(timeline.end_us());
+                forgotten += u32::from(is_new_again || returns_late);
             }
             if acknowledged {
-                edit.acks.push(Ack { attempt, custody: run.custody(attempt) });
+                // A node that recognises a removal or a decrease in its own, newer token keeps no copy, which would see too much.
+                let may_be_in_token = attempt.call.takes_away()
+                    && attempt.answered_token.is_empty()
+                    && tries().any(|it| it.token != attempt.token)
+                    && !run.precedes(timeline.token_given_us(at), sent_us);
+                let custody = match may_be_in_token {
+                    true => Custody { sure_until_us: 0, lost_for_good: !edit.copies_meet },
+                    false => run.custody(attempt),
+                };
+                edit.acks.push(Ack { attempt, custody });
             }
         }
         let forgotten = forgotten.min(edit.copies - 1);
         edit.copies += u32::from(first.route.through_library);
         edit.counts_once = forgotten == 0;
-        if kind == Kind::Set && !edit.counts_once {
-            edit.safe_until_us = 0;
-        }
-        let plain = tries().filter(|attempt| !attempt.only_seen).count();
-        edit.has_mixed_copies =
-            kind != Kind::Amount && edit.copies > 1 && (1..same_name.len()).contains(&plain);
-        if edit.has_mixed_copies && plain == 1 && edit.counts_once && edit.copies_meet {
-            // A later repeat may have a later token.
-            let repeats = || tries().filter(|attempt| attempt.only_seen);
-            let answered =
-                edit.acks.iter().filter(|ack| ack.attempt.only_seen).map(|ack| ack.attempt.answered_us);
-            let last_sent_us = repeats().map(|attempt| attempt.sent_us).max().unwrap_or(0);
-            edit.final_horizon_us = answered.min().unwrap_or(NEVER).max(last_sent_us);
-        }
-        // A copy that came after the name was forgotten may count beside the others.
-        let at = self.all.len();
-        self.all.push(edit);
-        for _ in 0..if kind == Kind::Amount { forgotten } else { 0 } {
-            let mut extra = Edit { acks: Vec::new(), ..self.all[at].clone() };
-            extra.promise_nothing();
-            self.all.push(extra);
-        }
+        (edit, forgotten)
     }
-}
 
-impl Edit<'_> {
-    fn add_copy(&mut self, at: usize, timeline: &Timeline, run: &Circumstances) {
-        let (attempt, link) = (timeline.attempts[at], &timeline.links[at]);
+    fn add_maker(&mut self, at: usize, timeline: &Timeline) {
+        let attempt = timeline.attempts[at];
         let done_us = if attempt.answer.token().is_some() { attempt.answered_us } else { NEVER };
-        let only_seen = self.takes_only_seen(attempt);
-        // A token covers nothing that was sent after it was given.
-        let given_us = link.parents.iter().map(|&parent| timeline.attempts[parent].answered_us).max();
-        let horizon_us = if only_seen && link.traced { given_us.unwrap_or(0) } else { done_us };
-        self.copies += 1;
+        let horizon_us = if attempt.may_see_replica() { NEVER } else { timeline.token_given_us(at) };
+        self.makers.push(at);
         self.done_us = self.done_us.max(done_us);
-        self.horizon_us = self.horizon_us.max(horizon_us);
-        self.may_be_only_seen |= only_seen || attempt.route.through_library;
-        self.is_only_seen &= only_seen;
-        self.may_lack_list |= run.may_lack_list(attempt);
+        self.horizon_us = self.horizon_us.max(horizon_us.min(done_us));
     }
 
-    fn takes_only_seen(&self, attempt: &Attempt) -> bool {
-        attempt.only_seen && (self.kind != Kind::Amount || self.amount < 0)
-    }
-
-    fn promise_nothing(&mut self) {
-        (self.copies, self.counts_once, self.copies_meet) = (u32::MAX, false, false);
-        (self.safe_until_us, self.named_until_us, self.final_horizon_us) = (0, 0, NEVER);
+    fn promising_nothing(self) -> Self {
+        let copies = u32::MAX;
+        Self { copies, counts_once: false, copies_meet: false, copies_agree: false, safe_until_us: 0, ..self }
     }
 
     /// Whether it is certain to do what it says. One that shares its name with another edit is not.
@@ -283,34 +368,16 @@ impl Edit<'_> {
     }
 
     /// The acknowledgement of an edit that can only have been made there.
-    pub fn only_ack(&self) -> Option<&Ack<'_>> {
+    pub fn only_ack(&self) -> Option<&Ack<'a>> {
         self.acks.first().filter(|_| self.copies == 1)
     }
 
-    /// Whether its writer gave it a higher number than the other.
-    pub fn is_numbered_after(&self, other: &Self) -> bool {
-        let both = self.numbered.zip(other.numbered);
-        both.is_some_and(|(ours, theirs)| ours.number > theirs.number && ours.writer == theirs.writer)
-    }
-
-    /// The same, and the store must still have known both numbers when the later of the two came.
-    pub fn follows(&self, other: &Self) -> bool {
-        self.is_numbered_after(other)
-            && self.acted_us < other.named_until_us
-            && other.acted_us < self.named_until_us
-    }
-
-    /// Whether its one copy was made by a replica that had acknowledged the other edit, and went by what it had.
-    pub fn is_made_beside(&self, other: &Self, run: &Circumstances) -> bool {
-        let Some(Ack { attempt: ours, .. }) = self.only_ack() else { return false };
-        let had = |ack: &Ack| {
-            run.precedes(ack.attempt.answered_us, ours.sent_us)
-                && ack.was_held_for(ours, ours.answered_us, run)
-        };
-        !self.may_be_only_seen
-            && !self.may_lack_list
-            && !other.is_numbered_after(self)
-            && other.acks.iter().any(had)
+    /// Whether a replica had acknowledged it before `attempt` was sent there, and kept it until the answer.
+    pub fn was_held_for(&self, attempt: &Attempt, run: &Circumstances) -> bool {
+        self.acks.iter().any(|ack| {
+            run.precedes(ack.attempt.answered_us, attempt.sent_us)
+                && ack.was_held_for(attempt, attempt.answered_us, run)
+        })
     }
 }
 

@@ -24,11 +24,8 @@ pub fn check(timeline: &Timeline, run: &Circumstances, report: &mut Report) {
     let is_first_hand = |read: &Attempt| read.is_final || !read.route.passed_on;
     let nodes: HashSet<_> =
         reads().filter(|(read, _)| is_first_hand(read)).map(|(read, _)| &read.route.node).collect();
-    let may_empty = |it: &&&Attempt| match it.call {
-        Call::Change { by, .. } => by < 0,
-        Call::Remove { .. } => true,
-        _ => false,
-    };
+    let lowers = |part: &Call| matches!(part, Call::Change { by: ..0, .. } | Call::Remove { .. });
+    let may_empty = |it: &&&Attempt| it.call.parts().iter().any(lowers);
     let emptied_us =
         timeline.attempts.iter().filter(may_empty).map(|it| it.sent_us).min().unwrap_or(u64::MAX);
 

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use fixedbitset::FixedBitSet;
 use trellis_api::ErrorCode;
 
-use super::edits::{Edits, FOLD_AFTER};
+use super::edits::{Edits, Kind};
+use super::staleness::Refused;
 use super::steps::{Step, Steps};
 use super::timeline::Timeline;
 use super::view::{Contents, Judge, Sight, Sources};
@@ -76,11 +77,11 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
     visits.sort_by_key(|&(position, _)| position);
 
     let parents = |visit: &Visit| -> smallvec::SmallVec<[usize; 4]> {
-        visit.senders().iter().flat_map(|&sender| timeline.links[sender].parents.iter().copied()).collect()
+        visit.senders().iter().flat_map(|&sender| timeline.links[sender].givers()).collect()
     };
     let mut walk = Walk {
         timeline,
-        judge: Judge::new(timeline, Edits::collect(timeline, run, report), run),
+        judge: Judge::new(timeline, Edits::collect(timeline, run, report), run, report),
         covered: vec![None; timeline.attempts.len()],
         uses_left: vec![0; timeline.attempts.len()],
         shown_first_hand: BTreeMap::new(),
@@ -127,8 +128,8 @@ impl<'a> Walk<'a> {
             };
         let list = first_hand.and_then(Answer::list).filter(|list| list.position == step.outcome.position);
         let contents = match (&step.outcome.receipt, list, step.call, step.outcome.verdict) {
-            (Some(receipt), ..) => Contents::Receipt(&receipt.items),
-            (None, Some(list), ..) => Contents::List(&list.items),
+            (Some(receipt), ..) => Contents::Receipt(receipt),
+            (None, Some(list), ..) => Contents::List(list),
             (None, None, Call::Claim { item, .. }, Verdict::Won) => {
                 Contents::Item(item, step.outcome.quantity)
             }
@@ -154,30 +155,57 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// Only edits that have been summed can make a token too old, and it takes many for that.
-    fn check_edits_since(&self, index: usize, past: &Knowledge, report: &mut Report) {
-        let (attempt, edits) = (self.timeline.attempts[index], &self.judge.edits);
-        let Some(&item) = attempt.call.item().and_then(|name| edits.item_named.get(name)) else {
-            let what = "`token_too_old`, but the item has had no edits";
-            return report.violated(Promise::ErrorsJustified, what, [attempt.clone()]);
+    /// Judges `stale_token` or `token_too_old`, and adds to `past` what a fresh token covers.
+    fn check_refusal(&self, index: usize, code: ErrorCode, past: &mut Knowledge, report: &mut Report) {
+        let attempt = self.timeline.attempts[index];
+        let refused = Refused { attempt, past, edits: &self.judge.edits, run: self.judge.run };
+        let (is_justified, why_not) = match code {
+            ErrorCode::StaleToken => (refused.may_be_stale(), "covers all that could change the result"),
+            _ => (refused.may_be_too_old(), "lacks too few edits for any to have been summed"),
         };
-        // A library sends an older token than its session's.
-        let is_known = |at: usize| past.arrived[at] && !attempt.route.through_library;
-        let in_time = |&&at: &&usize| !self.judge.run.precedes(attempt.answered_us, edits.all[at].sent_us);
-        let copies = |&at: &usize| edits.all[at].attempts.len() - usize::from(is_known(at));
-        let since: usize = edits.items[item].edits.iter().filter(in_time).map(copies).sum();
-        report.demand(Promise::ErrorsJustified, since > FOLD_AFTER, || {
-            (format!("`token_too_old`, but the item has had at most {since} edits since"), [attempt])
+        report.demand(Promise::ErrorsJustified, is_justified, || {
+            let givers = self.timeline.links[index].parents.iter().map(|&at| self.timeline.attempts[at]);
+            (format!("`{}`, but the token {why_not}", code.name()), givers.take(3).chain([attempt]))
         });
+        let held = refused.held();
+        past.arrived.extend(held);
+    }
+
+    /// The answer to an edit with `answered` covers what those tokens do, but for the session's own edits that have
+    /// yet to reach this replica, and what they took away. A new copy may also escape what had taken the old one.
+    fn carry_over(&self, index: usize, past: &mut Knowledge) {
+        let (resent, edits) = (self.timeline.attempts[index], &self.judge.edits);
+        self.timeline.links[index]
+            .carried
+            .iter()
+            .flat_map(|&at| &self.covered[at])
+            .for_each(|it| past.join(it));
+        let mut slots = FixedBitSet::with_capacity(edits.slots.len());
+        for own in self.timeline.ancestors(index).flat_map(|at| edits.of_attempt[at].clone()) {
+            let edit = &edits.all[own];
+            if !edits.of_attempt[index].contains(&own) && !edit.was_held_for(resent, self.judge.run) {
+                past.arrived.remove(own);
+                slots.extend((edit.kind != Kind::Amount).then_some(edit.slot));
+            }
+            if edit.copies > 1 {
+                past.gone.remove(own);
+            }
+        }
+        slots.ones().flat_map(|slot| &edits.slots[slot].edits).for_each(|&edit| past.gone.remove(edit));
     }
 
     fn visit_attempt(&mut self, index: usize, position: u64, report: &mut Report) {
         let attempt = self.timeline.attempts[index];
-        let mut past = self.past_of(index);
-        if let Some(edit) = self.judge.edits.of_attempt[index] {
-            self.judge.make(edit, &mut past);
-        } else if attempt.answer == Answer::Error(Code(ErrorCode::TokenTooOld)) {
-            self.check_edits_since(index, &past, report);
+        let (mut past, edits) = (self.past_of(index), self.judge.edits.of_attempt[index].clone());
+        if !edits.is_empty() {
+            edits.for_each(|edit| self.judge.make(edit, index, &mut past));
+            if !attempt.answered_token.is_empty() {
+                self.carry_over(index, &mut past);
+            }
+        } else if let Answer::Error(Code(code @ (ErrorCode::StaleToken | ErrorCode::TokenTooOld))) =
+            attempt.answer
+        {
+            self.check_refusal(index, code, &mut past, report);
         } else if let Some(shown) = self.shown_first_hand.remove(&index) {
             past.join(&shown);
         } else if let Some(list) = attempt.answer.list().filter(|list| list.position == position) {
@@ -195,7 +223,7 @@ impl<'a> Walk<'a> {
                 round: list.round,
                 is_ordered: attempt.call == Call::OrderedRead,
                 sources,
-                contents: Contents::List(&list.items),
+                contents: Contents::List(list),
             };
             // A repeated ordered operation shows some agreed list, whatever its token covers.
             let nothing = attempt.call.is_ordered().then(|| self.nothing());

@@ -118,7 +118,10 @@ fn check_list_after(step: &Step, timeline: &Timeline, report: &mut Report) {
     let agrees = match (step.call, step.outcome.verdict) {
         (Call::Claim { item, .. }, Verdict::Won) => list.items.get(item) == step.outcome.quantity.as_ref(),
         (Call::Claim { item, .. }, Verdict::Absent) => !list.items.contains_key(item),
-        (Call::Checkout { .. }, Verdict::Won) => list.items.is_empty(),
+        (Call::Checkout { .. }, Verdict::Won) => {
+            let keeps_fields = step.outcome.receipt.as_ref().is_none_or(|it| it.fields == list.fields);
+            list.items.is_empty() && list.item_fields.is_empty() && keeps_fields
+        }
         _ => true,
     };
     report.demand(Promise::OneWinner, agrees && list.position == step.outcome.position, || {

@@ -13,6 +13,8 @@ mod knowledge;
 mod ledger;
 mod order;
 mod quantity;
+mod refusals;
+mod staleness;
 mod steps;
 mod timeline;
 mod view;

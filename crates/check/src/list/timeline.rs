@@ -3,6 +3,8 @@
 //! Tokens are opaque, but a token covers the answer that gave it, and that answer covers the token
 //! sent for it. So the answers behind an attempt's tokens, its parents, lead to all of its past.
 
+use std::collections::BTreeSet;
+
 use foldhash::{HashMap, HashMapExt};
 use smallvec::SmallVec;
 
@@ -16,12 +18,20 @@ pub struct Timeline<'a> {
 
 pub struct Link {
     pub parents: SmallVec<[usize; 2]>,
+    /// The same for the tokens in an edit's `answered`, which bear only on the token of its answer.
+    pub carried: SmallVec<[usize; 2]>,
     /// Every token that was sent came from a recorded answer.
     pub traced: bool,
     /// The furthest position that the tokens sent cover.
     pub floor: Reach,
     /// The furthest position that the answer's token covers.
     pub reach: Reach,
+}
+
+impl Link {
+    pub fn givers(&self) -> impl Iterator<Item = usize> {
+        self.parents.iter().chain(&self.carried).copied()
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,13 +53,17 @@ impl<'a> Timeline<'a> {
             let giver = |token| own_givers.get(&(session, token)).or_else(|| givers.get(token)).copied();
             let tokens = || attempt.token.split(',').filter(|_| !attempt.token.is_empty());
             let parents: SmallVec<[usize; 2]> = tokens().filter_map(giver).collect();
-            let floor = parents.iter().map(|&parent| links[parent].reach).max().unwrap_or_default();
+            let carried: SmallVec<_> =
+                attempt.answered_token.split_terminator(',').filter_map(giver).collect();
+            let furthest =
+                |givers: &[usize]| givers.iter().map(|&at| links[at].reach).max().unwrap_or_default();
+            let floor = furthest(&parents);
             let reach = match position_shown(attempt) {
                 Some(position) if position > floor.position => Reach { position, witness: index },
-                _ => floor,
+                _ => floor.max(furthest(&carried)),
             };
-            links.push(Link { traced: parents.len() == tokens().count(), parents, floor, reach });
-            if let Some(token) = attempt.answer.token() {
+            links.push(Link { traced: parents.len() == tokens().count(), parents, carried, floor, reach });
+            if let Some(token) = attempt.token_given() {
                 own_givers.insert((session, token.as_str()), index);
                 givers.insert(token.as_str(), index);
             }
@@ -61,19 +75,25 @@ impl<'a> Timeline<'a> {
         self.attempts.iter().copied().enumerate()
     }
 
-    /// The latest attempt of this kind in the past of the one at `index`.
-    pub fn ancestor(&self, index: usize, wanted: impl Fn(&Attempt) -> bool) -> Option<usize> {
-        let mut in_past = vec![false; index + 1];
-        in_past[index] = true;
-        for at in (0..=index).rev() {
-            if in_past[at] {
-                if at != index && wanted(self.attempts[at]) {
-                    return Some(at);
-                }
-                self.links[at].parents.iter().for_each(|&parent| in_past[parent] = true);
-            }
-        }
-        None
+    pub fn end_us(&self) -> u64 {
+        self.attempts.last().map_or(0, |last| ended_us(last))
+    }
+
+    /// The tokens of the attempt at `index` cover nothing that was sent after this.
+    pub fn token_given_us(&self, index: usize) -> u64 {
+        let link = &self.links[index];
+        let given_us = link.parents.iter().map(|&parent| self.attempts[parent].answered_us).max();
+        if link.traced { given_us.unwrap_or(0) } else { self.attempts[index].sent_us }
+    }
+
+    /// The attempts in the past of the one at `index`, latest first.
+    pub fn ancestors(&self, index: usize) -> impl Iterator<Item = usize> {
+        let mut unvisited = BTreeSet::from_iter(self.links[index].givers());
+        std::iter::from_fn(move || {
+            let at = unvisited.pop_last()?;
+            unvisited.extend(self.links[at].givers());
+            Some(at)
+        })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Judges the items of one answer.
+//! Judges the items and fields of one answer.
 //!
 //! For that answer, each edit is one of three things. It is *gone* if the session or the agreed
 //! state knows so, or a set or remove that takes it has surely arrived. It is *certain* to count if
@@ -9,15 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
 
-use super::blame::blame;
+use super::blame::{blame, blame_field};
 use super::causality::Causality;
-use super::decreases::Ties;
-use super::edits::{Ack, Edit, Edits, Kind};
+use super::edits::{Ack, Edit, Edits, Key, Kind};
 use super::knowledge::Knowledge;
 use super::quantity::{Part, Role, explain};
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
-use crate::history::{Attempt, Text};
+use crate::history::{Attempt, List, Receipt, Text};
 use crate::{Promise, Report};
 
 /// One wrong answer makes many more look wrong, so a list's items are judged only this far.
@@ -48,8 +47,36 @@ pub enum Sources<'a> {
 pub enum Contents<'a> {
     Nothing,
     Item(&'a Text, Option<i64>),
-    List(&'a BTreeMap<Text, i64>),
-    Receipt(&'a BTreeMap<Text, i64>),
+    List(&'a List),
+    Receipt(&'a Receipt),
+}
+
+/// What shows under one key: a quantity, a text or neither.
+#[derive(Clone, Copy, Default)]
+struct Value<'a> {
+    quantity: Option<i64>,
+    text: Option<&'a Text>,
+}
+
+impl<'a> Contents<'a> {
+    fn values(self) -> Vec<(Key<'a>, Value<'a>)> {
+        let of_item = |item, quantity| (Key::quantity(item), Value { quantity: Some(quantity), text: None });
+        match self {
+            Self::Nothing | Self::Item(_, None) => Vec::new(),
+            Self::Item(item, Some(quantity)) => vec![of_item(item, quantity)],
+            Self::List(List { items, fields, item_fields, .. })
+            | Self::Receipt(Receipt { items, fields, item_fields, .. }) => {
+                let owners =
+                    item_fields.iter().map(|(item, fields)| (Some(item), fields)).chain([(None, fields)]);
+                let texts = owners.flat_map(|(item, fields)| {
+                    fields.iter().map(move |(field, text)| {
+                        (Key { item, field: Some(field) }, Value { quantity: None, text: Some(text) })
+                    })
+                });
+                items.iter().map(|(item, &quantity)| of_item(item, quantity)).chain(texts).collect()
+            }
+        }
+    }
 }
 
 /// What a sight turned out to hold.
@@ -87,11 +114,16 @@ pub struct Witnesses {
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(timeline: &'a Timeline<'a>, mut edits: Edits<'a>, run: &'a Circumstances) -> Self {
+    pub fn new(
+        timeline: &'a Timeline<'a>,
+        mut edits: Edits<'a>,
+        run: &'a Circumstances,
+        report: &mut Report,
+    ) -> Self {
         let count = edits.all.len();
         Self {
             timeline,
-            causality: Causality::new(&mut edits, timeline, run),
+            causality: Causality::new(&mut edits, timeline, run, report),
             edits,
             run,
             agreed: Knowledge::none(count),
@@ -106,8 +138,8 @@ impl<'a> Judge<'a> {
     }
 
     /// Takes note of what a session knew when it sent an edit, and adds the edit to that.
-    pub fn make(&mut self, edit: usize, past: &mut Knowledge) {
-        if let Some(taken) = self.causality.learn_past(edit, past, &mut self.edits) {
+    pub fn make(&mut self, edit: usize, attempt: usize, past: &mut Knowledge) {
+        if let Some(taken) = self.causality.learn_past(edit, attempt, past, &mut self.edits) {
             self.takes_known.insert(edit);
             past.gone.extend(taken.into_iter().chain(self.edits.all[edit].takes.iter().copied()));
         }
@@ -141,11 +173,21 @@ impl<'a> Judge<'a> {
         }
         let mut seen = Seen { state: self.agreed.clone(), shown: Vec::new() };
         seen.state.join(past);
-        let open = self.take_in(sight, sent, &mut seen.state);
-        if self.violations < MOST_VIOLATIONS {
-            self.judge_items(sight, past, open, &mut seen, report);
+        let violations = self.violations;
+        loop {
+            let open = self.take_in(sight, sent, &mut seen.state);
+            seen.shown.clear();
+            if self.violations < MOST_VIOLATIONS {
+                self.judge_slots(sight, past, open, &mut seen, report);
+            }
+            // Where one part of a request shows, the same answer is held to all the others.
+            let parts = seen.shown.iter().flat_map(|&edit| self.edits.all[edit].parts.clone());
+            let implied: Vec<_> = parts.filter(|&part| !seen.state.arrived[part]).collect();
+            if implied.is_empty() || self.violations > violations {
+                return seen;
+            }
+            seen.state.arrived.extend(implied);
         }
-        seen
     }
 
     /// Makes what a step saw part of the agreed state.
@@ -158,7 +200,7 @@ impl<'a> Judge<'a> {
         }
         self.agreed.clone_from(&seen.state);
         if let Contents::Receipt(_) = sight.contents {
-            for &index in &seen.shown {
+            for &index in seen.shown.iter().filter(|&&index| self.edits.can_be_bought(index)) {
                 let witnesses = &mut self.witnesses[index];
                 witnesses.bought = Some(sight.answer);
                 witnesses.times_bought += 1;
@@ -172,10 +214,10 @@ impl<'a> Judge<'a> {
     fn close_round(&mut self, next: u64, witness: usize) {
         self.round = next;
         let emptied: Vec<_> = self.agreed.arrived.difference(&self.agreed.gone).collect();
-        for index in emptied {
+        for index in emptied.into_iter().filter(|&index| self.edits.can_be_bought(index)) {
             self.maybe_bought.insert(index);
             let edit = &self.edits.all[index];
-            if edit.counts_once && edit.kind != Kind::Remove && !edit.may_return {
+            if edit.counts_once && edit.kind != Kind::Remove {
                 self.agreed.gone.insert(index);
                 self.witnesses[index].gone = Some(witness);
             }
@@ -240,7 +282,7 @@ impl<'a> Judge<'a> {
         }
     }
 
-    fn judge_items(
+    fn judge_slots(
         &mut self,
         sight: &Sight,
         past: &Knowledge,
@@ -248,52 +290,48 @@ impl<'a> Judge<'a> {
         seen: &mut Seen,
         report: &mut Report,
     ) {
-        let (shown, only): (Vec<(&Text, i64)>, _) = match sight.contents {
-            Contents::Nothing => return,
-            Contents::Item(name, quantity) => {
-                (quantity.map(|it| (name, it)).into_iter().collect(), Some(name))
-            }
-            Contents::List(items) | Contents::Receipt(items) => {
-                (items.iter().map(|(name, quantity)| (name, *quantity)).collect(), None)
-            }
-        };
         let mut questions = BTreeMap::new();
-        for (name, quantity) in shown {
-            match self.edits.item_named.get(name) {
-                Some(&item) => _ = questions.insert(item, Some(quantity)),
-                None => self.reject(sight, past, name, Some(quantity), &[], report),
+        for (key, value) in sight.contents.values() {
+            match self.edits.slot_of.get(&key) {
+                Some(&slot) => _ = questions.insert(slot, value),
+                None => self.reject(sight, past, key, value, &[], report),
             }
         }
         let all = &self.edits.all;
-        open.retain(|&index| only.is_none_or(|name| self.edits.items[all[index].item].name == name));
+        match sight.contents {
+            Contents::Nothing => return,
+            Contents::Item(item, _) => {
+                open.retain(|&at| self.edits.slots[all[at].slot].key == Key::quantity(item))
+            }
+            Contents::List(_) | Contents::Receipt(_) => {}
+        }
         // An item that does not show is worth a question only if the answer can teach something.
         let is_receipt = matches!(sight.contents, Contents::Receipt(_));
-        let mut is_asked = FixedBitSet::with_capacity(self.edits.items.len());
+        let mut is_asked = FixedBitSet::with_capacity(self.edits.slots.len());
         is_asked.extend(questions.keys().copied());
         for &index in &open {
             let edit = &all[index];
             let teaches = seen.state.arrived[index] && (edit.counts_once || self.is_safe(sight, index));
-            if (teaches || (is_receipt && !self.maybe_bought[index])) && !is_asked.put(edit.item) {
-                questions.insert(edit.item, None);
+            if (teaches || (is_receipt && !self.maybe_bought[index])) && !is_asked.put(edit.slot) {
+                questions.insert(edit.slot, Value::default());
             }
         }
-        open.retain(|&index| is_asked[all[index].item]);
-        open.sort_by_key(|&index| all[index].item);
+        open.retain(|&index| is_asked[all[index].slot]);
+        open.sort_by_key(|&index| all[index].slot);
 
         let mut at_stake = BTreeSet::new();
         let mut rest = &open[..];
-        for (item, quantity) in questions {
-            let count = rest.partition_point(|&index| self.edits.all[index].item == item);
+        for (slot, value) in questions {
+            let count = rest.partition_point(|&index| self.edits.all[index].slot == slot);
             let candidates: Vec<_> =
                 rest[..count].iter().map(|&index| (index, self.part(sight, &seen.state, index))).collect();
-            let at_the_end = matches!(sight.sources, Sources::Everything);
-            let ties = self.causality.ties(&rest[..count], &seen.state.arrived, at_the_end, &self.edits);
+            let roles = self.explain(sight, slot, value, &candidates);
             rest = &rest[count..];
-            if self.judge_item(sight, quantity, &candidates, ties.as_ref(), seen, report) {
+            if roles.is_some_and(|roles| self.learn(sight, value, &candidates, &roles, seen, report)) {
                 let certain = candidates.iter().filter(|(_, part)| part.certain);
                 at_stake.extend(certain.map(|&(index, _)| self.promise_to_show(sight, past, index)));
             } else {
-                self.reject(sight, past, self.edits.items[item].name, quantity, &candidates, report);
+                self.reject(sight, past, self.edits.slots[slot].key, value, &candidates, report);
                 candidates
                     .iter()
                     .filter(|_| is_receipt)
@@ -306,9 +344,8 @@ impl<'a> Judge<'a> {
 
     fn is_safe(&self, sight: &Sight, index: usize) -> bool {
         let edit = &self.edits.all[index];
-        !self.maybe_bought[index]
-            && (self.run.precedes(sight.answered_us, edit.safe_until_us)
-                || edit.is_safe_in_the_end && matches!(sight.sources, Sources::Everything))
+        !(self.maybe_bought[index] && self.edits.can_be_bought(index))
+            && self.run.precedes(sight.answered_us, edit.safe_until_us)
     }
 
     fn part(&self, sight: &Sight, state: &Knowledge, index: usize) -> Part {
@@ -317,18 +354,44 @@ impl<'a> Judge<'a> {
         Part { amount: edit.amount, is_set: edit.kind == Kind::Set, certain }
     }
 
-    /// Whether the candidates explain the quantity. If so, notes what that shows.
-    fn judge_item(
+    /// The role of each candidate in what a slot shows, or `None` if they cannot give that.
+    fn explain(
+        &self,
+        sight: &Sight,
+        slot: usize,
+        value: Value,
+        candidates: &[(usize, Part)],
+    ) -> Option<Vec<Role>> {
+        let (all, slot) = (&self.edits.all, &self.edits.slots[slot]);
+        let (chosen, parts): (Vec<_>, Vec<_>) = candidates.iter().copied().unzip();
+        if value.text.is_some() {
+            // Any standing put may be the one that shows.
+            let matching = chosen.iter().filter(|&&at| all[at].text == value.text).count();
+            let role = |&at: &usize| {
+                if matching == 1 && all[at].text == value.text { Role::Counts } else { Role::Either }
+            };
+            (matching > 0).then(|| chosen.iter().map(role).collect())
+        } else if self.run.precedes(sight.answered_us, slot.may_miscount_from_us) {
+            let at_the_end = matches!(sight.sources, Sources::Everything);
+            explain(&parts, self.causality.ties(&chosen, at_the_end, &self.edits).as_ref(), value.quantity)
+        } else {
+            let sent =
+                slot.edits.iter().filter(|&&at| !self.run.precedes(sight.answered_us, all[at].sent_us));
+            let most = sent.map(|&at| all[at].amount.max(0)).sum();
+            (value.quantity <= Some(most)).then(|| vec![Role::Either; parts.len()])
+        }
+    }
+
+    /// Whether the candidates can have these roles. If so, notes what that shows.
+    fn learn(
         &mut self,
         sight: &Sight,
-        quantity: Option<i64>,
+        value: Value,
         candidates: &[(usize, Part)],
-        ties: Option<&Ties>,
+        roles: &[Role],
         seen: &mut Seen,
         report: &mut Report,
     ) -> bool {
-        let parts: Vec<_> = candidates.iter().map(|&(_, part)| part).collect();
-        let Some(roles) = explain(&parts, ties, quantity) else { return false };
         let with_role = || candidates.iter().map(|&(index, _)| index).zip(roles.iter().copied());
         let counting = || with_role().filter(|&(_, role)| role == Role::Counts).map(|(index, _)| index);
         let replaced = || counting().flat_map(|index| self.edits.all[index].takes.iter().copied());
@@ -338,11 +401,12 @@ impl<'a> Judge<'a> {
         seen.shown.extend(counting());
         seen.state.arrived.extend(counting());
         seen.state.gone.extend(replaced());
-        if quantity.is_some() {
+        if value.quantity.is_some() {
             let coverage = &mut report.coverage;
-            let exact = with_role()
-                .zip(&parts)
-                .all(|((_, role), part)| role != Role::Either || part.is_set || part.amount <= 0);
+            let is_clear = |(&(_, part), &role): (&(usize, Part), &Role)| {
+                role != Role::Either || part.is_set || part.amount <= 0
+            };
+            let exact = candidates.iter().zip(roles).all(is_clear);
             *(if exact { &mut coverage.quantities_exact } else { &mut coverage.quantities_ambiguous }) += 1;
         }
         for (index, role) in with_role() {
@@ -350,10 +414,7 @@ impl<'a> Judge<'a> {
                 if matches!(sight.contents, Contents::Receipt(_)) {
                     self.maybe_bought.insert(index);
                 }
-            } else if seen.state.arrived[index]
-                && self.edits.all[index].counts_once
-                && !self.edits.all[index].may_return
-            {
+            } else if seen.state.arrived[index] && self.edits.all[index].counts_once {
                 seen.state.gone.insert(index);
             }
         }
@@ -364,14 +425,18 @@ impl<'a> Judge<'a> {
         &mut self,
         sight: &Sight,
         past: &Knowledge,
-        item: &Text,
-        quantity: Option<i64>,
+        key: Key,
+        value: Value,
         candidates: &[(usize, Part)],
         report: &mut Report,
     ) {
         self.violations += 1;
-        if self.violations <= MOST_VIOLATIONS {
-            blame(self, sight, past, item, quantity, candidates, report);
+        match key {
+            _ if self.violations > MOST_VIOLATIONS => {}
+            Key { item: Some(item), field: None } => {
+                blame(self, sight, past, item, value.quantity, candidates, report)
+            }
+            _ => blame_field(self, sight, past, key, value.text, candidates, report),
         }
     }
 }

@@ -1,15 +1,16 @@
 //! What edits mean, worked out afresh for each answer from what every copy saw. Nothing is summed or forgotten.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 use trellis_api::ErrorCode;
-use trellis_check::history::{Attempt, Call, Numbered, Text};
+use trellis_check::history::{Attempt, Call, List, Numbered, Text};
 
 use super::Mistake;
 
-/// Trying every causal order takes too long with more edits than this.
-const MOST_ORDERED: usize = 7;
+/// Trying every group of decreases takes too long with more than this.
+const MAX_DECREASES: usize = 7;
 
 /// Copies of edits, by their index.
 #[derive(Clone, Default)]
@@ -28,19 +29,21 @@ impl State {
     }
 }
 
+/// One part of one copy of a request.
 struct Copy {
-    /// The first copy of the same edit.
+    /// The same part of the first copy.
     name: usize,
+    parts: Range<usize>,
     call: Call,
-    numbered: Option<Numbered>,
-    only_seen: bool,
-    /// Of the item's copies, those that its replica and its token covered, and the position that they did.
-    had: BTreeSet<usize>,
-    had_position: usize,
-    /// The same, or with `only_seen` the token's alone.
+    /// Of the item's copies, those that it has seen.
     saw: BTreeSet<usize>,
+    /// Those, and the ones that its replica had.
+    had: BTreeSet<usize>,
+    /// The edits whose every copy it has seen.
+    names: BTreeSet<usize>,
+    /// An increase is above all that it came after, and a decrease level with the highest that it saw.
+    level: usize,
     takes: Vec<usize>,
-    bought_at: Option<usize>,
 }
 
 impl Copy {
@@ -49,6 +52,7 @@ impl Copy {
             Call::Add { quantity: amount, .. }
             | Call::Set { quantity: amount, .. }
             | Call::Change { by: amount, .. } => amount,
+            Call::Put { .. } => 1,
             _ => 0,
         }
     }
@@ -58,24 +62,19 @@ impl Copy {
     }
 
     fn is_taker(&self) -> bool {
-        matches!(self.call, Call::Set { .. } | Call::Remove { .. })
-    }
-
-    /// `None` unless one writer numbered both.
-    fn follows(&self, other: &Self) -> Option<bool> {
-        let (ours, theirs) = self.numbered.as_ref().zip(other.numbered.as_ref())?;
-        (ours.writer == theirs.writer).then_some(ours.number > theirs.number)
+        !matches!(self.call, Call::Add { .. } | Call::Change { .. })
     }
 }
 
 #[derive(Default)]
 pub struct Edits {
     mistake: Option<Mistake>,
-    /// Where the guarantees allow a range of quantities: 0 shows the lowest, 1 the plain sum and 2 the highest.
+    /// Where the guarantees allow a range of quantities: 0 shows the lowest, 1 a replay by level and 2 the highest.
     leaning: u64,
     copies: Vec<Copy>,
-    by_name: HashMap<(Text, Option<Numbered>), Vec<usize>>,
-    by_item: HashMap<Text, Vec<usize>>,
+    /// Each copy's request and first part.
+    by_name: HashMap<(Text, Option<Numbered>), Vec<(Call, usize)>>,
+    by_item: HashMap<Option<Text>, Vec<usize>>,
 }
 
 impl Edits {
@@ -88,185 +87,190 @@ impl Edits {
     }
 
     pub fn known_copy(&self, request: &Attempt, replica: &State) -> Result<Option<usize>, ErrorCode> {
-        let mut copies = self.by_name.get(&name_of(request)).into_iter().flatten().copied();
-        match copies.find(|&copy| replica.arrived.contains(copy) && !self.makes(Mistake::ForgetEditId)) {
-            Some(copy) if self.copies[copy].call != request.call => Err(ErrorCode::IdReused),
-            known => Ok(known),
+        let mut copies = self.by_name.get(&name_of(request)).into_iter().flatten();
+        match copies.find(|(_, copy)| replica.arrived.contains(*copy) && !self.makes(Mistake::ForgetEditId)) {
+            Some((call, _)) if *call != request.call => Err(ErrorCode::IdReused),
+            known => Ok(known.map(|(_, copy)| *copy)),
         }
     }
 
-    pub fn make(&mut self, request: &Attempt, replica: State, token: State, only_seen: bool) -> usize {
-        let (index, item) = (self.copies.len(), request.call.item().expect("an edit has an item"));
-        let of_item = self.by_item.entry(item.clone()).or_default().clone();
-        let in_token: BTreeSet<_> =
-            of_item.iter().copied().filter(|&at| token.arrived.contains(at)).collect();
-        let had: BTreeSet<_> = of_item
-            .iter()
-            .copied()
-            .filter(|&at| replica.arrived.contains(at) || in_token.contains(&at))
-            .collect();
-        let mut same_name = self.by_name.get(&name_of(request)).into_iter().flatten().copied();
-        let first =
-            same_name.find(|&at| self.copies[at].call == request.call && !self.makes(Mistake::ForgetEditId));
-        let mut copy = Copy {
-            name: first.unwrap_or(index),
-            call: request.call.clone(),
-            numbered: request.numbered.clone(),
-            only_seen: false,
-            had_position: replica.position.max(token.position),
-            saw: had.clone(),
-            had,
-            takes: Vec::new(),
-            bought_at: None,
-        };
-        if only_seen && (copy.is_taker() || copy.amount() < 0) && !self.makes(Mistake::OnlySeenTakesAll) {
-            (copy.only_seen, copy.saw) = (true, in_token);
-        }
-        let starts_afresh = self.makes(Mistake::IncreaseStartsAfresh)
-            && copy.amount() > 0
-            && !self.items(&replica).contains_key(item);
-        if copy.is_taker() || starts_afresh {
-            let may_take = |&at: &usize| {
-                self.copies[at].name != copy.name && copy.follows(&self.copies[at]) != Some(false)
+    /// All parts of all copies.
+    pub fn with_id(&self, id: &Text) -> impl Iterator<Item = usize> {
+        let copies = self.by_name.get(&(id.clone(), None)).into_iter().flatten();
+        copies.flat_map(|(_, first)| self.copies[*first].parts.clone())
+    }
+
+    /// Whether the replica has a standing increase that the request would take, if it had seen it.
+    pub fn is_stale(&self, request: &Attempt, replica: &State, token: &State) -> bool {
+        let named: Vec<_> = request.after.iter().flat_map(|id| self.with_id(id)).collect();
+        request.call.parts().iter().filter(|part| part.takes_away() && !matches!(part, Call::Put { .. })).any(
+            |part| {
+                self.standing(&self.here(part.item(), replica), replica).into_iter().any(|at| {
+                    let is_seen = token.arrived.contains(at) || named.contains(&at);
+                    self.copies[at].amount() > 0 && reaches(part, &self.copies[at].call) && !is_seen
+                })
+            },
+        )
+    }
+
+    /// Returns the first part. `last` is the edit whose answer gave the token.
+    pub fn make(&mut self, request: &Attempt, replica: &State, seen: &State, last: Option<usize>) -> usize {
+        let first = self.copies.len();
+        let mut same_name = self.by_name.get(&name_of(request)).into_iter().flatten();
+        let twin = same_name.find(|(call, _)| *call == request.call && !self.makes(Mistake::ForgetEditId));
+        let (name, count) = (twin.map_or(first, |(_, twin)| *twin), request.call.parts().len());
+        let mut named: Vec<_> = request.after.iter().flat_map(|id| self.with_id(id)).collect();
+        named.retain(|_| !self.makes(Mistake::RemoveIgnoresAfter));
+        named.extend(last.into_iter().flat_map(|last| self.copies[last].parts.clone()));
+        for (nth, call) in request.call.parts().iter().enumerate() {
+            let is_other = |at: &usize| !(name..name + count).contains(&self.copies[*at].name);
+            let others = |state| self.here(call.item(), state).into_iter().filter(is_other);
+            let named: Vec<_> = named.iter().copied().filter(is_other).chain(first..first + nth).collect();
+            let saw: BTreeSet<_> = others(seen).chain(named.iter().copied()).collect();
+            let mut copy = Copy {
+                name: name + nth,
+                parts: first..first + count,
+                call: call.clone(),
+                had: others(replica).chain(saw.iter().copied()).collect(),
+                saw,
+                names: named.iter().map(|&at| self.copies[at].name).collect(),
+                level: 0,
+                takes: Vec::new(),
             };
-            copy.takes = copy.saw.iter().copied().filter(may_take).collect();
+            let highest =
+                |copies: &BTreeSet<usize>| copies.iter().map(|&at| self.copies[at].level).max().unwrap_or(0);
+            copy.level = if copy.amount() > 0 { highest(&copy.had) + 1 } else { highest(&copy.saw) };
+            let starts_afresh = self.makes(Mistake::IncreaseStartsAfresh)
+                && copy.amount() > 0
+                && self.quantity(call.item(), replica) == 0;
+            if copy.is_taker() || starts_afresh {
+                let known = if starts_afresh { &copy.had } else { &copy.saw };
+                copy.takes =
+                    known.iter().copied().filter(|&at| reaches(call, &self.copies[at].call)).collect();
+            }
+            self.copies.push(copy);
+            self.by_item.entry(call.item().cloned()).or_default().push(first + nth);
         }
-        self.copies.push(copy);
-        self.by_name.entry(name_of(request)).or_default().push(index);
-        self.by_item.entry(item.clone()).or_default().push(index);
-        index
+        self.by_name.entry(name_of(request)).or_default().push((request.call.clone(), first));
+        first
     }
 
     pub fn deliver(&self, state: &mut State, copy: usize) {
-        state.arrived.grow_and_insert(copy);
-        self.copies[copy].takes.iter().for_each(|&taken| state.gone.grow_and_insert(taken));
+        self.copies[copy].parts.clone().for_each(|part| self.deliver_part(state, part));
     }
 
-    /// The checkout at the next position.
-    pub fn buy(&mut self, agreed: &mut State, spared: Option<usize>) {
+    pub fn deliver_part(&self, state: &mut State, part: usize) {
+        state.arrived.grow_and_insert(part);
+        self.copies[part].takes.iter().for_each(|&taken| state.gone.grow_and_insert(taken));
+    }
+
+    pub fn buy(&self, agreed: &mut State, spared: Option<usize>) {
         for copy in agreed.arrived.ones().filter(|&copy| Some(copy) != spared) {
-            agreed.gone.grow_and_insert(copy);
-            self.copies[copy].bought_at.get_or_insert(agreed.position + 1);
+            if self.copies[copy].call.item().is_some() || self.makes(Mistake::CheckoutTakesListFields) {
+                agreed.gone.grow_and_insert(copy);
+            }
         }
     }
 
-    pub fn items(&self, state: &State) -> BTreeMap<Text, i64> {
-        let live = state.arrived.difference(&state.gone);
-        let items: BTreeSet<_> = live.filter_map(|copy| self.copies[copy].call.item()).collect();
-        let quantities = items.into_iter().map(|item| (item.clone(), self.quantity(item, state)));
-        quantities.filter(|(_, quantity)| *quantity > 0).collect()
+    /// The items and the fields.
+    pub fn contents(&self, state: &State) -> List {
+        let live =
+            state.arrived.difference(&state.gone).map(|at| &self.copies[at]).filter(|it| it.amount() > 0);
+        let mut list = List::default();
+        for item in live.map(|copy| copy.call.item()).collect::<BTreeSet<_>>() {
+            list.items.extend(item.map(|it| (it.clone(), self.quantity(item, state))).filter(|it| it.1 > 0));
+            let text = |at: usize| match &self.copies[at].call {
+                Call::Put { field, text, .. } => Some((field.clone(), text.clone())),
+                _ => None,
+            };
+            let texts: BTreeSet<_> =
+                self.standing(&self.here(item, state), state).into_iter().filter_map(text).collect();
+            match item {
+                Some(_) if texts.is_empty() => {}
+                Some(item) => _ = list.item_fields.insert(item.clone(), BTreeMap::from_iter(texts)),
+                None => list.fields.extend(texts),
+            }
+        }
+        list
     }
 
     fn makes(&self, mistake: Mistake) -> bool {
         self.mistake == Some(mistake)
     }
 
-    /// One copy of each edit among `here` that nothing there has taken.
-    fn standing(&self, here: &[usize], is_gone: impl Fn(usize) -> bool) -> Vec<usize> {
-        let copies = &self.copies;
-        let takers: Vec<_> =
-            here.iter().map(|&at| &copies[at]).filter(|it| it.is_taker() && it.numbered.is_some()).collect();
-        let is_outnumbered = |at: usize| {
-            !self.makes(Mistake::RemoveLeavesLowerNumbers)
-                && takers.iter().any(|it| it.follows(&copies[at]) == Some(true))
-        };
-        let gone = here.iter().filter(|&&at| is_gone(at) && !self.makes(Mistake::CopyOutlivesEdit));
-        let mut names: BTreeSet<_> = gone.map(|&at| copies[at].name).collect();
-        let stands = |&at: &usize| {
-            copies[at].amount() != 0 && !is_gone(at) && !is_outnumbered(at) && names.insert(copies[at].name)
-        };
-        here.iter().copied().filter(stands).collect()
+    fn here(&self, item: Option<&Text>, state: &State) -> Vec<usize> {
+        let of_item = self.by_item.get(&item.cloned()).into_iter().flatten().copied();
+        of_item.filter(|&at| state.arrived.contains(at)).collect()
     }
 
-    fn knows(&self, copy: usize, edit: usize, here: &[usize]) -> bool {
-        let (copy, edit) = (&self.copies[copy], &self.copies[edit]);
-        let saw_a_copy = || here.iter().any(|at| self.copies[*at].name == edit.name && copy.saw.contains(at));
-        copy.name != edit.name && copy.follows(edit).unwrap_or_else(saw_a_copy)
+    /// The lowest copy of each edit among `here` that nothing there has taken.
+    fn standing(&self, here: &[usize], state: &State) -> Vec<usize> {
+        let copies = &self.copies;
+        let gone =
+            here.iter().filter(|&&at| state.gone.contains(at) && !self.makes(Mistake::CopyOutlivesEdit));
+        let mut names: BTreeSet<_> = gone.map(|&at| copies[at].name).collect();
+        for taker in here.iter().map(|&at| &copies[at]).filter(|it| it.is_taker()) {
+            names.extend(taker.names.iter().filter(|&&name| reaches(&taker.call, &copies[name].call)));
+        }
+        let mut standing: Vec<_> = here.iter().copied().filter(|&at| !state.gone.contains(at)).collect();
+        standing.sort_by_key(|&at| (copies[at].level, copies[at].amount() < 0));
+        standing.retain(|&at| copies[at].amount() != 0 && names.insert(copies[at].name));
+        standing
     }
 
     /// The largest set, and all changes.
-    fn sum(&self, edits: &[usize]) -> i64 {
-        let amounts = |is_set| {
-            edits.iter().map(|&at| &self.copies[at]).filter(move |it| it.is_set() == is_set).map(Copy::amount)
-        };
+    fn sum<'a>(edits: impl Iterator<Item = &'a Copy> + Clone) -> i64 {
+        let amounts = |is_set| edits.clone().filter(move |it| it.is_set() == is_set).map(Copy::amount);
         amounts(true).max().unwrap_or(0) + amounts(false).sum::<i64>()
     }
 
-    /// The least and the most that a decrease may still take, since it dies with what it decreased.
-    fn worth(&self, index: usize, here: &[usize], live: &[usize], position: usize) -> (i64, i64) {
-        let (copies, decrease) = (&self.copies, &self.copies[index]);
-        let asked = -decrease.amount();
-        if self.makes(Mistake::DecreaseOutlivesItem) {
-            return (asked, asked);
-        }
-        let had = |at: &usize| decrease.had.contains(at) || decrease.follows(&copies[*at]) == Some(true);
-        let then: Vec<_> = here.iter().copied().filter(had).collect();
-        let taken: BTreeSet<_> = then.iter().flat_map(|&at| &copies[at].takes).collect();
-        let was_bought =
-            |at: usize| copies[at].bought_at.is_some_and(|it| it <= decrease.had_position.min(position));
-        let mut found = self.standing(&then, |at| taken.contains(&at) || was_bought(at));
-        found.retain(|&at| self.knows(index, at, &then));
-        let increases = |is_kept: bool| -> i64 {
-            let is_live = |at: usize| live.iter().any(|&other| copies[other].name == copies[at].name);
-            found.iter().filter(|&&at| is_live(at) == is_kept).map(|&at| copies[at].amount().max(0)).sum()
-        };
-        let (kept, gone, backed) = (increases(true), increases(false), self.sum(&found).clamp(0, asked));
-        match decrease.only_seen {
-            true => ((backed - gone).max(0), asked.min(kept)),
-            false => ((asked - gone).max(0), asked - (backed - kept).max(0)),
-        }
-    }
-
-    fn quantity(&self, item: &Text, state: &State) -> i64 {
-        let here: Vec<_> =
-            self.by_item[item].iter().copied().filter(|&at| state.arrived.contains(at)).collect();
-        let live = self.standing(&here, |at| state.gone.contains(at));
-        let amount = |at: usize| self.copies[at].amount();
-        if self.makes(Mistake::RemoveTakesLaterEdits) && here.iter().any(|&at| amount(at) == 0) {
+    fn quantity(&self, item: Option<&Text>, state: &State) -> i64 {
+        let here = self.here(item, state);
+        if self.makes(Mistake::RemoveTakesLaterEdits) && here.iter().any(|&at| self.copies[at].amount() == 0)
+        {
             return 0;
-        } else if live.iter().all(|&at| amount(at) > 0) {
-            return self.sum(&live);
         }
-        let top = live.iter().copied().filter(|&at| self.copies[at].is_set()).max_by_key(|&at| amount(at));
-        let gain =
-            |at: usize| if self.copies[at].is_set() && top != Some(at) { 0 } else { amount(at).max(0) };
-        let worth =
-            |&at: &usize| if amount(at) < 0 { self.worth(at, &here, &live, state.position) } else { (0, 0) };
-        let (least, most): (Vec<_>, Vec<_>) = live.iter().map(worth).unzip();
-        let is_after =
-            |a: usize, b: usize| self.knows(a, b, &here) && !(gain(a) > 0 && self.knows(b, a, &here));
-        let total: i64 = live.iter().map(|&at| gain(at)).sum();
-        let spared = live
-            .iter()
-            .filter(|&&at| gain(at) > 0 && !self.makes(Mistake::DecreasesSwallowIncrease))
-            .map(|&at| {
-                let unseen =
-                    live.iter().zip(&most).filter(|&(&other, &most)| most > 0 && !is_after(at, other));
-                gain(at) - unseen.map(|(_, most)| most).sum::<i64>()
-            });
-        let lowest = spared.fold(total - most.iter().sum::<i64>(), i64::max);
-        let added_up = total - least.iter().sum::<i64>();
-        if self.leaning == 0 {
-            return lowest;
-        } else if self.leaning == 1 || live.len() > MOST_ORDERED {
-            return lowest.max(added_up);
-        }
-        // Where each causal order ends, if the total stops at zero on the way.
-        let every = || 0..live.len();
-        let pasts: Vec<u32> =
-            every().map(|a| every().filter(|&b| is_after(live[a], live[b])).map(|b| 1 << b).sum()).collect();
-        let mut ends = BTreeSet::from([(0u32, 0)]);
-        for _ in every() {
-            let (pasts, least, live) = (&pasts, &least, &live);
-            let steps = |(done, total): (u32, i64)| {
-                let ready = every().filter(move |&at| done >> at & 1 == 0 && pasts[at] & !done == 0);
-                ready.map(move |at| (done | 1 << at, (total + gain(live[at]) - least[at]).max(0)))
+        let standing = self.standing(&here, state).into_iter().map(|at| &self.copies[at]);
+        let mut live: Vec<_> = standing.filter(|it| field_of(&it.call).is_none()).collect();
+        let increases: Vec<_> = live.iter().copied().filter(|it| it.amount() > 0).collect();
+        let saw = |decrease: &Copy, increase: &Copy| {
+            let is_a_copy = |&at: &usize| self.copies[at].name == increase.name && state.arrived.contains(at);
+            decrease.names.contains(&increase.name) || decrease.saw.iter().any(is_a_copy)
+        };
+        let outlives = self.makes(Mistake::DecreaseOutlivesItem);
+        live.retain(|it| it.amount() > 0 || outlives || increases.iter().any(|increase| saw(it, increase)));
+        let decreases: Vec<_> = live.iter().copied().filter(|it| it.amount() < 0).collect();
+        if self.makes(Mistake::DecreasesSwallowIncrease) {
+            return Self::sum(live.iter().copied()).max(0);
+        } else if self.leaning == 1 || decreases.len() > MAX_DECREASES {
+            let step = |(total, set): (i64, i64), it: &&Copy| match it.is_set() {
+                true => (total + (it.amount() - set).max(0), set.max(it.amount())),
+                false => ((total + it.amount()).max(0), set),
             };
-            ends = ends.into_iter().flat_map(steps).collect();
+            return live.iter().fold((0, 0), step).0;
         }
-        let adds_up = ends.iter().any(|&(_, total)| total == added_up);
-        lowest.max(ends.last().filter(|_| !adds_up).map_or(added_up, |&(_, total)| total))
+        let is_later = |increase: &Copy, decrease: &Copy| {
+            increase.had.iter().any(|&at| self.copies[at].name == decrease.name)
+        };
+        let may_take = |down: &Copy, up: &Copy| saw(down, up) || self.leaning == 0 && !is_later(up, down);
+        // What is left if one group of decreases uses up all that it may take, and the others are paid in full.
+        let left = |group: u32| {
+            let members = |is_in| {
+                (0..decreases.len()).filter(move |at| (group >> at & 1 == 1) == is_in).map(|at| decreases[at])
+            };
+            let used_up = increases.iter().copied().filter(|up| members(true).any(|down| may_take(down, up)));
+            Self::sum(increases.iter().copied().chain(members(false))) - Self::sum(used_up)
+        };
+        (0..1 << decreases.len()).map(left).max().expect("there is the empty group")
     }
+}
+
+fn field_of(call: &Call) -> Option<&Text> {
+    if let Call::Put { field, .. } | Call::Unset { field, .. } = call { Some(field) } else { None }
+}
+
+fn reaches(edit: &Call, other: &Call) -> bool {
+    edit.item() == other.item() && (matches!(edit, Call::Remove { .. }) || field_of(edit) == field_of(other))
 }
 
 fn name_of(request: &Attempt) -> (Text, Option<Numbered>) {

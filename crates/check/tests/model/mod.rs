@@ -115,16 +115,15 @@ impl<'a> ListRun<'a> {
                 Event::Send { session } if self.sent() < self.run.attempts => self.send(session),
                 Event::Send { .. } => {}
                 Event::Serve { session, attempt, node, heard } => {
-                    let answer = self.serve(node, attempt);
+                    let served = self.serve(node, attempt);
                     if heard {
-                        self.history.attempts[attempt].answer = answer;
+                        self.history.attempts[attempt] = served;
                         self.after(5_000, Event::Return { session, attempt });
                     }
                 }
                 Event::Return { session, attempt } => {
                     self.history.attempts[attempt].answered_us = self.clock(session);
-                    self.sessions[session]
-                        .observe(for_session(&self.history.attempts[attempt].answer).as_ref());
+                    self.sessions[session].observe(for_session(&self.history.attempts[attempt]).as_ref());
                     self.after(3_000, Event::Send { session });
                 }
             }
@@ -136,7 +135,7 @@ impl<'a> ListRun<'a> {
             let read = ApiCall::Read(api::ReadRequest { list: self.name.clone(), ..Default::default() });
             self.history.push(Attempt::sent(self.route(0, node), self.now_us, &read).into_final());
             let attempt = self.history.attempts.len() - 1;
-            self.history.attempts[attempt].answer = self.serve(node, attempt);
+            self.history.attempts[attempt] = self.serve(node, attempt);
         }
     }
 
@@ -182,12 +181,8 @@ impl<'a> ListRun<'a> {
         }
         let plan = self.sessions[session].next(self.now_us / 1000);
         let mut request = Attempt::sent(self.route(session, plan.node), self.clock(session), &plan.call);
-        if self.run.small_amounts
-            && let Call::Add { quantity: amount, .. }
-            | Call::Set { quantity: amount, .. }
-            | Call::Change { by: amount, .. } = &mut request.call
-        {
-            *amount = *amount % 3 + amount.signum();
+        if self.run.small_amounts {
+            shrink(&mut request.call);
         }
         request.route.passed_on = self.random.random_bool(0.05);
         let (attempt, node) = (self.history.attempts.len(), plan.node);
@@ -205,19 +200,28 @@ impl<'a> ListRun<'a> {
         self.history.push(request);
     }
 
-    fn serve(&mut self, node: usize, attempt: usize) -> Answer {
+    /// The attempt as it is recorded if the answer gets through.
+    fn serve(&mut self, node: usize, attempt: usize) -> Attempt {
         let other = self.random.random_range(0..5);
         let passes_on =
             self.history.attempts[attempt].route.passed_on && self.store.cut[other] == self.store.cut[node];
         let node = if passes_on { other } else { node };
         let stamp = self.now_us * 1_000_000 + self.run.seed % 1000 * 1000 + self.number;
-        self.store.serve(node, &self.history.attempts[attempt], stamp, &mut self.random)
+        let mut served = self.history.attempts[attempt].clone();
+        if served.call.is_edit() && served.id.is_empty() && served.numbered.is_none() {
+            (served.id, served.id_was_made) = (format!("made-{attempt}").into(), true);
+        }
+        served.answer = self.store.serve(node, &served, stamp, &mut self.random);
+        if served.answer == Answer::Error(Code(ErrorCode::StaleToken)) {
+            served.fresh_token = self.store.refresh(node, &served);
+        }
+        served
     }
 
     fn free_tokens(&mut self) {
         let recent = self.history.attempts[self.first_attempt..].iter().rev().take(10_000);
-        let sent_or_given =
-            recent.flat_map(|it| [it.token.as_str(), it.answer.token().map_or("", |token| token)]);
+        let sent_or_given = recent
+            .flat_map(|it| [it.token.as_str(), &it.fresh_token, it.answer.token().map_or("", |token| token)]);
         let tokens = sent_or_given.chain(self.sessions.iter().map(Session::token));
         self.store.keep_tokens(&tokens.flat_map(|joined| joined.split(',')).collect::<BTreeSet<_>>());
     }
@@ -240,8 +244,20 @@ impl<'a> ListRun<'a> {
     }
 }
 
+fn shrink(call: &mut Call) {
+    match call {
+        Call::Add { quantity: amount, .. }
+        | Call::Set { quantity: amount, .. }
+        | Call::Change { by: amount, .. } => {
+            *amount = *amount % 3 + amount.signum();
+        }
+        Call::Batch(parts) => parts.iter_mut().for_each(shrink),
+        _ => {}
+    }
+}
+
 /// As much of an answer as a session goes by.
-fn for_session(answer: &Answer) -> Option<ApiAnswer> {
+fn for_session(Attempt { id, answer, fresh_token, .. }: &Attempt) -> Option<ApiAnswer> {
     let list = |list: &List| api::List {
         items: list
             .items
@@ -258,8 +274,15 @@ fn for_session(answer: &Answer) -> Option<ApiAnswer> {
         ..Default::default()
     };
     if let Answer::Error(Code(code)) = answer {
-        return Some(ApiAnswer::Error(api::Error::new(*code, "")));
+        return Some(ApiAnswer::Error(api::Error {
+            token: fresh_token.to_string(),
+            ..api::Error::new(*code, "")
+        }));
     }
-    let token = answer.token()?.to_string();
-    Some(ApiAnswer::Shown(api::Shown { token, list: answer.list().map(list), ..Default::default() }))
+    let (id, token, list) = (id.to_string(), answer.token()?.to_string(), answer.list().map(list));
+    Some(match answer {
+        Answer::Edited { .. } => ApiAnswer::Edited(api::Edited { id, token }),
+        Answer::Decided { .. } => ApiAnswer::Decided(api::Decided { token, list, ..Default::default() }),
+        _ => ApiAnswer::Shown(api::Shown { token, list, ..Default::default() }),
+    })
 }

@@ -37,7 +37,14 @@ pub enum Mistake {
     DecreasesSwallowIncrease,
     CopyOutlivesEdit,
     OnlySeenTakesAll,
-    RemoveLeavesLowerNumbers,
+    RemoveIgnoresAfter,
+    NeverBehind,
+    NeverStale,
+    StaleWheneverTokenLags,
+    EditIdExpiresAtOnce,
+    BatchArrivesInParts,
+    CheckoutTakesListFields,
+    ResendForgetsWhatWasRead,
     TokenTooOldAtOnce,
     MinoritySaysNotFound,
     RepeatHeardAll,
@@ -59,6 +66,8 @@ pub struct Store {
     outcomes: HashMap<Text, Outcome>,
     unheard: HashMap<Text, Vec<Text>>,
     tokens: HashMap<Text, State>,
+    /// The edit whose answer gave a token.
+    last_edits: HashMap<Text, usize>,
     tokens_made: u64,
 }
 
@@ -118,6 +127,8 @@ impl Store {
         } else if random.random_bool(0.3) {
             let state = self.replicas[from].clone();
             self.replicas[to].join(&state);
+        } else if self.replicas[from].arrived.contains(edit) && self.makes(Mistake::BatchArrivesInParts) {
+            self.edits.deliver_part(&mut self.replicas[to], edit);
         } else if self.replicas[from].arrived.contains(edit) {
             self.edits.deliver(&mut self.replicas[to], edit);
         }
@@ -154,8 +165,6 @@ impl Store {
         if refuses && !self.makes(Mistake::KeepRefusedEdit) {
             return Err(ErrorCode::Overloaded);
         }
-        let only_seen =
-            request.only_seen || (self.refilling[node] && !matches!(request.call, Call::Change { .. }));
         if request.only_seen
             && self.makes(Mistake::TokenTooOldAtOnce)
             && session.position < self.agreed.position
@@ -164,27 +173,64 @@ impl Store {
         }
         let edit = match self.edits.known_copy(request, &self.replicas[node])? {
             Some(known) => known,
-            None => {
-                let takes_all = matches!(request.call, Call::Set { .. } | Call::Remove { .. });
-                let mut replica = self.replicas[node].clone();
-                if takes_all && self.makes(Mistake::RemoveTakesUnseenEdits) {
-                    self.replicas.iter().for_each(|other| replica.join(other));
-                }
-                if takes_all && self.makes(Mistake::EditEndsClaim) {
-                    self.log[self.agreed.position]
-                        .0
-                        .remove(request.call.item().expect("an edit has an item"));
-                }
-                let ignores_session = takes_all && self.makes(Mistake::RemoveIgnoresSession);
-                let token = if ignores_session { State::default() } else { session.clone() };
-                self.edits.make(request, replica, token, only_seen)
-            }
+            None => self.accept(node, request, &session)?,
         };
+        if !request.answered_token.is_empty() {
+            request.answered_token.split(',').for_each(|token| session.join(&self.tokens[token]));
+            session.arrived.difference_with(&self.edits.with_id(&request.id).collect());
+            if self.makes(Mistake::ResendForgetsWhatWasRead) {
+                session = State::default();
+            }
+            session.join(&self.replicas[node]);
+        }
         if !(self.makes(Mistake::AnswerBeforeSync) && random.random_bool(0.05)) {
             self.edits.deliver(&mut self.replicas[node], edit);
             self.edits.deliver(&mut session, edit);
         }
-        if refuses { Err(ErrorCode::Overloaded) } else { Ok(Answer::Edited { token: self.token(session) }) }
+        let token = self.token(session);
+        self.last_edits.insert(token.clone(), edit);
+        if refuses { Err(ErrorCode::Overloaded) } else { Ok(Answer::Edited { token }) }
+    }
+
+    /// Makes a copy of an edit that the replica does not know.
+    fn accept(&mut self, node: usize, request: &Attempt, session: &State) -> Result<usize, ErrorCode> {
+        let replica = &self.replicas[node];
+        let lacks = |id| !self.edits.with_id(id).any(|copy| replica.arrived.contains(copy));
+        let lags =
+            self.makes(Mistake::StaleWheneverTokenLags) && !replica.arrived.is_subset(&session.arrived);
+        let may_be_stale = !request.id_was_made && !request.only_seen && request.call.takes_away();
+        if self.makes(Mistake::EditIdExpiresAtOnce) && request.only_seen {
+            return Err(ErrorCode::IdExpired);
+        } else if request.after.iter().any(lacks) && !self.makes(Mistake::NeverBehind) {
+            return Err(ErrorCode::Behind);
+        } else if may_be_stale
+            && !self.makes(Mistake::NeverStale)
+            && (lags || self.edits.is_stale(request, replica, session))
+        {
+            return Err(ErrorCode::StaleToken);
+        }
+        let takes_all = matches!(request.call, Call::Set { .. } | Call::Remove { .. });
+        let (mut seen, last) = match takes_all && self.makes(Mistake::RemoveIgnoresSession) {
+            true => (State::default(), None),
+            false => (session.clone(), self.last_edits.get(&request.token).copied()),
+        };
+        if request.id_was_made && !request.only_seen || self.makes(Mistake::OnlySeenTakesAll) {
+            seen.join(replica);
+        }
+        if takes_all && self.makes(Mistake::RemoveTakesUnseenEdits) {
+            self.replicas.iter().for_each(|other| seen.join(other));
+        }
+        if takes_all && self.makes(Mistake::EditEndsClaim) {
+            self.log[self.agreed.position].0.remove(request.call.item().expect("it has an item"));
+        }
+        Ok(self.edits.make(request, replica, &seen, last))
+    }
+
+    /// The token that goes with `stale_token`.
+    pub fn refresh(&mut self, node: usize, request: &Attempt) -> Text {
+        let mut fresh = self.replicas[node].clone();
+        request.token.split_terminator(',').for_each(|token| fresh.join(&self.tokens[token]));
+        self.token(fresh)
     }
 
     fn read(&mut self, node: usize, session: State) -> Result<Answer, ErrorCode> {
@@ -242,8 +288,10 @@ impl Store {
         let mut outcome = Box::new(self.outcomes[&request.id].clone());
         if is_repeat && self.makes(Mistake::RecomputeOutcome) {
             outcome.stamp = format!("{stamp:016}").into();
-            let quantity =
-                request.call.item().and_then(|item| self.edits.items(&self.agreed).get(item).copied());
+            let quantity = request
+                .call
+                .item()
+                .and_then(|item| self.edits.contents(&self.agreed).items.get(item).copied());
             outcome.quantity = outcome.quantity.and(quantity).or(outcome.quantity);
         }
         session.join(&self.agreed);
@@ -277,7 +325,7 @@ impl Store {
     }
 
     fn step(&mut self, request: &Attempt, stamp: u64) {
-        let List { items, mut claims, round, position } = self.list(&self.agreed);
+        let List { items, mut claims, fields, item_fields, round, position } = self.list(&self.agreed);
         let stamp = if self.makes(Mistake::StampByCounter) {
             format!("{position:09}{}", request.list)
         } else {
@@ -310,7 +358,8 @@ impl Store {
             Call::Release { .. } => outcome.verdict = Verdict::NotHeld,
             Call::Checkout { round: named, .. } if *named == round => {
                 outcome.verdict = Verdict::Won;
-                outcome.receipt = Some(Receipt { items, claims: std::mem::take(&mut claims) });
+                outcome.receipt =
+                    Some(Receipt { items, fields, item_fields, claims: std::mem::take(&mut claims) });
                 let spared =
                     self.agreed.arrived.maximum().filter(|_| self.makes(Mistake::ReceiptLeavesItems));
                 self.edits.buy(&mut self.agreed, spared);
@@ -336,7 +385,7 @@ impl Store {
 
     fn list(&self, state: &State) -> List {
         let (claims, round) = self.log[state.position].clone();
-        List { items: self.edits.items(state), claims, round, position: state.position as u64 }
+        List { claims, round, position: state.position as u64, ..self.edits.contents(state) }
     }
 
     fn token(&mut self, covered: State) -> Text {

@@ -80,3 +80,15 @@ fn a_list_that_every_replica_had_never_shows_as_untouched() {
         );
     }
 }
+
+#[test]
+fn only_a_summed_item_may_be_miscounted_and_only_by_an_edit_from_a_harmed_disk() {
+    for (adds, harm, broken) in [
+        (513, "wipe east", None),
+        (512, "wipe east", Some(RemovalsHold)),
+        (513, "wipe north", Some(RemovalsHold)),
+    ] {
+        let beginning = "ann west add milk 1 -> ok\n".repeat(adds);
+        judge(&beginning, &[(&format!("{harm}; ann east remove milk -> ok; final -> milk=200"), broken)]);
+    }
+}

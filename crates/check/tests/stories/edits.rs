@@ -159,6 +159,7 @@ fn a_remove_cannot_see_across_a_cut_except_through_its_token() {
             ("bob east remove milk -> ok; wait 2; final -> milk=5", None),
             ("bob east remove milk -> ok; wait 2; final ->", Some(EditsSurvive)),
             ("bob east remove milk -> ?; wait 2; final ->", None),
+            ("bob east remove milk #r -> ?; wait 2; final ->", Some(EditsSurvive)),
             ("wait 2; bob east remove milk -> ok; final ->", None),
             ("ann east remove milk -> ok; wait 2; final ->", None),
             (
@@ -170,9 +171,9 @@ fn a_remove_cannot_see_across_a_cut_except_through_its_token() {
 }
 
 #[test]
-fn a_remove_that_found_nothing_left_does_not_outlive_the_one_that_was_lost() {
+fn a_remove_that_found_nothing_left_outlives_the_one_that_was_lost() {
     judge(
         &format!("{MILK}\nann east remove milk -> ok\nbob west remove milk -> ok"),
-        &[("wipe east; final -> milk=5", None), ("final -> milk=5", Some(RemovalsHold))],
+        &[("wipe east; final ->", None), ("wipe east; final -> milk=5", Some(RemovalsHold))],
     );
 }

@@ -2,9 +2,11 @@
 
 mod disks;
 mod edits;
+mod fields;
 mod library;
 mod ordered;
 mod quantities;
+mod refusals;
 mod repeats;
 mod script;
 

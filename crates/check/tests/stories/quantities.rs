@@ -24,30 +24,43 @@ fn no_increase_clears_a_decrease() {
 }
 
 #[test]
-fn changes_add_up_if_any_causal_order_stays_at_or_above_zero() {
+fn a_decrease_that_saw_nothing_counts_for_nothing() {
     let changes = "bob east change milk -3 -> ok\nbob east change milk 7 -> ok";
     for beginning in [
-        format!("ann west add milk 5 -> ok\n{changes}"),
-        format!("cut west\n{changes}\nann west add milk 5 -> ok"),
+        format!("cut west\nann west add milk 5 -> ok\n{changes}"),
+        format!("{changes}\nann west add milk 5 -> ok"),
     ] {
         judge(
             &beginning,
             &[
-                ("final -> milk=9", None),
-                ("final -> milk=12", Some(EditsSurvive)),
+                ("final -> milk=12", None),
+                ("final -> milk=9", Some(EditsSurvive)),
                 ("final -> milk=7", Some(EditsSurvive)),
                 ("final -> milk=2", Some(EditsSurvive)),
             ],
         );
     }
-    // Without the cut, the add may have come after the decrease, which then found nothing to take.
-    judge(&format!("{changes}\nann west add milk 5 -> ok"), &[("final -> milk=12", None)]);
+}
+
+#[test]
+fn changes_add_up_if_what_the_decreases_saw_covers_them() {
     judge(
-        &format!(
-            "{}\nbob east change milk -1 -> ok\nann west change milk -1 -> ok\nann west add milk 1 -> ok",
-            milk(1)
-        ),
-        &[("final ->", None), ("final -> milk=1", Some(EditsSurvive))],
+        &format!("{}\nbob east change milk -1 -> ok", milk(1)),
+        &[
+            ("ann west add milk 101 -> ok; ann west change milk -1 -> ok; final -> milk=100", None),
+            (
+                "ann west add milk 101 -> ok; ann west change milk -1 -> ok; final -> milk=101",
+                Some(EditsSurvive),
+            ),
+            ("ann west change milk -1 -> ok; ann west add milk 1 -> ok; final ->", None),
+            ("ann west change milk -1 -> ok; ann west add milk 1 -> ok; final -> milk=1", None),
+            ("ann west change milk -1 -> ok; ann west add milk 1 -> ok; final -> milk=2", Some(EditsSurvive)),
+            ("ann west change milk -1 -> ok; ann west add milk 2 -> ok; final ->", Some(EditsSurvive)),
+        ],
+    );
+    judge(
+        "cut west\nann west set milk 3 -> ok\nann west change milk -1 -> ok\nbob east set milk 50 -> ok",
+        &[("final -> milk=49", None), ("final -> milk=50", Some(EditsSurvive))],
     );
 }
 
@@ -96,15 +109,22 @@ fn a_decrease_goes_by_its_session_at_a_replica_that_is_behind() {
 }
 
 #[test]
-fn an_only_seen_decrease_makes_no_overdraft() {
+fn an_overdraft_may_take_a_concurrent_add_and_never_a_later_one() {
+    let (add, overdraft) = ("bob west add milk 10 -> ok", "ann west change milk -5 only_seen -> ok");
     judge(
-        "ann west add milk 2 -> ok\nbob east add milk 10 -> ok",
+        "ann west add milk 2 -> ok",
         &[
-            ("ann west change milk -5 -> ok; final -> milk=7", None),
-            ("ann west change milk -5 only_seen -> ok; final -> milk=10", None),
-            ("ann west change milk -5 only_seen -> ok; final -> milk=7", Some(EditsSurvive)),
-            ("ann west change milk -5 only_seen -> ok; final -> milk=12", Some(EditsSurvive)),
-            ("cat west change milk -5 only_seen -> ok; final -> milk=7", Some(EditsSurvive)),
+            (&format!("{add}; {overdraft}; final -> milk=7"), None),
+            (&format!("{add}; {overdraft}; final -> milk=10"), None),
+            (&format!("{add}; {overdraft}; final -> milk=12"), Some(EditsSurvive)),
+            (&format!("{add}; ann west change milk -5 -> ok; final -> milk=10"), Some(EditsSurvive)),
+            (&format!("{add}; cat west change milk -5 only_seen -> ok; final -> milk=7"), Some(EditsSurvive)),
+            (&format!("{overdraft}; {add}; final -> milk=10"), None),
+            (&format!("{overdraft}; {add}; final -> milk=7"), Some(EditsSurvive)),
+            (
+                &format!("{overdraft}; {add}; bob west add milk 20 -> ok; final -> milk=27"),
+                Some(EditsSurvive),
+            ),
         ],
     );
 }

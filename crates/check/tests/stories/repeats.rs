@@ -36,13 +36,16 @@ fn an_edit_sent_again_counts_once_whatever_became_of_the_first_copy() {
 }
 
 #[test]
-fn a_late_repeat_or_a_destroyed_disk_may_make_it_count_again() {
+fn only_a_destroyed_disk_may_make_it_count_again() {
     judge(
         "ann west add milk 5 #x -> ok",
         &[
-            ("wait 61; ann west add milk 5 #x -> ok; final -> milk=10", None),
+            ("wait 61; ann west add milk 5 #x -> ok; final -> milk=10", Some(EditsCountOnce)),
+            ("wait 61; ann east add milk 5 #x -> ok; final -> milk=10", Some(EditsCountOnce)),
+            ("away west; ann east add milk 5 #x token=none -> ok; final -> milk=10", Some(EditsCountOnce)),
+            ("away west; ann east add milk 5 #x token=none -> ok; wait 61; final -> milk=10", None),
             (
-                "ann north remove milk -> ok; wipe west; ann east add milk 5 #x token=none -> ok; final -> milk=5",
+                "bob west read -> milk=5; bob north remove milk -> ok; wipe west; ann east add milk 5 #x token=none -> ok; final -> milk=5",
                 None,
             ),
         ],
@@ -50,26 +53,27 @@ fn a_late_repeat_or_a_destroyed_disk_may_make_it_count_again() {
 }
 
 #[test]
-fn a_repeated_remove_spares_a_later_add_if_it_is_only_seen() {
+fn a_repeated_remove_spares_a_later_add_unless_its_token_is_newer() {
     judge(
         "ann west add milk 5 -> ok\nbob west read -> milk=5\nbob west remove milk #r -> ok\ncat west add milk 1 -> ok",
         &[
             ("bob east remove milk #r only_seen token=shown -> ok; final -> milk=1", None),
             ("bob east remove milk #r only_seen token=shown -> ok; final ->", Some(EditsSurvive)),
-            ("bob east remove milk #r -> ok; final ->", None),
-            ("bob west remove milk #r -> ok; final ->", Some(EditsSurvive)),
+            ("bob east remove milk #r -> ok; final ->", Some(EditsSurvive)),
+            ("bob west read -> milk=1; bob east remove milk #r -> ok; final ->", None),
+            ("bob west read -> milk=1; bob west remove milk #r -> ok; final ->", Some(EditsSurvive)),
         ],
     );
 }
 
 #[test]
-fn what_a_late_first_copy_took_must_return_and_nothing_else_may() {
+fn a_late_first_copy_takes_no_more_than_its_repeat() {
     judge(
         "ann west add milk 5 -> ok\nbob west read -> milk=5\nbob east remove milk #r only_seen token=shown -> ok\n\
          cat west add milk 2 -> ok\nbob west remove milk #r token=shown -> ok",
         &[
-            ("cat west read -> ; final -> milk=2", None),
-            ("cat west checkout 0 -> won; final -> milk=2 round=1", None),
+            ("cat west read -> milk=2; final -> milk=2", None),
+            ("cat west read -> ; final -> milk=2", Some(ReadsCoverToken)),
             ("cat west checkout 0 -> won milk=2; final -> milk=2 round=1", Some(EditsCountOnce)),
             ("final ->", Some(EditsSurvive)),
             ("final -> milk=7", Some(RemovalsHold)),
@@ -84,13 +88,13 @@ fn only_a_repeat_that_was_sent_before_the_answer_can_overtake_the_first_attempt(
     let repeat = "bob west remove milk #r only_seen token=shown -> ok";
     judge(
         &format!("{beginning}\n& {repeat}"),
-        &[("final ->", None), ("final -> milk=2", None), ("final -> milk=7", Some(RemovalsHold))],
+        &[
+            ("final -> milk=2", None),
+            ("final ->", Some(EditsSurvive)),
+            ("final -> milk=7", Some(RemovalsHold)),
+        ],
     );
     judge(&format!("{beginning}\n{repeat}"), &[("final -> milk=2", Some(RemovalsHold))]);
-    judge(
-        &format!("{beginning}\n& bob west remove milk #r -> ok"),
-        &[("final -> milk=2", Some(RemovalsHold))],
-    );
 }
 
 #[test]
@@ -110,23 +114,46 @@ fn an_only_seen_edit_takes_what_its_token_covers_and_nothing_else() {
 }
 
 #[test]
-fn a_writers_edits_act_in_the_order_of_their_numbers() {
-    for (first, second) in [("", ""), ("#a", "#b")] {
-        judge(
-            &format!(
-                "ann west remove milk n=2 {first} only_seen -> ok\nann east add milk 5 n=1 {second} -> ok"
+fn numbers_order_nothing() {
+    judge(
+        "ann west remove milk n=2 only_seen -> ok\nann east add milk 5 n=1 -> ok",
+        &[("final -> milk=5", None), ("final ->", Some(EditsSurvive))],
+    );
+    judge(
+        "ann west add milk 5 n=3 -> ok\nann west remove milk n=1 -> ok",
+        &[("final ->", None), ("final -> milk=5", Some(RemovalsHold))],
+    );
+}
+
+#[test]
+fn an_edit_has_seen_every_copy_of_what_after_names() {
+    judge(
+        "ann west add milk 5 #x -> ?\nann east add milk 5 #x -> ?",
+        &[
+            ("ann east remove milk #r after=x -> ok; final ->", None),
+            ("ann east remove milk #r after=x -> ok; bob east read -> milk=5", Some(RemovalsHold)),
+            ("ann east change milk -1 #d after=x -> ok; final -> milk=4", None),
+            ("ann east change milk -1 #d after=x -> ok; final -> milk=5", Some(EditsSurvive)),
+            ("ann east change milk -1 #d only_seen -> ok; final -> milk=4", Some(EditsSurvive)),
+        ],
+    );
+}
+
+#[test]
+fn a_resent_edit_keeps_all_else_that_its_session_had_seen() {
+    judge(
+        "bob west add eggs 1 -> ok\nann west add milk 5 #x -> ok\nann west add tea 2 #y -> ok\n\
+         ann west read -> eggs=1 milk=5 tea=2\nann east add milk 5 #x token=none answered -> ok",
+        &[
+            ("ann north read -> eggs=1 milk=5", None),
+            ("ann north read -> eggs=1", Some(ReadsCoverToken)),
+            ("ann north read -> milk=5", Some(ReadsCoverToken)),
+            (
+                "ann east add tea 2 #y token=none answered -> ok; ann north read -> eggs=1 tea=2",
+                Some(ReadsCoverToken),
             ),
-            &[("final ->", None), ("final -> milk=5", Some(RemovalsHold))],
-        );
-        judge(
-            &format!("ann west add milk 5 n=3 {first} -> ok\nann west remove milk n=1 {second} -> ok"),
-            &[("final -> milk=5", None), ("final ->", Some(EditsSurvive))],
-        );
-    }
-    // Beside an id, a number lasts no longer than the id does.
-    let late =
-        |id| format!("ann west remove milk n=2 {id}r -> ok\nwait 61\nann east add milk 5 n=1 {id}a -> ok");
-    judge(&late("#"), &[("final -> milk=5", None)]);
+        ],
+    );
 }
 
 #[test]
@@ -146,25 +173,4 @@ fn a_number_names_one_edit_for_thirty_days() {
             ("ann west add milk 6 n=0 -> ok", Some(WellFormed)),
         ],
     );
-}
-
-#[test]
-fn a_token_is_too_old_only_after_a_minute_and_many_edits() {
-    let edits = |count| {
-        format!(
-            "bob west add milk 1 -> ok\nann west read -> milk=1\n{}",
-            "bob west add milk 1 -> ok\n".repeat(count)
-        )
-    };
-    judge(
-        &edits(33),
-        &[
-            ("wait 61; ann west remove milk only_seen -> token_too_old", None),
-            ("cat west remove milk only_seen -> token_too_old", None),
-            ("ann west remove milk only_seen -> token_too_old", Some(ErrorsJustified)),
-            ("wait 61; ann west remove milk -> token_too_old", Some(ErrorsJustified)),
-            ("wait 61; ann west add milk 1 only_seen -> token_too_old", Some(ErrorsJustified)),
-        ],
-    );
-    judge(&edits(32), &[("wait 61; ann west remove milk only_seen -> token_too_old", Some(ErrorsJustified))]);
 }

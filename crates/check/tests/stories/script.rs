@@ -1,16 +1,17 @@
 //! Histories written as scripts, one attempt to a line, each sent after the one before was answered:
 //!
-//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [token=shown|none] [sync=LEVEL] -> ANSWER… [@POSITION]
+//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [after=ID] [answered] [token=shown|none] [sync=LEVEL] -> ANSWER… [@POSITION]
 //!
-//! A session sends its latest token, or that of its last read, or none. With a number it is the writer, and sends
-//! no id unless one is given. A line that starts with `&` overlaps the one before it.
-//! Lists are written `milk=5 milk:ann round=1`. An outcome takes the next position and a read
+//! A session sends its latest token, or that of its last read, or none. An edit has no id unless one is given. With a
+//! number, which may be 0, the session is the writer. `and` joins the edits of a batch, and `-` is the item of the
+//! list's own fields. A line that starts with `&` overlaps the one before it.
+//! Lists are written `milk=5 milk:ann milk/note/skim round=1`. An outcome takes the next position and a read
 //! shows the last one, unless `@` says otherwise. `final [REGION] -> LIST` is a final read.
 //!
 //! `wipe`, `away`, `damage` and `refilled`, each with a region, and `wait SECONDS` stand on lines of their own.
 //! So do `cut REGION`, `stop REGION` and `healthy`, which last for a second.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use trellis_api::ErrorCode;
 use trellis_check::history::*;
@@ -45,7 +46,9 @@ impl Script {
         let mut words: Vec<_> = request.split_whitespace().collect();
         let number = option(&mut words, "n=").map(|number| number.parse().unwrap());
         let made_id = if number.is_some() { String::new() } else { format!("op{}", self.now_us) };
-        let id = option(&mut words, "#").map_or(made_id, String::from).into();
+        let given_id = option(&mut words, "#");
+        let id = given_id.map_or(made_id, String::from).into();
+        let (after, is_resent) = (option(&mut words, "after="), option(&mut words, "answered").is_some());
         let (only_seen, which_token) =
             (option(&mut words, "only_seen").is_some(), option(&mut words, "token="));
         let list = option(&mut words, "list=").unwrap_or("home").into();
@@ -87,7 +90,10 @@ impl Script {
         let answer = self.answer(session, &call, answer.split_whitespace().collect());
         let tokens = if which_token == Some("shown") { &self.shown_tokens } else { &self.tokens };
         let token = tokens.get(session).filter(|_| which_token != Some("none")).cloned().unwrap_or_default();
-        if let Some(token) = answer.token().filter(|_| !is_final) {
+        let answered_token = self.tokens.get(session).filter(|_| is_resent).cloned().unwrap_or_default();
+        let is_stale = answer == Answer::Error(Code(ErrorCode::StaleToken));
+        let fresh_token = is_stale.then(|| Text::from(format!("t{at_us}")));
+        if let Some(token) = answer.token().or(fresh_token.as_ref()).filter(|_| !is_final) {
             self.tokens.insert(session.into(), token.clone());
             if answer.list().is_some() {
                 self.shown_tokens.insert(session.into(), token.clone());
@@ -106,7 +112,11 @@ impl Script {
             token,
             call,
             numbered,
+            id_was_made: given_id.is_none() && number.is_none(),
             only_seen,
+            after: after.into_iter().map(Text::from).collect(),
+            answered_token,
+            fresh_token: fresh_token.unwrap_or_default(),
             answer,
             is_final,
         });
@@ -122,6 +132,12 @@ impl Script {
         let pairs = |separator| words.iter().filter_map(move |word| word.split_once(separator));
         let items = pairs('=').map(|(name, quantity)| (name.into(), quantity.parse().unwrap())).collect();
         let claims = pairs(':').map(|(name, shopper)| (name.into(), shopper.into())).collect();
+        let mut item_fields = BTreeMap::<Text, Fields>::new();
+        for (item, rest) in pairs('/') {
+            let (field, text) = rest.split_once('/').unwrap();
+            item_fields.entry(item.into()).or_default().insert(field.into(), text.into());
+        }
+        let fields = item_fields.remove("-").unwrap_or_default();
         let verdict = match words.first().copied().unwrap_or_default() {
             "ok" => return Answer::Edited { token },
             "?" => return Answer::None,
@@ -131,7 +147,14 @@ impl Script {
             "released" => Verdict::Released,
             "not_held" => Verdict::NotHeld,
             word => {
-                let list = List { items, claims, round, position: position.unwrap_or(self.position) };
+                let list = List {
+                    items,
+                    claims,
+                    fields,
+                    item_fields,
+                    round,
+                    position: position.unwrap_or(self.position),
+                };
                 let shown = Answer::Shown { token, list, unverified, unheard };
                 return ErrorCode::from_name(word).map_or(shown, |code| Answer::Error(Code(code)));
             }
@@ -148,7 +171,9 @@ impl Script {
             receipt: None,
         });
         match (call, verdict, words.get(1)) {
-            (Call::Checkout { .. }, Verdict::Won, _) => outcome.receipt = Some(Receipt { items, claims }),
+            (Call::Checkout { .. }, Verdict::Won, _) => {
+                outcome.receipt = Some(Receipt { items, claims, fields, item_fields })
+            }
             (_, Verdict::Won, Some(quantity)) => {
                 (outcome.holder, outcome.quantity) = (Some(shopper.into()), quantity.parse().ok())
             }
@@ -165,7 +190,13 @@ impl Script {
 }
 
 fn parse_call(shopper: Text, words: &[&str], sync: SyncLevel) -> Call {
+    let owner = |item: &str| (item != "-").then(|| item.into());
     match *words {
+        _ if words.contains(&"and") => Call::Batch(
+            words.split(|word| *word == "and").map(|part| parse_call(shopper.clone(), part, sync)).collect(),
+        ),
+        ["put", item, field, text] => Call::Put { item: owner(item), field: field.into(), text: text.into() },
+        ["unset", item, field] => Call::Unset { item: owner(item), field: field.into() },
         ["add", item, quantity] => Call::Add { item: item.into(), quantity: quantity.parse().unwrap() },
         ["change", item, by] => Call::Change { item: item.into(), by: by.parse().unwrap() },
         ["set", item, quantity] => Call::Set { item: item.into(), quantity: quantity.parse().unwrap() },

@@ -6,21 +6,23 @@
 //! nothing from each other: they become rivals by all going for the first free item that they see,
 //! and by all editing one crowded item.
 //!
-//! A session names its edits in one of three ways: by bare ids, by ids with numbers as the client
-//! libraries do, or by numbers alone like a device that is often offline. Any of them may send an
-//! old edit again, to any node.
+//! A session sends its edits in one of five manners: without ids, with bare ids, as a client library does, as an
+//! outbox does, or with numbers. Any of them may send an old edit again, to any node.
 //!
 //! A [`Session`] does no I/O. Call [`Session::next`], send the request, record the attempt, hand
 //! the answer to [`Session::observe`], and repeat.
 
-use std::collections::VecDeque;
+mod sender;
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use sender::{Manner, Sender};
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
-use trellis_api::{self as api, ErrorCode};
+use trellis_api::{self as api, BatchEdit, BatchRequest, ErrorCode};
+
+use crate::batch;
 
 const INCREASES: std::ops::Range<i64> = 1 << 20..1 << 24;
 const DECREASES: std::ops::Range<i64> = -4096..0;
@@ -29,10 +31,11 @@ const SHARED_NAMES_AT_A_TIME: u32 = 3;
 const MOST_TRIES: u32 = 6;
 /// The crowded item stays in use this many times as long as a shared name, so that its edits pile up and are summed.
 const CROWDED_NAME_LASTS: u64 = 8;
-const EDITS_REMEMBERED: usize = 16;
+const FIELDS: [&str; 2] = ["note", "title"];
+const MAX_PARTS: usize = 4;
 /// Of a device's repeats, those that have another body under the old number.
 const NUMBER_REUSED: f64 = 0.03;
-/// Of the repeats that should say `only_seen`, those that do not.
+/// Of the repeats without a library, those that leave out `only_seen`, and those that have the latest token.
 const CARELESS_REPEAT: f64 = 0.1;
 
 /// What sessions do: weights for the operations, then the chances of their variations.
@@ -42,6 +45,10 @@ pub struct Mix {
     pub change: u32,
     pub set: u32,
     pub remove: u32,
+    pub put: u32,
+    pub unset: u32,
+    /// A few of those six under one id.
+    pub batch: u32,
     pub claim: u32,
     pub release: u32,
     pub checkout: u32,
@@ -65,7 +72,7 @@ pub struct Mix {
     pub crowd: f64,
     /// Of a repeat being of any recent edit, which may have been bought or removed since, at a random node.
     pub late_repeat: f64,
-    /// Of a session numbering its edits. Half of those that do leave the ids out.
+    /// Of a session giving a `writer`: half of them with ids, and half with numbers.
     pub numbered: f64,
     /// Of an edit being held back for a few requests, and then sent as `only_seen` under its old token.
     pub hold_back: f64,
@@ -80,6 +87,9 @@ impl Default for Mix {
             change: 8,
             set: 3,
             remove: 7,
+            put: 4,
+            unset: 1,
+            batch: 3,
             claim: 16,
             release: 6,
             checkout: 3,
@@ -94,7 +104,7 @@ impl Default for Mix {
             hide: 0.25,
             crowd: 0.15,
             late_repeat: 0.5,
-            numbered: 0.6,
+            numbered: 0.3,
             hold_back: 0.08,
             stranded: 0.25,
         }
@@ -113,40 +123,32 @@ pub struct Plan {
 pub struct Session {
     list: String,
     shopper: String,
-    writer: String,
     mix: Mix,
     random: SmallRng,
     nodes: usize,
     node: usize,
     token: String,
-    /// The token of the last list that was shown, which an `only_seen` edit carries.
+    /// The token of the last list that was shown, which an outbox's edits carry.
     shown_token: String,
     known: api::List,
-    naming: Naming,
+    sender: Sender,
     is_stranded: bool,
-    edits_made: u64,
-    /// Edits as they are to be sent late, or again.
-    held_back: Vec<Call>,
-    recent: VecDeque<Call>,
+    /// Edits as they are to be sent late.
+    held_back: Vec<BatchRequest>,
     names_made: u64,
-    /// The last edit or ordered operation, as it is to be sent again.
-    last_write: Option<Call>,
+    /// The last ordered operation, unless an edit has come since.
+    last_ordered: Option<Call>,
     last_ordered_id: String,
-    /// How often the request under way has been sent, if it is `last_write`.
+    /// How often the request under way has been sent, if it is `last_ordered`.
     tries: u32,
     in_doubt: bool,
-    /// The request under way carries an older token than the session's, so its answer will not cover that.
+    is_editing: bool,
+    /// The answer to the request under way will not cover the session's token.
     is_behind: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Naming {
-    Ids,
-    NumberedIds,
-    Numbers,
-}
-
 type Maker = fn(&mut Session, u64) -> Call;
+type PartMaker = fn(&mut Session, u64) -> BatchEdit;
 
 impl Session {
     /// `number` must be unique among the sessions of a run. The session starts at a random one of `nodes`.
@@ -154,16 +156,18 @@ impl Session {
         let mut random =
             SmallRng::seed_from_u64(xxhash_rust::xxh3::xxh3_64_with_seed(&number.to_le_bytes(), seed));
         let nodes = nodes.max(1);
-        let naming = match chance(&mut random, mix.numbered) {
-            true => *[Naming::NumberedIds, Naming::Numbers].choose(&mut random).expect("there are two"),
-            false => Naming::Ids,
+        let manners = match chance(&mut random, mix.numbered) {
+            true => &[Manner::Outbox, Manner::Numbers][..],
+            false => &[Manner::Plain, Manner::OwnIds, Manner::Library, Manner::Library],
         };
         Self {
-            naming,
+            sender: Sender::new(
+                *manners.choose(&mut random).expect("there are some"),
+                format!("w{number}-{seed:x}"),
+            ),
             is_stranded: chance(&mut random, mix.stranded),
             list: list.into(),
             shopper: format!("s{number}"),
-            writer: format!("w{number}-{seed:x}"),
             mix,
             node: random.random_range(0..nodes),
             random,
@@ -171,14 +175,13 @@ impl Session {
             token: String::new(),
             shown_token: String::new(),
             known: api::List::default(),
-            edits_made: 0,
             held_back: Vec::new(),
-            recent: VecDeque::new(),
             names_made: 0,
-            last_write: None,
+            last_ordered: None,
             last_ordered_id: String::new(),
             tries: 0,
             in_doubt: false,
+            is_editing: false,
             is_behind: false,
         }
     }
@@ -198,34 +201,45 @@ impl Session {
     /// The next request. `unix_ms` goes into ids, so it must be near the nodes' clocks.
     pub fn next(&mut self, unix_ms: u64) -> Plan {
         let call = self.choose(unix_ms);
-        self.is_behind = token_of(&call) != self.token;
+        let edit = batch::of_call(&call);
+        self.is_editing = edit.is_some();
+        self.is_behind = match edit {
+            Some(edit) => edit.token != self.token || !edit.answered.is_empty(),
+            None => token_of(&call) != self.token,
+        };
         Plan { call, node: self.node }
     }
 
     fn choose(&mut self, unix_ms: u64) -> Call {
         let retries = self.in_doubt && self.tries < MOST_TRIES && self.random.random_bool(self.mix.retry);
+        if self.in_doubt && !retries {
+            self.sender.give_up();
+        }
+        if !retries && let Some(edit) = self.sender.next() {
+            return batch::into_call(edit.clone());
+        }
         // A node that gave no answer is as likely to be left as to be asked again.
         if self.random.random_bool(if retries { 0.5 } else { self.mix.roam }) {
             self.node = self.random.random_range(0..self.nodes);
         }
         if retries {
-            return self.retry();
+            return if self.is_editing { self.repeat_edit() } else { self.retry() };
         }
         (self.tries, self.in_doubt) = (0, false);
         if self.random.random_bool(self.mix.forget) && !self.is_stranded {
-            self.token.clear();
+            self.forget();
         }
         if !self.held_back.is_empty() && self.random.random_bool(0.15) {
-            let late = self.held_back.swap_remove(self.random.random_range(0..self.held_back.len()));
-            self.remember(&late);
-            return self.write(late);
+            self.sender
+                .send_again(self.held_back.swap_remove(self.random.random_range(0..self.held_back.len())));
+            return self.next_edit();
         }
         let mix = &self.mix;
-        let makers: [(u32, Maker); 11] = [
-            (mix.add, Self::add),
-            (mix.change, Self::change),
-            (mix.set, Self::set),
-            (mix.remove, Self::remove),
+        let makers: [(u32, Maker); 9] = [
+            (self.part_makers().iter().map(|maker| maker.0).sum(), |session, unix_ms| {
+                session.edit(unix_ms, 1)
+            }),
+            (mix.batch, Self::batch),
             (mix.claim, Self::claim),
             (mix.release, Self::release),
             (mix.checkout, Self::checkout),
@@ -247,31 +261,64 @@ impl Session {
             Some(Answer::Decided(decided)) => (&decided.token, decided.list.as_ref()),
             Some(Answer::Shown(shown)) => (&shown.token, shown.list.as_ref()),
             Some(Answer::Recorded(recorded)) => (&recorded.token, None),
-            Some(Answer::Error(error)) => return self.observe_error(error.code()),
-            _ => return self.observe_error(ErrorCode::Unknown),
+            Some(Answer::Error(error)) => return self.observe_error(error),
+            _ => return self.observe_error(&api::Error::new(ErrorCode::Unknown, "")),
         };
         if self.is_behind {
             self.adopt_token(token);
-            self.last_write = None;
         } else {
             self.token.clone_from(token);
+        }
+        match answer {
+            Some(Answer::Edited(edited)) => {
+                self.sender.on_answer(edited).into_iter().for_each(|new| self.token = new)
+            }
+            Some(Answer::Decided(_)) if self.tries == 1 && !self.is_behind => self.sender.forget_answers(),
+            _ => {}
         }
         if let Some(list) = list {
             self.known.clone_from(list);
             self.shown_token.clone_from(token);
+            self.sender.on_list_shown();
         }
         self.in_doubt = false;
     }
 
-    fn observe_error(&mut self, code: ErrorCode) {
-        match code {
-            ErrorCode::Unknown => self.in_doubt = self.tries > 0,
-            ErrorCode::SessionLost => (self.token, self.shown_token) = Default::default(),
+    fn observe_error(&mut self, error: &api::Error) {
+        match error.code() {
+            ErrorCode::Unknown => {
+                self.in_doubt = self.is_editing || self.tries > 0;
+                return self.sender.on_doubt(&error.id);
+            }
+            ErrorCode::SessionLost => self.forget(),
+            ErrorCode::SessionUnreachable if !self.in_doubt && !self.is_editing => {
+                self.tries = 0;
+                return self.sender.resend(&self.token);
+            }
             _ => {}
         }
+        self.in_doubt &= !self.is_editing;
+        self.sender.on_refusal(error, &mut self.random).into_iter().for_each(|new| self.token = new);
     }
 
-    fn add(&mut self, unix_ms: u64) -> Call {
+    fn forget(&mut self) {
+        (self.token, self.shown_token) = Default::default();
+        self.sender.forget_answers();
+    }
+
+    fn part_makers(&self) -> [(u32, PartMaker); 6] {
+        let Mix { add, change, set, remove, put, unset, .. } = self.mix;
+        [
+            (add, Self::add),
+            (change, Self::change),
+            (set, Self::set),
+            (remove, Self::remove),
+            (put, Self::put),
+            (unset, Self::unset),
+        ]
+    }
+
+    fn add(&mut self, unix_ms: u64) -> BatchEdit {
         let item = if chance(&mut self.random, self.mix.crowd) {
             self.crowded_name(unix_ms)
         } else if self.random.random_bool(0.5) {
@@ -284,13 +331,10 @@ impl Session {
         if let Err(at) = self.known.items.binary_search_by(|known| known.name.cmp(&item)) {
             self.known.items.insert(at, api::Item { name: item.clone(), quantity });
         }
-        self.edit(
-            unix_ms,
-            Call::Add(api::AddRequest { item, quantity: Some(quantity), ..Default::default() }),
-        )
+        batch::add(item, quantity)
     }
 
-    fn change(&mut self, unix_ms: u64) -> Call {
+    fn change(&mut self, unix_ms: u64) -> BatchEdit {
         let range = if self.random.random_bool(0.4) { DECREASES } else { INCREASES };
         let (item, mut by) = (self.known_item(unix_ms), self.random.random_range(range));
         if chance(&mut self.random, self.mix.hide) {
@@ -301,53 +345,84 @@ impl Session {
                 .choose(&mut self.random)
                 .expect("there are some");
         }
-        self.edit(unix_ms, Call::Change(api::ChangeRequest { item, by, ..Default::default() }))
+        batch::change(item, by)
     }
 
-    fn set(&mut self, unix_ms: u64) -> Call {
-        let (item, quantity) = (self.known_item(unix_ms), self.random.random_range(INCREASES));
-        self.edit(unix_ms, Call::Set(api::SetRequest { item, quantity, ..Default::default() }))
+    fn set(&mut self, unix_ms: u64) -> BatchEdit {
+        batch::set(self.known_item(unix_ms), self.random.random_range(INCREASES))
     }
 
-    fn remove(&mut self, unix_ms: u64) -> Call {
+    fn remove(&mut self, unix_ms: u64) -> BatchEdit {
         let item = self.known_item(unix_ms);
         self.known.items.retain(|known| known.name != item);
-        self.edit(unix_ms, Call::Remove(api::RemoveRequest { item, ..Default::default() }))
+        batch::remove(item)
     }
 
-    /// Names an edit, and sends it or holds it back.
-    fn edit(&mut self, unix_ms: u64, mut call: Call) -> Call {
-        let (list, id, token) = self.heading(unix_ms);
-        let fields = EditFields::of(&mut call);
-        (*fields.list, *fields.token) = (list, token);
-        if self.naming != Naming::Numbers {
-            *fields.id = id;
+    /// Each text is new, so it betrays its put.
+    fn put(&mut self, unix_ms: u64) -> BatchEdit {
+        self.names_made += 1;
+        let (item, field) = self.field(unix_ms);
+        batch::put(item, field, format!("{}-{}", self.shopper, self.names_made))
+    }
+
+    fn unset(&mut self, unix_ms: u64) -> BatchEdit {
+        let (item, field) = self.field(unix_ms);
+        batch::unset(item, field)
+    }
+
+    fn field(&mut self, unix_ms: u64) -> (Option<String>, String) {
+        match self.known.item_fields.choose(&mut self.random) {
+            Some(known) if self.random.random_bool(0.3) => (Some(known.item.clone()), known.name.clone()),
+            _ => (
+                self.random.random_bool(0.7).then(|| self.known_item(unix_ms)),
+                FIELDS[self.random.random_range(0..FIELDS.len())].into(),
+            ),
         }
-        if self.naming != Naming::Ids {
-            self.edits_made += 1;
-            (*fields.writer, *fields.number) = (self.writer.clone(), self.edits_made);
+    }
+
+    fn batch(&mut self, unix_ms: u64) -> Call {
+        let parts = self.random.random_range(2..=MAX_PARTS);
+        self.edit(unix_ms, parts)
+    }
+
+    /// Makes an edit of so many parts, and sends it or holds it back.
+    fn edit(&mut self, unix_ms: u64, parts: usize) -> Call {
+        let mut edits: Vec<BatchEdit> = Vec::new();
+        for _ in 0..parts {
+            let Ok(&(_, make)) = self.part_makers().choose_weighted(&mut self.random, |maker| maker.0) else {
+                return self.read(false);
+            };
+            let part = make(self, unix_ms);
+            let same_item =
+                edits.last().and_then(|last| last.item.clone()).filter(|_| self.random.random_bool(0.4));
+            edits.push(BatchEdit { item: same_item.or(part.item), ..part });
         }
-        let mut late = call.clone();
-        let takes_away =
-            matches!(call, Call::Set(_) | Call::Remove(_) | Call::Change(api::ChangeRequest { by: ..0, .. }));
-        if takes_away && !self.random.random_bool(CARELESS_REPEAT) {
-            let fields = EditFields::of(&mut late);
-            (*fields.only_seen, *fields.token) = (true, self.shown_token.clone());
-        }
+        let (list, id, latest) = self.heading(unix_ms);
+        let token = if self.sender.manner == Manner::Outbox { self.shown_token.clone() } else { latest };
+        let outgoing = self.sender.prepare(BatchRequest { list, id, token, edits, ..Default::default() });
         if chance(&mut self.random, self.mix.hold_back) {
-            self.held_back.push(late);
-            return self.read(false);
+            self.held_back.push(self.sender.hold_back(&outgoing.edit));
+        } else {
+            self.sender.send(outgoing);
         }
-        self.remember(&late);
-        self.write(late);
-        call
+        self.last_ordered = None;
+        self.next_edit()
     }
 
-    fn remember(&mut self, edit: &Call) {
-        if self.recent.len() == EDITS_REMEMBERED {
-            self.recent.pop_front();
+    fn next_edit(&mut self) -> Call {
+        self.sender.next().cloned().map_or_else(|| self.read(false), batch::into_call)
+    }
+
+    /// The same for an edit that has been sent before. A caller without a library may not keep it as it was.
+    fn repeat_edit(&mut self) -> Call {
+        let has_library = matches!(self.sender.manner, Manner::Library | Manner::Outbox);
+        let Some(edit) = self.sender.next() else { return self.read(false) };
+        let mut is_careless = || !has_library && self.random.random_bool(CARELESS_REPEAT);
+        edit.only_seen &= !is_careless();
+        if is_careless() {
+            edit.token.clone_from(&self.token);
         }
-        self.recent.push_back(edit.clone());
+        batch::into_call(edit.clone())
     }
 
     fn claim(&mut self, unix_ms: u64) -> Call {
@@ -391,21 +466,25 @@ impl Session {
     }
 
     fn repeat(&mut self, _: u64) -> Call {
-        if self.recent.is_empty() || !chance(&mut self.random, self.mix.late_repeat) {
-            return self.retry();
+        let recent = self.sender.recent();
+        let is_late = !recent.is_empty() && chance(&mut self.random, self.mix.late_repeat);
+        let mut edit = match recent.back() {
+            Some(_) if is_late => {
+                self.node = self.random.random_range(0..self.nodes);
+                recent[self.random.random_range(0..recent.len())].clone()
+            }
+            Some(last) if self.last_ordered.is_none() => last.clone(),
+            _ => return self.retry(),
+        };
+        if edit.number > 0 && edit.edits[0].op() == api::Op::Add && self.random.random_bool(NUMBER_REUSED) {
+            edit.edits[0].quantity = Some(self.random.random_range(INCREASES));
         }
-        self.node = self.random.random_range(0..self.nodes);
-        let mut edit = self.recent[self.random.random_range(0..self.recent.len())].clone();
-        if let (Call::Add(add), Naming::Numbers) = (&mut edit, self.naming)
-            && self.random.random_bool(NUMBER_REUSED)
-        {
-            add.quantity = Some(self.random.random_range(INCREASES));
-        }
-        self.write(edit)
+        self.sender.send_again(edit);
+        self.repeat_edit()
     }
 
     fn retry(&mut self) -> Call {
-        match self.last_write.take() {
+        match self.last_ordered.take() {
             Some(call) => self.write(call),
             None => self.read(false),
         }
@@ -413,14 +492,13 @@ impl Session {
 
     fn write(&mut self, call: Call) -> Call {
         self.tries += 1;
-        self.last_write = Some(call.clone());
+        self.last_ordered = Some(call.clone());
         call
     }
 
     /// The list, a new id and the token.
     fn heading(&mut self, unix_ms: u64) -> (String, String, String) {
-        let id = uuid::Builder::from_unix_timestamp_millis(unix_ms, &self.random.random()).into_uuid();
-        (self.list.clone(), id.to_string(), self.token.clone())
+        (self.list.clone(), new_id(unix_ms, &mut self.random), self.token.clone())
     }
 
     /// The shopper, `sync` and `brief` of an ordered operation.
@@ -458,36 +536,12 @@ fn chance(random: &mut SmallRng, chance: f64) -> bool {
     chance > 0.0 && random.random_bool(chance)
 }
 
-/// What the four kinds of edit have in common.
-struct EditFields<'a> {
-    list: &'a mut String,
-    id: &'a mut String,
-    token: &'a mut String,
-    writer: &'a mut String,
-    number: &'a mut u64,
-    only_seen: &'a mut bool,
-}
-
-impl<'a> EditFields<'a> {
-    fn of(edit: &'a mut Call) -> Self {
-        match edit {
-            Call::Add(api::AddRequest { list, id, token, writer, number, only_seen, .. })
-            | Call::Change(api::ChangeRequest { list, id, token, writer, number, only_seen, .. })
-            | Call::Set(api::SetRequest { list, id, token, writer, number, only_seen, .. })
-            | Call::Remove(api::RemoveRequest { list, id, token, writer, number, only_seen, .. }) => {
-                Self { list, id, token, writer, number, only_seen }
-            }
-            _ => unreachable!("it is an edit"),
-        }
-    }
+fn new_id(unix_ms: u64, random: &mut SmallRng) -> String {
+    uuid::Builder::from_unix_timestamp_millis(unix_ms, &random.random()).into_uuid().to_string()
 }
 
 fn token_of(call: &Call) -> &str {
     match call {
-        Call::Add(request) => &request.token,
-        Call::Change(request) => &request.token,
-        Call::Set(request) => &request.token,
-        Call::Remove(request) => &request.token,
         Call::Claim(request) => &request.token,
         Call::Release(request) => &request.token,
         Call::Checkout(request) => &request.token,

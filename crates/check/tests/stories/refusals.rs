@@ -1,0 +1,93 @@
+//! Each refusal of an edit needs its reason, and some reasons demand the refusal.
+
+use trellis_check::Promise::*;
+
+use crate::judge;
+
+#[test]
+fn a_token_is_stale_if_and_only_if_an_unseen_edit_changes_the_result() {
+    let read = "bob west add milk 1 -> ok\nann west read -> milk=1";
+    judge(
+        &format!("{read}\nbob west set milk 5 -> ok"),
+        &[
+            ("ann west set milk 2 #s -> stale_token; final -> milk=5", None),
+            ("ann west set milk 2 #s -> ok", Some(RemovalsHold)),
+            ("ann west remove milk #r -> ok", Some(RemovalsHold)),
+            ("cat west change milk -1 #d -> ok", Some(RemovalsHold)),
+            ("ann west set milk 7 #s -> ok; final -> milk=7", None),
+            ("ann east set milk 2 #s -> ok; final -> milk=5", None),
+            (
+                "ann west set milk 2 #s -> stale_token; ann west set milk 2 #s only_seen -> ok; final -> milk=2",
+                None,
+            ),
+            (
+                "ann west set milk 2 #s -> stale_token; ann west set milk 2 #s only_seen -> ok; final -> milk=5",
+                Some(RemovalsHold),
+            ),
+            ("ann west set milk 2 -> stale_token", Some(ErrorsJustified)),
+            ("ann west set milk 2 #s only_seen -> stale_token", Some(ErrorsJustified)),
+            ("ann west add milk 2 #a -> stale_token", Some(ErrorsJustified)),
+        ],
+    );
+    judge(
+        &format!("{read}\nbob west add eggs 1 -> ok\nbob west change milk -1 -> ok"),
+        &[
+            ("ann west remove milk #r -> stale_token", Some(ErrorsJustified)),
+            ("bob west put milk note skim -> ok; ann west remove milk #r -> stale_token", None),
+            ("bob west put milk note skim -> ok; ann west remove milk #r -> ok", Some(RemovalsHold)),
+            ("bob west add milk 1 and change milk -1 -> ok; ann west remove milk #r -> ok", None),
+        ],
+    );
+}
+
+#[test]
+fn a_token_is_too_old_only_after_many_edits() {
+    for (before, since, broken) in
+        [(257, 256, None), (256, 256, Some(ErrorsJustified)), (258, 255, Some(ErrorsJustified))]
+    {
+        let adds = |count| "bob west add milk 1 -> ok\n".repeat(count);
+        judge(
+            &format!("{}ann west read -> milk={before}\n{}", adds(before), adds(since)),
+            &[
+                ("ann west remove milk #r only_seen -> token_too_old", broken),
+                ("ann west remove milk #r -> token_too_old", Some(ErrorsJustified)),
+                ("ann west add milk 1 #a only_seen -> token_too_old", Some(ErrorsJustified)),
+            ],
+        );
+    }
+}
+
+#[test]
+fn an_id_expires_after_a_minute_and_a_writers_a_minute_after_a_higher_one() {
+    judge(
+        "ann west add milk 5 #x -> ?\nann west add tea 1 n=2 -> ?\nbob west add eggs 1 #b n=0 -> ?",
+        &[
+            ("wait 50; ann east add milk 5 #x -> id_expired", Some(ErrorsJustified)),
+            ("wait 61; ann east add milk 5 #x -> id_expired", None),
+            ("wait 61; ann east add milk 5 -> id_expired", Some(ErrorsJustified)),
+            ("wait 61; ann east add tea 1 n=2 -> id_expired", Some(ErrorsJustified)),
+            ("wait 61; ann east add tea 1 n=1 -> id_expired", None),
+            ("wait 50; ann east add tea 1 n=1 -> id_expired", Some(ErrorsJustified)),
+            ("wait 61; bob east add eggs 1 #a n=0 -> id_expired", None),
+            ("wait 61; bob east add eggs 1 #c n=0 -> id_expired", Some(ErrorsJustified)),
+        ],
+    );
+}
+
+#[test]
+fn an_edit_is_behind_only_for_its_after_or_an_old_id() {
+    judge(
+        "ann west add milk 5 #x -> ok",
+        &[
+            ("ann east remove milk #r token=none after=x -> behind", None),
+            ("ann west remove milk #r token=none after=x -> behind", Some(ErrorsJustified)),
+            ("ann east remove milk #r -> behind", Some(ErrorsJustified)),
+            ("ann east add milk 5 #x token=none -> behind", Some(ErrorsJustified)),
+            ("wait 61; ann east add milk 5 #x token=none -> behind", None),
+            ("wait 61; healthy; ann east add milk 5 #x token=none -> behind", Some(ErrorsJustified)),
+            ("ann west add tea 1 #y -> overloaded; ann west remove tea #r after=y -> ok", Some(WellFormed)),
+            ("cut west; ann west add tea 1 #y -> ?; ann east remove tea #r after=y -> ok", Some(WellFormed)),
+            ("ann west add tea 1 #y -> overloaded; wait 61; ann west remove tea #r after=y -> ok", None),
+        ],
+    );
+}
