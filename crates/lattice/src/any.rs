@@ -4,7 +4,7 @@ use crate::counter::{self, Counter};
 use crate::list::{self, List};
 use crate::register::{self, Register};
 use crate::{
-    Cut, Dot, EditHash, Garbage, Key, Malformed, Object, Point, Purpose, Rejected, Seen, Submission,
+    Accepted, Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, Recent, Rejected, Seen, Submission,
 };
 
 #[derive(Clone, Debug)]
@@ -50,20 +50,8 @@ impl Object for AnyObject {
         dispatch!(self, object => object.encode(out), Self::Unknown(_) => ())
     }
 
-    fn is_agreed_uncounted(&self) -> bool {
-        dispatch!(self, object => object.is_agreed_uncounted(), Self::Unknown(_) => false)
-    }
-
-    fn edits_to_encode(&self) -> usize {
-        dispatch!(self, object => object.edits_to_encode(), Self::Unknown(_) => 0)
-    }
-
     fn heap_bytes(&self) -> usize {
         dispatch!(self, object => object.heap_bytes(), Self::Unknown(_) => 0)
-    }
-
-    fn bytes_per_young_edit(&self) -> usize {
-        dispatch!(self, object => object.bytes_per_young_edit(), Self::Unknown(_) => 0)
     }
 
     fn collectable_bytes(&self) -> usize {
@@ -94,24 +82,24 @@ impl Object for AnyObject {
         dispatch!(self, object => object.may_show_what_was_taken(), Self::Unknown(_) => false)
     }
 
-    fn unreplicated_edits(&self, token: &Seen, everywhere: &Seen) -> Vec<EditHash> {
-        dispatch!(self, object => object.unreplicated_edits(token, everywhere), Self::Unknown(_) => Vec::new())
+    fn clock(&self) -> u64 {
+        dispatch!(self, object => object.clock(), Self::Unknown(_) => 0)
+    }
+
+    fn unreplicated_edits(&mut self, everywhere: &Seen) -> Vec<Recent> {
+        dispatch!(self, object => object.unreplicated_edits(everywhere), Self::Unknown(_) => Vec::new())
     }
 
     fn takes_away(&self, edit: &[u8]) -> bool {
         dispatch!(self, object => object.takes_away(edit), Self::Unknown(_) => false)
     }
 
-    fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected> {
+    fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<Accepted, Rejected> {
         dispatch!(self, object => object.prepare(submission, change), Self::Unknown(_) => Err(Rejected::Malformed))
     }
 
     fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
         dispatch!(self, object => object.apply(dot, author, change), Self::Unknown(_) => Err(Malformed))
-    }
-
-    fn unagreed(&self, delta: &mut Vec<u8>) {
-        dispatch!(self, object => object.unagreed(delta), Self::Unknown(_) => ())
     }
 
     fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>) {
@@ -150,8 +138,8 @@ impl Object for AnyObject {
         dispatch!(self, object => object.has_room_for(operation), Self::Unknown(_) => true)
     }
 
-    fn step(&mut self, turn: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
-        dispatch!(self, object => object.step(turn, operation, outcome), Self::Unknown(_) => Err(Malformed))
+    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
+        dispatch!(self, object => object.step(operation, outcome), Self::Unknown(_) => Err(Malformed))
     }
 
     fn garbage(&self) -> Garbage {
@@ -164,10 +152,6 @@ impl Object for AnyObject {
 
     fn is_ripe(&self, cut: &Cut) -> bool {
         dispatch!(self, object => object.is_ripe(cut), Self::Unknown(_) => true)
-    }
-
-    fn has_pile_to_fold(&self) -> bool {
-        dispatch!(self, object => object.has_pile_to_fold(), Self::Unknown(_) => false)
     }
 
     fn collect(&mut self, turn: u64, cut: &Cut) {

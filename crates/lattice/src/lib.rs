@@ -4,28 +4,30 @@
 //! needs to speak to it: an `Edit` and an `Operation` to encode, an `Outcome` and a `View` to decode.
 
 mod any;
-mod bag;
 pub mod counter;
+mod edited;
+mod items;
 mod key;
 pub mod list;
-mod name;
-mod named_edits;
+pub mod migrated;
 mod object;
 mod points;
 mod prefetch;
 pub mod register;
+mod request;
 mod table;
+mod token;
 mod version;
 mod wire;
 
 pub use any::AnyObject;
-pub use bag::{changes_of_delta, shadow_of_change};
+pub use items::{changes_of_delta, id_of_change, shadow_of_change};
 pub use key::Key;
-pub use name::{EditName, Numbered};
-pub use named_edits::{EditHash, NamedEdits};
-pub use object::{Cut, Garbage, Malformed, Object, Point, Rejected, Submission};
+pub use object::{Accepted, Cut, Garbage, Malformed, Object, Point, Rejected, Submission};
 pub use prefetch::{Purpose, prefetch};
-pub use version::{Dot, Origin, Seen};
+pub use request::{EditId, EditRequest, RequestId, Writer};
+pub use token::{Recent, Token};
+pub use version::{Dot, Frontier, Origin, Seen};
 
 /// An edit as its object's type encodes it. Most fit inline.
 pub type EditBytes = smallvec::SmallVec<[u8; 40]>;

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dot, EditHash, EditName, Key, NamedEdits, Origin, Purpose, Seen};
+use crate::token::Name;
+use crate::{Dot, EditRequest, Key, Purpose, Recent, Seen, Token};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
 ///
@@ -17,22 +18,10 @@ pub trait Object: Clone + Send + 'static {
     /// The untouched object of the key's type.
     fn empty(key: &Key) -> Self;
     fn decode(key: &Key, bytes: &[u8]) -> Result<Self, Malformed>;
-    /// Equal states give equal bytes.
+    /// The bytes follow the order in which edits came, so equal states can differ in them.
     fn encode(&self, out: &mut Vec<u8>);
-    /// How many edits [`encode`](Self::encode) would have to write one by one. It copies the rest as bytes.
-    fn edits_to_encode(&self) -> usize {
-        0
-    }
-    /// Whether a [`view`](Self::view) of `agreed` would first have to count a much-edited item, and keep that tally.
-    fn is_agreed_uncounted(&self) -> bool {
-        false
-    }
     /// Roughly how much memory it takes. Costs the same however large it is.
     fn heap_bytes(&self) -> usize;
-    /// About the most memory that each edit takes until a collection has passed over it. That also says how long the pass is.
-    fn bytes_per_young_edit(&self) -> usize {
-        0
-    }
     /// About the most of its memory that collections may yet free. The rest stays though every replica is present.
     fn collectable_bytes(&self) -> usize {
         0
@@ -42,10 +31,14 @@ pub trait Object: Clone + Send + 'static {
     /// it lets their waits for memory overlap.
     fn prefetch(&self, _: Purpose) {}
 
-    /// Rebuilds the indexes that a collection drops, so that the next edit and the next checkpoint need not.
+    /// Rebuilds the index that a collection drops, so that the next request need not.
     fn warm_up(&mut self) {}
 
     fn seen(&self, point: Point) -> &Seen;
+    /// A logical clock: the highest place of any edit that it has merged.
+    fn clock(&self) -> u64 {
+        0
+    }
     fn view(&self, point: Point, out: &mut Vec<u8>);
 
     /// About how long a view would be, without the work of writing one. Zero if it is always short.
@@ -58,28 +51,29 @@ pub trait Object: Clone + Send + 'static {
         false
     }
 
-    /// The newest edits that `token` covers and `everywhere` does not, newest first, for that token to [name](NamedEdits).
-    fn unreplicated_edits(&self, _token: &Seen, _everywhere: &Seen) -> Vec<EditHash> {
+    /// Each origin's newest edits that `everywhere` does not cover, for a [`Token`]. Only caches change here.
+    fn unreplicated_edits(&mut self, _everywhere: &Seen) -> Vec<Recent> {
         Vec::new()
     }
 
-    /// Whether what the edit does depends on what this replica has seen.
+    /// Whether what the edit does depends on what it has seen.
     fn takes_away(&self, _edit: &[u8]) -> bool {
         false
     }
-    /// Turns a client's edit into a change that means the same at every replica. Only caches change here.
-    fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<(), Rejected>;
+    /// Turns a client's edit into a change that means the same at every replica, or writes nothing if it is a repeat.
+    /// No other method refuses an edit. Only caches change here.
+    fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<Accepted, Rejected>;
 
     /// Joins one change into `merged`, which covers `author`, all that its author had seen, and lacks `dot`.
-    /// Changes with one [`EditName`] count once. An empty change only adds its dot to what is seen.
+    /// Changes with one [`EditId`](crate::EditId) count once. An empty change only adds its dot to what is seen.
     fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed>;
 
     /// Writes the delta `merged − agreed`. It can be joined wherever `agreed` is this one or a later one.
-    fn unagreed(&self, delta: &mut Vec<u8>);
-    /// The same without the edits that `seen` covers. It may be joined only where those are merged.
-    fn unagreed_beyond(&self, _seen: &Seen, delta: &mut Vec<u8>) {
-        self.unagreed(delta);
+    fn unagreed(&self, delta: &mut Vec<u8>) {
+        self.unagreed_beyond(&Seen::NONE, delta);
     }
+    /// The same without the edits that `seen` covers. It may be joined only where those are merged.
+    fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>);
     /// About how many edits that delta has to name. Costs the same however large it is.
     fn unagreed_edits(&self) -> usize;
     /// Joins a delta into `merged`. `retired` covers all that this object has retired, and nothing that it lacks.
@@ -111,23 +105,19 @@ pub trait Object: Clone + Send + 'static {
     fn has_room_for(&self, _operation: &[u8]) -> bool {
         true
     }
-    /// Takes an ordered operation of the entry for `turn` on `agreed`, and joins the result into `merged`.
-    fn step(&mut self, turn: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed>;
+    /// Takes an ordered operation on `agreed`, and joins the result into `merged`.
+    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed>;
 
     /// Costs the same however large the object is.
     fn garbage(&self) -> Garbage;
     /// The part of `stable` that concerns this object, unless collecting up to it would do nothing.
-    /// `is_ended` says that a dot which the object does not name as seen can never arrive.
-    fn cut(&self, stable: &Cut, is_ended: impl Fn(Dot) -> bool) -> Option<Cut>;
+    /// `is_retired` says that the object has had a dot which it does not name as seen.
+    fn cut(&self, stable: &Cut, is_retired: impl Fn(Dot) -> bool) -> Option<Cut>;
     /// Whether collecting up to this cut of its own would do enough to be worth the pass. It is never wrong to.
     fn is_ripe(&self, _: &Cut) -> bool {
         true
     }
-    /// Whether it has a pile of edits to fold. Each further edit of such a pile costs more, so that should not wait.
-    fn has_pile_to_fold(&self) -> bool {
-        false
-    }
-    /// Forgets and folds, in the entry for `turn`. No quantity changes, now or with any later edit.
+    /// Forgets and sums, in the entry for `turn`. No quantity changes, now or with any later edit.
     fn collect(&mut self, turn: u64, cut: &Cut);
     /// How many retired origins it still keeps for nothing. Any retirement lets go of them.
     fn idle_origins(&self) -> usize;
@@ -149,24 +139,26 @@ pub struct Malformed;
 /// A client's edit, with all that its meaning depends on.
 #[derive(Clone, Copy, Debug)]
 pub struct Submission<'a> {
-    pub edit: &'a [u8],
-    pub name: EditName,
-    /// It takes only from what `token` covers, and from its writer's lower numbers.
-    pub only_seen: bool,
-    /// As the client sent it. Retired dots must not be replaced by their retirement, which covers more.
-    pub token: &'a Seen,
-    /// The dots that the session has seen and the object has not.
+    pub request: &'a EditRequest,
+    pub token: &'a Token,
+    /// The dots that the edit may have seen, and that the object lacks.
     pub ahead: &'a Seen,
-    /// From the token.
-    pub named_edits: &'a NamedEdits,
-    /// The later of the session's turn and the object's.
-    pub turn: u64,
-    /// The object has all that the session has seen, steps included.
-    pub covers_session: bool,
-    /// The replica has lost its disk and could not get the object, so it cannot tell what has been folded.
+    /// The replica has lost its disk and could not get the object, so a removal takes only what its token covers.
     pub lacks_object: bool,
-    /// Of the dot that the change will get.
-    pub origin: Origin,
+    /// The disk may be an old one, which cannot tell whether an id from before this Unix millisecond is forgotten.
+    pub unverified_before: u64,
+}
+
+/// What the answer's token must [note](Token::note_edit) of an edit that is taken, now or earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Accepted {
+    pub(crate) name: Name,
+    /// The clock above which its increases are placed.
+    pub(crate) base: u64,
+    /// The token had seen all that the object had.
+    pub(crate) was_current: bool,
+    /// The edit has seen all that the object had, whatever the token had.
+    pub(crate) saw_all: bool,
 }
 
 /// Why an edit was not taken.
@@ -174,14 +166,20 @@ pub struct Submission<'a> {
 pub enum Rejected {
     Malformed,
     TooLarge,
-    /// A remove, which is never too large, would add to more than the object can keep for writers' numbers.
-    TooManyBehindGaps,
-    /// The object has it already, so it is as good as taken.
-    Repeated,
-    /// Another edit has its name.
-    NameReused,
+    /// Another edit has its id or number.
+    IdReused,
+    /// It may have been taken and forgotten. Ids from this Unix millisecond on are still taken.
+    IdExpired(u64),
+    /// The same, as far as an unverified disk can tell.
+    UnverifiedId,
+    /// An edit in its `after` must come first.
+    LacksEarlierEdit,
+    /// Edits that it has not seen would change its result.
+    StaleToken,
     /// It says `only_seen`, and its token lacks edits that are being summed with others.
     TokenTooOld,
+    /// Its `answered` is not the token of its own answer.
+    NotItsAnswer,
 }
 
 /// A point that every replica has passed.
@@ -192,12 +190,14 @@ pub enum Rejected {
 pub struct Cut {
     /// Every replica has had these edits for as long as a client may send them again.
     pub seen: Seen,
+    /// Ids from before this Unix millisecond are so old that a replica on an old disk would not take them.
+    pub ids_before: u64,
     /// Every replica has taken this turn.
     pub turn: u64,
-    /// Dots that some removal has seen, and that can never arrive.
-    pub ended: Seen,
-    /// How many of an item's newest edits are never folded. None while nothing may be.
-    pub unfolded: Option<u32>,
+    /// Dots that some edit still waits for, though they have come and been retired.
+    pub retired: Seen,
+    /// An item with over twice so many standing edits has all but so many summed. None while none may be.
+    pub unsummed: Option<u32>,
     /// In days since 1970, the least and the most that the date can be. They age the numbers of writers.
     pub days: (u32, u32),
 }

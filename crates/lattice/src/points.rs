@@ -1,6 +1,8 @@
 //! What an object has seen at its two points. The same pair heads a delta, as the span that it covers.
 
-use crate::wire::{Put, Reader};
+use smallvec::SmallVec;
+
+use crate::wire::{Origins, Put, Reader};
 use crate::{Dot, Malformed, Origin, Point, Seen};
 
 /// `merged` covers `agreed`.
@@ -8,6 +10,8 @@ use crate::{Dot, Malformed, Origin, Point, Seen};
 pub(crate) struct Points {
     pub agreed: Seen,
     pub merged: Seen,
+    /// Those of `merged`, in the order in which they came. Rows name them by their places, which a new one does not move.
+    origins: SmallVec<[Origin; 2]>,
 }
 
 impl Points {
@@ -18,9 +22,31 @@ impl Points {
         }
     }
 
+    #[inline]
+    pub fn origins(&self) -> Origins<'_> {
+        Origins(&self.origins)
+    }
+
+    /// Includes `dot` in `merged`, and says whether it was new.
+    #[inline]
+    pub fn see(&mut self, dot: Dot) -> bool {
+        let is_new = self.merged.add(dot);
+        if self.merged.iter().len() > self.origins.len() {
+            self.origins.push(dot.origin);
+        }
+        is_new
+    }
+
+    /// Takes out the origins whose last dots these are. Every row must then be written again.
+    pub fn forget(&mut self, dots: &Seen) {
+        self.agreed.retain(|dot| !dots.has(dot));
+        self.merged.retain(|dot| !dots.has(dot));
+        self.origins.retain(|origin| self.merged.get(*origin) > 0);
+    }
+
     /// Joins into `merged`, and into `agreed` too if that is the point.
     pub fn join(&mut self, seen: &Seen, point: Point) {
-        self.merged.join(seen);
+        seen.iter().for_each(|dot| _ = self.see(dot));
         if point == Point::Agreed {
             self.agreed.join(seen);
         }
@@ -29,25 +55,26 @@ impl Points {
     pub fn heap_bytes(&self) -> usize {
         match self.merged.iter().len() {
             ..=2 => 0,
-            origins => 2 * origins * size_of::<Dot>(),
+            origins => origins * size_of::<(Dot, Dot, Origin)>(),
         }
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.put_number(self.merged.iter().len() as u64);
-        for dot in self.merged.iter() {
-            out.put(&dot.origin.0.to_le_bytes());
-            out.put_number(dot.number);
-            out.put_number(dot.number - self.agreed.get(dot.origin));
+        for &origin in &self.origins {
+            let number = self.merged.get(origin);
+            out.put(&origin.0.to_le_bytes());
+            out.put_number(number);
+            out.put_number(number - self.agreed.get(origin));
         }
     }
 
     pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
-        let (mut points, mut last) = (Self::default(), None);
+        let mut points = Self::default();
         for _ in 0..reader.number()? {
             let (origin, number) = (Origin(reader.fixed()?), reader.number()?);
             let agreed = number.checked_sub(reader.number()?).ok_or(Malformed)?;
-            if last.replace(origin) >= Some(origin) || !points.merged.add(Dot { origin, number }) {
+            if points.merged.get(origin) > 0 || !points.see(Dot { origin, number }) {
                 return Err(Malformed);
             }
             points.agreed.add(Dot { origin, number: agreed });

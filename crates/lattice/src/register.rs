@@ -2,7 +2,7 @@
 
 use crate::points::Points;
 use crate::wire::{Put, Reader};
-use crate::{Cut, Dot, Garbage, Key, Malformed, Object, Point, Rejected, Seen, Submission};
+use crate::{Accepted, Cut, Dot, Garbage, Key, Malformed, Object, Point, Rejected, Seen, Submission};
 
 /// The first letter of a register's key.
 pub const KIND: char = 'r';
@@ -52,15 +52,15 @@ impl Object for Register {
         out.put(&self.value);
     }
 
-    fn prepare(&mut self, _: &Submission, _: &mut Vec<u8>) -> Result<(), Rejected> {
+    fn prepare(&mut self, _: &Submission, _: &mut Vec<u8>) -> Result<Accepted, Rejected> {
         Err(Rejected::Malformed)
     }
 
     fn apply(&mut self, dot: Dot, _: &Seen, change: &[u8]) -> Result<(), Malformed> {
-        if change.is_empty() && dot.is_edit() && self.seen.merged.add(dot) { Ok(()) } else { Err(Malformed) }
+        if change.is_empty() && dot.is_edit() && self.seen.see(dot) { Ok(()) } else { Err(Malformed) }
     }
 
-    fn unagreed(&self, delta: &mut Vec<u8>) {
+    fn unagreed_beyond(&self, _: &Seen, delta: &mut Vec<u8>) {
         self.seen.write(delta);
     }
 
@@ -76,7 +76,7 @@ impl Object for Register {
         self.join(delta, Point::Agreed)
     }
 
-    fn step(&mut self, _: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
+    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
         let Operation { expected, value } = Operation::decode(operation)?;
         let stored = expected == self.version && expected < u64::MAX;
         if stored {

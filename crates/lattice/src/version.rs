@@ -18,9 +18,10 @@ impl Origin {
         self.0 & Self::SHADOW_BIT != 0 && self != Self::RETIRED
     }
 
-    /// The one whose shadow it is.
+    /// The one whose shadow it is, or else itself.
+    #[inline]
     pub(crate) fn original(self) -> Self {
-        Self(self.0 & !Self::SHADOW_BIT)
+        if self.is_shadow() { Self(self.0 & !Self::SHADOW_BIT) } else { self }
     }
 }
 
@@ -48,7 +49,7 @@ impl Dot {
 #[derive(Debug, Default, PartialEq, Eq, Hash, Serialize)]
 pub struct Seen(SmallVec<[Dot; 2]>);
 
-/// Every unpacked row has one. A derived clone would round its room up to a power of two.
+/// A derived clone would round its room up to a power of two.
 impl Clone for Seen {
     fn clone(&self) -> Self {
         Self(SmallVec::from_slice(&self.0))
@@ -93,24 +94,6 @@ impl Seen {
         true
     }
 
-    /// Makes `dot` its origin's last, whatever was. The number 0 takes the origin out.
-    pub(crate) fn set(&mut self, dot: Dot) {
-        match self.0.binary_search_by_key(&dot.origin, |known| known.origin) {
-            Ok(at) if dot.number == 0 => _ = self.0.remove(at),
-            Ok(at) => self.0[at] = dot,
-            Err(_) => _ = self.add(dot),
-        }
-    }
-
-    /// What must be [`set`](Self::set) in `other` to make it this.
-    pub(crate) fn changes_from(&self, other: &Self) -> Vec<Dot> {
-        let number = |seen: &Self, dot: &Dot| {
-            seen.0.binary_search_by_key(&dot.origin, |known| known.origin).map_or(0, |at| seen.0[at].number)
-        };
-        let dropped = other.iter().filter(|dot| number(self, dot) == 0).map(|dot| Dot { number: 0, ..dot });
-        self.iter().filter(|dot| number(other, dot) != dot.number).chain(dropped).collect()
-    }
-
     /// Includes all of `other`, and says whether anything was new.
     pub fn join(&mut self, other: &Self) -> bool {
         other.iter().fold(false, |changed, dot| self.add(dot) | changed)
@@ -128,6 +111,10 @@ impl Seen {
     /// The last dot of each origin, in the order of the origins.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Dot> + '_ {
         self.0.iter().copied()
+    }
+
+    pub(crate) fn origins<T: FromIterator<Origin>>(&self) -> T {
+        self.0.iter().map(|dot| dot.origin).collect()
     }
 
     pub fn prefetch(&self) {
@@ -157,5 +144,24 @@ impl<'de> Deserialize<'de> for Seen {
         } else {
             Err(serde::de::Error::custom("a version vector out of order"))
         }
+    }
+}
+
+/// How far one object has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frontier {
+    /// How many entries `agreed` has taken. An entry holds any number of ordered operations.
+    pub turn: u64,
+    pub seen: Seen,
+}
+
+impl Frontier {
+    pub fn covers(&self, other: &Self) -> bool {
+        self.turn >= other.turn && self.seen.covers(&other.seen)
+    }
+
+    pub fn join(&mut self, other: &Self) {
+        self.turn = self.turn.max(other.turn);
+        self.seen.join(&other.seen);
     }
 }

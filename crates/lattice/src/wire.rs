@@ -9,7 +9,7 @@ use crate::{Dot, Malformed, Origin, Seen};
 pub(crate) const ASCII_MORE: u8 = 0x40;
 
 /// Somewhere to append bytes.
-pub(crate) trait Put {
+pub trait Put {
     fn put(&mut self, bytes: &[u8]);
     fn put_byte(&mut self, byte: u8);
 
@@ -137,10 +137,20 @@ impl<'a> Reader<'a> {
     }
 
     #[inline]
-    pub fn fixed(&mut self) -> Result<u64, Malformed> {
+    pub fn number_up_to(&mut self, most: u64) -> Result<u64, Malformed> {
+        self.number().and_then(|number| if number <= most { Ok(number) } else { Err(Malformed) })
+    }
+
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
         let (bytes, rest) = self.0.split_first_chunk().ok_or(Malformed)?;
         self.0 = rest;
-        Ok(u64::from_le_bytes(*bytes))
+        Ok(*bytes)
+    }
+
+    #[inline]
+    pub fn fixed(&mut self) -> Result<u64, Malformed> {
+        self.array().map(u64::from_le_bytes)
     }
 
     #[inline]
@@ -175,7 +185,38 @@ pub(crate) fn is_text(bytes: &[u8]) -> bool {
     bytes.is_ascii() || std::str::from_utf8(bytes).is_ok()
 }
 
-/// Sums are kept in 128 bits, where they cannot overflow, and shown in 64.
-pub(crate) fn clamp(sum: i128) -> i64 {
-    sum.clamp(i64::MIN.into(), i64::MAX.into()) as i64
+/// The origins that dots are written against. One of them takes a byte, and any other nine.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Origins<'a>(pub &'a [Origin]);
+
+impl Origins<'_> {
+    #[inline]
+    pub fn put_dot(self, out: &mut impl Put, dot: Dot) {
+        match self.0.iter().rposition(|origin| *origin == dot.origin) {
+            Some(at) => out.put_number(at as u64 + 1),
+            None => {
+                out.put_byte(0);
+                out.put(&dot.origin.0.to_le_bytes());
+            }
+        }
+        out.put_number(dot.number);
+    }
+
+    #[inline(always)]
+    pub fn read_dot(self, reader: &mut Reader) -> Result<Dot, Malformed> {
+        let origin = match reader.number()?.checked_sub(1) {
+            Some(at) => *self.0.get(at as usize).ok_or(Malformed)?,
+            None => Origin(reader.fixed()?),
+        };
+        Ok(Dot { origin, number: reader.number()? })
+    }
+
+    pub fn put_seen(self, out: &mut impl Put, seen: &Seen) {
+        out.put_number(seen.iter().len() as u64);
+        seen.iter().for_each(|dot| self.put_dot(out, dot));
+    }
+
+    pub fn read_seen(self, reader: &mut Reader) -> Result<Seen, Malformed> {
+        (0..reader.number()?).map(|_| self.read_dot(reader)).collect()
+    }
 }

@@ -35,7 +35,7 @@ mod wire;
 
 pub use disk::backup;
 pub use disk::checkpoint::discard_shard;
-pub use disk::digest::{Digest, InMemory, Unstored};
+pub use disk::digest::{Digest, InMemory, Unstored, stored_frontier};
 pub use disk::job::{Done, Job, JobKind};
 pub use host::Host;
 pub use host::long_objects::CopiedBytes;
@@ -43,15 +43,14 @@ pub use host::outbox::{BatchId, Output};
 pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};
 pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
-pub use host::time_share::ThreadTime;
 pub use host::usage::Usage;
 pub use id_times::IdTimes;
 pub use life::doubt::FilesId;
 pub use placement::{RunId, Seat, Seats, ShardId, Succession, Tenant};
 pub use repair::DamageStatus;
 pub use request::{
-    Action, Answer, EditBytes, Frontier, Outcome, Presence, Refusal, Request, RequestId, SyncLevel, Ticket,
-    View,
+    Action, Answer, EditBytes, EditRequest, Frontier, Outcome, Presence, Refusal, Request, RequestId,
+    SyncLevel, Ticket, Token, View,
 };
 
 pub use replica::node_of;

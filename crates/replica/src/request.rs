@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use trellis_lattice::{Key, NamedEdits, Numbered, Seen};
+use trellis_lattice::Key;
+pub use trellis_lattice::{EditBytes, EditRequest, Frontier, RequestId, Token};
 
 use crate::{Seats, ShardId};
 
@@ -11,41 +11,12 @@ use crate::{Seats, ShardId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
 
-/// A UUIDv7, whose first 48 bits are the time at which it was made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RequestId(pub [u8; 16]);
-
-impl RequestId {
-    pub fn unix_millis(self) -> u64 {
-        (u128::from_be_bytes(self.0) >> 80) as u64
-    }
-}
-
-/// How far one object has come: the content of a session's token.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Frontier {
-    /// How many entries `agreed` has taken. An entry holds any number of ordered operations.
-    pub turn: u64,
-    pub seen: Seen,
-}
-
-impl Frontier {
-    pub fn covers(&self, other: &Self) -> bool {
-        self.turn >= other.turn && self.seen.covers(&other.seen)
-    }
-
-    pub fn join(&mut self, other: &Self) {
-        self.turn = self.turn.max(other.turn);
-        self.seen.join(&other.seen);
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct Request {
     pub ticket: Ticket,
     pub shard: ShardId,
     pub key: Key,
-    pub session: Frontier,
+    pub session: Token,
     pub action: Action,
 }
 
@@ -68,21 +39,9 @@ impl Presence {
     }
 }
 
-/// An edit as its object's type encodes it. Most fit inline.
-pub type EditBytes = SmallVec<[u8; 40]>;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
-    /// It has an `id`, a `number` or both. If it has an `id`, that alone names it.
-    Edit {
-        id: Option<RequestId>,
-        number: Option<Numbered>,
-        /// It takes only from what the session has seen, and from its writer's lower numbers.
-        only_seen: bool,
-        /// From the token. A removal takes every copy of these.
-        named_edits: NamedEdits,
-        edit: EditBytes,
-    },
+    Edit(EditRequest),
     Read,
     /// `operation` must be one that the object's `step` accepts.
     Order {
@@ -98,9 +57,9 @@ pub enum Action {
 }
 
 impl Action {
-    /// An edit with nothing but an id.
+    /// An edit whose id the node has made.
     pub fn edit(id: RequestId, edit: EditBytes) -> Self {
-        Self::Edit { id: Some(id), number: None, only_seen: false, named_edits: NamedEdits::NONE, edit }
+        Self::Edit(EditRequest { edit, id: Some(id), is_first_copy: true, ..EditRequest::default() })
     }
 }
 
@@ -116,21 +75,25 @@ pub enum SyncLevel {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Edited {
-        token: Frontier,
+        token: Token,
+    },
+    /// The edit is refused, since edits that it has not seen would change its result. This token has seen them.
+    Stale {
+        token: Token,
     },
     Shown {
-        token: Frontier,
+        token: Token,
         view: View,
         unverified: bool,
         unheard: Seats,
     },
     Decided {
-        token: Frontier,
+        token: Token,
         outcome: Outcome,
         view: Option<View>,
     },
     Recorded {
-        token: Frontier,
+        token: Token,
         outcome: Outcome,
     },
     /// This attempt has no effect, and never will.
@@ -194,8 +157,16 @@ pub enum Refusal {
     IdAhead,
     /// This object would take more than its share of the node's memory.
     ListMemory,
-    /// Or of its thread's time.
-    ListTime,
-    /// A removal that only its number names, in an object that is full of what it must keep for such numbers.
-    ListGaps,
+    /// The edit may have been taken and forgotten. A new id of this time would be taken.
+    EditIdExpired {
+        unix_millis: u64,
+    },
+    /// The same, as far as a disk can tell that may be an old one.
+    UnverifiedId {
+        unix_millis: u64,
+    },
+    /// An edit in its `after` must be sent first.
+    LacksEarlierEdit,
+    /// Its `answered` is not the token of its own answer.
+    NotItsAnswer,
 }

@@ -39,7 +39,6 @@ impl Rig {
             cache_bytes: 1 << 24,
             checkpoint_every: Duration::from_secs(30),
             outcome_life: Duration::from_secs(3600),
-            thread_time: Default::default,
             limits: Limits::default(),
         };
         let mut cx = Context::new(settings, Clock::default());
@@ -114,4 +113,22 @@ pub fn passed(from: NodeId, to: NodeId, since: u64) -> Tenant {
 pub fn edits(node: NodeId, number: u64) -> Seen {
     let origin = Origin(u64::from(node.0) << crate::replica::ORIGIN_NODE_SHIFT);
     Seen::from_iter([Dot { origin, number }])
+}
+
+/// The payload of a change that adds one of this item.
+pub fn change_that_adds(item: &str) -> Vec<u8> {
+    use trellis_lattice::{EditRequest, Object, RequestId, Submission, list};
+    let id = Some(RequestId(xxhash_rust::xxh3::xxh3_128(item.as_bytes()).to_le_bytes()));
+    let request =
+        &EditRequest { edit: list::Edit::Add { item, quantity: 1 }.encode(), id, ..EditRequest::default() };
+    let submission = Submission {
+        request,
+        token: &Default::default(),
+        ahead: &Seen::NONE,
+        lacks_object: false,
+        unverified_before: 0,
+    };
+    let mut change = Vec::new();
+    list::List::default().prepare(&submission, &mut change).unwrap();
+    change
 }

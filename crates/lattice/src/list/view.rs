@@ -1,7 +1,7 @@
 //! A list as a reader sees it, borrowed from the bytes that `view` wrote.
 //!
-//! The bytes are the round, the items, an empty name, and the claims. Numbers are written six bits to
-//! an ASCII byte, so the whole is valid UTF-8: it is checked once, not once for each name.
+//! The bytes are the round, the items, an empty name and the claims; then, if there are fields, an empty name and those.
+//! Numbers are written six bits to an ASCII byte, so the whole is valid UTF-8: it is checked once, not once for each name.
 
 use crate::Malformed;
 use crate::wire::Reader;
@@ -11,6 +11,7 @@ pub struct View<'a> {
     pub round: u64,
     items: Items<'a>,
     claims: Claims<'a>,
+    fields: Fields<'a>,
 }
 
 impl<'a> View<'a> {
@@ -26,12 +27,16 @@ impl<'a> View<'a> {
             items.left += 1;
         }
         let mut claims = Claims { text, left: 0 };
-        while !text.0.is_empty() {
-            text.name()?;
+        while !text.0.is_empty() && !text.name()?.is_empty() {
             text.name()?;
             claims.left += 1;
         }
-        Some(Self { round, items, claims })
+        let mut fields = Fields { text, left: 0 };
+        while !text.0.is_empty() {
+            (0..3).try_for_each(|_| text.name().map(drop))?;
+            fields.left += 1;
+        }
+        Some(Self { round, items, claims, fields })
     }
 
     /// Names and quantities, in the byte order of the names.
@@ -42,6 +47,11 @@ impl<'a> View<'a> {
     /// Items and their holders, in the byte order of the items.
     pub fn claims(&self) -> Claims<'a> {
         self.claims
+    }
+
+    /// Items, fields and texts: the list's own first, and then in the byte order of the items and the fields.
+    pub fn fields(&self) -> Fields<'a> {
+        self.fields
     }
 }
 
@@ -88,6 +98,28 @@ impl<'a> Iterator for Claims<'a> {
 }
 
 impl ExactSizeIterator for Claims<'_> {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fields<'a> {
+    text: Text<'a>,
+    left: usize,
+}
+
+impl<'a> Iterator for Fields<'a> {
+    type Item = (Option<&'a str>, &'a str, &'a str);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.left = self.left.checked_sub(1)?;
+        Some((Some(self.text.name()?).filter(|item| !item.is_empty()), self.text.name()?, self.text.name()?))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.left, Some(self.left))
+    }
+}
+
+impl ExactSizeIterator for Fields<'_> {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Text<'a>(&'a str);

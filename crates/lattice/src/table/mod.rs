@@ -137,6 +137,11 @@ impl Table {
         }
     }
 
+    /// Takes these dots out of every stamp.
+    pub fn forget_stamps(&mut self, dots: &Seen) {
+        self.root.forget_stamps(dots);
+    }
+
     fn mend_root(&mut self, grown: isize, all: &Seen) {
         self.bytes = self.bytes.wrapping_add_signed(grown);
         match &mut self.root {
@@ -160,6 +165,15 @@ impl Default for Node {
 
 /// The methods that write return by how many bytes the subtree grew, if it was written to.
 impl Node {
+    fn forget_stamps(&mut self, dots: &Seen) {
+        if let Self::Branch(children) = self {
+            for child in children {
+                child.stamp.retain(|dot| !dots.has(dot));
+                child.node.forget_stamps(dots);
+            }
+        }
+    }
+
     fn visit<'a>(&'a self, since: Option<&Seen>, visit: &mut impl FnMut(Rows<'a>)) {
         match self {
             Self::Leaf(leaf) => {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+use trellis_lattice::list::BYTES_PER_YOUNG_EDIT;
 use trellis_lattice::{Dot, Key, Object, Seen};
 
 use super::job::{CopiedRow, Job, Work, base_row, object_key, outcome_rows};
@@ -313,7 +314,9 @@ impl<O: Object> Shard<O> {
                 slot.listed_dirty = false;
                 self.replica.note_stored_edits(key, slot.seen());
                 draft.copies.retain(|(earlier, _)| earlier != key);
-                if slot.object.edits_to_encode() > BACKLOGS_ENCODED_HERE * cx.settings.limits.backlog_edits {
+                if slot.object.collectable_bytes() / BYTES_PER_YOUNG_EDIT
+                    > BACKLOGS_ENCODED_HERE * cx.settings.limits.backlog_edits
+                {
                     draft.copies.push((key.clone(), Box::new(slot.copy_row())));
                 } else {
                     cx.scratch.clear();

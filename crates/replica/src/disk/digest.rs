@@ -23,7 +23,7 @@ use crate::{Frontier, IdTimes, Outcome, RequestId, ShardId};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub frontier: Frontier,
-    /// The same at every replica that has taken as many turns. Zero if it was [left out](Digest::without_counting).
+    /// The same at every replica that has taken as many turns.
     pub agreed: u64,
     /// The same at every replica with the same frontier.
     pub merged: u64,
@@ -33,30 +33,19 @@ pub struct Digest {
 
 impl Digest {
     pub(crate) fn of(head: &Head, object: &impl Object) -> Self {
-        Self::with_agreed(true, head, object)
-    }
-
-    /// Leaves out `agreed` if that would first have to be counted. For a busy list during an absence, the count would hold
-    /// up the thread for seconds, and its tally would stay in memory.
-    pub(crate) fn without_counting(head: &Head, object: &impl Object) -> Self {
-        Self::with_agreed(!object.is_agreed_uncounted(), head, object)
-    }
-
-    fn with_agreed(has_agreed: bool, head: &Head, object: &impl Object) -> Self {
         let hash = |point| {
             let mut view = Vec::new();
             object.view(point, &mut view);
             xxh3_64_with_seed(&view, head.position)
         };
         let frontier = Frontier { turn: head.turn, seen: object.seen(Point::Merged).clone() };
-        let agreed = if has_agreed { hash(Point::Agreed) } else { 0 };
-        Self { frontier, agreed, merged: hash(Point::Merged), outcomes: 0 }
+        Self { frontier, agreed: hash(Point::Agreed), merged: hash(Point::Merged), outcomes: 0 }
     }
 
     /// Whether no edits or entries on their way could explain the difference.
     pub fn contradicts(&self, other: &Self) -> bool {
-        let differs_in_agreed = self.agreed != other.agreed && self.agreed != 0 && other.agreed != 0;
-        self.frontier.turn == other.frontier.turn && (differs_in_agreed || self.outcomes != other.outcomes)
+        self.frontier.turn == other.frontier.turn
+            && (self.agreed != other.agreed || self.outcomes != other.outcomes)
             || self.frontier == other.frontier && self.merged != other.merged
     }
 
@@ -98,13 +87,11 @@ impl Digest {
     }
 }
 
-impl Frontier {
-    /// Of an object's latest row. It fails if that may be lost.
-    pub fn stored<S: Store>(store: &S, shard: ShardId, key: &Key) -> Result<Self, S::Error> {
-        let row = store.get(Table::Objects, &object_key(shard, key.as_bytes()))?;
-        let front = row.and_then(|row| Some(decode_row(&row).ok()?.0));
-        Ok(front.map(|(head, seen)| Self { turn: head.turn, seen }).unwrap_or_default())
-    }
+/// Of an object's latest row. It fails if that may be lost.
+pub fn stored_frontier<S: Store>(store: &S, shard: ShardId, key: &Key) -> Result<Frontier, S::Error> {
+    let row = store.get(Table::Objects, &object_key(shard, key.as_bytes()))?;
+    let front = row.and_then(|row| Some(decode_row(&row).ok()?.0));
+    Ok(front.map(|(head, seen)| Frontier { turn: head.turn, seen }).unwrap_or_default())
 }
 
 /// An object whose latest state is only in memory.

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use raft::Storage;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{
-    Dot, EditName, Key, Malformed, Object, Point, Seen, changes_of_delta, shadow_of_change,
+    Dot, EditId, Key, Malformed, Object, Point, Seen, changes_of_delta, id_of_change, shadow_of_change,
 };
 
 use super::lost_holds::HoldName;
@@ -485,9 +485,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// The edits that were acknowledged here, and that the object has yet to get back.
-    pub fn unsalvaged(&self) -> impl Iterator<Item = (Option<EditName>, Dot)> {
+    pub fn unsalvaged(&self) -> impl Iterator<Item = (Option<EditId>, Dot)> {
         let own = self.unmerged().filter(|change| node_of(change.dot.origin) == self.cx.settings.node);
-        own.map(|change| (EditName::of_change(change.payload), change.dot))
+        own.map(|change| (id_of_change(change.payload), change.dot))
     }
 
     pub fn awaits_salvage(&self) -> bool {
@@ -688,9 +688,8 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         let (dot, author) = (change.dot.shadow(), self.lasting_frontier());
-        let past = (&change.author.seen, change.author.turn);
         // Malformed bytes would count as empty at every replica.
-        let Ok(payload) = shadow_of_change(change.payload, change.dot, past, &author.seen) else { return };
+        let Ok(payload) = shadow_of_change(change.payload, &change.author.seen, &author.seen) else { return };
         let shadow = Change { key: change.key.clone(), dot, author, payload: &payload };
         self.note_lost_predecessors(&change.author.seen);
         self.log(&Record::Change(shadow.clone()));

@@ -13,7 +13,6 @@ use super::long_objects::LongObjects;
 use super::outbox::Outbox;
 use super::paging::download::Downloads;
 use super::queues::JAMMED;
-use super::time_share::TimeShare;
 use crate::object::grown_views::GrownViews;
 use crate::object::long_reads::LongReads;
 use crate::object::long_view::LongView;
@@ -67,7 +66,6 @@ pub struct Context {
     /// Of the objects that jobs are [collecting](crate::order::collecting).
     pub copied_bytes: usize,
     pub scratch: Vec<u8>,
-    pub time_share: TimeShare,
     pub long_view: LongView,
     pub grown_views: GrownViews,
     pub long_reads: LongReads,
@@ -103,7 +101,6 @@ impl Context {
             busy_objects: 0,
             copied_bytes: 0,
             scratch: Vec::new(),
-            time_share: TimeShare::default(),
             long_view: LongView::default(),
             grown_views: GrownViews::default(),
             long_reads: LongReads::default(),

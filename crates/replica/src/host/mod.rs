@@ -14,14 +14,13 @@ pub mod prefetch;
 pub mod queues;
 pub mod settings;
 pub mod status;
-pub mod time_share;
 pub mod usage;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use trellis_lattice::{Key, Malformed, NamedEdits, Object, Point};
+use trellis_lattice::{Key, Malformed, Object, Point};
 use trellis_mesh::{Clock, Lane, NodeId, Peers};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -378,23 +377,6 @@ impl<O: Object> Host<O> {
     pub fn is_behind(&self, shard: ShardId, key: &Key, session: &Frontier) -> bool {
         let slot = self.shard(shard).and_then(|shard| shard.cache.get(key));
         slot.is_some_and(|slot| slot.head.turn < session.turn || !slot.seen().covers(&session.seen))
-    }
-
-    /// Brings the edits that a session's token names up to date with an answer, whose frontier is `token`.
-    pub fn name_edits(
-        &self,
-        shard: ShardId,
-        key: &Key,
-        session: &Frontier,
-        token: &Frontier,
-        named: &mut NamedEdits,
-    ) {
-        let Some((shard, slot)) = self.shard(shard).and_then(|it| Some((it, it.cache.get(key)?))) else {
-            return;
-        };
-        let everywhere = shard.replica.stability.everywhere();
-        let covers_session = session.seen.iter().all(|dot| slot.seen().has(dot) || everywhere.has(dot));
-        named.note_seen(&slot.object.unreplicated_edits(&token.seen, everywhere), covers_session);
     }
 
     /// Takes the messages of a frame that are for this host's shards.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trellis_mesh::NodeId;
 
-use crate::{FilesId, ThreadTime};
+use crate::FilesId;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -25,8 +25,6 @@ pub struct Settings {
     pub checkpoint_every: Duration,
     /// How long an ordered operation's id is remembered.
     pub outcome_life: Duration,
-    /// Reads the calling thread's clocks, to time single edits.
-    pub thread_time: fn() -> ThreadTime,
     pub limits: Limits,
 }
 
@@ -89,6 +87,8 @@ pub struct Limits {
     pub bytes_between_probes: usize,
     /// How long an edit's id is remembered after every replica has the edit.
     pub edit_id_life: Duration,
+    /// An item with over twice so many standing edits has all but so many summed.
+    pub unsummed_edits: u32,
     /// How far ahead the id of a new ordered operation may be. Its outcome stays on every disk for that much longer.
     pub max_id_lead: Duration,
     /// How long an edit from behind damage in the log waits for an ordered operation that it saw. Only the loss of
@@ -140,6 +140,7 @@ impl Default for Limits {
             bytes_between_probes: 4096,
             salvage_timeout: Duration::from_secs(600),
             edit_id_life: Duration::from_secs(62),
+            unsummed_edits: 256,
             max_id_lead: Duration::from_secs(90 * 60),
             collects_little: false,
             collected_apart_bytes: 256 << 10,
@@ -153,6 +154,11 @@ impl Limits {
     /// More between two readings of the uptime may be a leap, and must not cut an id's life short.
     pub fn max_clock_step(&self) -> Duration {
         self.edit_id_life / 32
+    }
+
+    /// A disk that may be an old one takes no unknown id that is older than this, since the others may have forgotten it.
+    pub fn unverified_id_life(&self) -> Duration {
+        self.edit_id_life - self.max_clock_step()
     }
 
     /// No frame that a host sends is longer.

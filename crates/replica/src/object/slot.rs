@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_lattice::list::BYTES_PER_YOUNG_EDIT;
 use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
@@ -13,7 +14,6 @@ use super::retired::Unspoken;
 use super::used_ids::UsedIds;
 use crate::host::context::Context;
 use crate::host::long_objects::{LONG_OBJECT_BYTES, Size};
-use crate::host::time_share::Excess;
 use crate::object::task::Caller;
 use crate::order::ask::Ask;
 use crate::order::entry::EarlyEntries;
@@ -131,7 +131,6 @@ pub struct Slot<O> {
     pub counted_bytes: u32,
     /// The generation of the checkpoint that will hold, or holds, its latest state.
     pub saved_by: u64,
-    pub excess_time: Excess,
     pub listed_dirty: bool,
     pub changed: bool,
     pub stirred: bool,
@@ -237,7 +236,6 @@ impl<O: Object> Slot<O> {
             used: false,
             counted_bytes: 0,
             saved_by: 0,
-            excess_time: Excess::default(),
             listed_dirty: false,
             changed: false,
             stirred: false,
@@ -295,7 +293,7 @@ impl<O: Object> Slot<O> {
         self.counted_bytes = bytes as u32;
         if was_long || self.is_long() {
             let lasting_bytes = bytes.saturating_sub(self.object.collectable_bytes());
-            let size = Size { bytes, lasting_bytes, edit_bytes: self.object.bytes_per_young_edit() };
+            let size = Size { bytes, lasting_bytes, edit_bytes: BYTES_PER_YOUNG_EDIT };
             cx.long.count(shard, &self.key, size, cx.clock.uptime);
         }
     }

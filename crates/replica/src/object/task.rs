@@ -15,7 +15,7 @@ use crate::repair::{Case, Coverage};
 use crate::spread::fetch::{Caveats, Fetch, Fetched};
 use crate::spread::history::Run;
 use crate::spread::survey::Question;
-use crate::{Action, Frontier, Outcome, RequestId, Seat, Ticket};
+use crate::{Action, Frontier, Outcome, RequestId, Seat, Ticket, Token};
 
 #[derive(Debug)]
 pub enum Task {
@@ -84,7 +84,7 @@ pub enum Replay {
 #[derive(Clone, Debug)]
 pub struct Caller {
     pub ticket: Ticket,
-    pub session: Frontier,
+    pub token: Token,
     pub arrived: Duration,
     /// How long the object's view was then. The node has made room for an answer of about that size.
     pub view_bytes: usize,
@@ -94,16 +94,10 @@ impl Caller {
     pub fn deadline(&self) -> Duration {
         self.arrived + REQUEST_LIFE
     }
-
-    /// The session's token, after an answer that shows `shown`.
-    pub fn token(&self, mut shown: Frontier) -> Frontier {
-        shown.join(&self.session);
-        shown
-    }
 }
 
 impl Task {
-    pub fn request(ticket: Ticket, session: Frontier, action: Action, arrived: Duration) -> Self {
-        Self::Request(Caller { ticket, session, arrived, view_bytes: 0 }, action)
+    pub fn request(ticket: Ticket, token: Token, action: Action, arrived: Duration) -> Self {
+        Self::Request(Caller { ticket, token, arrived, view_bytes: 0 }, action)
     }
 }

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{EditName, Object, Point, Seen};
+use trellis_lattice::{Object, Point, Seen};
 
 use super::cache::Lists;
 use super::slot::Slot;
 use super::task::{Caller, Task};
 use crate::disk::record::Record;
 use crate::host::context::Context;
-use crate::host::time_share::{Source, TIMED_FROM_BYTES};
 use crate::replica::Replica;
 use crate::spread::backlog;
 use crate::spread::edit::Edit;
@@ -82,15 +81,9 @@ impl<O: Object> Visit<'_, O> {
             return self.refuse(&caller, Refusal::Damaged);
         }
         caller.view_bytes = self.slot.object.view_bytes();
-        let lacks_object = self.lacks_object();
-        let is_bounded = matches!(action, Action::Edit { only_seen, .. } if only_seen || lacks_object);
-        let token = is_bounded.then(|| caller.session.seen.clone());
-        self.shorten(&mut caller.session);
+        self.shorten(&mut caller.token.frontier);
         match action {
-            Action::Edit { id, number, only_seen, named_edits, edit } => {
-                let name = EditName::new(id.as_ref().map(|id| &id.0[..]), number);
-                self.submit(caller, Edit { bytes: edit, name, only_seen, named_edits, token, lacks_object })
-            }
+            Action::Edit(request) => self.submit(caller, Edit { request, lacks_object: self.lacks_object() }),
             Action::Read => self.read(caller, Wants::View),
             Action::Outcome { id } => self.read(caller, Wants::Outcome(id, None)),
             Action::Order { id, operation, sync, brief } => {
@@ -98,23 +91,6 @@ impl<O: Object> Visit<'_, O> {
             }
             Action::OrderedRead => self.ask(caller, None, SyncLevel::Reachable, false),
         }
-    }
-
-    /// Does a part of one edit, and charges the object for [the time that it takes](crate::host::time_share).
-    #[inline]
-    pub fn timed<T>(&mut self, source: Source, work: impl FnOnce(&mut Self) -> T) -> T {
-        let is_timed = self.slot.counted_bytes >= TIMED_FROM_BYTES || self.slot.object.has_pile_to_fold();
-        let began = is_timed.then(self.cx.settings.thread_time);
-        let result = work(self);
-        if let Some(began) = began {
-            let (took, now) = ((self.cx.settings.thread_time)().since(began), self.cx.now());
-            self.cx.time_share.charge(source, &mut self.slot.excess_time, took, now);
-        }
-        result
-    }
-
-    pub fn is_out_of_time(&self, source: Source) -> bool {
-        self.cx.time_share.holds_back(source, self.slot.excess_time, self.cx.now())
     }
 
     /// Looks again at everything that waits on the object.

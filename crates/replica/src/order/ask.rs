@@ -19,7 +19,7 @@ use crate::object::history::fingerprint;
 use crate::object::history::{Kept, Recorded};
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::{Answer, Frontier, Outcome, Refusal, RequestId, Seat, Seats, SyncLevel, View};
+use crate::{Answer, Frontier, Outcome, Refusal, RequestId, Seat, Seats, SyncLevel, Token, View};
 
 /// How long to wait for peers that are in reach to finish rejoining.
 const REJOIN_PATIENCE: Duration = Duration::from_millis(800);
@@ -225,13 +225,13 @@ impl<O: Object> Visit<'_, O> {
                 _ => Duration::ZERO,
             });
         }
-        if ask.barrier.is_none() && !self.covers_session(&ask.caller.session) {
+        if ask.barrier.is_none() && !self.covers_session(&ask.caller.token.frontier) {
             let Some(refusal) = self.seek_session(&ask.caller, Refusal::SessionUnreachable) else {
                 return Some(Next::Wait);
             };
             if ask.offers > 0
                 || refusal == Refusal::SessionLost
-                || !self.may_be_given_up(ask.caller.session.turn)
+                || !self.may_be_given_up(ask.caller.token.frontier.turn)
             {
                 return refuse(refusal);
             }
@@ -428,7 +428,9 @@ impl<O: Object> Visit<'_, O> {
             self.cx.counters.ordered_fast += u64::from(own.is_some_and(|it| it.holding.covers(it.witnesses)));
             let unheard = operation.unheard.minus(own.map_or(Seats::NONE, |offered| offered.heard));
             let view = self.view_of_ask(&ask);
-            self.conclude(ask, outcome.clone(), unheard, view, self.slot.frontier(Point::Agreed));
+            let agreed = self.slot.frontier(Point::Agreed);
+            let token = self.token_that_has_seen(&ask.caller, &agreed, 0);
+            self.conclude(ask, outcome.clone(), unheard, view, &agreed, token);
         }
     }
 
@@ -437,7 +439,11 @@ impl<O: Object> Visit<'_, O> {
         let usable = |ask: &Ask| ask.brief || verdict.view.is_some() && (verdict.exact || ask.offers <= 1);
         while let Some(ask) = self.take_ask(|ask| ask.id == verdict.id && usable(ask)) {
             let view = verdict.view.clone().filter(|_| !ask.brief);
-            self.conclude(ask, verdict.outcome.clone(), verdict.unheard, view, verdict.agreed.clone());
+            let token = match verdict.exact || view.is_some() {
+                true => self.token_that_has_seen(&ask.caller, &verdict.agreed, verdict.clock),
+                false => self.token_that_needs(&ask.caller, &verdict.agreed, verdict.clock),
+            };
+            self.conclude(ask, verdict.outcome.clone(), verdict.unheard, view, &verdict.agreed, token);
         }
     }
 
@@ -447,11 +453,12 @@ impl<O: Object> Visit<'_, O> {
         outcome: Option<Outcome>,
         unheard: Seats,
         view: Option<View>,
-        agreed: Frontier,
+        agreed: &Frontier,
+        token: Token,
     ) {
         match ask.barrier {
-            Some(barrier) => self.on_barrier_passed(ask.caller, barrier, &agreed),
-            None => self.answer(&ask.caller, answer(&ask, outcome, unheard, view, agreed)),
+            Some(barrier) => self.on_barrier_passed(ask.caller, barrier, agreed),
+            None => self.answer(&ask.caller, answer(&ask, outcome, unheard, view, token)),
         }
     }
 
@@ -465,14 +472,7 @@ impl<O: Object> Visit<'_, O> {
     }
 }
 
-fn answer(
-    ask: &Ask,
-    outcome: Option<Outcome>,
-    unheard: Seats,
-    view: Option<View>,
-    agreed: Frontier,
-) -> Answer {
-    let token = ask.caller.token(agreed);
+fn answer(ask: &Ask, outcome: Option<Outcome>, unheard: Seats, view: Option<View>, token: Token) -> Answer {
     match (&ask.step, outcome, view) {
         (Some(step), Some(outcome), _) if fingerprint(step) != outcome.fingerprint => {
             Answer::Refused(Refusal::IdReused)
@@ -500,7 +500,7 @@ fn a_list_that_is_full_of_claims_refuses_a_new_one_and_no_other_step() {
     let name = |number: usize| format!("{number:0MAX_NAME$}");
     let id = |number: usize| RequestId((number as u128).to_be_bytes());
     let claim = |number| list::Operation::Claim { item: &name(number), shopper: &name(0) }.encode();
-    let request = |action| Task::request(Ticket(0), Frontier::default(), action, Duration::ZERO);
+    let request = |action| Task::request(Ticket(0), Default::default(), action, Duration::ZERO);
     let mut rig = Rig::new(Tenant::founder(ME));
     for number in 0..CLAIMS {
         let add = Edit::Add { item: &name(number), quantity: 1 }.encode();
@@ -508,7 +508,7 @@ fn a_list_that_is_full_of_claims_refuses_a_new_one_and_no_other_step() {
     }
     let (delta, _) = rig.visit().unagreed();
     rig.slot.object.agree(&delta).unwrap();
-    (0..CLAIMS).for_each(|number| rig.slot.object.step(1, &claim(number), &mut Vec::new()).unwrap());
+    (0..CLAIMS).for_each(|number| rig.slot.object.step(&claim(number), &mut Vec::new()).unwrap());
 
     let mut refuses = |number| {
         let (operation, sync) = (claim(number).into(), SyncLevel::Session);

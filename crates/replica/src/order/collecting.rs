@@ -14,9 +14,6 @@ use crate::disk::job::{Job, Work};
 use crate::object::visit::Visit;
 use crate::spread::backlog::BYTES_PER_EDIT;
 
-/// An object that had an ordered operation so lately will probably have another before its next collection.
-const STEPS_ARE_RECENT_MICROS: u64 = 10_000_000;
-
 /// An object that has taken the next entry, all but its operations.
 pub struct TidiedCopy {
     job: u64,
@@ -69,16 +66,10 @@ impl<O: Object> Visit<'_, O> {
         let early = &mut self.slot.busy().early;
         early.job = Some(job);
         let entry = early.first().expect("an entry waits for the job").clone();
-        let since_last_step = self.cx.clock.wall_micros.saturating_sub(self.slot.head.stamp);
-        let expects_steps = !entry.operations.is_empty() || since_last_step < STEPS_ARE_RECENT_MICROS;
         let collect = move || {
             let tidied = entry.agree_and_tidy(&mut object);
             entry.retires.iter().filter(|_| tidied.has_retired).for_each(|dots| _ = retired.join(dots));
             object.warm_up();
-            if expects_steps {
-                // The first view of `agreed` counts every much-edited item, and later ones go on from there.
-                object.view(Point::Agreed, &mut Vec::new());
-            }
             Box::new(TidiedCopy { job, bytes, object: Box::new(object), tidied, had, retired })
         };
         let work = Work::Collect(self.slot.key.clone(), Box::new(collect));
@@ -119,7 +110,7 @@ mod tests {
     fn add(rig: &mut Rig, id: u128) {
         let action =
             Action::edit(RequestId(id.to_le_bytes()), Edit::Add { item: "milk", quantity: 1 }.encode());
-        let task = Task::request(Ticket(0), Frontier::default(), action, rig.cx.now());
+        let task = Task::request(Ticket(0), Default::default(), action, rig.cx.now());
         rig.visit().run(task);
     }
 
@@ -127,7 +118,7 @@ mod tests {
     fn collecting(edits: u128) -> (Rig, Entry, impl FnOnce() -> Box<TidiedCopy>) {
         let mut rig = Rig::new(Tenant::founder(ME));
         (0..edits).for_each(|id| add(&mut rig, id));
-        let cut = Cut { seen: rig.slot.seen().clone(), unfolded: Some(32), ..Cut::default() };
+        let cut = Cut { seen: rig.slot.seen().clone(), unsummed: Some(32), ..Cut::default() };
         let (delta, cut, operations) = (rig.visit().unagreed().0, Some(Box::new(cut)), Default::default());
         let entry = Entry { key: key(), turn: 1, tip: None, delta, cut, retires: None, operations };
         rig.visit().on_committed(1, Box::new(entry.clone()));

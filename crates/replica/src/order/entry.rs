@@ -240,7 +240,7 @@ impl<O: Object> Visit<'_, O> {
 
     fn step(&mut self, operation: &Operation, step: &[u8]) -> Outcome {
         let slot = &mut *self.slot;
-        let bytes = self.cx.bytes(|out| slot.object.step(slot.head.turn, step, out).unwrap_or(()));
+        let bytes = self.cx.bytes(|out| slot.object.step(step, out).unwrap_or(()));
         slot.head.position += 1;
         slot.head.stamp = operation.time.max(slot.head.stamp.saturating_add(1));
         slot.head.used_ids.note(operation.id);
@@ -267,6 +267,7 @@ impl<O: Object> Visit<'_, O> {
             view: if operation.brief { None } else { self.view_for(0, Point::Agreed) },
             exact,
             agreed: self.slot.frontier(Point::Agreed),
+            clock: self.slot.object.clock(),
         };
         if Some(operation.asker) == self.replica.tenancy.seat {
             self.on_verdict(verdict);

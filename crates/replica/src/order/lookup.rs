@@ -168,15 +168,22 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn answer_from_record(&mut self, caller: &Caller, outcome: Outcome, repeat: Option<Repeat>) {
-        let token = caller.token(self.slot.frontier(Point::Agreed));
+        let agreed = self.slot.frontier(Point::Agreed);
         let answer = match repeat {
-            None => Answer::Recorded { token, outcome },
+            None => Answer::Recorded { token: self.token_that_needs(caller, &agreed, 0), outcome },
             Some(repeat) if repeat.fingerprint != outcome.fingerprint => Answer::Refused(Refusal::IdReused),
             Some(repeat) => {
                 self.cx.counters.ordered_repeated += 1;
                 match (!repeat.brief).then(|| self.view_for(caller.view_bytes, Point::Agreed)) {
                     Some(None) => Answer::Unknown,
-                    view => Answer::Decided { token, outcome, view: view.flatten() },
+                    Some(view) => {
+                        Answer::Decided { token: self.token_that_has_seen(caller, &agreed, 0), outcome, view }
+                    }
+                    None => Answer::Decided {
+                        token: self.token_that_needs(caller, &agreed, 0),
+                        outcome,
+                        view: None,
+                    },
                 }
             }
         };
@@ -185,7 +192,7 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn on_barrier_passed(&mut self, caller: Caller, barrier: Barrier, agreed: &Frontier) {
         if let Some(refusal) = barrier.token_refusal {
-            let is_given_up = agreed.turn < caller.session.turn;
+            let is_given_up = agreed.turn < caller.token.frontier.turn;
             return self.refuse(&caller, if is_given_up { Refusal::SessionLost } else { refusal });
         }
         let passed = Passed { barrier, turn: agreed.turn, at: self.cx.now() };

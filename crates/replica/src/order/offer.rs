@@ -147,6 +147,8 @@ pub struct Verdict {
     /// The view is the one right after the step, not a later one.
     pub exact: bool,
     pub agreed: Frontier,
+    /// The sender's [clock](trellis_lattice::Object::clock).
+    pub clock: u64,
 }
 
 #[test]

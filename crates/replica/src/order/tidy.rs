@@ -2,7 +2,7 @@
 //!
 //! *Settling* agrees on edits as they are, so that no claim has many to carry. It needs only a majority.
 //!
-//! *Collecting* forgets spent edits and folds piles of them, behind a point that [every replica has
+//! *Collecting* forgets spent edits and sums piles of them, behind a point that [every replica has
 //! passed](super::stability). It rides on whatever entry is made anyway. Only an object with much garbage gets
 //! entries of its own.
 //!
@@ -22,7 +22,7 @@ use super::stability::{Mark, Survey};
 use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
-use crate::replica::{Replica, node_of};
+use crate::replica::Replica;
 use crate::spread::progress::Progress;
 use crate::{Seat, Seats, remove_rare};
 
@@ -34,8 +34,6 @@ const CALM_BEFORE_RETIRING: Duration = Duration::from_secs(3);
 const COLLECTIONS_A_TICK: usize = 64;
 /// Sweeps begin at most this many times in the life of an edit's id.
 const SWEEPS_PER_LIFE: u32 = 32;
-/// The newest edits of an item that are never folded, so that a recent token can tell them apart.
-const UNFOLDED_EDITS: u32 = 32;
 const MILLIS_A_DAY: u64 = 24 * 60 * 60 * 1000;
 
 /// The objects with much garbage. The leader looks at each of them after the cut has moved.
@@ -212,16 +210,17 @@ impl<O: Object> Visit<'_, O> {
         // A writer is dated by the latest and forgotten by the earliest, so that wrong clocks can only keep it for longer.
         let (earliest, wall) = (self.cx.expiry.lasting_horizon(), self.cx.clock.wall_micros / 1000);
         let day = |millis: u64| u32::try_from(millis / MILLIS_A_DAY).unwrap_or(u32::MAX);
+        let (passed, limits) = (self.cx.clock.passed_micros, &self.cx.settings.limits);
         let stable = Cut {
             seen,
             turn: slot.turn_passed_at(passed_index),
-            ended: Seen::default(),
-            unfolded: self.replica.stability.allows_folding().then_some(UNFOLDED_EDITS),
+            ids_before: (passed / 1000).saturating_sub(limits.edit_id_life.as_millis() as u64),
+            retired: Seen::default(),
+            unsummed: self.replica.stability.allows_folding().then_some(limits.unsummed_edits),
             days: (day(earliest), day(self.cx.expiry.latest().max(wall))),
         };
         // A dot that the shard has long had, and the object does not name, was retired.
-        let is_ended = |dot: Dot| aged.seen.has(dot) || self.cx.destroyed.contains(&node_of(dot.origin));
-        let cut = slot.object.cut(&stable, is_ended)?;
+        let cut = slot.object.cut(&stable, |dot| aged.seen.has(dot))?;
         let is_ripe = self.cx.settings.limits.collects_little || slot.object.is_ripe(&cut);
         (is_ripe && !self.can_wait_for_more_to_age(&cut, &stable.seen)).then_some(cut)
     }
@@ -265,7 +264,6 @@ impl<O: Object> Visit<'_, O> {
         let object = &self.slot.object;
         object.garbage() == Garbage::Much && !self.replica.stability.is_recent(self.slot.head.index)
             || self.is_due_last_collection()
-            || object.has_pile_to_fold()
             || self.cx.settings.limits.collects_little
     }
 
@@ -356,7 +354,7 @@ mod tests {
     fn edit(rig: &mut Rig, edit: Edit, seen: Seen) {
         let id = RequestId([rig.cx.counters.edits as u8; 16]);
         let session = Frontier { turn: 0, seen };
-        let task = Task::request(Ticket(0), session, Action::edit(id, edit.encode()), rig.cx.now());
+        let task = Task::request(Ticket(0), session.into(), Action::edit(id, edit.encode()), rig.cx.now());
         rig.visit().run(task);
     }
 
@@ -480,7 +478,7 @@ mod tests {
             doubt(&mut rig);
             assert_eq!(cut_in_time(&mut rig), None, "doubt {number}");
         }
-        assert_eq!(cut_in_time(&mut beyond_the_limit()).map(|cut| cut.unfolded), Some(None));
+        assert_eq!(cut_in_time(&mut beyond_the_limit()).map(|cut| cut.unsummed), Some(None));
     }
 
     #[test]
@@ -546,13 +544,11 @@ mod tests {
         rig.slot.object.collect(1, &cut);
         assert_eq!(rig.visit().cut(), None);
         rig.cx.destroyed.push(NodeId(9));
-        assert_eq!(rig.visit().cut().map(|cut| cut.ended), Some(edits(NodeId(9), 1)));
+        assert_eq!(rig.visit().cut(), None, "a disk that was declared destroyed may turn up");
     }
 
-    /// See journal/bug-removed-add-returned-with-a-destroyed-disk.md.
     #[test]
-    #[should_panic(expected = "the milk is back")]
-    fn known_issue_a_removed_add_comes_back_with_a_disk_that_was_declared_destroyed() {
+    fn a_removed_add_stays_away_though_a_disk_that_was_declared_destroyed_brings_it() {
         let mut away = Rig::new(Tenant::founder(ME));
         away.shard.replica.origin = edits(NodeId(9), 1).iter().next().unwrap().origin;
         edit(&mut away, Edit::Add { item: "milk", quantity: 1 }, Seen::default());

@@ -231,7 +231,7 @@ impl<O: Object> Visit<'_, O> {
             self.cx.counters.differences_repaired += 1;
             self.doubt(false);
         } else if head.turn == frontier.turn
-            && Digest::without_counting(head, &self.slot.object).contradicts(&theirs.digest)
+            && Digest::of(head, &self.slot.object).contradicts(&theirs.digest)
         {
             self.cx.counters.contradictions_found += 1;
             self.doubt(true);
@@ -248,34 +248,4 @@ fn a_page_is_paid_for_by_changes_or_by_time() {
     comparison.note_sent(&page, 1000, at(10));
     assert!(!comparison.is_due(1025, at(509)));
     assert!(comparison.is_due(1026, at(11)) && comparison.is_due(1000, at(510)));
-}
-
-#[test]
-fn a_comparison_does_not_count_a_busy_lists_backlog_and_finds_no_contradiction_for_that() {
-    use crate::rig::{ME, Rig};
-    use crate::{Action, Frontier, RequestId, Tenant, Ticket};
-    let mut rig = Rig::new(Tenant::founder(ME));
-    let add = |rig: &mut Rig, id: u128| {
-        let edit = trellis_lattice::list::Edit::Add { item: "milk", quantity: 1 };
-        let action = Action::edit(RequestId(id.to_le_bytes()), edit.encode());
-        let task = Task::request(Ticket(0), Frontier::default(), action, rig.cx.now());
-        rig.visit().run(task);
-    };
-    (0..100).for_each(|id| add(&mut rig, id));
-    let delta = rig.visit().unagreed().0;
-    rig.slot.object.agree(&delta).unwrap();
-    add(&mut rig, 100);
-    rig.visit().testify(NodeId(1), None, Coverage::Behind, Vec::new());
-    assert!(rig.slot.object.is_agreed_uncounted(), "the comparison has counted the backlog");
-
-    let cheap = Digest::without_counting(&rig.slot.head, &rig.slot.object);
-    let whole = Digest::of(&rig.slot.head, &rig.slot.object);
-    assert!(!cheap.contradicts(&whole) && !whole.contradicts(&cheap));
-    assert!(cheap.contradicts(&Digest { merged: 1, ..whole.clone() }));
-    assert_eq!(
-        Digest::without_counting(&rig.slot.head, &rig.slot.object),
-        whole,
-        "once counted, the agreed edits are compared too"
-    );
-    assert!(whole.contradicts(&Digest { agreed: 1, ..whole.clone() }));
 }

@@ -110,7 +110,7 @@ mod tests {
     fn add(rig: &mut Rig, item: &str) {
         let edit = Edit::Add { item, quantity: 1 }.encode();
         let action = Action::edit(RequestId([item.as_bytes()[0]; 16]), edit);
-        let task = Task::request(Ticket(0), Frontier::default(), action, rig.cx.now());
+        let task = Task::request(Ticket(0), Default::default(), action, rig.cx.now());
         rig.visit().run(task);
     }
 
@@ -186,7 +186,7 @@ mod tests {
         }
         assert_eq!(changes, 2);
         let [(_, Answer::Edited { token })] = &output.answers[..] else { panic!("{:?}", output.answers) };
-        assert!(after.visit().covers_session(token), "the session would be called lost");
-        assert_eq!(lineage_of(token.turn), 1, "a copy from before the loss would pass for as new");
+        assert!(after.visit().covers_session(&token.frontier), "the session would be called lost");
+        assert_eq!(lineage_of(token.frontier.turn), 1, "a copy from before the loss would pass for as new");
     }
 }

@@ -293,10 +293,7 @@ impl<O: Object> Visit<'_, O> {
             Some(own) if own.is_usable => coverage.min(Coverage::Entries),
             Some(_) => Coverage::Behind,
         };
-        let digest = match case {
-            Some(_) => Digest::of(&self.slot.head, &self.slot.object),
-            None => Digest::without_counting(&self.slot.head, &self.slot.object),
-        };
+        let digest = Digest::of(&self.slot.head, &self.slot.object);
         let short = (!self.replica.damage.is_provisional(&self.slot.key)).then_some(short);
         let index = self.slot.head.index;
         let older_row = self.replica.damage.objects.get(&self.slot.key).map(|it| it.older_row.clone());

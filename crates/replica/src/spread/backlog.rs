@@ -15,14 +15,13 @@ use trellis_mesh::{Lane, NodeId};
 use super::fetch::{Body, Caveats, Fetch, Fetched};
 use crate::Frontier;
 use crate::disk::job::{Job, Work};
-use crate::host::time_share::Source;
 use crate::message::Message;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::repair::lineage::lineage_of;
 
 /// About what an edit takes in a delta.
-pub const BYTES_PER_EDIT: usize = 16;
+pub const BYTES_PER_EDIT: usize = 24;
 
 /// One object's jobs, and what waits until the host has room for another copy.
 #[derive(Default)]
@@ -131,9 +130,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn merge_answer(&mut self, Answer { peer, fetched, caveats }: Answer, copy: Option<MergedCopy>) {
-        let is_dear = self.slot.excess_time.is_dear();
-        let merge = |visit: &mut Self| visit.on_fetched(peer, fetched, caveats, copy);
-        if is_dear { self.timed(Source::Peer, merge) } else { merge(self) }
+        self.on_fetched(peer, fetched, caveats, copy)
     }
 
     fn is_slow_to_merge(&self, body: &Body) -> bool {
@@ -142,7 +139,6 @@ impl<O: Object> Visit<'_, O> {
         let is_whole = matches!(body, Body::Whole { beyond: None, .. });
         let own = if is_whole { self.slot.object.unagreed_edits() } else { 0 };
         bytes.len() / BYTES_PER_EDIT + own >= self.cx.settings.limits.backlog_edits
-            || self.is_out_of_time(Source::Peer)
     }
 
     /// The copy must have all that the answer leaves out, and nothing about either may call for a repair.
@@ -290,7 +286,7 @@ mod tests {
         for id in ids {
             let add = Edit::Add { item: "milk", quantity: 1 }.encode();
             let action = Action::edit(RequestId(id.to_le_bytes()), add);
-            let task = Task::request(Ticket(0), Frontier::default(), action, rig.cx.now());
+            let task = Task::request(Ticket(0), Default::default(), action, rig.cx.now());
             rig.visit().run(task);
         }
     }

@@ -2,28 +2,21 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{Dot, EditName, NamedEdits, Object, Origin, Rejected, Seen, Submission};
+use trellis_lattice::{Accepted, Dot, Object, Origin, Rejected, Seen, Submission};
 use trellis_mesh::Lane;
 
 use super::stream::Change;
 use crate::disk::record::Record;
-use crate::host::time_share::Source;
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::{Answer, EditBytes, Frontier, Refusal};
+use crate::{Answer, EditRequest, Frontier, Refusal};
 
 /// How long an edit waits for an object that this disk lacks. With a tick and a sync, that stays within a second.
 const OBJECT_TIMEOUT: Duration = Duration::from_millis(900);
 
 pub struct Edit {
-    pub bytes: EditBytes,
-    pub name: EditName,
-    pub only_seen: bool,
-    pub named_edits: NamedEdits,
-    /// As it was sent, if the edit may take no more than that. The caller's session may have been shortened since,
-    /// and a retirement covers more than the dots that it replaces.
-    pub token: Option<Seen>,
+    pub request: EditRequest,
     /// This replica's disk is empty, and it could not get the object.
     pub lacks_object: bool,
 }
@@ -33,13 +26,14 @@ impl<O: Object> Visit<'_, O> {
     /// it could take only a part of what the others have since summed. So it first waits a little for the object.
     pub fn submit(&mut self, caller: Caller, edit: Edit) {
         let is_blind = (self.replica.is_refilling() || edit.lacks_object || !self.is_verified(&caller))
-            && caller.session == Frontier::default()
-            && !edit.only_seen
-            && self.slot.object.takes_away(&edit.bytes);
+            && caller.token.frontier == Frontier::default()
+            && edit.request.is_first_copy
+            && !edit.request.only_seen
+            && self.slot.object.takes_away(&edit.request.edit);
         if is_blind && self.slot.busy().edits.len() < self.cx.settings.limits.waiters {
             self.slot.busy().edits.push((caller, edit));
         } else {
-            self.edit(&caller, &edit);
+            self.edit(caller, &edit);
         }
     }
 
@@ -50,7 +44,7 @@ impl<O: Object> Visit<'_, O> {
             } else if self.cx.since(caller.arrived) < OBJECT_TIMEOUT && self.awaits_object(&caller) {
                 self.slot.busy().edits.push((caller, edit));
             } else {
-                self.edit(&caller, &Edit { lacks_object: self.lacks_object(), ..edit });
+                self.edit(caller, &Edit { lacks_object: self.lacks_object(), ..edit });
             }
         }
     }
@@ -62,75 +56,101 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    fn edit(&mut self, caller: &Caller, edit: &Edit) {
+    fn edit(&mut self, mut caller: Caller, edit: &Edit) {
         if self.cx.now() >= caller.deadline() {
-            // The node was paused while it waited here. A repeat may have been taken since, and its id forgotten.
-            return self.refuse(caller, Refusal::TimedOut);
+            return self.refuse(&caller, Refusal::TimedOut);
         }
-        if self.unsalvaged().any(|(name, _)| name.is_some_and(|name| name.is_same(edit.name))) {
+        if self.unsalvaged().any(|(id, _)| id == Some(edit.request.edit_id())) {
             // The first copy may yet be saved, or turn out to be lost.
-            return self.answer(caller, Answer::Unknown);
+            return self.answer(&caller, Answer::Unknown);
         }
-        match self.take_edit(caller, edit) {
-            Ok(()) => {
-                let token = caller.token(self.lasting_frontier());
-                self.answer(caller, Answer::Edited { token });
-            }
-            Err(refusal) => self.refuse(caller, refusal),
+        if let Err(refusal) = self.may_take_edit() {
+            return self.refuse(&caller, refusal);
         }
+        let answer = match self.take_edit(&caller, edit) {
+            Ok(accepted) => Answer::Edited {
+                token: self.token_of_edit(std::mem::take(&mut caller.token), &edit.request, accepted),
+            },
+            Err(rejected) => match self.refusal_of(&edit.request, rejected) {
+                Some(refusal) => return self.refuse(&caller, refusal),
+                None => Answer::Stale { token: self.fresh_token(std::mem::take(&mut caller.token)) },
+            },
+        };
+        self.answer(&caller, answer);
     }
 
-    fn take_edit(&mut self, caller: &Caller, edit: &Edit) -> Result<(), Refusal> {
+    fn may_take_edit(&mut self) -> Result<(), Refusal> {
         self.check_room()?;
         if self.slot.is_long() && self.cx.long.refuses(&self.slot.key, self.cx.clock.uptime) {
             return Err(Refusal::ListMemory);
         }
-        if self.is_out_of_time(Source::Client) {
-            return Err(Refusal::ListTime);
-        }
-        if self.replica.is_unannounced_heir() {
-            return Err(Refusal::NotHere);
-        }
+        if self.replica.is_unannounced_heir() { Err(Refusal::NotHere) } else { Ok(()) }
+    }
+
+    fn take_edit(
+        &mut self,
+        caller: &Caller,
+        Edit { request, lacks_object }: &Edit,
+    ) -> Result<Accepted, Rejected> {
         // This replica has seen the unsalvaged edits too, though its object does not show them yet.
         // They stay out of the token, which their loss would spoil.
-        let lacking = caller.session.seen.iter().filter(|dot| !self.can_show(*dot));
-        let mut ahead: Seen = lacking.chain(self.unsalvaged().map(|(_, dot)| dot)).collect();
+        let seen =
+            caller.token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
+        let mut ahead: Seen =
+            seen.filter(|dot| !self.can_show(*dot)).chain(self.unsalvaged().map(|(_, dot)| dot)).collect();
         // A hole hides what this replica has seen of the object, but the shard's version vector still covers it.
-        let is_in_hole = self.replica.is_unusable(&self.slot.key) && !edit.only_seen;
-        if is_in_hole && self.slot.object.takes_away(&edit.bytes) {
+        let is_in_hole = self.replica.is_unusable(&self.slot.key);
+        if is_in_hole
+            && request.is_first_copy
+            && !request.only_seen
+            && self.slot.object.takes_away(&request.edit)
+        {
             let have = self.replica.streams.have();
             have.iter().filter(|dot| !self.slot.seen().has(*dot)).for_each(|dot| _ = ahead.add(dot));
         }
+        let may_be_old = is_in_hole || !self.is_verified(caller) && self.slot.verified.is_none();
+        let age = self.cx.settings.limits.unverified_id_life().as_millis() as u64;
         let submission = Submission {
-            edit: &edit.bytes,
-            name: edit.name,
-            only_seen: edit.only_seen,
-            token: edit.token.as_ref().unwrap_or(&caller.session.seen),
+            request,
+            token: &caller.token,
             ahead: &ahead,
-            named_edits: &edit.named_edits,
-            turn: caller.session.turn.max(self.lasting_turn()),
-            covers_session: ahead.is_empty() && self.slot.head.turn >= caller.session.turn && !is_in_hole,
-            lacks_object: edit.lacks_object && !is_in_hole,
-            origin: self.replica.origin,
+            lacks_object: *lacks_object && !is_in_hole,
+            unverified_before: if may_be_old {
+                (self.cx.clock.wall_micros / 1000).saturating_sub(age)
+            } else {
+                0
+            },
         };
         let mut change = std::mem::take(&mut self.cx.scratch);
         change.clear();
-        let taken =
-            match self.timed(Source::Client, |visit| visit.slot.object.prepare(&submission, &mut change)) {
-                Ok(()) => Ok(&mut self.cx.counters.edits),
-                Err(Rejected::Repeated) => Ok(&mut self.cx.counters.repeated_edits),
-                Err(Rejected::Malformed) => Err(Refusal::Invalid),
-                Err(Rejected::TooLarge) => Err(Refusal::TooLarge),
-                Err(Rejected::TooManyBehindGaps) => Err(Refusal::ListGaps),
-                Err(Rejected::NameReused) => Err(Refusal::IdReused),
-                Err(Rejected::TokenTooOld) => Err(Refusal::TokenTooOld),
-            };
-        let taken = taken.map(|count| *count += 1).map(|()| match change.is_empty() {
-            true => self.stand_for_repeat(),
-            false => self.issue(&change),
-        });
+        let accepted = self.slot.object.prepare(&submission, &mut change);
+        if accepted.is_ok() && change.is_empty() {
+            self.cx.counters.repeated_edits += 1;
+            self.stand_for_repeat();
+        } else if accepted.is_ok() {
+            self.cx.counters.edits += 1;
+            self.issue(&change);
+        }
         self.cx.scratch = change;
-        taken
+        accepted
+    }
+
+    /// None for a stale token.
+    fn refusal_of(&self, request: &EditRequest, rejected: Rejected) -> Option<Refusal> {
+        let now = self.cx.clock.wall_micros / 1000;
+        Some(match rejected {
+            Rejected::StaleToken => return None,
+            Rejected::Malformed => Refusal::Invalid,
+            Rejected::TooLarge => Refusal::TooLarge,
+            Rejected::IdReused => Refusal::IdReused,
+            Rejected::IdExpired(before) => {
+                Refusal::EditIdExpired { unix_millis: request.id.map_or(0, |_| before.max(now)) }
+            }
+            Rejected::UnverifiedId => Refusal::UnverifiedId { unix_millis: now },
+            Rejected::LacksEarlierEdit => Refusal::LacksEarlierEdit,
+            Rejected::TokenTooOld => Refusal::TokenTooOld,
+            Rejected::NotItsAnswer => Refusal::NotItsAnswer,
+        })
     }
 
     /// This replica now acknowledges the edit too, so an empty change in its own stream must stand for it. One will do for
@@ -194,7 +214,7 @@ fn an_edit_that_waited_through_a_pause_is_not_taken() {
     let mut rig = Rig::new(Tenant::founder(ME));
     let add = trellis_lattice::list::Edit::Add { item: "milk", quantity: 1 }.encode();
     let task =
-        Task::request(Ticket(0), Frontier::default(), Action::edit(RequestId([0; 16]), add), Duration::ZERO);
+        Task::request(Ticket(0), Default::default(), Action::edit(RequestId([0; 16]), add), Duration::ZERO);
     rig.cx.clock.uptime = Duration::from_secs(80);
     rig.visit().run(task);
     assert_eq!(rig.output().answers, [(Ticket(0), Answer::Refused(Refusal::TimedOut))]);
@@ -202,56 +222,24 @@ fn an_edit_that_waited_through_a_pause_is_not_taken() {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
-
     use trellis_lattice::list;
 
     use super::*;
-    use crate::rig::{ME, Rig, edits, key};
-    use crate::{Tenant, ThreadTime, Ticket};
+    use crate::rig::{ME, Rig, change_that_adds, edits, key};
+    use crate::{RequestId, Tenant, Ticket};
 
     fn add(rig: &mut Rig, id: u64) -> Result<(), Refusal> {
         let caller =
-            Caller { ticket: Ticket(id), session: Frontier::default(), arrived: rig.cx.now(), view_bytes: 0 };
-        let bytes = list::Edit::Add { item: "milk", quantity: 1 }.encode()[..].into();
-        let name = EditName::new(Some(&id.to_le_bytes()), None);
-        rig.visit().take_edit(
-            &caller,
-            &Edit {
-                bytes,
-                name,
-                only_seen: false,
-                token: None,
-                lacks_object: false,
-                named_edits: Default::default(),
-            },
-        )
-    }
-
-    #[test]
-    fn a_list_whose_edits_take_too_long_is_refused_until_the_time_is_made_up() {
-        thread_local!(static NOW: Cell<Duration> = Cell::default());
-        let mut rig = Rig::new(Tenant::founder(ME));
-        (0..1000).for_each(|id| assert_eq!(add(&mut rig, id), Ok(())));
-        rig.cx.settings.thread_time =
-            || ThreadTime::alone(NOW.replace(NOW.get() + Duration::from_millis(50)));
-        let refusal = (1000..1010).find_map(|id| add(&mut rig, id).err());
-        assert_eq!(refusal, Some(Refusal::ListTime));
-        rig.wait(1);
-        assert_eq!(add(&mut rig, 2000), Ok(()));
-    }
-
-    #[test]
-    fn the_time_that_a_peers_edits_take_gets_no_clients_edit_refused() {
-        thread_local!(static NOW: Cell<Duration> = Cell::default());
-        let mut rig = Rig::new(Tenant::founder(ME));
-        (0..1000).for_each(|id| assert_eq!(add(&mut rig, id), Ok(())));
-        rig.cx.settings.thread_time = || ThreadTime::alone(NOW.replace(NOW.get() + Duration::from_secs(1)));
-        let (dot, payload) = (edits(trellis_mesh::NodeId(1), 1).iter().next().unwrap(), b"\x00\x01\x02jam");
-        rig.visit().merge_change(&Change { key: key(), dot, author: Frontier::default(), payload });
-        assert!(rig.visit().is_out_of_time(Source::Peer));
-        rig.cx.settings.thread_time = Default::default;
-        assert_eq!(add(&mut rig, 1000), Ok(()));
+            Caller { ticket: Ticket(id), token: Default::default(), arrived: rig.cx.now(), view_bytes: 0 };
+        let edit = list::Edit::Add { item: "milk", quantity: 1 }.encode();
+        let request = EditRequest {
+            edit,
+            id: Some(RequestId((u128::MAX - u128::from(id)).to_be_bytes())),
+            ..Default::default()
+        };
+        rig.visit().may_take_edit()?;
+        rig.visit().take_edit(&caller, &Edit { request, lacks_object: false }).unwrap();
+        Ok(())
     }
 
     /// The log syncs nothing meanwhile. The peer's edits could wait, since it sends them again.
@@ -299,9 +287,9 @@ mod tests {
         assert_eq!(dots_after_repeats(rig), 2);
         hear(rig, 1, &[]);
         assert_eq!(dots_after_repeats(rig), 2, "a peer's repeat is no edit");
-        hear(rig, 2, b"\x00\x01\x02jam");
+        hear(rig, 2, &change_that_adds("jam"));
         assert_eq!(dots_after_repeats(rig), 3);
-        hear(rig, 3, b"\x00\x01\x02tea");
+        hear(rig, 3, &change_that_adds("tea"));
         hear(rig, 4, &[]);
         assert_eq!(dots_after_repeats(rig), 4, "a peer's repeat does not hide the edit before it");
         rig.shard.replica.draw_new_origin(&mut rig.cx);

@@ -70,14 +70,14 @@ impl<O: Object> Visit<'_, O> {
     /// Looks for what the session has seen and this replica lacks. Gives the refusal once no peer has it.
     pub fn seek_session(&mut self, caller: &Caller, out_of_reach: Refusal) -> Option<Refusal> {
         let missing: Vec<_> =
-            caller.session.seen.iter().filter(|dot| dot.is_edit() && !self.can_show(*dot)).collect();
+            caller.token.frontier.seen.iter().filter(|dot| dot.is_edit() && !self.can_show(*dot)).collect();
         let in_reach = self.replica.peers_in_reach(self.cx);
         let ended = missing.iter().filter_map(|dot| self.replica.ended.since(dot.origin)).max();
         let heard = match ended {
             // An earlier answer says nothing of an edit that was still on its way.
             Some(ended) => self.hear_from(in_reach, ended.max(caller.arrived)),
             None if missing.iter().any(|dot| !self.cx.reaches(node_of(dot.origin))) => {
-                self.survey(in_reach, caller.arrived, &caller.session)
+                self.survey(in_reach, caller.arrived, &caller.token.frontier)
             }
             None => self.hear_from(in_reach, caller.arrived),
         };
@@ -90,7 +90,7 @@ impl<O: Object> Visit<'_, O> {
         let may_be_pending = self.has_pending_edits() || !self.slot.busy().fetching.with_pending.is_empty();
         if may_be_salvaged
             || may_be_pending
-            || self.may_yet_take(caller.session.turn)
+            || self.may_yet_take(caller.token.frontier.turn)
             || self.replica.have_all_forgotten(self.cx)
         {
             return Some(out_of_reach);

@@ -24,4 +24,5 @@ pub mod resend;
 pub mod strays;
 pub mod stream;
 pub mod survey;
+mod tokens;
 pub mod window;

@@ -56,7 +56,9 @@ impl<O: Object> Visit<'_, O> {
         let answer = match wants {
             _ if self.replica.tenancy.seat.is_none() => Some(Answer::Refused(Refusal::NotHere)),
             Wants::View => match self.try_view(caller) {
-                Some(Answer::Refused(Refusal::Behind)) if self.may_be_given_up(caller.session.turn) => {
+                Some(Answer::Refused(Refusal::Behind))
+                    if self.may_be_given_up(caller.token.frontier.turn) =>
+                {
                     self.ask_barrier(caller.clone(), Barrier::for_token(Refusal::Behind));
                     return true;
                 }
@@ -78,7 +80,7 @@ impl<O: Object> Visit<'_, O> {
         if has_lost_state && self.replica.have_all_forgotten(self.cx) {
             return Some(Answer::Refused(Refusal::Behind));
         }
-        if !self.covers_session(&caller.session) {
+        if !self.covers_session(&caller.token.frontier) {
             return Some(Answer::Refused(self.seek_session(caller, Refusal::Behind)?));
         }
         let unverified = !self.bring_up_to_date(caller)?;
@@ -95,9 +97,9 @@ impl<O: Object> Visit<'_, O> {
         if self.unsalvaged().next().is_some() {
             return self.has_waited_for_peers(caller).then_some(Answer::Refused(Refusal::Behind));
         }
-        let token = self.slot.frontier(Point::Merged);
         // The read can wait for the next turn of grown views.
         let view = self.view_for(caller.view_bytes, Point::Merged)?;
+        let token = self.token_that_has_seen(caller, &self.slot.frontier(Point::Merged), 0);
         Some(Answer::Shown { token, view, unverified, unheard: Seats::NONE })
     }
 

@@ -17,7 +17,6 @@ use trellis_lattice::{Dot, Key, Object, Origin, Seen};
 use super::early::{Early, Next, all_of};
 use crate::disk::record::Record;
 use crate::host::context::Context;
-use crate::host::time_share::Source;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
@@ -273,7 +272,7 @@ impl<O: Object> Visit<'_, O> {
         if self.has(change.dot) {
             return false;
         }
-        if self.can_merge_now(change) {
+        if self.can_merge(&change.author) {
             self.cx.counters.changes_merged_ahead += 1;
             self.log_from_peer(&Record::Change(change.clone()));
             self.merge_change(change);
@@ -310,13 +309,8 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    /// One that has come by a fetch meanwhile costs no time.
-    fn can_merge_now(&self, change: &Change) -> bool {
-        self.can_merge(&change.author) && (!self.is_out_of_time(Source::Peer) || self.has(change.dot))
-    }
-
     pub fn on_change(&mut self, change: &Change) {
-        if self.can_merge_now(change) {
+        if self.can_merge(&change.author) {
             self.cx.counters.changes_merged += 1;
             self.log_from_peer(&Record::Change(change.clone()));
             self.merge_change(change);
@@ -346,11 +340,7 @@ impl<O: Object> Visit<'_, O> {
                 self.slot.last_repeat = None;
             }
             let author = &change.author.seen;
-            let source = if change.dot.origin == self.replica.origin { Source::Client } else { Source::Peer };
-            if self
-                .timed(source, |visit| visit.slot.object.apply(change.dot, author, change.payload))
-                .is_err()
-            {
+            if self.slot.object.apply(change.dot, author, change.payload).is_err() {
                 // It is as malformed at every other replica, so all count it as empty.
                 let _ = self.slot.object.apply(change.dot, author, &[]);
             }
@@ -367,8 +357,7 @@ impl<O: Object> Visit<'_, O> {
         let mut waiting = usize::MAX;
         while std::mem::replace(&mut waiting, delayed.len()) > delayed.len() && !delayed.is_empty() {
             delayed.retain(|change| {
-                let ready = self.can_merge(&change.author)
-                    && self.can_merge_now(&Change::from_bytes(&change.encoded));
+                let ready = self.can_merge(&change.author);
                 if ready {
                     self.on_parked_change(&change.encoded);
                 }

@@ -196,7 +196,9 @@ impl World {
             let mut disk = self.machine(node).store_disk.lock().clone();
             disk.lose_power();
             let store = open_store(&SharedSimulatedDisk::new(disk), &self.shape, &mut Dice::new(0));
-            store.and_then(|store| Frontier::stored(&store, shard, key)).is_ok_and(|row| row.seen.has(dot))
+            store
+                .and_then(|store| trellis_replica::stored_frontier(&store, shard, key))
+                .is_ok_and(|row| row.seen.has(dot))
         })
     }
 

@@ -102,7 +102,7 @@ impl World {
         let (process, shard) = (self.machine(node).process()?, self.shard_of(key));
         match process.hosts[shard.host(self.shape.hosts)].peek(shard, key) {
             Some((turn, object)) => Some(Frontier { turn, seen: object.seen(Point::Merged).clone() }),
-            None => Frontier::stored(&process.store, shard, key).ok(),
+            None => trellis_replica::stored_frontier(&process.store, shard, key).ok(),
         }
     }
 

@@ -1,0 +1,184 @@
+//! An object whose edits are [`Items`], and whose type adds what only ordered operations change.
+
+use crate::items::{Items, Parts};
+use crate::wire::Reader;
+use crate::{
+    Accepted, Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, Recent, Rejected, Seen, Submission,
+};
+
+/// The part of an object that only steps change, so that it is the same at both points.
+pub(crate) trait Ordered: Clone + Default + Send + 'static {
+    /// What an edit of this type does to the items.
+    fn parts(edit: &[u8]) -> Result<Parts<'_>, Malformed>;
+    fn read(reader: &mut Reader) -> Result<Self, Malformed>;
+    fn write(&self, out: &mut Vec<u8>);
+    fn view(&self, items: &Items, point: Point, out: &mut Vec<u8>);
+    fn step(&mut self, items: &mut Items, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed>;
+
+    fn has_room_for(&self, _operation: &[u8]) -> bool {
+        true
+    }
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+    fn view_bytes(&self, _: &Items) -> usize {
+        0
+    }
+    fn prefetch(&self) {}
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Edited<T> {
+    pub(crate) items: Items,
+    pub(crate) ordered: T,
+}
+
+impl<T: Ordered> Object for Edited<T> {
+    fn empty(_: &Key) -> Self {
+        Self::default()
+    }
+
+    fn decode(_: &Key, bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        Ok(Self { ordered: T::read(&mut reader)?, items: Items::decode(reader)? })
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.ordered.write(out);
+        self.items.encode(out);
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.items.heap_bytes() + self.ordered.heap_bytes()
+    }
+
+    fn collectable_bytes(&self) -> usize {
+        self.items.collectable_bytes()
+    }
+
+    fn prefetch(&self, purpose: Purpose) {
+        self.items.prefetch(purpose);
+        if purpose != Purpose::Edit {
+            self.ordered.prefetch();
+        }
+    }
+
+    fn warm_up(&mut self) {
+        self.items.warm_up();
+    }
+
+    fn seen(&self, point: Point) -> &Seen {
+        self.items.seen(point)
+    }
+
+    fn clock(&self) -> u64 {
+        self.items.clock()
+    }
+
+    fn view(&self, point: Point, out: &mut Vec<u8>) {
+        self.ordered.view(&self.items, point, out);
+    }
+
+    fn view_bytes(&self) -> usize {
+        self.ordered.view_bytes(&self.items)
+    }
+
+    fn may_show_what_was_taken(&self) -> bool {
+        self.items.may_show_what_was_taken()
+    }
+
+    fn unreplicated_edits(&mut self, everywhere: &Seen) -> Vec<Recent> {
+        self.items.unreplicated_edits(everywhere)
+    }
+
+    fn takes_away(&self, edit: &[u8]) -> bool {
+        T::parts(edit).is_ok_and(|parts| parts.iter().any(|part| part.takes()))
+    }
+
+    fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<Accepted, Rejected> {
+        let parts = T::parts(&submission.request.edit).map_err(|_| Rejected::Malformed)?;
+        self.items.prepare(submission, &parts, change)
+    }
+
+    fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
+        self.items.apply(dot, author, change)
+    }
+
+    fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>) {
+        self.items.unagreed_beyond(seen, delta);
+    }
+
+    fn unagreed_edits(&self) -> usize {
+        self.items.unagreed_edits()
+    }
+
+    fn merge(&mut self, delta: &[u8], retired: &Seen) -> Result<(), Malformed> {
+        self.items.join(delta, Point::Merged, retired)
+    }
+
+    fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed> {
+        self.items.join(delta, Point::Agreed, &Seen::NONE)
+    }
+
+    fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {
+        let is_possible = self.has_difference(turn, seen);
+        if is_possible {
+            self.ordered.write(out);
+            self.items.difference(seen, out);
+        }
+        is_possible
+    }
+
+    fn has_difference(&self, turn: u64, seen: &Seen) -> bool {
+        self.items.has_difference(turn, seen)
+    }
+
+    fn join_difference(&mut self, bytes: &[u8], is_behind: bool, retired: &Seen) -> Result<(), Malformed> {
+        if !is_behind {
+            return self.merge(self.delta_within(bytes)?, retired);
+        }
+        let mut reader = Reader(bytes);
+        let ordered = T::read(&mut reader)?;
+        self.items.catch_up(reader)?;
+        self.ordered = ordered;
+        Ok(())
+    }
+
+    fn delta_within<'a>(&self, difference: &'a [u8]) -> Result<&'a [u8], Malformed> {
+        let mut reader = Reader(difference);
+        T::read(&mut reader)?;
+        Items::delta_within(reader)
+    }
+
+    fn has_room_for(&self, operation: &[u8]) -> bool {
+        self.ordered.has_room_for(operation)
+    }
+
+    fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
+        self.ordered.step(&mut self.items, operation, outcome)
+    }
+
+    fn garbage(&self) -> Garbage {
+        self.items.garbage()
+    }
+
+    fn cut(&self, stable: &Cut, is_retired: impl Fn(Dot) -> bool) -> Option<Cut> {
+        self.items.cut(stable, is_retired)
+    }
+
+    fn is_ripe(&self, cut: &Cut) -> bool {
+        self.items.is_ripe(cut)
+    }
+
+    fn collect(&mut self, turn: u64, cut: &Cut) {
+        self.items.collect(turn, cut);
+    }
+
+    fn idle_origins(&self) -> usize {
+        self.items.idle_origins()
+    }
+
+    fn retire(&mut self, last_dots: &Seen) {
+        self.items.retire(last_dots);
+    }
+}

@@ -1,0 +1,112 @@
+//! What an edit that takes has seen. Its request fixes that, so its copies agree wherever they are accepted.
+
+use smallvec::SmallVec;
+
+use crate::wire::{Origins, Put, Reader};
+use crate::{Dot, EditId, Malformed};
+
+/// Three sized parts, read only when they are needed: the dots that it saw, the ids that it names, and the dots that it awaits.
+/// Empty parts at the end are left out.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Binding<'a> {
+    bytes: &'a [u8],
+    origins: Origins<'a>,
+}
+
+/// A binding that is in no row yet.
+pub(super) struct NewBinding(SmallVec<[u8; 96]>);
+
+impl NewBinding {
+    pub fn new(
+        saw: impl Iterator<Item = Dot>,
+        names: impl Iterator<Item = EditId>,
+        awaits: impl Iterator<Item = Dot>,
+    ) -> Self {
+        let mut bytes = SmallVec::new();
+        write(&mut bytes, Origins::default(), saw, names, awaits);
+        Self(bytes)
+    }
+
+    pub fn get(&self) -> Binding<'_> {
+        Binding::new(&self.0, Origins::default())
+    }
+}
+
+impl<'a> Binding<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8], origins: Origins<'a>) -> Self {
+        Self { bytes, origins }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    pub fn check(&self) -> Result<(), Malformed> {
+        let mut reader = Reader(self.bytes);
+        for part in 0..3 {
+            let mut bytes = Reader(if reader.0.is_empty() { &[] } else { reader.sized()? });
+            while !bytes.0.is_empty() {
+                if part == 1 { _ = bytes.fixed()? } else { _ = self.origins.read_dot(&mut bytes)? }
+            }
+        }
+        reader.finish()
+    }
+
+    /// A version vector. It covers an edit through the dot of any copy.
+    #[inline]
+    pub fn saw(&self) -> impl Iterator<Item = Dot> + use<'a> {
+        self.dots(0)
+    }
+
+    /// The edits that it covers whatever dots their copies have.
+    #[inline]
+    pub fn names(&self) -> impl Iterator<Item = EditId> + use<'a> {
+        self.part(1).as_chunks().0.iter().map(|id| EditId(u64::from_le_bytes(*id)))
+    }
+
+    /// What its session had and its replica lacked. Until that has come, there may be more for it to take.
+    pub fn awaits(&self) -> impl Iterator<Item = Dot> + use<'a> {
+        self.dots(2)
+    }
+
+    pub fn retirements(&self) -> u64 {
+        self.saw().find(|dot| !dot.is_edit()).map_or(0, |dot| dot.number)
+    }
+
+    #[inline]
+    pub fn write(&self, out: &mut impl Put, origins: Origins) {
+        if self.is_empty() || !self.origins.0.is_empty() && origins.0.starts_with(self.origins.0) {
+            out.put(self.bytes);
+        } else {
+            write(out, origins, self.saw(), self.names(), self.awaits());
+        }
+    }
+
+    #[inline]
+    fn part(&self, nth: usize) -> &'a [u8] {
+        let mut reader = Reader(self.bytes);
+        (0..=nth).fold(&[], |_, _| reader.sized().unwrap_or_default())
+    }
+
+    #[inline]
+    fn dots(&self, nth: usize) -> impl Iterator<Item = Dot> + use<'a> {
+        let (mut reader, origins) = (Reader(self.part(nth)), self.origins);
+        std::iter::from_fn(move || origins.read_dot(&mut reader).ok())
+    }
+}
+
+fn write(
+    out: &mut impl Put,
+    origins: Origins,
+    saw: impl Iterator<Item = Dot>,
+    names: impl Iterator<Item = EditId>,
+    awaits: impl Iterator<Item = Dot>,
+) {
+    let mut parts: [SmallVec<[u8; 64]>; 3] = Default::default();
+    saw.for_each(|dot| origins.put_dot(&mut parts[0], dot));
+    names.for_each(|id| parts[1].put(&id.0.to_le_bytes()));
+    awaits.for_each(|dot| origins.put_dot(&mut parts[2], dot));
+    let used = parts.iter().rposition(|part| !part.is_empty()).map_or(0, |last| last + 1);
+    parts[..used].iter().for_each(|part| out.put_sized(part));
+}

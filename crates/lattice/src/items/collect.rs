@@ -1,0 +1,232 @@
+//! Dropping the rows that no replica needs any more. It is a step of `agreed`, and looks at agreed rows only.
+//!
+//! A row is *old* once a cut has passed it and its id is a minute old. Every other copy of its edit is agreed by then, and
+//! [`forgotten`](super::forgotten) refuses any further one. An old row goes if it is spent, unless it is a removal that
+//! still waits for something which it saw. An old decrease that is idle, and waits for nothing, can never count again.
+
+use std::collections::BTreeSet;
+
+use super::binding::Binding;
+use super::count::{Context, Fate};
+use super::forgotten::{Forgotten, Memory};
+use super::pile::Pile;
+use super::row::{Age, Kind, Row, Rows, unpack};
+use super::settled::{Left, Settled};
+use super::{Items, sum};
+use crate::migrated::Past;
+use crate::{Cut, Dot, Garbage, Malformed, Point, Seen};
+
+/// Up to this many rows are not worth a pass over the whole object.
+const FEW_ROWS: u32 = 32;
+/// Beyond this many, an object does not wait for a claim to collect it.
+const MANY_ROWS: u32 = 64;
+/// A pass reads every row, also those that it must keep. So it waits until one in this many of the young has aged.
+const RIPE_SHARE: u32 = 4;
+
+impl Items {
+    pub fn garbage(&self) -> Garbage {
+        let left = &self.settled().left;
+        let rows = self.young.saturating_add(left.bought);
+        let may_drop_any = rows > 0 || left.young_id.is_some();
+        if rows > MANY_ROWS || may_drop_any && self.piles.has_long() || left.sealed_in.is_some() {
+            Garbage::Much
+        } else if rows > FEW_ROWS || left.bought > 0 || self.is_young_row_bought() || !left.awaited.is_empty()
+        {
+            Garbage::Some
+        } else if may_drop_any {
+            Garbage::Little
+        } else {
+            Garbage::None
+        }
+    }
+
+    fn is_young_row_bought(&self) -> bool {
+        self.young > 0
+            && self.settled().bought.iter().any(|dot| dot.is_edit() && !self.settled().passed.has(dot))
+    }
+
+    pub fn cut(&self, stable: &Cut, is_retired: impl Fn(Dot) -> bool) -> Option<Cut> {
+        let Settled { passed, left, .. } = self.settled();
+        let mut seen = self.seen.merged.meet(&stable.seen);
+        self.retired.stood_for(stable.seen.retirements()).for_each(|dot| _ = seen.add(dot));
+        seen.retain(|dot| dot.is_edit() && !passed.has(dot));
+        let cut =
+            Cut { seen, retired: left.awaited.iter().filter(|dot| is_retired(*dot)).collect(), ..*stable };
+        (self.young > 0 && !cut.seen.is_empty() || self.can_go_on_with_the_last(&cut)).then_some(cut)
+    }
+
+    /// Whether some of what the last collection left can go now.
+    fn can_go_on_with_the_last(&self, cut: &Cut) -> bool {
+        let left = &self.settled().left;
+        // Otherwise the young rows will bring a pass of their own.
+        let is_last_chance = self.young == 0;
+        !cut.retired.is_empty()
+            || left.bought > self.young / RIPE_SHARE
+            || cut.unsummed.is_some() && left.sealed_in.is_some_and(|turn| turn <= cut.turn)
+            || is_last_chance && left.young_id.is_some_and(|millis| millis < cut.ids_before)
+            || is_last_chance && left.awaited.iter().any(|dot| self.seen.merged.has(dot))
+    }
+
+    /// Every claim asks, so it counts no rows. It goes by an origin's numbers, which rise with time. Once edits stop
+    /// all of them age, so whatever waits here is collected in the end.
+    pub fn is_ripe(&self, cut: &Cut) -> bool {
+        let has_aged = |dot: Dot| {
+            let beyond_last_cut = |number: u64| number.saturating_sub(self.settled().passed.get(dot.origin));
+            beyond_last_cut(dot.number)
+                >= beyond_last_cut(self.seen.merged.get(dot.origin)) / u64::from(RIPE_SHARE)
+        };
+        cut.seen.iter().any(has_aged) || self.can_go_on_with_the_last(cut)
+    }
+
+    pub fn idle_origins(&self) -> usize {
+        self.settled().left.idle_origins as usize
+    }
+
+    pub fn collect(&mut self, turn: u64, cut: &Cut) {
+        let mut settled = self.settled.take().unwrap_or_default();
+        settled.turn = turn;
+        settled.passed.join(&cut.seen.meet(&self.seen.agreed));
+        let Settled { bought, passed, forgotten, .. } = &mut *settled;
+        let cx = Context { seen: &self.seen, retired: &self.retired, bought };
+
+        let (mut newest, mut of_writers) = (Age::Old, Vec::new());
+        self.piles.visit(cx, None, |_, pile| {
+            for row in pile.rows().filter(|row| is_old(row, passed, cut)) {
+                match row.age {
+                    Age::Old | Age::Dated(_) => newest = newest.max(row.age),
+                    Age::DatedBy(..) | Age::Numbered(..) => of_writers.push(row.age),
+                }
+            }
+        });
+        of_writers.sort_unstable();
+        of_writers.into_iter().chain([newest]).for_each(|age| forgotten.note(age, cut.days.1));
+        forgotten.expire_writers(cut.days.0);
+
+        let (left, in_use) = Default::default();
+        let mut pass = Pass { turn, cut, passed, forgotten, left, has_seal: false, young: 0, in_use };
+        self.piles.rewrite(cx, cx, |pile, out| pass.over(pile, out));
+        pass.left.idle_origins =
+            self.retired.idle_elders(&self.seen.agreed, &pass.in_use).iter().len() as u32;
+        (settled.left, settled.has_seal, self.young) = (pass.left, pass.has_seal, pass.young);
+        (self.settled, self.index) = (Some(settled), None);
+    }
+
+    /// Items that are each one agreed row, behind a cut.
+    pub fn migrated<'a>(
+        past: &Past,
+        kind: Kind,
+        amounts: impl Iterator<Item = (&'a [u8], i64)>,
+    ) -> Result<Self, Malformed> {
+        let mut forgotten = Forgotten::all_before(past.ids_before);
+        past.numbers
+            .iter()
+            .for_each(|(writer, run)| forgotten.note_numbers(*writer, (*run.start(), *run.end()), past.day));
+        let settled = Settled { turn: past.turn, passed: past.seen.clone(), forgotten, ..Settled::default() };
+        let mut items = Self { clock: 1, settled: Some(Box::new(settled)), ..Self::default() };
+        items.seen.join(&past.seen, Point::Agreed);
+        for (item, amount) in amounts {
+            // Every token from now on covers all of `seen`, so any of its dots will do.
+            let row = Row { place: 1, ..Row::new(past.seen.iter().last().ok_or(Malformed)?, kind, amount) };
+            super::check_item(item).and_then(|()| row.check())?;
+            items.settled.iter_mut().for_each(|it| it.left.standing += 1);
+            let (cx, piles) = items.piles_mut();
+            piles.extend(cx, item, |_, out| row.write(out, cx.seen.origins()));
+        }
+        if past.turn > 0 { Ok(items) } else { Err(Malformed) }
+    }
+}
+
+fn is_old(row: &Row, passed: &Seen, cut: &Cut) -> bool {
+    row.age == Age::Old
+        || passed.has(row.dot) && row.age.millis().is_none_or(|millis| millis < cut.ids_before)
+}
+
+/// One collection's way over the piles.
+struct Pass<'a> {
+    turn: u64,
+    cut: &'a Cut,
+    passed: &'a Seen,
+    forgotten: &'a Forgotten,
+    left: Left,
+    has_seal: bool,
+    young: u32,
+    /// Has the origins of the agreed rows that stay.
+    in_use: Seen,
+}
+
+impl Pass<'_> {
+    /// Writes the rows that stay, and says whether they differ from those that there were.
+    fn over(&mut self, pile: Pile, out: &mut Vec<u8>) -> bool {
+        let (agreed, origins) = (&pile.cx.seen.agreed, pile.cx.seen.origins());
+        let mut rows = self.judge(pile);
+        let summed = sum::step(pile.cx, &mut rows, self.turn, self.cut, self.passed);
+        let mut standing_numbers = BTreeSet::new();
+        for (mut row, fate) in rows {
+            let is_old = is_old(&row, self.passed, self.cut);
+            let waits =
+                (row.kind.is_removal() || fate == Fate::Idle) && self.awaited(&row, agreed).next().is_some();
+            if is_old && waits {
+                let awaited: Seen = self.awaited(&row, agreed).collect();
+                self.left.awaited.join(&awaited);
+            } else if is_old && fate == Fate::Spent {
+                continue;
+            } else if is_old && row.kind.is_removal() {
+                row.binding = Binding::default();
+            }
+            (row.is_spent, row.age) = (fate == Fate::Spent, if is_old { Age::Old } else { row.age });
+            standing_numbers.extend((!row.is_spent && pile.unagreed_rows() > 0).then_some(row.id));
+            let renamed = summed.rebind(pile.cx, &row, self.awaited(&row, agreed));
+            Row { binding: renamed.as_ref().map_or(row.binding, |it| it.get()), ..row }.write(out, origins);
+        }
+        summed.merge_into(out, origins);
+        for row in unpack(pile.beyond(agreed)) {
+            // As if it had come after this collection.
+            let is_spent =
+                self.forgotten.recall(row.age) == Memory::Taken && !standing_numbers.contains(&row.id);
+            Row { is_spent, ..row }.write(out, origins);
+        }
+        self.note_left(Rows { bytes: out, origins }, agreed);
+        pile.long.is_some() || out != pile.short.bytes
+    }
+
+    /// The agreed rows with their fates. Decreases that can never count again are spent.
+    fn judge<'p>(&self, pile: Pile<'p>) -> Vec<(Row<'p>, Fate)> {
+        let (agreed, counted) = (&pile.cx.seen.agreed, pile.count(Point::Agreed));
+        let mut rows: Vec<_> =
+            pile.rows().filter(|row| agreed.has(row.dot)).map(|row| (row, counted.fate(&row))).collect();
+        let is_over =
+            |row: &Row| is_old(row, self.passed, self.cut) && self.awaited(row, agreed).next().is_none();
+        let edit = |row: &Row| (row.id, row.part, row.batch, row.amount);
+        let over: BTreeSet<_> =
+            rows.iter().filter(|it| it.1 == Fate::Idle && is_over(&it.0)).map(|it| edit(&it.0)).collect();
+        for (_, fate) in
+            rows.iter_mut().filter(|(row, _)| row.kind == Kind::Decrease && over.contains(&edit(row)))
+        {
+            *fate = Fate::Spent;
+        }
+        rows
+    }
+
+    fn awaited(&self, row: &Row, agreed: &Seen) -> impl Iterator<Item = Dot> {
+        row.binding.awaits().filter(|dot| !agreed.has(*dot) && !self.cut.retired.has(*dot))
+    }
+
+    fn note_left(&mut self, rows: Rows, agreed: &Seen) {
+        let earliest = |known: Option<u64>, new: Option<u64>| known.into_iter().chain(new).min();
+        for packed in rows {
+            if agreed.has(packed.dot) {
+                self.in_use.add(packed.dot);
+            }
+            if !self.passed.has(packed.dot) {
+                self.young = self.young.saturating_add(packed.weight());
+            } else if let Ok(row) = packed.read() {
+                let is_seal = row.kind == Kind::Seal;
+                self.has_seal |= is_seal;
+                self.left.standing += u32::from(!row.is_spent);
+                self.left.young_id = earliest(self.left.young_id, row.age.millis());
+                self.left.sealed_in =
+                    earliest(self.left.sealed_in, (is_seal && row.place > 0).then_some(row.place));
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The rule that says what an item shows. It is a function of the item's rows, in any order.
+//!
+//! 1. Copies with one id are one *edit*. The copy with the lowest place, and then dot, speaks for it.
+//! 2. An edit is *spent* if a checkout or another edit's removal covers any copy. Otherwise it *stands*.
+//! 3. A standing decrease is *idle* unless it covers some standing increase.
+//! 4. The quantity is a replay of the other standing edits by place, increases first, which stops at zero.
+//!    A set gives what it has above the largest set before it.
+//! 5. A field shows its standing put with the highest place, and then id.
+//!
+//! The loops here take the square of the number of rows. A [tally](super::long) gives the same for any number.
+
+use super::OWN_FIELDS;
+use super::binding::Binding;
+use super::retired::Retired;
+use super::row::{Kind, Row};
+use crate::points::Points;
+use crate::{Origin, Seen};
+
+/// What the rule needs beside the rows. Every replica has the same at the same turn.
+#[derive(Clone, Copy)]
+pub(super) struct Context<'a> {
+    pub seen: &'a Points,
+    pub retired: &'a Retired,
+    /// What was agreed at the last checkout.
+    pub bought: &'a Seen,
+}
+
+impl Context<'_> {
+    /// A checkout leaves the object's own fields.
+    #[inline]
+    pub fn of_item(self, item: &[u8]) -> Self {
+        static NOTHING: Seen = Seen::NONE;
+        if item == OWN_FIELDS { Self { bought: &NOTHING, ..self } } else { self }
+    }
+
+    /// The last dot of `origin` that the binding covers: as it is, as a shadow, or by its retirement.
+    #[inline]
+    pub fn reach(&self, binding: Binding, origin: Origin) -> u64 {
+        binding.saw().map(|dot| self.retired.reach(dot, origin)).max().unwrap_or(0)
+    }
+
+    #[inline]
+    pub fn covers(&self, binding: Binding, row: &Row) -> bool {
+        row.dot.number <= self.reach(binding, row.dot.origin) || binding.names().any(|id| id == row.id)
+    }
+
+    /// Whether the row is spent whatever other rows there are.
+    #[inline]
+    pub fn is_spent_alone(&self, row: &Row) -> bool {
+        row.is_spent || !row.kind.can_stand() || self.bought.has(row.dot)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fate {
+    Spent,
+    /// Its edit stands, and another copy speaks for it.
+    Duplicate,
+    Idle,
+    Counts,
+}
+
+/// Rules 1 to 3. `fates` is as long as `rows`.
+#[inline]
+pub(super) fn judge(cx: Context, rows: &[Row], fates: &mut [Fate]) {
+    for (row, fate) in rows.iter().zip(&mut *fates) {
+        let takes =
+            |by: &Row| by.kind.reaches(by.field, row.field) && by.id != row.id && cx.covers(by.binding, row);
+        *fate =
+            if cx.is_spent_alone(row) || rows.iter().rev().any(takes) { Fate::Spent } else { Fate::Counts };
+    }
+    for (at, row) in rows.iter().enumerate() {
+        for (other, copy) in rows.iter().enumerate() {
+            if fates[at] == Fate::Spent {
+                break;
+            } else if other == at || !copy.is_copy_of(row) {
+            } else if fates[other] == Fate::Spent {
+                fates[at] = Fate::Spent;
+            } else if (copy.place, copy.dot) < (row.place, row.dot) {
+                fates[at] = Fate::Duplicate;
+            }
+        }
+    }
+    for (at, row) in rows.iter().enumerate().filter(|(_, row)| row.kind == Kind::Decrease) {
+        let backs = |(it, fate): (&Row, &Fate)| {
+            it.kind.is_increase() && *fate != Fate::Spent && cx.covers(row.binding, it)
+        };
+        if fates[at] == Fate::Counts && !rows.iter().zip(&*fates).any(backs) {
+            fates[at] = Fate::Idle;
+        }
+    }
+}
+
+/// The order of a replay. Amounts in one slot have one sign, so their order does not matter.
+#[inline]
+pub(super) fn slot(place: u64, amount: i64) -> u64 {
+    2 * place + u64::from(amount < 0)
+}
+
+/// Any stretch of a replay does this: it takes so much, stopping at zero, and then gives so much.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Effect {
+    pub take: i64,
+    pub give: i64,
+}
+
+impl Effect {
+    #[inline]
+    pub fn of(amount: i64) -> Self {
+        Self { take: amount.saturating_neg().max(0), give: amount.max(0) }
+    }
+
+    #[inline]
+    pub fn then(self, next: Self) -> Self {
+        let cancelled = self.give.min(next.take);
+        Self {
+            take: self.take.saturating_add(next.take - cancelled),
+            give: (self.give - cancelled).saturating_add(next.give),
+        }
+    }
+
+    /// What it comes to without the stop at zero.
+    pub fn total(self) -> i64 {
+        self.give - self.take
+    }
+}
+
+/// Rule 4, for rows that count, in the order of their slots.
+#[inline]
+pub(super) fn replay<'a>(line: impl Iterator<Item = &'a Row<'a>>) -> Effect {
+    let mut largest_set = 0;
+    line.fold(Effect::default(), |effect, row| match row.kind {
+        Kind::Set => effect.then(Effect::of(worth_of_set(row.amount, &mut largest_set))),
+        _ => effect.then(Effect::of(row.amount)),
+    })
+}
+
+#[inline]
+pub(super) fn worth_of_set(amount: i64, largest_set: &mut i64) -> i64 {
+    let before = std::mem::replace(largest_set, amount.max(*largest_set));
+    *largest_set - before
+}
+
+/// Rule 5, for puts that count. Leaves those that show, in the order of their fields.
+pub(super) fn keep_shown(puts: &mut Vec<Row>) {
+    puts.sort_unstable_by_key(|put| (put.field, std::cmp::Reverse((put.place, put.id, put.dot))));
+    puts.dedup_by_key(|put| put.field);
+}

@@ -1,0 +1,209 @@
+//! How rows reach other replicas: one edit's in a change, and many in a delta.
+//!
+//! A delta is the sender's two version vectors, then the rows that lie between them, item by item. So a row travels in
+//! the deltas until one of them is agreed, and never again, however long it is remembered.
+
+use smallvec::SmallVec;
+
+use super::forgotten::Memory;
+use super::row::{Age, Row, Rows, unpack, weight_of};
+use super::settled::Settled;
+use super::{Context, Items, OWN_FIELDS, check_item};
+use crate::points::Points;
+use crate::table::Body;
+use crate::wire::{Origins, Put, Reader};
+use crate::{Dot, EditId, Malformed, Origin, Point, Seen};
+
+/// Each part's item and row.
+type Change<'a> = SmallVec<[(&'a [u8], Row<'a>); 1]>;
+
+/// A change has a sized item, and a sized row without its dot, for each part.
+#[inline]
+pub(super) fn put_part(change: &mut Vec<u8>, item: &[u8], row: &Row, origins: &[Origin]) {
+    let mut content = Body::new();
+    row.write_content(&mut content, Origins(origins));
+    change.put_sized(item);
+    change.put_sized(&content);
+}
+
+/// Reads what [`Object::prepare`](crate::Object::prepare) wrote.
+#[inline]
+pub(super) fn read_change<'a>(
+    dot: Dot,
+    origins: &'a [Origin],
+    change: &'a [u8],
+) -> Result<Change<'a>, Malformed> {
+    let (mut reader, mut rows) = (Reader(change), SmallVec::new());
+    while !reader.0.is_empty() {
+        let (item, row) = (reader.sized()?, Row::read_content(dot, reader.sized()?, Origins(origins))?);
+        check_item(item)?;
+        check_row(item, &row)?;
+        rows.push((item, row));
+    }
+    Ok(rows)
+}
+
+#[inline]
+fn check_row(item: &[u8], row: &Row) -> Result<(), Malformed> {
+    if item == OWN_FIELDS && !row.kind.has_field() { Err(Malformed) } else { row.check_as_edit() }
+}
+
+/// None if it is empty.
+pub fn id_of_change(change: &[u8]) -> Option<EditId> {
+    let mut reader = Reader(change);
+    let content = reader.sized().and_then(|_item| reader.sized()).ok()?;
+    Some(Row::read_content(Row::NEXT_DOT, content, Origins::default()).ok()?.id)
+}
+
+impl Items {
+    /// An empty change is only seen.
+    #[inline]
+    pub fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
+        let origins: SmallVec<[Origin; 8]> = author.origins();
+        let rows = read_change(dot, &origins, change)?;
+        if !dot.is_edit() || !self.seen.see(dot) {
+            return Err(Malformed);
+        }
+        self.retired.see(dot);
+        for of_item in rows.chunk_by(|a, b| a.0 == b.0) {
+            self.insert(of_item[0].0, of_item.iter().map(|(_, row)| *row));
+        }
+        Ok(())
+    }
+
+    /// Stores rows whose dots `merged` has just seen.
+    #[inline]
+    fn insert<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = Row<'a>>) {
+        let (settled, mut retirements) = (Settled::or_nothing(&self.settled), 0);
+        let cx = Context { seen: &self.seen, retired: &self.retired, bought: &settled.bought };
+        self.piles.extend(cx, item, |pile, out| {
+            for mut row in rows {
+                // A replica on an old or empty disk cannot refuse the repeat of a number whose row is long gone.
+                row.is_spent = matches!(row.age, Age::Numbered(..))
+                    && settled.forgotten.recall(row.age) == Memory::Taken
+                    && !pile.rows_with(row.id).any(|it| !it.is_spent && cx.seen.agreed.has(it.dot));
+                let start = out.len();
+                row.write(out, cx.seen.origins());
+                self.young = self.young.saturating_add(weight_of(out.len() - start));
+                self.unagreed = self.unagreed.saturating_add(1);
+                self.clock = self.clock.max(row.place);
+                retirements = retirements.max(row.binding.retirements());
+                self.index.iter_mut().for_each(|index| index.note(item, &row));
+            }
+        });
+        self.retired.note_named(retirements, &self.seen);
+    }
+
+    pub fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>) {
+        self.seen.write(delta);
+        if self.unagreed > 0 {
+            self.put_beyond(&self.seen.agreed.iter().chain(seen.iter()).collect(), delta);
+        }
+    }
+
+    /// Between collections, items only gain rows and checkouts. So a replica that is some turns behind need not be sent
+    /// all that is remembered, which is most when a region is away and nothing is collected.
+    pub fn difference(&self, seen: &Seen, out: &mut Vec<u8>) {
+        out.put_seen(&self.settled().bought);
+        self.seen.write(out);
+        self.put_beyond(&seen.iter().chain(self.retired.stood_for(seen.retirements())).collect(), out);
+    }
+
+    pub fn has_difference(&self, turn: u64, seen: &Seen) -> bool {
+        turn >= self.settled().turn && seen.retirements() == self.seen.agreed.retirements()
+    }
+
+    /// Joins the difference of a replica that is turns ahead.
+    pub fn catch_up(&mut self, mut reader: Reader) -> Result<(), Malformed> {
+        let (bought, span, agreed) = (reader.seen()?, Points::read(&mut reader)?, &self.seen.agreed);
+        if span.agreed.retirements() != agreed.retirements()
+            || !span.agreed.covers(agreed)
+            || !span.agreed.covers(&bought)
+        {
+            return Err(Malformed);
+        }
+        self.merge_items(reader, &span, &Seen::NONE)?;
+        self.agree_through(&span.agreed);
+        self.buy(&bought);
+        Ok(())
+    }
+
+    pub fn delta_within(mut difference: Reader<'_>) -> Result<&[u8], Malformed> {
+        difference.seen().map(|_| difference.0)
+    }
+
+    fn put_beyond(&self, since: &Seen, out: &mut Vec<u8>) {
+        let mut rows = SmallVec::<[u8; 256]>::new();
+        self.piles.visit(self.context(), Some(since), |item, pile| {
+            rows.clear();
+            pile.beyond(since).for_each(|row| rows.put(row.bytes));
+            if !rows.is_empty() {
+                out.put_sized(item);
+                out.put_sized(&rows);
+            }
+        });
+    }
+
+    /// Joins a delta into `merged`, and into `agreed` too if that is the point.
+    /// Dots that `retired` covers count as seen.
+    pub fn join(&mut self, delta: &[u8], point: Point, retired: &Seen) -> Result<(), Malformed> {
+        let mut items = Reader(delta);
+        let span = self.seen.read_span(&mut items, point)?;
+        self.merge_items(items, &span, retired)?;
+        if point == Point::Agreed {
+            self.agree_through(&span.merged);
+        }
+        Ok(())
+    }
+
+    fn merge_items(&mut self, items: Reader, span: &Points, retired: &Seen) -> Result<(), Malformed> {
+        // Also if there is nothing new, since an entry that is malformed must be so at every replica.
+        check_items(items, span)?;
+        let is_new = |before: &Seen, dot| !before.has(dot) && !retired.has(dot);
+        if !span.merged.iter().any(|dot| is_new(&self.seen.merged, dot)) {
+            return Ok(());
+        }
+        let before = self.seen.merged.clone();
+        span.merged.iter().filter(|dot| is_new(&before, *dot)).for_each(|dot| _ = self.seen.see(dot));
+        self.retired.follow(&self.seen);
+        for_each_item(items, span, |item, rows| {
+            let mut new = rows.filter(|row| is_new(&before, row.dot)).peekable();
+            if new.peek().is_some() {
+                self.insert(item, unpack(new));
+            }
+            Ok(())
+        })
+    }
+
+    fn agree_through(&mut self, seen: &Seen) {
+        if self.seen.agreed.covers(seen) {
+            return;
+        }
+        let before = self.seen.agreed.clone();
+        self.seen.agreed.join(seen);
+        self.retired.follow(&self.seen);
+        let (cx, piles) = self.piles_mut();
+        self.unagreed = piles.agree(cx, &before) as u32;
+    }
+}
+
+pub(super) fn check_items(items: Reader, span: &Points) -> Result<(), Malformed> {
+    for_each_item(items, span, |item, rows| {
+        check_item(item)?;
+        rows.check(|_, row| match row.dot.is_edit() && row.dot.number > 0 && span.merged.has(row.dot) {
+            true => check_row(item, row),
+            false => Err(Malformed),
+        })
+    })
+}
+
+pub(super) fn for_each_item<'a>(
+    mut items: Reader<'a>,
+    span: &'a Points,
+    mut visit: impl FnMut(&'a [u8], Rows<'a>) -> Result<(), Malformed>,
+) -> Result<(), Malformed> {
+    while !items.0.is_empty() {
+        visit(items.sized()?, Rows { bytes: items.sized()?, origins: span.origins() })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! What stands in for the ids whose rows may be gone, so that no repeat of one counts again.
+//!
+//! Ids have times, so one *watermark* does for them all: an unknown id from before it is refused. That would shut out a
+//! device that was offline, so each writer has a watermark of its own, and its numbers are kept as runs.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use super::MAX_WRITERS;
+use super::row::Age;
+use crate::wire::{Put, Reader};
+use crate::{Malformed, Writer};
+
+/// A day more than is promised, since days are whole here.
+const REMEMBERED_DAYS: u32 = 31;
+/// A number that was refused or skipped ends a run. Those in the oldest gaps expire once a writer has more runs.
+const MAX_RUNS: usize = 16;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Forgotten {
+    /// The watermark of the ids that come without a writer, and that of the writers that are not known.
+    ids_before: u64,
+    writers_ids_before: u64,
+    writers: BTreeMap<Writer, Past>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Past {
+    /// When a collection last passed an edit of the writer.
+    day: u32,
+    ids_before: u64,
+    /// Nothing is known of the numbers below this one.
+    numbers_from: u64,
+    /// The first and last of each run of numbers that were taken, in order.
+    runs: SmallVec<[(u64, u64); 1]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Memory {
+    /// It has a row if it was taken.
+    New,
+    Taken,
+    /// It may have been taken, like any id from before this Unix millisecond.
+    Expired(u64),
+}
+
+impl Forgotten {
+    pub const NONE: Self = Self::all_before(0);
+
+    pub const fn all_before(unix_millis: u64) -> Self {
+        Self { ids_before: unix_millis, writers_ids_before: unix_millis, writers: BTreeMap::new() }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.writers.len() * size_of::<(Writer, Past)>() * 3 / 2
+    }
+
+    /// How many writers are remembered, unless this is one of them.
+    pub fn other_writers(&self, writer: Writer) -> usize {
+        if self.writers.contains_key(&writer) { 0 } else { self.writers.len() }
+    }
+
+    #[inline]
+    pub fn recall(&self, age: Age) -> Memory {
+        let dated = |millis, before| if millis < before { Memory::Expired(before) } else { Memory::New };
+        match age {
+            Age::Old => Memory::Taken,
+            Age::Dated(millis) => dated(millis, self.ids_before),
+            Age::DatedBy(writer, millis) => dated(
+                millis,
+                self.writers.get(&writer).map_or(self.writers_ids_before, |past| past.ids_before),
+            ),
+            Age::Numbered(writer, number) => match self.writers.get(&writer) {
+                Some(past) if past.runs.iter().any(|run| (run.0..=run.1).contains(&number)) => Memory::Taken,
+                Some(past) if number < past.numbers_from => Memory::Expired(0),
+                _ => Memory::New,
+            },
+        }
+    }
+
+    /// Lets it stand in for an edit. Replicas must note the same edits in the same order.
+    pub fn note(&mut self, age: Age, today: u32) {
+        let after = age.millis().map_or(0, |millis| millis.saturating_add(1));
+        self.ids_before = self.ids_before.max(after);
+        match age {
+            Age::Old | Age::Dated(_) => {}
+            // An id that expires early is only refused, so such writers leave room for those that have only numbers.
+            Age::DatedBy(writer, _) => match self.past_of(writer, MAX_WRITERS / 2, today) {
+                Some(past) => past.ids_before = past.ids_before.max(after),
+                None => self.writers_ids_before = self.writers_ids_before.max(after),
+            },
+            Age::Numbered(writer, number) => self.note_numbers(writer, (number, number), today),
+        }
+    }
+
+    /// Beyond [`MAX_WRITERS`] only removes are accepted, and one that counts again takes nothing more.
+    pub fn note_numbers(&mut self, writer: Writer, run: (u64, u64), today: u32) {
+        let Some(Past { runs, numbers_from, .. }) = self.past_of(writer, 2 * MAX_WRITERS, today) else {
+            return;
+        };
+        runs.insert(runs.partition_point(|it| *it < run), run);
+        runs.dedup_by(|next, last| {
+            let touches = next.0 <= last.1.saturating_add(1);
+            last.1 = if touches { last.1.max(next.1) } else { last.1 };
+            touches
+        });
+        if runs.len() > MAX_RUNS {
+            *numbers_from = runs.remove(0).1.saturating_add(1).max(*numbers_from);
+        }
+    }
+
+    fn past_of(&mut self, writer: Writer, max_writers: usize, today: u32) -> Option<&mut Past> {
+        let new = Past { ids_before: self.writers_ids_before, ..Past::default() };
+        let past =
+            (self.other_writers(writer) < max_writers).then(|| self.writers.entry(writer).or_insert(new))?;
+        past.day = past.day.max(today);
+        Some(past)
+    }
+
+    pub fn expire_writers(&mut self, today: u32) {
+        let is_expired = |past: &Past| today > past.day.saturating_add(REMEMBERED_DAYS);
+        let expired = self.writers.values().filter(|past| is_expired(past));
+        self.writers_ids_before = expired.map(|past| past.ids_before).fold(self.writers_ids_before, u64::max);
+        self.writers.retain(|_, past| !is_expired(past));
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        [self.ids_before, self.writers_ids_before, self.writers.len() as u64]
+            .into_iter()
+            .for_each(|it| out.put_number(it));
+        for (writer, past) in &self.writers {
+            out.put(&writer.0.to_le_bytes());
+            let runs = past.runs.iter().flat_map(|run| [run.0, run.1]);
+            let head = [past.day.into(), past.ids_before, past.numbers_from, past.runs.len() as u64];
+            head.into_iter().chain(runs).for_each(|it| out.put_number(it));
+        }
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        let mut forgotten =
+            Self { ids_before: reader.number()?, writers_ids_before: reader.number()?, ..Self::default() };
+        for _ in 0..reader.number()? {
+            let (writer, day) = (Writer(reader.fixed()?), reader.number_up_to(u32::MAX.into())? as u32);
+            let (ids_before, numbers_from) = (reader.number()?, reader.number()?);
+            let runs =
+                (0..reader.number_up_to(MAX_RUNS as u64)?).map(|_| Ok((reader.number()?, reader.number()?)));
+            forgotten.writers.insert(
+                writer,
+                Past { day, ids_before, numbers_from, runs: runs.collect::<Result<_, _>>()? },
+            );
+        }
+        Ok(forgotten)
+    }
+}

@@ -1,0 +1,99 @@
+//! Finding an edit by its id, and the newest edits, without knowing their items. A small object is simply searched.
+
+use std::collections::VecDeque;
+
+use super::Items;
+use super::row::{Row, unpack};
+use super::tree::{Only, Tree};
+use crate::token::MAX_SHOWN;
+use crate::{EditId, Origin, Point, Recent, Seen};
+
+/// Of a large object. It is made when it is first needed, and whatever drops rows drops it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Index {
+    ids: Tree<Only<EditId>>,
+    /// Oldest first.
+    newest: Vec<(Origin, VecDeque<Recent>)>,
+}
+
+impl Index {
+    pub fn heap_bytes(&self) -> usize {
+        self.ids.heap_bytes() + self.newest.len() * MAX_SHOWN * size_of::<Recent>()
+    }
+
+    pub fn note(&mut self, item: &[u8], row: &Row) {
+        self.ids.insert(Only(row.id));
+        self.note_if_new(item, row);
+    }
+
+    fn note_if_new(&mut self, item: &[u8], row: &Row) {
+        let at = self.newest.iter().rposition(|(origin, _)| *origin == row.dot.origin).unwrap_or_else(|| {
+            self.newest.push((row.dot.origin, VecDeque::new()));
+            self.newest.len() - 1
+        });
+        let newest = &mut self.newest[at].1;
+        if newest.len() == MAX_SHOWN && row.dot < newest[0].dot {
+            return;
+        }
+        if let Err(at) = newest.binary_search_by_key(&row.dot, |it| it.dot) {
+            newest.insert(at, row.recent(item));
+            newest.drain(..newest.len().saturating_sub(MAX_SHOWN));
+        }
+    }
+}
+
+impl Items {
+    pub fn warm_up(&mut self) {
+        if self.index.is_some() || self.piles.is_small() {
+            return;
+        }
+        let (mut index, mut ids, passed) = (Index::default(), Vec::new(), &self.settled().passed);
+        self.piles.visit(self.context(), None, |item, pile| {
+            for row in pile.rows() {
+                ids.push(row.id);
+                if !passed.has(row.dot) {
+                    index.note_if_new(item, &row);
+                }
+            }
+        });
+        ids.sort_unstable();
+        ids.into_iter().for_each(|id| index.ids.insert(Only(id)));
+        self.index = Some(Box::new(index));
+    }
+
+    /// It must have been [warmed up](Self::warm_up).
+    #[inline]
+    pub(super) fn has_row_with(&self, id: EditId) -> bool {
+        if let Some(index) = &self.index {
+            return index.ids.get(id).is_some();
+        }
+        let mut is_found = false;
+        if self.piles.may_contain(&id.0.to_le_bytes()) {
+            self.piles.visit(self.context(), None, |_, pile| is_found |= pile.rows_with(id).next().is_some());
+        }
+        is_found
+    }
+
+    #[inline]
+    pub fn unreplicated_edits(&mut self, everywhere: &Seen) -> Vec<Recent> {
+        let mut recent = Vec::new();
+        if self.seen(Point::Merged).iter().all(|dot| everywhere.has(dot) || !dot.is_edit()) {
+            return recent;
+        }
+        // What is retired or behind a cut was everywhere, whatever this replica knows since its start.
+        let mut since = self.seen.merged.meet(everywhere);
+        since.join(&self.settled().passed);
+        self.retired.stood_for(u64::MAX).for_each(|dot| _ = since.add(dot));
+        self.warm_up();
+        match &self.index {
+            Some(index) => {
+                recent.extend(index.newest.iter().flat_map(|it| &it.1).filter(|it| !since.has(it.dot)))
+            }
+            None => self.piles.visit(self.context(), None, |item, pile| {
+                unpack(pile.short.filter(|row| !since.has(row.dot)))
+                    .for_each(|row| recent.push(row.recent(item)));
+            }),
+        }
+        recent
+    }
+}

@@ -1,0 +1,318 @@
+//! Bringing a [`Tally`] up to date. Rows of different origins may come in any order, and the result is the same.
+
+use std::ops::RangeInclusive;
+
+use smallvec::SmallVec;
+
+use super::Source;
+use super::tally::{
+    ALL_GROUPS, FIRST_DOT, Group, INCREASES, OTHER_AMOUNTS, Removed, SEALS, Set, Standing, Step, Tally,
+    after, after_origin, group_of_field, name_as_dot,
+};
+use crate::items::count::{Fate, slot, worth_of_set};
+use crate::items::row::{Kind, Row};
+use crate::items::tree::{Entry, Only};
+use crate::{Dot, Origin};
+
+/// A removal that has spent this many rows one by one looks whether it is quicker to count those that it leaves.
+const MANY_ROWS: usize = 64;
+
+impl Tally {
+    /// `source` has the rows already. Those of one dot come together.
+    pub fn extend<'a>(&mut self, source: Source<'a>, rows: impl Iterator<Item = Row<'a>>) {
+        let (mut update, mut last) = (Update::new(self, source), None);
+        for row in rows {
+            // A copy that is listed and does not stand counts as spent, so a batch is listed after all its parts.
+            if let Some(copy) = last.replace((row.id, row.dot)).filter(|copy| *copy != (row.id, row.dot)) {
+                update.tally.copies.insert(Only(copy));
+            }
+            update.tally.rows += 1;
+            if row.kind.is_removal() && !row.binding.is_empty() {
+                update.remove_by(&row);
+            }
+            if row.kind.can_stand() {
+                update.add(&row);
+            }
+        }
+        last.into_iter().for_each(|copy| update.tally.copies.insert(Only(copy)));
+        update.finish();
+    }
+
+    pub fn check_out(&mut self, source: Source) {
+        let mut update = Update::new(self, source);
+        update.spend_through(0..=Group::MAX, |origin| source.cx.bought.get(origin), &[]);
+        update.finish();
+    }
+}
+
+type SetKey = <Set as Entry>::Key;
+
+struct Update<'t, 'a> {
+    tally: &'t mut Tally,
+    source: Source<'a>,
+    /// The decreases that must look for an increase that they saw.
+    unbacked: SmallVec<[(Dot, u8); 2]>,
+    /// The first and the last of the sets that have come or gone.
+    changed_sets: Option<(SetKey, SetKey)>,
+}
+
+impl<'t, 'a> Update<'t, 'a> {
+    fn new(tally: &'t mut Tally, source: Source<'a>) -> Self {
+        Self { tally, source, unbacked: SmallVec::new(), changed_sets: None }
+    }
+
+    fn finish(mut self) {
+        while let Some((dot, part)) = self.unbacked.pop() {
+            self.judge_decrease(dot, part);
+        }
+        self.recount_sets();
+    }
+
+    /// The other copies of the row's edit. Those that are spent have no entry.
+    fn duplicates(&self, row: &Row) -> SmallVec<[Option<Standing>; 1]> {
+        let copies =
+            self.tally.rows_with(self.source, row.id).filter(|it| it.dot != row.dot && it.is_copy_of(row));
+        copies.map(|copy| self.tally.entry_of(&copy)).collect()
+    }
+
+    fn duplicates_of(&self, entry: Standing) -> SmallVec<[Option<Standing>; 1]> {
+        let row = entry.has_duplicate.then(|| self.source.row(entry.dot, entry.part)).flatten();
+        row.map(|row| self.duplicates(&row)).unwrap_or_default()
+    }
+
+    fn add(&mut self, row: &Row) {
+        let duplicates = self.duplicates(row);
+        if self.source.cx.is_spent_alone(row)
+            || duplicates.iter().any(Option::is_none)
+            || self.is_removed(row)
+        {
+            return duplicates.into_iter().flatten().take(1).for_each(|copy| self.spend(copy));
+        }
+        let new = Standing { has_duplicate: !duplicates.is_empty(), ..Standing::of(row) };
+        let speaks = duplicates.iter().flatten().all(|it| (new.place, new.dot) < (it.place, it.dot));
+        for copy in duplicates.into_iter().flatten() {
+            self.set_fate(
+                Standing { has_duplicate: true, ..copy },
+                if speaks { Fate::Duplicate } else { copy.fate },
+            );
+        }
+        if row.kind.is_increase() && self.tally.watching.len() > 0 {
+            self.wake(name_as_dot(row.id), row.id.0);
+            if self.tally.first_increase(row.dot.origin).is_none() {
+                self.wake(row.dot, u64::MAX);
+                self.wake(Dot { origin: row.dot.origin.original(), ..row.dot }, u64::MAX);
+            }
+        }
+        if speaks { self.let_speak(new) } else { self.set_fate(new, Fate::Duplicate) }
+    }
+
+    fn let_speak(&mut self, entry: Standing) {
+        self.set_fate(entry, Fate::Counts);
+        if entry.kind == Kind::Decrease {
+            self.unbacked.push((entry.dot, entry.part));
+        }
+    }
+
+    /// The one place where a row enters or leaves the count.
+    fn set_fate(&mut self, entry: Standing, fate: Fate) {
+        self.tally
+            .standing
+            .update(entry.key(), |_| (fate != Fate::Spent).then_some(Standing { fate, ..entry }));
+        let sign = i64::from(fate == Fate::Counts) - i64::from(entry.fate == Fate::Counts);
+        match entry.kind {
+            _ if sign == 0 => {}
+            Kind::Put => {
+                let bytes = sign as isize * entry.field_bytes as isize;
+                self.tally.field_bytes = self.tally.field_bytes.saturating_add_signed(bytes);
+            }
+            Kind::Set => {
+                let key = (entry.place, entry.dot, entry.part);
+                let worth = self.tally.sets.get(key).map_or(0, |set| set.worth);
+                self.add_to_line(slot(entry.place, 0), -worth);
+                let set = Set { key, amount: entry.amount, worth: 0, largest: 0 };
+                self.tally.sets.update(key, |_| (sign > 0).then_some(set));
+                let (first, last) = self.changed_sets.unwrap_or((key, key));
+                self.changed_sets = Some((first.min(key), last.max(key)));
+            }
+            _ => self.add_to_line(slot(entry.place, entry.amount), entry.amount.wrapping_mul(sign)),
+        }
+    }
+
+    fn add_to_line(&mut self, slot: u64, amount: i64) {
+        if amount != 0 {
+            self.tally.line.update(slot, |old| {
+                let amount = old.map_or(amount, |old| old.amount.wrapping_add(amount));
+                (amount != 0).then_some(Step { slot, amount })
+            });
+        }
+    }
+
+    fn recount_sets(&mut self) {
+        let Some((mut from, last)) = self.changed_sets else { return };
+        let mut largest = self.tally.sets.last_before(from).map_or(0, |set| set.largest);
+        while let Some(set) = self.tally.sets.first_from(from) {
+            let worth = worth_of_set(set.amount, &mut largest);
+            if (worth, largest) != (set.worth, set.largest) {
+                self.add_to_line(slot(set.key.0, 0), worth - set.worth);
+                self.tally.sets.insert(Set { worth, largest, ..set });
+            } else if set.key > last {
+                return;
+            }
+            from = after(set.key);
+        }
+    }
+
+    fn is_removed(&self, row: &Row) -> bool {
+        let Tally { removed, removed_by_name, .. } = &*self.tally;
+        let takes = |group, origin| removed.get((group, origin)).is_some_and(|it| it.takes(row));
+        [ALL_GROUPS, group_of_field(row.field)].into_iter().any(|group| {
+            takes(group, row.dot.origin)
+                || row.dot.origin.is_shadow() && takes(group, row.dot.origin.original())
+                || removed_by_name.get((row.id, group)).is_some()
+        })
+    }
+
+    fn remove_by(&mut self, removal: &Row) {
+        let (cx, binding) = (self.source.cx, removal.binding);
+        let (group, groups) = match (removal.kind, group_of_field(removal.field)) {
+            (Kind::Remove, _) => (ALL_GROUPS, 0..=Group::MAX),
+            (_, INCREASES) => (INCREASES, INCREASES..=SEALS),
+            (_, field) => (field, field..=field),
+        };
+        for dot in binding.saw().chain(cx.retired.stood_for(binding.retirements())) {
+            self.tally
+                .removed
+                .update((group, dot.origin), |old| Some(Removed::with(old, group, dot, removal.id)));
+        }
+        let own: SmallVec<[Dot; 1]> = self.tally.dots_of(removal.id).chain([removal.dot]).collect();
+        self.spend_through(groups, |origin| cx.reach(binding, origin), &own);
+        for id in binding.names().filter(|id| *id != removal.id) {
+            self.tally.removed_by_name.insert(Only((id, group)));
+            let named = self.tally.rows_with(self.source, id);
+            for row in Vec::from_iter(named.filter(|row| removal.kind.reaches(removal.field, row.field))) {
+                self.tally.entry_of(&row).into_iter().for_each(|entry| self.spend(entry));
+            }
+        }
+    }
+
+    /// Spends each origin's rows in these groups as far as `reach` says, but for those at the `spared` dots.
+    fn spend_through(
+        &mut self,
+        groups: RangeInclusive<Group>,
+        reach: impl Fn(Origin) -> u64,
+        spared: &[Dot],
+    ) {
+        let (mut from, mut spent) = ((*groups.start(), FIRST_DOT, 0), 0);
+        while let Some(entry) = self.tally.standing.first_from(from).filter(|it| groups.contains(&it.key().0))
+        {
+            if entry.dot.number > reach(entry.dot.origin) {
+                from = after_origin(entry.key());
+                continue;
+            }
+            from = after(entry.key());
+            if !spared.contains(&entry.dot) {
+                self.spend(entry);
+                spent += 1;
+                if spent == MANY_ROWS
+                    && let Some(left) = self.few_left(&groups, &reach, spared)
+                {
+                    return self.count_anew(left);
+                }
+            }
+        }
+    }
+
+    /// The rows that such a removal leaves, unless they are over half of all.
+    fn few_left(
+        &self,
+        groups: &RangeInclusive<Group>,
+        reach: impl Fn(Origin) -> u64,
+        spared: &[Dot],
+    ) -> Option<Vec<Standing>> {
+        let is_covered =
+            |it: &Standing| groups.contains(&it.key().0) && it.dot.number <= reach(it.dot.origin);
+        let spared = spared.iter().flat_map(|dot| self.source.rows_at(*dot));
+        let mut left: Vec<_> =
+            spared.filter_map(|row| self.tally.entry_of(&row)).filter(is_covered).collect();
+        let mut from = (0, FIRST_DOT, 0);
+        while let Some(entry) = self.tally.standing.first_from(from) {
+            if is_covered(&entry) {
+                from = (entry.key().0, Dot { number: reach(entry.dot.origin), ..entry.dot }, u8::MAX);
+            } else if left.len() > self.tally.standing.len() / 2 {
+                return None;
+            } else {
+                from = after(entry.key());
+                left.push(entry);
+            }
+        }
+        Some(left)
+    }
+
+    fn count_anew(&mut self, left: Vec<Standing>) {
+        let tally = &mut *self.tally;
+        (tally.standing, tally.watching, tally.sets, tally.line, tally.field_bytes) = Default::default();
+        for entry in &left {
+            let uncounted = Standing { fate: Fate::Duplicate, ..*entry };
+            if entry.fate == Fate::Duplicate {
+                self.set_fate(uncounted, entry.fate)
+            } else {
+                self.let_speak(uncounted)
+            }
+        }
+        for entry in left.into_iter().filter(|it| it.has_duplicate) {
+            let has_spent_copy = |it: &Standing| self.duplicates_of(*it).iter().any(Option::is_none);
+            if let Some(entry) = self.tally.standing.get(entry.key()).filter(has_spent_copy) {
+                self.spend(entry);
+            }
+        }
+    }
+
+    /// Spends all copies of an edit.
+    fn spend(&mut self, entry: Standing) {
+        for copy in self.duplicates_of(entry).into_iter().flatten().chain([entry]) {
+            self.set_fate(copy, Fate::Spent);
+            if copy.kind.is_increase() && self.tally.watching.len() > 0 {
+                let bare_through =
+                    self.tally.first_increase(copy.dot.origin).map_or(u64::MAX, |it| it.number - 1);
+                self.wake(copy.dot, bare_through.max(copy.dot.number));
+            }
+        }
+    }
+
+    /// Has the decreases judged again that watch this dot, or a later one of its origin up to that number.
+    fn wake(&mut self, first: Dot, number: u64) {
+        let is_due = |it: &Only<(Dot, Dot, u8)>| it.0.0 <= Dot { number, ..first };
+        while let Some(Only(key)) = self.tally.watching.first_from((first, FIRST_DOT, 0)).filter(is_due) {
+            self.tally.watching.remove(key);
+            self.unbacked.push((key.1, key.2));
+        }
+    }
+
+    fn judge_decrease(&mut self, dot: Dot, part: u8) {
+        let entry =
+            self.tally.standing.get((OTHER_AMOUNTS, dot, part)).filter(|it| it.fate != Fate::Duplicate);
+        let Some((entry, Row { binding, .. })) = entry.and_then(|it| Some((it, self.source.row(dot, part)?)))
+        else {
+            return;
+        };
+        // The origin of which it covers the most is likely to be the last that removals leave bare.
+        let by_dot = self.tally.first_increases().filter_map(|first| {
+            let number = self.source.cx.reach(binding, first.origin);
+            Some((number.checked_sub(first.number)?, Dot { number, ..first }))
+        });
+        let by_name = || {
+            let mut named = binding.names().flat_map(|id| self.tally.rows_with(self.source, id));
+            named.find(|row| row.kind.is_increase() && self.tally.entry_of(row).is_some()).map(|row| row.dot)
+        };
+        let backer = by_dot.max().map(|(_, dot)| dot).or_else(by_name);
+        let mut watch = |watched| self.tally.watching.insert(Only((watched, dot, part)));
+        match backer {
+            Some(backer) => watch(backer),
+            None => binding.saw().chain(binding.names().map(name_as_dot)).for_each(watch),
+        }
+        let fate = if backer.is_some() { Fate::Counts } else { Fate::Idle };
+        if fate != entry.fate {
+            self.set_fate(entry, fate);
+        }
+    }
+}

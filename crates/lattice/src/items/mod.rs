@@ -1,0 +1,214 @@
+//! Named quantities with text fields, as two points in one lattice. Lists and counters are built on them.
+//!
+//! Every copy of an edit, a removal too, is a *row* in its item's *pile*, and a join is a union of rows. A row carries all
+//! that it means, so what an item shows depends on which rows it has, and not on where or when they came. Both points
+//! share the rows: one is agreed if `agreed` has seen its dot. Only an entry takes rows away, and a dot that is seen is
+//! never taken again, so no stale delta brings one back.
+//!
+//! - [`row`] is one copy, and its [`binding`] says what it has seen;
+//! - [`count`] is the rule that says what a pile shows, and [`long`] keeps that result up to date for a long one;
+//! - [`accept`] makes rows of a request, or refuses it, with the help of [`index`] and [`forgotten`];
+//! - [`piles`] stores the rows, and [`pile`] reads one item's;
+//! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
+//! - [`collect`] drops what no replica needs any more, with [`sum`] for long piles;
+//! - [`retired`] keeps the version vectors short.
+
+mod accept;
+mod binding;
+mod collect;
+mod count;
+mod delta;
+mod forgotten;
+mod index;
+mod long;
+mod pile;
+mod piles;
+mod retired;
+mod row;
+mod settled;
+mod shadow;
+mod sum;
+mod tree;
+
+pub(crate) use accept::{Part, Parts};
+use count::Context;
+pub use delta::id_of_change;
+use index::Index;
+use piles::Piles;
+use retired::Retired;
+pub(crate) use row::{Kind, MAX_PLACE};
+use settled::Settled;
+pub use shadow::{changes_of_delta, shadow_of_change};
+
+use crate::points::Points;
+use crate::wire::{Put, Reader, is_text};
+use crate::{Malformed, Point, Purpose, Seen};
+
+/// The longest name of an item or a field, in bytes.
+pub const MAX_NAME: usize = 256;
+/// The longest text of a field, in bytes.
+pub const MAX_TEXT: usize = 4096;
+/// The most edits in a batch.
+pub const MAX_BATCH: usize = 100;
+/// A list that shows this many items takes no new one. Merging never refuses.
+pub const MAX_ITEMS: usize = 50_000;
+/// Nor does one whose items and fields would take more bytes than this. Items at zero count, and removed ones do not.
+pub const MAX_ITEM_BYTES: usize = 16 << 20;
+/// What an item or a field counts for beside its name and text.
+pub const ITEM_OVERHEAD: usize = 64;
+/// An object that remembers this many writers takes nothing but removals from another that has only numbers.
+pub const MAX_WRITERS: usize = 65_536;
+/// About the most memory that an edit takes until a collection has passed over it, beside its text.
+pub const BYTES_PER_YOUNG_EDIT: usize = 200;
+
+/// The item that has the object's own fields. It is no text, so no other has this name.
+pub(crate) const OWN_FIELDS: &[u8] = b"\xff";
+
+#[inline]
+pub(crate) fn is_name(bytes: &[u8]) -> bool {
+    (1..=MAX_NAME).contains(&bytes.len()) && is_text(bytes)
+}
+
+#[inline]
+fn check_item(item: &[u8]) -> Result<(), Malformed> {
+    if is_name(item) || item == OWN_FIELDS { Ok(()) } else { Err(Malformed) }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Items {
+    seen: Points,
+    piles: Piles,
+    clock: u64,
+    /// How many rows are not agreed.
+    unagreed: u32,
+    /// The [weight](row::Packed::weight) of the rows that no cut has passed.
+    young: u32,
+    settled: Option<Box<Settled>>,
+    retired: Retired,
+    index: Option<Box<Index>>,
+}
+
+impl Items {
+    pub fn decode(mut reader: Reader) -> Result<Self, Malformed> {
+        let seen = Points::read(&mut reader)?;
+        let (clock, retired) = (reader.number_up_to(MAX_PLACE)?, Retired::read(&mut reader, &seen)?);
+        let settled = Settled::read(&mut reader, seen.origins())?;
+        let mut items = Self { seen, clock, retired, settled, ..Self::default() };
+        let (mut unagreed, mut young, mut retirements) = (0, 0, 0);
+        items.piles = Piles::decode(reader, items.context(), |packed, row| {
+            if !items.seen.agreed.has(row.dot) {
+                unagreed += 1;
+                retirements = retirements.max(row.binding.retirements());
+            }
+            young += if items.settled().passed.has(row.dot) { 0 } else { packed.weight() };
+        })?;
+        (items.unagreed, items.young) = (unagreed, young);
+        items.retired.note_named(retirements, &items.seen);
+        if items.piles.has_long() {
+            items.warm_up();
+        }
+        Ok(items)
+    }
+
+    /// Must come last in an object's bytes.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.seen.write(out);
+        out.put_number(self.clock);
+        self.retired.write(&self.seen, out);
+        Settled::write(self.settled.as_deref(), self.seen.origins(), out);
+        self.piles.encode(out);
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let beside = self.settled.as_ref().map_or(0, |it| it.heap_bytes())
+            + self.index.as_ref().map_or(0, |it| it.heap_bytes());
+        self.seen.heap_bytes() + self.piles.heap_bytes() + self.retired.heap_bytes() + beside
+    }
+
+    pub fn collectable_bytes(&self) -> usize {
+        let beside_items = self.heap_bytes().saturating_sub(self.piles.size().weight);
+        beside_items.min(self.young as usize * BYTES_PER_YOUNG_EDIT)
+    }
+
+    pub fn prefetch(&self, purpose: Purpose) {
+        self.piles.prefetch();
+        if purpose != Purpose::View {
+            self.settled.as_deref().map(crate::prefetch);
+        }
+    }
+
+    pub fn seen(&self, point: Point) -> &Seen {
+        self.retired.outer().unwrap_or(&self.seen).at(point)
+    }
+
+    pub fn clock(&self) -> u64 {
+        self.clock
+    }
+
+    pub fn unagreed_edits(&self) -> usize {
+        self.unagreed as usize
+    }
+
+    /// Decreases stop at zero.
+    pub fn quantity(&self, item: &[u8], point: Point) -> i64 {
+        self.piles.get(self.context(), item).quantity(point)
+    }
+
+    /// The plain total of an item whose rows are all [counts](Kind::Count).
+    pub fn total(&self, item: &[u8], point: Point) -> i64 {
+        self.piles.get(self.context(), item).count(point).effect().total()
+    }
+
+    /// Writes the sized name and the quantity of each item that shows, with ASCII numbers.
+    pub fn view(&self, point: Point, out: &mut Vec<u8>) {
+        match point {
+            Point::Agreed if self.unagreed > 0 => self.piles.view_agreed(self.context(), out),
+            _ => self.piles.view_merged(out),
+        }
+    }
+
+    pub fn may_have_fields(&self, point: Point) -> bool {
+        self.piles.size().field_bytes > 0 || point == Point::Agreed && self.unagreed > 0
+    }
+
+    /// Gives the item, name and text of each field that shows, in that order. The object's own come first, with no item.
+    pub fn visit_fields(&self, point: Point, mut visit: impl FnMut([&[u8]; 3])) {
+        let cx = self.context();
+        self.piles.get(cx, OWN_FIELDS).fields(point).iter().for_each(|put| visit([&[], put.field, put.text]));
+        self.piles.visit(cx, None, |item, pile| {
+            if item != OWN_FIELDS {
+                pile.fields(point).iter().for_each(|put| visit([item, put.field, put.text]));
+            }
+        });
+    }
+
+    pub fn view_bytes(&self) -> usize {
+        self.piles.size().view_bytes
+    }
+
+    /// Spends every agreed edit, but for the object's own fields.
+    pub fn check_out(&mut self) {
+        self.buy(&self.seen.agreed.clone());
+    }
+
+    fn buy(&mut self, bought: &Seen) {
+        if !self.settled().bought.covers(bought) {
+            self.settled.get_or_insert_default().note_checkout(bought);
+            let (cx, piles) = self.piles_mut();
+            piles.check_out(cx);
+        }
+    }
+
+    fn settled(&self) -> &Settled {
+        Settled::or_nothing(&self.settled)
+    }
+
+    fn context(&self) -> Context<'_> {
+        Context { seen: &self.seen, retired: &self.retired, bought: &self.settled().bought }
+    }
+
+    fn piles_mut(&mut self) -> (Context<'_>, &mut Piles) {
+        let Self { seen, retired, settled, piles, .. } = self;
+        (Context { seen, retired, bought: &Settled::or_nothing(settled).bought }, piles)
+    }
+}

@@ -1,0 +1,154 @@
+//! Reading one item's rows and counting them, however many they are.
+
+use std::borrow::Cow;
+
+use smallvec::SmallVec;
+
+use super::count::{self, Context, Effect, Fate};
+use super::long::{Long, Source, Tally};
+use super::piles::Summary;
+use super::row::{Kind, Packed, Row, Rows, unpack};
+use crate::{EditId, Point, Seen};
+
+#[derive(Clone, Copy)]
+pub(super) struct Pile<'a> {
+    pub cx: Context<'a>,
+    /// Of `merged`.
+    pub summary: Summary,
+    /// Empty if it is long.
+    pub short: Rows<'a>,
+    pub long: Option<&'a Long>,
+}
+
+impl<'a> Pile<'a> {
+    #[inline]
+    pub fn beyond(&self, seen: &Seen) -> impl Iterator<Item = Packed<'a>> {
+        let origins = self.short.origins;
+        let long = self.long.into_iter().flat_map(move |long| long.runs.between(origins, seen, None));
+        self.short.filter(|row| !seen.has(row.dot)).chain(long)
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row<'a>> {
+        static NOTHING: Seen = Seen::NONE;
+        unpack(self.beyond(&NOTHING))
+    }
+
+    pub fn rows_with(&self, id: EditId) -> impl Iterator<Item = Row<'a>> + use<'a> {
+        let cx = self.cx;
+        let long = self
+            .long
+            .into_iter()
+            .flat_map(move |it| it.tally(Point::Merged).rows_with(it.runs.source(cx), id));
+        unpack(self.short).filter(move |row| row.id == id).chain(long)
+    }
+
+    #[inline]
+    pub fn unagreed_rows(&self) -> usize {
+        let short = || self.short.filter(|row| !self.cx.seen.agreed.has(row.dot)).count();
+        self.long.map_or_else(short, Long::unagreed_rows)
+    }
+
+    #[inline]
+    pub fn quantity(&self, point: Point) -> i64 {
+        match point == Point::Merged || self.unagreed_rows() == 0 {
+            true => self.summary.quantity,
+            false => self.count(point).effect().give,
+        }
+    }
+
+    /// The puts that show, in the order of their fields.
+    pub fn fields(&self, point: Point) -> Vec<Row<'a>> {
+        let may_have_any = match (point, self.long) {
+            (Point::Merged, _) => self.summary.field_bytes > 0,
+            (Point::Agreed, Some(long)) => long.tally(point).field_bytes() > 0,
+            (Point::Agreed, None) => self.short.into_iter().any(|row| row.is_put()),
+        };
+        if may_have_any { self.count(point).fields() } else { Vec::new() }
+    }
+
+    #[inline]
+    pub fn count(&self, point: Point) -> Counted<'a> {
+        self.count_with(point, &[])
+    }
+
+    /// What it would be with these rows too.
+    #[inline]
+    pub fn count_with(&self, point: Point, on_trial: &'a [Row<'a>]) -> Counted<'a> {
+        let mut counted = Counted { rows: SmallVec::new(), fates: SmallVec::new(), long: None };
+        if let Some(long) = self.long {
+            let (mut tally, source) =
+                (Cow::Borrowed(long.tally(point)), Source { on_trial, ..long.runs.source(self.cx) });
+            if !on_trial.is_empty() {
+                tally.to_mut().extend(source, on_trial.iter().copied());
+            }
+            counted.long = Some(Box::new((tally, source)));
+        } else {
+            let rows = self.short.filter(|row| point == Point::Merged || self.cx.seen.agreed.has(row.dot));
+            unpack(rows).for_each(|row| counted.rows.push(row));
+            counted.rows.extend_from_slice(on_trial);
+            counted.fates.resize(counted.rows.len(), Fate::Spent);
+            count::judge(self.cx, &counted.rows, &mut counted.fates);
+        }
+        counted
+    }
+}
+
+/// A pile at one point: a short one's rows with their fates, or a long one's tally.
+pub(super) struct Counted<'a> {
+    rows: SmallVec<[Row<'a>; 6]>,
+    fates: SmallVec<[Fate; 32]>,
+    long: Option<Box<(Cow<'a, Tally>, Source<'a>)>>,
+}
+
+impl<'a> Counted<'a> {
+    #[inline]
+    fn counting(&self) -> impl Iterator<Item = &Row<'a>> {
+        self.rows.iter().zip(&self.fates).filter(|(_, fate)| **fate == Fate::Counts).map(|(row, _)| row)
+    }
+
+    #[inline]
+    pub fn effect(&self) -> Effect {
+        if let Some(long) = &self.long {
+            return long.0.effect();
+        }
+        let mut line = SmallVec::<[&Row; 32]>::new();
+        self.counting().for_each(|row| line.push(row));
+        line.sort_unstable_by_key(|row| count::slot(row.place, row.amount));
+        count::replay(line.iter().copied())
+    }
+
+    #[inline]
+    pub fn summary(&self) -> Summary {
+        match &self.long {
+            Some(long) => Summary::of_tally(&long.0),
+            None => Summary {
+                quantity: self.effect().give,
+                has_increase: self.counting().any(|row| row.kind.is_increase()),
+                field_bytes: self.counting().map(Row::field_bytes).sum(),
+                is_long: false,
+            },
+        }
+    }
+
+    pub fn fate(&self, row: &Row) -> Fate {
+        match &self.long {
+            Some(long) => long.0.fate(row),
+            None => {
+                let at = self.rows.iter().position(|it| (it.dot, it.part) == (row.dot, row.part));
+                at.map_or(Fate::Spent, |at| self.fates[at])
+            }
+        }
+    }
+
+    pub fn fields(&self) -> Vec<Row<'a>> {
+        let mut puts: Vec<_> = self.counting().filter(|row| row.kind == Kind::Put).copied().collect();
+        puts.extend(self.long.iter().flat_map(|long| long.0.puts(long.1)));
+        count::keep_shown(&mut puts);
+        puts
+    }
+
+    pub fn seals(&self) -> impl Iterator<Item = Row<'a>> {
+        let long = self.long.iter().flat_map(|long| long.0.seals(long.1));
+        self.counting().filter(|row| row.kind == Kind::Seal).copied().chain(long)
+    }
+}

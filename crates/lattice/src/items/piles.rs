@@ -1,0 +1,376 @@
+//! All the piles of an object, in the order of their items.
+//!
+//! A pile is one body in a [`Table`]: what it shows, and then its rows. So a small list is a single block of memory, which
+//! is stored as it is, and a read looks at no row. A [long](super::long) pile keeps its rows beside the table.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use super::count::Context;
+use super::long::{Long, Tally};
+use super::pile::Pile;
+use super::row::{Packed, Row, Rows};
+use super::{ITEM_OVERHEAD, OWN_FIELDS, check_item};
+use crate::table::{self, Body, Stamp, Table, Verdict};
+use crate::wire::{Put, Reader};
+use crate::{Malformed, Point, Seen};
+
+/// A pile with more rows or bytes than this is long.
+const MAX_SHORT_ROWS: usize = 32;
+const MAX_SHORT_BYTES: usize = 16 << 10;
+const MIN_ROW_BYTES: usize = 12;
+/// A search through fewer bytes is quicker than an index.
+const MAX_SMALL_BYTES: usize = 8 << 10;
+
+/// What a pile shows at `merged`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Summary {
+    pub quantity: i64,
+    /// Some increase stands, though decreases may have taken it all.
+    pub has_increase: bool,
+    /// Of all its standing puts, also those that others hide.
+    pub field_bytes: usize,
+    pub is_long: bool,
+}
+
+impl Summary {
+    pub fn of_tally(tally: &Tally) -> Self {
+        let (quantity, field_bytes) = (tally.effect().give, tally.field_bytes());
+        Self { quantity, has_increase: quantity > 0 || tally.has_increase(), field_bytes, is_long: true }
+    }
+
+    /// The quantity is an ASCII number, as in a view.
+    #[inline]
+    fn write(&self, out: &mut impl Put) {
+        out.put_ascii_number(self.quantity as u64);
+        out.put_number(
+            (self.field_bytes as u64) << 2 | u64::from(self.has_increase) << 1 | u64::from(self.is_long),
+        );
+    }
+
+    /// Gives the rows too.
+    #[inline]
+    fn read(body: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        let mut reader = Reader(body);
+        let quantity = i64::try_from(reader.ascii_number()?).map_err(|_| Malformed)?;
+        let rest = reader.number_up_to(1 << 40)?;
+        let summary = Self {
+            quantity,
+            has_increase: rest & 2 != 0,
+            field_bytes: (rest >> 2) as usize,
+            is_long: rest & 1 != 0,
+        };
+        Ok((summary, reader.0))
+    }
+}
+
+/// What piles count for together.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Size {
+    pub shown: usize,
+    /// What [`MAX_ITEM_BYTES`](super::MAX_ITEM_BYTES) limits.
+    pub weight: usize,
+    pub field_bytes: usize,
+    pub view_bytes: usize,
+}
+
+impl Size {
+    #[inline]
+    pub fn replace(&mut self, item: &[u8], old: Summary, new: Summary) {
+        let change = |total: &mut usize, of: &dyn Fn(Summary) -> usize| *total = *total + of(new) - of(old);
+        change(&mut self.shown, &|it| usize::from(it.quantity > 0));
+        change(&mut self.field_bytes, &|it| it.field_bytes);
+        // A view has the item's name again with each field.
+        let fields = |it: Summary| it.field_bytes * (1 + item.len() / ITEM_OVERHEAD);
+        change(&mut self.view_bytes, &|it| usize::from(it.quantity > 0) * (item.len() + 3) + fields(it));
+        change(&mut self.weight, &|it| {
+            usize::from(it.has_increase) * (item.len() + ITEM_OVERHEAD) + fields(it)
+        });
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Piles {
+    table: Table,
+    beside: Beside,
+}
+
+/// What changes with the table's bodies.
+#[derive(Clone, Debug, Default)]
+struct Beside {
+    size: Size,
+    long: Option<Box<LongPiles>>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct LongPiles {
+    piles: BTreeMap<table::Name, Long>,
+    heap_bytes: usize,
+}
+
+impl Piles {
+    /// Shows `note` every row.
+    pub fn decode(
+        reader: Reader,
+        cx: Context,
+        mut note: impl FnMut(Packed, &Row),
+    ) -> Result<Self, Malformed> {
+        let (mut beside, mut without_long) = (Beside::default(), Vec::new());
+        table::Rows(reader.0).check(|table::Row { name, body, .. }| {
+            check_item(name)?;
+            let (summary, bytes) = Summary::read(body)?;
+            let rows = Rows { bytes, origins: cx.seen.origins() };
+            rows.check(|packed, row| {
+                note(packed, row);
+                if row.dot.number > 0 && cx.seen.merged.has(row.dot) && row.part < u8::MAX {
+                    row.check()
+                } else {
+                    Err(Malformed)
+                }
+            })?;
+            if summary.is_long != is_long(rows) || name == OWN_FIELDS && summary.quantity > 0 {
+                return Err(Malformed);
+            }
+            beside.size.replace(name, Summary::default(), summary);
+            if summary.is_long {
+                beside.change_long(name, |long| *long = Long::new(cx.of_item(name), rows));
+            }
+            Ok(())
+        })?;
+        for table::Row { name, body, .. } in table::Rows(reader.0).take_while(|_| beside.long.is_some()) {
+            let (summary, rows) = Summary::read(body)?;
+            table::put_row(
+                &mut without_long,
+                name,
+                if summary.is_long { &body[..body.len() - rows.len()] } else { body },
+            );
+        }
+        let stamp_of = |leaf: table::Rows| {
+            let mut stamp = Seen::default();
+            for pile in leaf.map(|row| beside.pile(cx, row.name, row.body)) {
+                pile.short.for_each(|row| _ = stamp.add(row.dot));
+                pile.long.iter().for_each(|_| _ = stamp.join(&cx.seen.merged));
+            }
+            stamp
+        };
+        let table = Table::from_rows(if beside.long.is_some() { &without_long } else { reader.0 }, stamp_of);
+        Ok(Self { table, beside })
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let Some(long) = &self.beside.long else { return self.table.write(out) };
+        self.table.visit(None, |leaf| {
+            for row in leaf {
+                let runs = long.piles.get(row.name).map(|long| &long.runs);
+                out.put(row.head);
+                out.put_ascii_number((row.body.len() + runs.map_or(0, |runs| runs.bytes())) as u64);
+                out.put(row.body);
+                runs.into_iter().for_each(|runs| runs.write(out));
+            }
+        });
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.table.heap_bytes() + self.beside.long.as_ref().map_or(0, |long| long.heap_bytes)
+    }
+
+    pub fn size(&self) -> Size {
+        self.beside.size
+    }
+
+    pub fn has_long(&self) -> bool {
+        self.beside.long.is_some()
+    }
+
+    pub fn is_small(&self) -> bool {
+        !self.has_long() && self.table.bytes() <= MAX_SMALL_BYTES
+    }
+
+    /// False only if no short pile has these bytes in a row.
+    pub fn may_contain(&self, bytes: &[u8]) -> bool {
+        self.table.contains_bytes(bytes)
+    }
+
+    pub fn prefetch(&self) {
+        self.table.prefetch();
+    }
+
+    #[inline]
+    pub fn get<'a>(&'a self, cx: Context<'a>, item: &[u8]) -> Pile<'a> {
+        self.beside.pile(cx, item, self.table.get(item).unwrap_or_default())
+    }
+
+    /// With `since`, it may skip the piles that hold nothing newer.
+    #[inline]
+    pub fn visit<'a>(
+        &'a self,
+        cx: Context<'a>,
+        since: Option<&Seen>,
+        mut visit: impl FnMut(&'a [u8], Pile<'a>),
+    ) {
+        self.table.visit(since, |leaf| {
+            leaf.for_each(|row| visit(row.name, self.beside.pile(cx, row.name, row.body)))
+        });
+    }
+
+    #[inline]
+    pub fn view_merged(&self, out: &mut Vec<u8>) {
+        out.reserve(self.size().view_bytes);
+        self.table.visit(None, |leaf| {
+            for row in leaf {
+                let mut rest = Reader(row.body);
+                if rest.ascii_number().is_ok_and(|quantity| quantity > 0) {
+                    out.put(row.head);
+                    row.body[..row.body.len() - rest.0.len()].iter().for_each(|byte| out.put_byte(*byte));
+                }
+            }
+        });
+    }
+
+    pub fn view_agreed(&self, cx: Context, out: &mut Vec<u8>) {
+        out.reserve(self.size().view_bytes);
+        self.visit(cx, None, |item, pile| {
+            if let quantity @ 1.. = pile.quantity(Point::Agreed) {
+                out.put_ascii_number(item.len() as u64);
+                out.put(item);
+                out.put_ascii_number(quantity as u64);
+            }
+        });
+    }
+
+    /// Adds the rows that `write` appends, whose dots `merged` has just seen.
+    #[inline]
+    pub fn extend(&mut self, cx: Context, item: &[u8], write: impl FnOnce(Pile, &mut SmallVec<[u8; 512]>)) {
+        let (cx, beside) = (cx.of_item(item), &mut self.beside);
+        self.table.update(item, Stamp { news: &cx.seen.merged, all: &cx.seen.merged }, |old, body| {
+            let pile = beside.pile(cx, item, old.unwrap_or_default());
+            let (before, mut bytes) = (pile.summary, SmallVec::new());
+            bytes.extend_from_slice(pile.short.bytes);
+            write(pile, &mut bytes);
+            if !before.is_long {
+                return beside.store(cx, item, before, &bytes, body);
+            }
+            let rows = Rows { bytes: &bytes, origins: cx.seen.origins() };
+            let after = beside.change_long(item, |long| long.extend(cx, rows));
+            beside.summarise(item, before, after, body)
+        });
+    }
+
+    /// Follows `agreed`, which was at `before`. Says how many rows are still not agreed.
+    pub fn agree(&mut self, cx: Context, before: &Seen) -> usize {
+        let (beside, mut unagreed) = (&mut self.beside, 0);
+        if beside.long.is_some() || cx.seen.agreed != cx.seen.merged {
+            self.table.visit(Some(before), |leaf| {
+                for row in leaf {
+                    if beside.pile(cx, row.name, row.body).long.is_some_and(|it| it.unagreed_rows() > 0) {
+                        beside.change_long(row.name, |long| long.agree(cx.of_item(row.name), before));
+                    }
+                    unagreed += beside.pile(cx, row.name, row.body).unagreed_rows();
+                }
+            });
+        }
+        unagreed
+    }
+
+    /// Follows [`Context::bought`].
+    pub fn check_out(&mut self, cx: Context) {
+        let beside = &mut self.beside;
+        self.table.sweep(None, Stamp { news: &Seen::NONE, all: &cx.seen.merged }, |row, body| {
+            let pile = beside.pile(cx, row.name, row.body);
+            let (before, rows) = Summary::read(row.body).unwrap_or_default();
+            let after = match pile.long {
+                Some(_) => beside.change_long(row.name, |long| long.check_out(cx.of_item(row.name))),
+                None if pile.short.into_iter().all(|it| pile.cx.bought.has(it.dot)) => Summary::default(),
+                None => pile.count(Point::Merged).summary(),
+            };
+            if after == before {
+                return Verdict::Keep;
+            }
+            let verdict = beside.summarise(row.name, before, after, body);
+            body.put(rows);
+            verdict
+        });
+    }
+
+    /// Shows `rewrite` each pile as it was under `old`. If that says true, the pile gets the rows that it wrote for `new`.
+    pub fn rewrite(
+        &mut self,
+        old: Context,
+        new: Context,
+        mut rewrite: impl FnMut(Pile, &mut Vec<u8>) -> bool,
+    ) {
+        let (beside, mut bytes) = (&mut self.beside, Vec::new());
+        self.table.sweep(None, Stamp { news: &Seen::NONE, all: &new.seen.merged }, |row, body| {
+            let pile = beside.pile(old, row.name, row.body);
+            bytes.clear();
+            match rewrite(pile, &mut bytes) {
+                true => beside.store(new.of_item(row.name), row.name, pile.summary, &bytes, body),
+                false => Verdict::Keep,
+            }
+        });
+    }
+
+    /// Stamps that name a retired origin would make every walk visit their piles.
+    pub fn forget_stamps(&mut self, retired: &Seen) {
+        self.table.forget_stamps(retired);
+    }
+}
+
+impl Beside {
+    #[inline]
+    fn pile<'a>(&'a self, cx: Context<'a>, item: &[u8], body: &'a [u8]) -> Pile<'a> {
+        let (summary, bytes) = Summary::read(body).unwrap_or_default();
+        let long = self.long.as_ref().filter(|_| summary.is_long).and_then(|long| long.piles.get(item));
+        Pile { cx: cx.of_item(item), summary, short: Rows { bytes, origins: cx.seen.origins() }, long }
+    }
+
+    /// Makes these the item's rows.
+    #[inline]
+    fn store(&mut self, cx: Context, item: &[u8], before: Summary, bytes: &[u8], body: &mut Body) -> Verdict {
+        let rows = Rows { bytes, origins: cx.seen.origins() };
+        if before.is_long {
+            self.drop_long(item);
+        }
+        if is_long(rows) {
+            let after = self.change_long(item, |long| *long = Long::new(cx, rows));
+            return self.summarise(item, before, after, body);
+        }
+        let after = Pile { cx, summary: before, short: rows, long: None }.count(Point::Merged).summary();
+        let verdict = self.summarise(item, before, after, body);
+        body.put(bytes);
+        if bytes.is_empty() { Verdict::Delete } else { verdict }
+    }
+
+    #[inline]
+    fn summarise(&mut self, item: &[u8], before: Summary, after: Summary, body: &mut Body) -> Verdict {
+        self.size.replace(item, before, after);
+        after.write(body);
+        Verdict::Write
+    }
+
+    fn change_long(&mut self, item: &[u8], change: impl FnOnce(&mut Long)) -> Summary {
+        let LongPiles { piles, heap_bytes } = &mut **self.long.get_or_insert_default();
+        if !piles.contains_key(item) {
+            *heap_bytes += piles.entry(item.into()).or_default().heap_bytes();
+        }
+        let long = piles.get_mut(item).expect("it was just added");
+        *heap_bytes -= long.heap_bytes();
+        change(long);
+        *heap_bytes += long.heap_bytes();
+        Summary::of_tally(long.tally(Point::Merged))
+    }
+
+    fn drop_long(&mut self, item: &[u8]) {
+        self.long.take_if(|long| {
+            long.heap_bytes -= long.piles.remove(item).map_or(0, |it| it.heap_bytes());
+            long.piles.is_empty()
+        });
+    }
+}
+
+#[inline]
+fn is_long(mut rows: Rows) -> bool {
+    let bytes = rows.bytes.len();
+    bytes > MAX_SHORT_BYTES || bytes > MAX_SHORT_ROWS * MIN_ROW_BYTES && rows.nth(MAX_SHORT_ROWS).is_some()
+}

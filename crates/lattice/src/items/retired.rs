@@ -1,0 +1,206 @@
+//! Retiring origins, so that an object's version vector does not grow with every incarnation of every replica.
+//!
+//! A retirement is a step of `agreed`. It takes some origins' last dots out of both version vectors, and
+//! counts itself under [`Origin::RETIRED`], so that one dot stands for all that has been retired up to it.
+//!
+//! An origin that has no row left is forgotten outright. One that has is an *elder*. Its dots keep their
+//! names, because a removal from before the retirement may still turn up, and it stays in the inner vectors
+//! that rows and deltas go by. A removal that has seen its retirement has seen its dots.
+
+use super::binding::NewBinding;
+use super::count::Fate;
+use super::row::Row;
+use super::{Context, Items};
+use crate::points::Points;
+use crate::wire::{Put, Reader};
+use crate::{Dot, Malformed, Origin, Point, Seen};
+
+/// Nearly every object has retired nothing, and pays one pointer and no stored byte for it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Retired(Option<Box<Roll>>);
+
+#[derive(Clone, Debug, Default)]
+struct Roll {
+    /// Each with the number of its retirement, oldest first.
+    elders: Vec<(Dot, u64)>,
+    /// The version vectors without the elders.
+    outer: Points,
+    /// Some row may have seen a retirement that the object has yet to take.
+    has_row_ahead: bool,
+}
+
+impl Retired {
+    fn new(elders: Vec<(Dot, u64)>, inner: &Points) -> Self {
+        let mut retired = Self(Some(Box::new(Roll { elders, ..Roll::default() })));
+        retired.follow(inner);
+        retired
+    }
+
+    fn elders(&self) -> &[(Dot, u64)] {
+        self.0.as_ref().map_or(&[], |roll| &roll.elders)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let bytes = |roll: &Roll| size_of::<Roll>() + size_of_val(&roll.elders[..]) + roll.outer.heap_bytes();
+        self.0.as_deref().map_or(0, bytes)
+    }
+
+    #[inline]
+    pub fn outer(&self) -> Option<&Points> {
+        self.0.as_ref().map(|roll| &roll.outer)
+    }
+
+    /// The last dot of `origin` that whoever saw `dot` has seen.
+    #[inline]
+    pub fn reach(&self, dot: Dot, origin: Origin) -> u64 {
+        let is_of = |dot: &Dot| dot.origin == origin || dot.origin == origin.original();
+        match dot.origin {
+            _ if is_of(&dot) => dot.number,
+            Origin::RETIRED => {
+                self.stood_for(dot.number).filter(is_of).map(|it| it.number).max().unwrap_or(0)
+            }
+            _ => 0,
+        }
+    }
+
+    /// The elders that so many retirements stand for.
+    #[inline]
+    pub fn stood_for(&self, retirements: u64) -> impl Iterator<Item = Dot> {
+        self.elders().iter().take_while(move |(_, by)| *by <= retirements).map(|(dot, _)| *dot)
+    }
+
+    pub fn has(&self, dot: Dot) -> bool {
+        self.elders().iter().any(|(last, _)| last.origin == dot.origin && dot <= *last)
+    }
+
+    /// The elders that have made no edit since, and whose origins are not `in_use`.
+    pub fn idle_elders(&self, agreed: &Seen, in_use: &Seen) -> Seen {
+        let is_idle = |dot: &Dot| agreed.get(dot.origin) == dot.number && in_use.get(dot.origin) == 0;
+        self.elders().iter().map(|(dot, _)| *dot).filter(is_idle).collect()
+    }
+
+    #[inline]
+    pub fn see(&mut self, dot: Dot) {
+        if let Some(roll) = &mut self.0 {
+            roll.outer.merged.add(dot);
+        }
+    }
+
+    /// Notes that a row which is not agreed has seen so many retirements.
+    #[inline]
+    pub fn note_named(&mut self, retirements: u64, inner: &Points) {
+        if retirements > inner.agreed.retirements() {
+            self.0.get_or_insert_default().has_row_ahead = true;
+            self.follow(inner);
+        }
+    }
+
+    /// Brings the outer vectors up to date.
+    #[inline]
+    pub fn follow(&mut self, inner: &Points) {
+        let Some(roll) = &mut self.0 else { return };
+        let elders: Seen = roll.elders.iter().map(|(dot, _)| *dot).collect();
+        let without_elders = |seen: &Seen| seen.iter().filter(|dot| !elders.has(*dot)).collect();
+        (roll.outer.agreed, roll.outer.merged) =
+            (without_elders(&inner.agreed), without_elders(&inner.merged));
+    }
+
+    pub fn write(&self, inner: &Points, out: &mut Vec<u8>) {
+        if inner.agreed.retirements() > 0 {
+            out.put_number(self.elders().len() as u64);
+            for (dot, retirement) in self.elders() {
+                inner.origins().put_dot(out, *dot);
+                out.put_number(*retirement);
+            }
+        }
+    }
+
+    pub fn read(reader: &mut Reader, inner: &Points) -> Result<Self, Malformed> {
+        if inner.agreed.retirements() == 0 {
+            return Ok(Self::default());
+        }
+        let mut elders = Vec::new();
+        for _ in 0..reader.number()? {
+            let dot =
+                Some(inner.origins().read_dot(reader)?).filter(|it| it.is_edit() && inner.agreed.has(*it));
+            elders.push((dot.ok_or(Malformed)?, reader.number()?));
+        }
+        Ok(Self::new(elders, inner))
+    }
+}
+
+impl Items {
+    pub fn retire(&mut self, last_dots: &Seen) {
+        let (old_seen, old_retired) = (self.seen.clone(), self.retired.clone());
+        let mut in_use = Seen::default();
+        self.piles.visit(self.context(), None, |_, pile| {
+            pile.beyond(&Seen::NONE)
+                .filter(|row| old_seen.agreed.has(row.dot))
+                .for_each(|row| _ = in_use.add(row.dot));
+        });
+
+        let last_mark = old_seen.agreed.retirements();
+        let mark = Dot { origin: Origin::RETIRED, number: last_mark.saturating_add(1) };
+        let mut elders = old_retired.elders().to_vec();
+        let is_due = |dot: &Dot| dot.is_edit() && old_seen.agreed.has(*dot);
+        elders.extend(last_dots.iter().filter(is_due).map(|dot| (dot, mark.number)));
+        self.seen.join(&Seen::from_iter([mark]), Point::Agreed);
+        let idle = Retired::new(elders.clone(), &self.seen).idle_elders(&self.seen.agreed, &in_use);
+        elders.retain(|(dot, _)| !idle.has(*dot));
+        self.seen.forget(&idle);
+        self.retired = Retired::new(elders, &self.seen);
+        if let Some(settled) = &mut self.settled {
+            settled.left.idle_origins = 0;
+            for seen in [&mut settled.bought, &mut settled.passed, &mut settled.left.awaited] {
+                seen.retain(|dot| !idle.has(dot));
+            }
+        }
+
+        let (mut named, (cx, piles)) = (0, self.piles_mut());
+        piles.rewrite(Context { seen: &old_seen, retired: &old_retired, ..cx }, cx, |pile, out| {
+            for row in pile.rows() {
+                if !old_seen.agreed.has(row.dot) {
+                    named = named.max(row.binding.retirements());
+                    row.write(out, cx.seen.origins());
+                    continue;
+                }
+                // The log has a retirement before any row that saw it. So an agreed row that names this one has its token
+                // from turns that an operator has given up. It loses that name, or it would take every add since.
+                let known = |dot: Dot| {
+                    if dot.is_edit() { dot } else { Dot { number: dot.number.min(last_mark), ..dot } }
+                };
+                let saw = row.binding.saw().map(known).filter(|dot| !idle.has(*dot));
+                let awaits = row.binding.awaits().filter(|dot| !idle.has(*dot));
+                let binding = NewBinding::new(saw, row.binding.names(), awaits);
+                Row { binding: binding.get(), ..row }.write(out, cx.seen.origins());
+            }
+            true
+        });
+        piles.forget_stamps(&idle);
+        self.retired.note_named(named, &self.seen);
+        self.index = None;
+    }
+
+    /// A token from after a retirement no longer names the retired origins. An old disk may have edits of theirs that it
+    /// never agreed on, and cannot tell those from edits that the token does not cover.
+    pub fn may_show_what_was_taken(&self) -> bool {
+        let (agreed, mut is_in_doubt) = (&self.seen.agreed, false);
+        if self.retired.0.as_ref().is_some_and(|roll| roll.has_row_ahead) {
+            self.piles.visit(self.context(), Some(agreed), |_, pile| {
+                let unagreed = || super::row::unpack(pile.beyond(agreed));
+                let Some(taker) = unagreed().find(|row| row.binding.retirements() > agreed.retirements())
+                else {
+                    return;
+                };
+                let counted = pile.count(Point::Merged);
+                // Its own origin was alive after that retirement.
+                is_in_doubt |= unagreed().any(|row| {
+                    row.dot.origin != taker.dot.origin
+                        && counted.fate(&row) != Fate::Spent
+                        && !pile.cx.covers(taker.binding, &row)
+                });
+            });
+        }
+        is_in_doubt
+    }
+}

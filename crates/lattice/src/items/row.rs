@@ -1,0 +1,340 @@
+//! One copy of one edit, or of one part of a batch, and its bytes.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::binding::Binding;
+use super::{ITEM_OVERHEAD, MAX_BATCH, MAX_TEXT, is_name};
+use crate::table::Body;
+use crate::token::Name;
+use crate::wire::{Origins, Put, Reader, is_text};
+use crate::{Dot, EditId, MAX_AMOUNT, Malformed, Origin, Recent, RequestId, Writer};
+
+/// Far beyond any real place, and low enough that no sum with one overflows.
+pub(crate) const MAX_PLACE: u64 = 1 << 60;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Add,
+    /// Its amount is not above zero. It counts only while some increase that it saw stands.
+    Decrease,
+    Set,
+    Remove,
+    Put,
+    Unset,
+    /// An amount of either sign that counts whatever else stands.
+    Count,
+    /// No edit: whatever takes from the item must cover this row's binding. See [`sum`](super::sum).
+    Seal,
+}
+
+impl Kind {
+    const ALL: [Self; 8] =
+        [Self::Add, Self::Decrease, Self::Set, Self::Remove, Self::Put, Self::Unset, Self::Count, Self::Seal];
+
+    #[inline]
+    pub fn is_increase(self) -> bool {
+        matches!(self, Self::Add | Self::Set)
+    }
+
+    /// Whether it goes above every place that is known when it is made.
+    pub fn takes_new_place(self) -> bool {
+        matches!(self, Self::Add | Self::Set | Self::Put)
+    }
+
+    #[inline]
+    pub fn is_removal(self) -> bool {
+        matches!(self, Self::Set | Self::Remove | Self::Put | Self::Unset)
+    }
+
+    #[inline]
+    pub fn can_stand(self) -> bool {
+        !matches!(self, Self::Remove | Self::Unset)
+    }
+
+    #[inline]
+    pub fn has_amount(self) -> bool {
+        matches!(self, Self::Add | Self::Decrease | Self::Set | Self::Count)
+    }
+
+    #[inline]
+    pub fn has_field(self) -> bool {
+        matches!(self, Self::Put | Self::Unset)
+    }
+
+    /// Whether a row of this kind and field takes the rows of that field which it covers. The quantity is the empty field.
+    #[inline]
+    pub fn reaches(self, own_field: &[u8], field: &[u8]) -> bool {
+        self == Self::Remove || self.is_removal() && own_field == field
+    }
+}
+
+/// What decides when an edit's id may be [forgotten](super::forgotten).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Age {
+    /// A repeat would be refused or recognised without this row.
+    Old,
+    /// The Unix millisecond in its id.
+    Dated(u64),
+    DatedBy(Writer, u64),
+    Numbered(Writer, u64),
+}
+
+impl Age {
+    pub fn of_id(id: RequestId, writer: Option<Writer>) -> Self {
+        writer.map_or(Self::Dated(id.unix_millis()), |writer| Self::DatedBy(writer, id.unix_millis()))
+    }
+
+    pub fn millis(self) -> Option<u64> {
+        if let Self::Dated(millis) | Self::DatedBy(_, millis) = self { Some(millis) } else { None }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Row<'a> {
+    pub dot: Dot,
+    pub id: EditId,
+    /// Its index in its batch. No two rows of a pile have the same dot and part.
+    pub part: u8,
+    /// A hash of its whole batch, or 0 if it is a single edit.
+    pub batch: u32,
+    pub kind: Kind,
+    /// What spent it may be forgotten. This never travels: every replica comes to it by itself.
+    pub is_spent: bool,
+    pub age: Age,
+    /// Where it goes in the replay of its item. It is a logical number, which no wall clock affects.
+    pub place: u64,
+    pub amount: i64,
+    pub field: &'a [u8],
+    pub text: &'a [u8],
+    pub binding: Binding<'a>,
+}
+
+/// A row's first byte has its kind, its kind of age, and these.
+const AGE_SHIFT: u8 = 3;
+const IS_SPENT: u8 = 1 << 5;
+const HAS_PART: u8 = 1 << 6;
+
+impl<'a> Row<'a> {
+    /// Beyond every real dot, for a row that has yet to get one.
+    pub const NEXT_DOT: Dot = Dot { origin: Origin(0), number: u64::MAX };
+
+    pub fn new(dot: Dot, kind: Kind, amount: i64) -> Self {
+        Self {
+            dot,
+            id: EditId::NONE,
+            part: 0,
+            batch: 0,
+            kind,
+            is_spent: false,
+            age: Age::Old,
+            place: 0,
+            amount,
+            field: &[],
+            text: &[],
+            binding: Binding::default(),
+        }
+    }
+
+    /// An id that was reused at two replicas at once names two edits. Both were acknowledged, so both count.
+    #[inline]
+    pub fn is_copy_of(&self, other: &Row) -> bool {
+        self.id == other.id
+            && self.id != EditId::NONE
+            && (self.part, self.batch, self.kind, self.amount)
+                == (other.part, other.batch, other.kind, other.amount)
+            && (self.field, self.text) == (other.field, other.text)
+    }
+
+    /// A hash of all that its request asked for.
+    pub fn body(&self, item: &[u8]) -> u32 {
+        let seed = (self.amount as u64) << 3 | self.kind as u64;
+        let single =
+            || [item, self.field, self.text].iter().fold(seed, |seed, it| xxh3_64_with_seed(it, seed));
+        if self.batch == 0 { single() as u32 } else { self.batch }
+    }
+
+    pub fn name(&self, item: &[u8]) -> Name {
+        let hash = if self.batch == 0 { Name::hash_of_item(item) } else { Name::ANY_ITEM };
+        Name { id: self.id, item: hash, body: self.body(item) as u16 }
+    }
+
+    pub fn recent(&self, item: &[u8]) -> Recent {
+        let leaves_something = self.kind.can_stand() || self.batch != 0;
+        Recent { dot: self.dot, name: self.name(item), place: leaves_something.then_some(self.place) }
+    }
+
+    /// What a standing put counts for in its list's size.
+    pub fn field_bytes(&self) -> usize {
+        if self.kind == Kind::Put { self.field.len() + self.text.len() + ITEM_OVERHEAD } else { 0 }
+    }
+
+    /// Its size, its dot and its content.
+    #[inline]
+    pub fn write(&self, out: &mut impl Put, origins: Origins) {
+        let mut bytes = Body::new();
+        origins.put_dot(&mut bytes, self.dot);
+        self.write_content(&mut bytes, origins);
+        out.put_sized(&bytes);
+    }
+
+    #[inline]
+    pub fn write_content(&self, out: &mut impl Put, origins: Origins) {
+        let (age, writer, number) = match self.age {
+            Age::Old => (0, None, None),
+            Age::Dated(millis) => (1, None, Some(millis)),
+            Age::DatedBy(writer, millis) => (2, Some(writer), Some(millis)),
+            Age::Numbered(writer, number) => (3, Some(writer), Some(number)),
+        };
+        let has_part = self.part != 0 || self.batch != 0;
+        let flags = (u8::from(self.is_spent) * IS_SPENT) | (u8::from(has_part) * HAS_PART);
+        out.put_byte(self.kind as u8 | age << AGE_SHIFT | flags);
+        out.put(&self.id.0.to_le_bytes());
+        if has_part {
+            out.put_byte(self.part);
+            out.put(&self.batch.to_le_bytes());
+        }
+        writer.into_iter().for_each(|writer| out.put(&writer.0.to_le_bytes()));
+        number.into_iter().for_each(|number| out.put_number(number));
+        out.put_number(self.place);
+        if self.kind.has_amount() {
+            out.put_signed(self.amount);
+        } else if self.kind.has_field() {
+            out.put_sized(self.field);
+            out.put_sized(self.text);
+        }
+        self.binding.write(out, origins);
+    }
+
+    #[inline(always)]
+    pub fn read_content(dot: Dot, content: &'a [u8], origins: Origins<'a>) -> Result<Self, Malformed> {
+        let mut reader = Reader(content);
+        let head = reader.byte()?;
+        let mut row = Self::new(dot, Kind::ALL[usize::from(head & 7)], 0);
+        (row.id, row.is_spent) = (EditId(reader.fixed()?), head & IS_SPENT != 0);
+        if head & HAS_PART != 0 {
+            (row.part, row.batch) = (reader.byte()?, u32::from_le_bytes(reader.array()?));
+        }
+        row.age = match head >> AGE_SHIFT & 3 {
+            0 => Age::Old,
+            1 => Age::Dated(reader.number()?),
+            2 => Age::DatedBy(Writer(reader.fixed()?), reader.number()?),
+            _ => Age::Numbered(Writer(reader.fixed()?), reader.number()?),
+        };
+        row.place = reader.number_up_to(MAX_PLACE)?;
+        if row.kind.has_amount() {
+            row.amount = reader.signed()?;
+        } else if row.kind.has_field() {
+            (row.field, row.text) = (reader.sized()?, reader.sized()?);
+        }
+        row.binding = Binding::new(reader.0, origins);
+        Ok(row)
+    }
+
+    /// For bytes from outside.
+    #[inline]
+    pub fn check(&self) -> Result<(), Malformed> {
+        let is_sound = match self.kind {
+            Kind::Add | Kind::Set => self.amount >= 0,
+            Kind::Decrease => self.amount <= 0,
+            Kind::Put | Kind::Unset => {
+                is_name(self.field) && self.text.len() <= MAX_TEXT && is_text(self.text)
+            }
+            Kind::Remove | Kind::Count | Kind::Seal => true,
+        };
+        if !is_sound {
+            Err(Malformed)
+        } else if self.binding.is_empty() {
+            Ok(())
+        } else {
+            self.binding.check()
+        }
+    }
+
+    /// The same for a row that travels. Those that a collection has made or marked never do.
+    #[inline]
+    pub fn check_as_edit(&self) -> Result<(), Malformed> {
+        let is_edit = self.kind != Kind::Seal
+            && usize::from(self.part) < MAX_BATCH
+            && self.id > EditId::SUM
+            && self.age != Age::Old
+            && (-MAX_AMOUNT..=MAX_AMOUNT).contains(&self.amount);
+        if is_edit { self.check() } else { Err(Malformed) }
+    }
+}
+
+/// A row of which only the dot has been read.
+#[derive(Clone, Copy)]
+pub(super) struct Packed<'a> {
+    pub dot: Dot,
+    /// All that [`Row::write`] wrote.
+    pub bytes: &'a [u8],
+    content: &'a [u8],
+    origins: Origins<'a>,
+}
+
+impl<'a> Packed<'a> {
+    #[inline(always)]
+    pub fn read(&self) -> Result<Row<'a>, Malformed> {
+        Row::read_content(self.dot, self.content, self.origins)
+    }
+
+    pub fn is_put(&self) -> bool {
+        self.content.first().is_some_and(|head| head & 7 == Kind::Put as u8)
+    }
+
+    /// How many rows of an ordinary length it counts for as garbage.
+    pub fn weight(&self) -> u32 {
+        weight_of(self.bytes.len())
+    }
+}
+
+pub(super) fn weight_of(bytes: usize) -> u32 {
+    1 + (bytes / 128) as u32
+}
+
+/// Rows end to end. Those of one origin are in the order of their dots and parts.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Rows<'a> {
+    pub bytes: &'a [u8],
+    pub origins: Origins<'a>,
+}
+
+impl<'a> Rows<'a> {
+    #[inline(always)]
+    fn read(&mut self) -> Result<Packed<'a>, Malformed> {
+        let mut rest = Reader(self.bytes);
+        let mut content = Reader(rest.sized()?);
+        let dot = self.origins.read_dot(&mut content)?;
+        let bytes;
+        (bytes, self.bytes) = self.bytes.split_at(self.bytes.len() - rest.0.len());
+        Ok(Packed { dot, bytes, content: content.0, origins: self.origins })
+    }
+
+    /// Reads bytes from outside to their end.
+    #[inline]
+    pub fn check(
+        mut self,
+        mut check: impl FnMut(Packed, &Row) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        while !self.bytes.is_empty() {
+            let packed = self.read()?;
+            check(packed, &packed.read()?)?;
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Iterator for Rows<'a> {
+    type Item = Packed<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Packed<'a>> {
+        self.read().ok()
+    }
+}
+
+/// The rows themselves. Every stored row was checked when it came.
+#[inline]
+pub(super) fn unpack<'a>(rows: impl Iterator<Item = Packed<'a>>) -> impl Iterator<Item = Row<'a>> {
+    rows.filter_map(|packed| packed.read().ok())
+}

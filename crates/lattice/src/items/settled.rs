@@ -1,0 +1,101 @@
+//! What checkouts and collections have left behind. Only steps of `agreed` change it, so every replica has the same.
+
+use super::forgotten::Forgotten;
+use crate::wire::{Origins, Put, Reader};
+use crate::{Dot, Malformed, Seen};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Settled {
+    /// What was agreed at the last checkout.
+    pub bought: Seen,
+    /// Of the last collection.
+    pub turn: u64,
+    /// All the cuts so far.
+    pub passed: Seen,
+    pub forgotten: Forgotten,
+    /// Some item may have a [seal](super::sum).
+    pub has_seal: bool,
+    pub left: Left,
+}
+
+/// What the last collection had to leave. It only says when another is worth making.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Left {
+    /// The standing rows that it passed, and those of them that a checkout has taken since.
+    pub standing: u32,
+    pub bought: u32,
+    /// The earliest time in an id that was too young, though its row was passed.
+    pub young_id: Option<u64>,
+    /// The turn of the earliest seal whose rows have yet to be summed.
+    pub sealed_in: Option<u64>,
+    /// What rows are kept for that would otherwise be gone.
+    pub awaited: Seen,
+    /// The retired origins that no row has any more.
+    pub idle_origins: u32,
+}
+
+impl Settled {
+    #[inline]
+    pub fn or_nothing(settled: &Option<Box<Self>>) -> &Self {
+        static NOTHING: Settled = Settled {
+            bought: Seen::NONE,
+            turn: 0,
+            passed: Seen::NONE,
+            forgotten: Forgotten::NONE,
+            has_seal: false,
+            left: Left {
+                standing: 0,
+                bought: 0,
+                young_id: None,
+                sealed_in: None,
+                awaited: Seen::NONE,
+                idle_origins: 0,
+            },
+        };
+        settled.as_deref().unwrap_or(&NOTHING)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let vectors = [&self.bought, &self.passed, &self.left.awaited].map(|seen| seen.iter().len());
+        let dots: usize = vectors.into_iter().filter(|dots| *dots > 2).sum();
+        size_of::<Self>() + dots * size_of::<Dot>() + self.forgotten.heap_bytes()
+    }
+
+    pub fn note_checkout(&mut self, bought: &Seen) {
+        self.bought.join(bought);
+        self.left.bought = self.left.standing;
+    }
+
+    pub fn write(settled: Option<&Self>, origins: Origins, out: &mut Vec<u8>) {
+        let Some(Self { bought, turn, passed, forgotten, has_seal, left }) = settled else {
+            return out.put_byte(0);
+        };
+        out.put_byte(1 + u8::from(*has_seal));
+        [bought, passed, &left.awaited].into_iter().for_each(|seen| origins.put_seen(out, seen));
+        out.put_number(*turn);
+        [left.standing, left.bought, left.idle_origins].into_iter().for_each(|it| out.put_number(it.into()));
+        for number in [left.young_id, left.sealed_in] {
+            out.put_number(number.map_or(0, |it| it.saturating_add(1)));
+        }
+        forgotten.write(out);
+    }
+
+    pub fn read(reader: &mut Reader, origins: Origins) -> Result<Option<Box<Self>>, Malformed> {
+        let has_seal = match reader.byte()? {
+            0 => return Ok(None),
+            tag => tag > 1,
+        };
+        let mut seen = || origins.read_seen(reader);
+        let (bought, passed, awaited, turn) = (seen()?, seen()?, seen()?, reader.number()?);
+        let mut count = || reader.number_up_to(u32::MAX.into()).map(|it| it as u32);
+        let left = Left {
+            standing: count()?,
+            bought: count()?,
+            idle_origins: count()?,
+            young_id: reader.number()?.checked_sub(1),
+            sealed_in: reader.number()?.checked_sub(1),
+            awaited,
+        };
+        Ok(Some(Box::new(Self { bought, turn, passed, forgotten: Forgotten::read(reader)?, has_seal, left })))
+    }
+}

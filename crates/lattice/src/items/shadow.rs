@@ -1,0 +1,41 @@
+//! Saving an edit whose predecessor is lost.
+//!
+//! A version vector that has an origin's dot has all that origin's earlier ones. So if a disk has lost one edit before it
+//! spread, the next cannot be merged under its own dot: the lost one would pass for merged, its session would not be told,
+//! and replicas would differ for good if a copy turned up after all. Under a fresh dot it would escape the removals whose
+//! sessions had seen it. So it is merged under its [shadow](Dot::shadow), which whoever saw the dot has seen too.
+
+use super::binding::NewBinding;
+use super::delta::{check_items, for_each_item, put_part, read_change};
+use super::row::{Row, unpack};
+use crate::points::Points;
+use crate::wire::Reader;
+use crate::{Dot, Malformed, Origin, Seen};
+
+/// Words a change of one `author` for a `new_author`. The rows that it gives show the same whoever that is.
+///
+/// What it had seen may be lost, and may yet turn up. So it awaits all that, and not only what its first author lacked.
+pub fn shadow_of_change(change: &[u8], author: &Seen, new_author: &Seen) -> Result<Vec<u8>, Malformed> {
+    let (old, new, mut shadow): (Vec<Origin>, Vec<Origin>, _) =
+        (author.origins(), new_author.origins(), Vec::new());
+    for (item, row) in read_change(Row::NEXT_DOT, &old, change)? {
+        let awaits: Seen = row.binding.awaits().chain(row.binding.saw()).filter(Dot::is_edit).collect();
+        let binding = NewBinding::new(row.binding.saw(), row.binding.names(), awaits.iter());
+        put_part(&mut shadow, item, &Row { binding: binding.get(), ..row }, &new);
+    }
+    Ok(shadow)
+}
+
+/// Takes apart a delta that builds on a lost edit, into changes by this `author`, in the order of their dots.
+pub fn changes_of_delta(delta: &[u8], author: &Seen) -> Result<Vec<(Dot, Vec<u8>)>, Malformed> {
+    let (mut items, mut changes) = (Reader(delta), std::collections::BTreeMap::new());
+    let (span, origins): (_, Vec<Origin>) = (Points::read(&mut items)?, author.origins());
+    check_items(items, &span)?;
+    for_each_item(items, &span, |item, rows| {
+        for row in unpack(rows) {
+            put_part(changes.entry(row.dot).or_default(), item, &Row { is_spent: false, ..row }, &origins);
+        }
+        Ok(())
+    })?;
+    Ok(changes.into_iter().collect())
+}

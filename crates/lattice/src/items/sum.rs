@@ -1,0 +1,211 @@
+//! Replacing the oldest standing edits of a long item by a few rows with the same effect.
+//!
+//! An edit that saw only some of them could no longer take just those. So it takes two collections. The first *seals*
+//! them: from then on a replica accepts no edit that takes without having seen them all. The second *sums* them, once
+//! every replica has had the seal and all that was accepted before is agreed.
+//!
+//! A sum is made of ordinary rows, so the [rule](super::count) knows nothing of it. Only a disk that was old, empty or given
+//! up can bring an edit that cuts into one. That then takes the subtotals that it covers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::binding::NewBinding;
+use super::count::{self, Context, Fate};
+use super::row::{Kind, Packed, Row, Rows};
+use crate::wire::Origins;
+use crate::{Cut, Dot, EditId, Origin, Seen};
+
+/// For each origin.
+const MAX_SUBTOTALS: usize = 8;
+
+/// The rows of a sum share their dots with rows that they replace, so they have parts that no batch has.
+#[derive(Clone, Copy)]
+enum Role {
+    Subtotal = 128,
+    /// An add of nothing, which keeps alive the decreases that saw a summed increase.
+    Anchor,
+    /// The largest set stays as a rival of later ones, and is taken back at once.
+    LargestSet,
+    TakenBack,
+    /// Its place is the turn in which it was made.
+    Seal,
+    /// Stays for as long as the sum does.
+    SummedSeal,
+}
+
+/// What a collection adds to a pile.
+#[derive(Default)]
+pub(super) struct Summed {
+    rows: Vec<(Row<'static>, Seen)>,
+    /// The copies of the increases that were just summed: each origin's first dot, and their ids.
+    increases: Option<(BTreeMap<Origin, u64>, BTreeSet<EditId>)>,
+}
+
+/// Sums what is sealed, and seals more. The rows that it replaces are spent.
+pub(super) fn step(cx: Context, rows: &mut [(Row, Fate)], turn: u64, cut: &Cut, passed: &Seen) -> Summed {
+    let mut summed = Summed::default();
+    let is_counter = rows.len() > 1 && rows.iter().all(|(row, _)| row.kind == Kind::Count);
+    if is_counter {
+        summed.total(rows, passed);
+        return summed;
+    }
+    let Some(unsummed) = cut.unsummed.map(|it| it as usize) else { return summed };
+    let seals =
+        || rows.iter().filter(|(row, fate)| row.kind == Kind::Seal && *fate == Fate::Counts).map(|it| &it.0);
+    let (mut sealed, sealed_in): (Seen, _) =
+        (seals().flat_map(|seal| seal.binding.saw()).collect(), seals().map(|seal| seal.place).max());
+    if sealed_in > Some(cut.turn) || sealed_in <= Some(0) && rows.len() <= 2 * unsummed {
+        return summed;
+    }
+    let mut line: Vec<usize> =
+        (0..rows.len()).filter(|at| rows[*at].1 == Fate::Counts && rows[*at].0.kind.has_amount()).collect();
+    line.sort_unstable_by_key(|at| {
+        let row = &rows[*at].0;
+        (count::slot(row.place, row.amount), row.dot, row.part)
+    });
+    if sealed_in > Some(0) {
+        let end = line.iter().take_while(|at| sealed.has(rows[**at].0.dot)).count();
+        summed.sum_up(cx, rows, &line[..end], &sealed);
+        line.drain(..end);
+    }
+    let edits = |line: &[usize]| line.iter().filter(|at| rows[**at].0.part < Role::Subtotal as u8).count();
+    let older = line[..line.len().saturating_sub(unsummed)]
+        .iter()
+        .take_while(|at| passed.has(rows[**at].0.dot))
+        .count();
+    if edits(&line) > 2 * unsummed && edits(&line[..older]) > 0 {
+        line[..older].iter().for_each(|at| _ = sealed.add(rows[*at].0.dot));
+        summed.rows.push((made(Role::Seal, rows[line[0]].0.dot, Kind::Seal, turn, 0), sealed));
+    }
+    summed
+}
+
+fn made(role: Role, dot: Dot, kind: Kind, place: u64, amount: i64) -> Row<'static> {
+    Row { part: role as u8, place, ..Row::new(dot, kind, amount) }
+}
+
+impl Summed {
+    /// Only a step takes from a counter, and it takes all that is agreed. So a counter needs no seal.
+    fn total(&mut self, rows: &mut [(Row, Fate)], passed: &Seen) {
+        let old: Vec<usize> =
+            (0..rows.len()).filter(|at| rows[*at].1 == Fate::Counts && passed.has(rows[*at].0.dot)).collect();
+        if let Some(dot) = old.iter().map(|at| rows[*at].0.dot).max().filter(|_| old.len() > 1) {
+            let total = count::replay(old.iter().map(|at| &rows[*at].0)).total();
+            self.add(made(Role::Subtotal, dot, Kind::Count, 0, total));
+            spend(rows, &old, |_| ());
+        }
+    }
+
+    fn add(&mut self, row: Row<'static>) {
+        self.rows.push((row, Seen::NONE));
+    }
+
+    /// `start` is the start of the replay.
+    fn sum_up(&mut self, cx: Context, rows: &mut [(Row, Fate)], start: &[usize], sealed: &Seen) {
+        let replay = || start.iter().map(|at| &rows[*at].0);
+        if let Some(first) = replay().find(|row| row.kind.is_increase()) {
+            self.add(Row { id: EditId::SUM, ..made(Role::Anchor, first.dot, Kind::Add, 0, 0) });
+            self.rows.push((made(Role::SummedSeal, first.dot, Kind::Seal, 0, 0), sealed.clone()));
+        }
+        if let Some(set) = replay().filter(|row| row.kind == Kind::Set).max_by_key(|row| row.amount) {
+            self.add(made(Role::LargestSet, set.dot, Kind::Set, 0, set.amount));
+            self.add(made(Role::TakenBack, set.dot, Kind::Count, 0, -set.amount));
+        }
+        // Decreases have taken the oldest first. A removal that saw only the older part then leaves all that it may.
+        let (mut left, mut shares) = (count::replay(replay()).give, BTreeMap::<_, Vec<_>>::new());
+        for row in replay().rev().filter(|row| row.amount > 0) {
+            let share = row.amount.min(left);
+            left -= share;
+            if share > 0 {
+                // Retired origins share their subtotals, so that most of them can be forgotten.
+                let origin = (!cx.retired.has(row.dot)).then_some(row.dot.origin);
+                shares.entry(origin).or_default().push((row.dot, row.place.max(1), share));
+            }
+        }
+        for (dot, place, amount) in shares.into_values().flat_map(subtotals) {
+            self.add(made(Role::Subtotal, dot, Kind::Add, place, amount));
+        }
+
+        let (mut firsts, mut ids) = (BTreeMap::new(), BTreeSet::new());
+        spend(rows, start, |row| {
+            if row.kind.is_increase() {
+                firsts
+                    .entry(row.dot.origin)
+                    .and_modify(|it| *it = row.dot.number.min(*it))
+                    .or_insert(row.dot.number);
+                ids.insert(row.id);
+            }
+        });
+        rows.iter_mut().filter(|(row, _)| row.kind == Kind::Seal).for_each(|(_, fate)| *fate = Fate::Spent);
+        self.increases = Some((firsts, ids));
+    }
+
+    /// A row's binding from now on, unless it stays as it is. A decrease names the sum if it saw an increase in it.
+    pub fn rebind(&self, cx: Context, row: &Row, awaited: impl Iterator<Item = Dot>) -> Option<NewBinding> {
+        let (binding, awaited) = (row.binding, Vec::from_iter(awaited));
+        let named_sum = binding.names().any(|id| id == EditId::SUM);
+        let names_sum = self.increases.as_ref().map_or(named_sum, |(firsts, ids)| {
+            let by_dot = || firsts.iter().any(|(origin, first)| cx.reach(binding, *origin) >= *first);
+            row.kind == Kind::Decrease && (by_dot() || binding.names().any(|id| ids.contains(&id)))
+        });
+        let names = binding.names().filter(|id| *id != EditId::SUM).chain(names_sum.then_some(EditId::SUM));
+        (names_sum != named_sum || awaited.len() < binding.awaits().count())
+            .then(|| NewBinding::new(binding.saw(), names, awaited.into_iter()))
+    }
+
+    /// Puts its rows among these, in the order of their dots.
+    pub fn merge_into(&self, bytes: &mut Vec<u8>, origins: Origins) {
+        if self.rows.is_empty() {
+            return;
+        }
+        let mut all = std::mem::take(bytes);
+        for (row, sealed) in &self.rows {
+            let binding = NewBinding::new(sealed.iter(), [].into_iter(), [].into_iter());
+            Row { binding: binding.get(), ..*row }.write(&mut all, origins);
+        }
+        let mut sorted: Vec<Packed> = Rows { bytes: &all, origins }.collect();
+        sorted.sort_by_key(|row| row.dot);
+        sorted.iter().for_each(|row| bytes.extend_from_slice(row.bytes));
+    }
+}
+
+/// Spends these rows and their duplicates, and shows `note` each.
+fn spend(rows: &mut [(Row, Fate)], chosen: &[usize], mut note: impl FnMut(&Row)) {
+    let mut duplicates: Vec<_> =
+        (0..rows.len()).filter(|at| rows[*at].1 == Fate::Duplicate).map(|at| (rows[at].0.id, at)).collect();
+    duplicates.sort_unstable();
+    for &at in chosen {
+        let row = rows[at].0;
+        let same_id = duplicates[duplicates.partition_point(|it| it.0 < row.id)..]
+            .iter()
+            .take_while(|it| it.0 == row.id);
+        for other in same_id.map(|it| it.1).chain([at]) {
+            if other == at || rows[other].0.is_copy_of(&row) {
+                note(&rows[other].0);
+                rows[other].1 = Fate::Spent;
+            }
+        }
+    }
+}
+
+/// Joins the lightest neighbours, so that a large add keeps a subtotal to itself. Each has its last dot, or an old disk's
+/// removal would take adds that it never saw.
+fn subtotals(mut shares: Vec<(Dot, u64, i64)>) -> Vec<(Dot, u64, i64)> {
+    shares.sort_unstable();
+    let mut totals: Vec<(Dot, u64, i64)> = Vec::new();
+    for share in shares {
+        let has_same_dot = totals.last().is_some_and(|last| last.0 == share.0);
+        totals.push(share);
+        let lightest = || (1..totals.len()).min_by_key(|at| totals[at - 1].2 + totals[*at].2);
+        let at = if has_same_dot {
+            Some(totals.len() - 1)
+        } else {
+            lightest().filter(|_| totals.len() > MAX_SUBTOTALS)
+        };
+        if let Some(at) = at {
+            let (later, earlier) = (totals.remove(at), &mut totals[at - 1]);
+            *earlier = (later.0, earlier.1.max(later.1), earlier.2 + later.2);
+        }
+    }
+    totals
+}

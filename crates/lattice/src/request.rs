@@ -1,0 +1,72 @@
+//! An edit as a client asks for it.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{EditBytes, Token};
+
+/// A UUIDv7, whose first 48 bits are the time at which it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub [u8; 16]);
+
+impl RequestId {
+    pub fn unix_millis(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> 80) as u64
+    }
+}
+
+/// A hash of the name that a device gives itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Writer(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Writer {
+    pub fn new(name: &str) -> Self {
+        Self(xxh3_64(name.as_bytes()))
+    }
+}
+
+/// What the copies of one edit share: a hash of its id, or else of its writer and number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EditId(#[serde(with = "postcard::fixint::le")] pub(crate) u64);
+
+impl EditId {
+    /// Of the rows that a collection makes.
+    pub(crate) const NONE: Self = Self(0);
+    /// By which a decrease names a sum that holds an increase which it saw.
+    pub(crate) const SUM: Self = Self(1);
+
+    fn hashed(hash: u64) -> Self {
+        Self(hash.max(Self::SUM.0 + 1))
+    }
+}
+
+impl From<RequestId> for EditId {
+    fn from(id: RequestId) -> Self {
+        Self::hashed(xxh3_64(&id.0))
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EditRequest {
+    pub edit: EditBytes,
+    /// Without one, `writer` and `number` name the edit.
+    pub id: Option<RequestId>,
+    /// The node has just made the id. So there is no other copy, and the edit may take all that its replica has.
+    pub is_first_copy: bool,
+    /// Its ids expire only by its own later ones.
+    pub writer: Option<Writer>,
+    pub number: u64,
+    /// It is taken even if edits that its token lacks change its result.
+    pub only_seen: bool,
+    /// Earlier edits of its session, which it has seen whether or not its token has.
+    pub after: Vec<RequestId>,
+    /// The token of its first answer, if a stranded session sends it again.
+    pub answered: Option<Box<Token>>,
+}
+
+impl EditRequest {
+    pub fn edit_id(&self) -> EditId {
+        let by_number = || xxh3_64_with_seed(&self.number.to_le_bytes(), self.writer.unwrap_or_default().0);
+        self.id.map_or_else(|| EditId::hashed(by_number()), EditId::from)
+    }
+}

@@ -1,0 +1,234 @@
+//! What a session knows of one object.
+//!
+//! A token says two things that must be kept apart. Its `frontier` is what a replica needs before it may serve the
+//! session. `saw` and the names are what the session's edits may take. An edit's answer moves the frontier to all that its
+//! replica had. If it moved `saw` too, the session's next removal would take adds that it was never shown.
+
+mod encoding;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Accepted, Dot, EditId, Frontier, Seen};
+
+const MAX_OWN: usize = 8;
+pub(crate) const MAX_SHOWN: usize = 24;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub frontier: Frontier,
+    pub(crate) saw: Seen,
+    /// No edit under `frontier` or `saw` has a higher place.
+    pub(crate) clock: u64,
+    /// Oldest first. An edit that reached two replicas has two dots, and only its name covers both.
+    names: Vec<(Name, Role)>,
+    /// What it would need of `frontier` if it had made no edit itself.
+    others: Seen,
+    /// `saw` has passed others' edits that some replica may lack, without a read that has put them in `others`.
+    has_unread_others: bool,
+    /// Only the token of an edit's answer has this.
+    pub(crate) answer: Option<Answer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Name {
+    pub id: EditId,
+    /// A hash of its item, or [`Name::ANY_ITEM`].
+    pub item: u16,
+    /// A hash of all that it does, which tells a repeat from a reused id.
+    pub body: u16,
+}
+
+impl Name {
+    /// Of a batch.
+    pub const ANY_ITEM: u16 = 0;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Role {
+    /// Another's edit, which `saw` covers and some replica may lack.
+    Shown,
+    Own,
+    /// The session's own edit, which only its name covers.
+    Unread,
+}
+
+/// What a second copy of an edit needs in order to mean the same as the one that was answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    id: u16,
+    pub base: u64,
+    /// It had seen all of this token's `saw`.
+    pub saw_all: bool,
+}
+
+impl Answer {
+    pub fn is_to(&self, id: EditId) -> bool {
+        self.id == id.0 as u16
+    }
+}
+
+/// A copy of an edit that some replica may lack.
+#[derive(Clone, Copy, Debug)]
+pub struct Recent {
+    pub(crate) dot: Dot,
+    pub(crate) name: Name,
+    /// None if it leaves nothing that a later edit could take.
+    pub(crate) place: Option<u64>,
+}
+
+impl From<Frontier> for Token {
+    /// Of a session that was shown all that, and knows no places or names.
+    fn from(frontier: Frontier) -> Self {
+        Self { saw: frontier.seen.clone(), others: frontier.seen.clone(), frontier, ..Self::default() }
+    }
+}
+
+impl Token {
+    /// Every dot that an edit under it may have seen.
+    pub fn dots(&self) -> impl Iterator<Item = Dot> {
+        self.frontier.seen.iter().chain(self.saw.iter().filter(|dot| !self.frontier.seen.has(*dot)))
+    }
+
+    /// Of an edit's answer: what that edit had seen beyond its own token.
+    pub fn dots_seen_by_its_edit(&self) -> impl Iterator<Item = Dot> {
+        self.saw.iter().filter(|_| self.answer.is_some_and(|it| it.saw_all))
+    }
+
+    pub(crate) fn names(&self) -> impl Iterator<Item = Name> {
+        self.names.iter().map(|(name, _)| *name)
+    }
+
+    /// For an answer that shows no edits, from an object that had come so far.
+    pub fn cover(&mut self, frontier: &Frontier, clock: u64) {
+        self.frontier.join(frontier);
+        (self.clock, self.answer) = (self.clock.max(clock), None);
+    }
+
+    /// For an answer that shows the object at a point which covers the session.
+    pub fn show(&mut self, frontier: &Frontier, clock: u64, recent: &[Recent]) {
+        self.cover(frontier, clock);
+        if std::mem::take(&mut self.has_unread_others) {
+            self.others.join(&self.saw);
+        }
+        let others = self.frontier.seen.iter().map(|last| self.last_of_others(last, recent)).collect();
+        self.others = others;
+        self.names.retain(|(_, role)| *role != Role::Shown);
+        self.saw.clone_from(&self.frontier.seen);
+        self.names.iter_mut().for_each(|(_, role)| *role = Role::Own);
+        self.name_shown(recent);
+    }
+
+    /// The token that comes with `stale_token`: it has seen all that the object has.
+    pub fn refresh(&mut self, frontier: &Frontier, clock: u64, recent: &[Recent]) {
+        self.cover(frontier, clock);
+        self.has_unread_others |= recent.iter().any(|it| !self.saw.has(it.dot) && !self.is_own(it.name.id));
+        self.saw.join(&frontier.seen);
+        self.name_shown(recent);
+    }
+
+    /// For the answer to an edit, from an object that has come so far with it. `recent` is seldom called.
+    pub fn note_edit(
+        &mut self,
+        Accepted { name, base, was_current, saw_all }: Accepted,
+        frontier: &Frontier,
+        clock: u64,
+        recent: impl FnOnce() -> Vec<Recent>,
+    ) {
+        self.cover(frontier, clock);
+        if was_current {
+            self.saw.join(&frontier.seen);
+        }
+        self.add_name(name, if self.saw.covers(&self.frontier.seen) { Role::Own } else { Role::Unread });
+        if saw_all || self.count(Role::Unread) > MAX_OWN {
+            self.refresh(frontier, clock, &recent());
+            self.see_frontier();
+        } else if self.saw.covers(&self.frontier.seen) {
+            self.see_frontier();
+        }
+        self.trim_names();
+        self.answer = Some(Answer { id: name.id.0 as u16, base, saw_all });
+    }
+
+    /// For an edit that is sent again: lets go of the session's own copies as far as that first answer had come.
+    pub fn let_go_of_copies(&mut self, answered: &Self) {
+        let mut needed = self.frontier.seen.clone();
+        needed.retain(|dot| !answered.frontier.seen.has(dot));
+        self.join(answered);
+        needed.join(&self.others);
+        self.frontier.seen = needed;
+    }
+
+    pub fn join(&mut self, other: &Self) {
+        let role_under = |role: Role, saw: &Seen, of: &Frontier| match saw.covers(&of.seen) {
+            true => role.min(Role::Own),
+            false => role,
+        };
+        self.names.iter_mut().for_each(|(_, role)| *role = role_under(*role, &other.saw, &self.frontier));
+        for (name, role) in &other.names {
+            self.add_name(*name, role_under(*role, &self.saw, &other.frontier));
+        }
+        self.frontier.join(&other.frontier);
+        self.others.join(&other.others);
+        self.clock = self.clock.max(other.clock);
+        self.has_unread_others |= other.has_unread_others;
+        let mut has_grown = self.saw.join(&other.saw);
+        if self.count(Role::Unread) > MAX_OWN {
+            (self.has_unread_others, has_grown) = (true, true);
+            self.see_frontier();
+        }
+        self.answer.iter_mut().for_each(|answer| answer.saw_all &= !has_grown);
+        self.trim_names();
+    }
+
+    /// This also drops the origins that the frontier has retired.
+    fn see_frontier(&mut self) {
+        self.saw.clone_from(&self.frontier.seen);
+        self.names.iter_mut().for_each(|(_, role)| *role = Role::Own.min(*role));
+    }
+
+    /// How much of an origin the session would need, up to `last`, without the edits that it made since it last read.
+    fn last_of_others(&self, last: Dot, recent: &[Recent]) -> Dot {
+        let shown = recent.iter().filter(|it| it.dot.origin == last.origin && it.dot <= last);
+        if shown.clone().next().is_none() {
+            return last;
+        }
+        let new = shown.filter(|it| !self.saw.has(it.dot) && !self.is_own(it.name.id));
+        Dot { number: new.map(|it| it.dot.number).fold(self.others.get(last.origin), u64::max), ..last }
+    }
+
+    fn is_own(&self, id: EditId) -> bool {
+        self.names.iter().any(|(name, role)| name.id == id && *role != Role::Shown)
+    }
+
+    fn count(&self, role: Role) -> usize {
+        self.names.iter().filter(|it| it.1 == role).count()
+    }
+
+    /// Names the newest that `saw` covers, as far as there is room beside those that it names already.
+    fn name_shown(&mut self, recent: &[Recent]) {
+        let mut new: Vec<_> = recent.iter().filter(|it| it.place.is_some() && self.saw.has(it.dot)).collect();
+        new.retain(|it| self.names().all(|name| name.id != it.name.id));
+        new.sort_unstable_by_key(|it| (it.place, it.dot));
+        new.dedup_by_key(|it| it.name.id);
+        let room = MAX_SHOWN.saturating_sub(self.count(Role::Shown));
+        new[new.len().saturating_sub(room)..].iter().for_each(|it| self.add_name(it.name, Role::Shown));
+    }
+
+    fn add_name(&mut self, name: Name, role: Role) {
+        match self.names.iter_mut().find(|(known, _)| known.id == name.id) {
+            Some((_, known)) => *known = role.max(*known),
+            None => self.names.push((name, role)),
+        }
+    }
+
+    /// Drops the oldest that `saw` covers.
+    fn trim_names(&mut self) {
+        let shown = self.count(Role::Shown);
+        let mut excess =
+            [shown.saturating_sub(MAX_SHOWN), (self.names.len() - shown).saturating_sub(MAX_OWN), 0];
+        self.names.retain(|(_, role)| {
+            let left = &mut excess[*role as usize];
+            std::mem::replace(left, left.saturating_sub(1)) == 0
+        });
+    }
+}

@@ -1,0 +1,50 @@
+//! The tokens of answers. Each covers the request's.
+
+use trellis_lattice::{Accepted, Object, Recent};
+
+use crate::object::task::Caller;
+use crate::object::visit::Visit;
+use crate::{EditRequest, Frontier, Token};
+
+/// A frontier that comes from a peer comes with that peer's `clock`, since this replica may lack some of its edits.
+impl<O: Object> Visit<'_, O> {
+    /// For an answer that shows the object at this frontier, or that was decided by it.
+    pub fn token_that_has_seen(&mut self, caller: &Caller, frontier: &Frontier, clock: u64) -> Token {
+        let mut token = caller.token.clone();
+        // The object may have been retired while the request waited.
+        self.shorten(&mut token.frontier);
+        token.show(frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
+        token
+    }
+
+    /// For an answer that shows no edits. The session's removals must not take what it was never shown.
+    pub fn token_that_needs(&self, caller: &Caller, frontier: &Frontier, clock: u64) -> Token {
+        let mut token = caller.token.clone();
+        token.cover(frontier, clock.max(self.slot.object.clock()));
+        token
+    }
+
+    pub(super) fn token_of_edit(
+        &mut self,
+        mut token: Token,
+        request: &EditRequest,
+        accepted: Accepted,
+    ) -> Token {
+        if let Some(answered) = &request.answered {
+            token.let_go_of_copies(answered);
+            self.shorten(&mut token.frontier);
+        }
+        let (frontier, clock) = (self.lasting_frontier(), self.slot.object.clock());
+        token.note_edit(accepted, &frontier, clock, || self.unreplicated_edits());
+        token
+    }
+
+    pub(super) fn fresh_token(&mut self, mut token: Token) -> Token {
+        token.refresh(&self.lasting_frontier(), self.slot.object.clock(), &self.unreplicated_edits());
+        token
+    }
+
+    fn unreplicated_edits(&mut self) -> Vec<Recent> {
+        self.slot.object.unreplicated_edits(self.replica.stability.everywhere())
+    }
+}
