@@ -34,8 +34,6 @@ reasons! {
     ListShare "list_share" "this list gets more requests than its share of a busy node",
     ListWaiters "list_waiters" "this list has too many requests under way",
     ListMemory "list_memory" "this list would take more than its share of this node's memory",
-    ListTime "list_time" "this list's edits take more than their share of this node's time",
-    ListGaps "list_gaps" "this list keeps too much for writers' numbers; send the missing numbers, or give the edit an id",
     HouseholdShare "household_share" "this household sends more requests than its share of a busy node",
     HouseholdWork "household_work" "this household has used up its allowance of work on this node",
     HouseholdLoads "household_loads" "this household asks for too many new or cold lists at once",

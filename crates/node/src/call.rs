@@ -3,17 +3,17 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_api::{Error, ErrorCode, Sync, request};
-use trellis_lattice::list::{self, Edit, Operation};
-use trellis_lattice::{EditName, Key, MAX_AMOUNT, NamedEdits, Numbered, counter};
+use trellis_api::{BatchEdit, Error, Op, Sync, request};
+use trellis_lattice::list::{self, Edit, MAX_BATCH, MAX_TEXT, Operation};
+use trellis_lattice::{EditRequest, Key, MAX_AMOUNT, Token, Writer, counter};
 use trellis_mesh::NodeId;
-use trellis_replica::{Action, EditBytes, Frontier, RequestId, SyncLevel};
+use trellis_replica::{Action, EditBytes, RequestId, SyncLevel};
 use uuid::{Uuid, Variant, Version};
 
-use crate::errors::invalid;
+use crate::errors::{invalid, session_lost};
 use crate::token::{BadToken, Seal};
 
-const MAX_BATCH: usize = 100;
+const MAX_AFTER: usize = 1000;
 const MAX_WRITER: usize = 64;
 /// The largest whole number that every JSON parser keeps exactly.
 const MAX_NUMBER: u64 = (1 << 53) - 1;
@@ -22,10 +22,12 @@ const MAX_NUMBER: u64 = (1 << 53) - 1;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
     pub key: Key,
-    pub session: Frontier,
-    /// The rest of the token, which goes on into the answer's.
-    pub named_edits: NamedEdits,
+    pub session: Token,
+    /// Then `session` is empty, and the answer's token is a lost one too.
+    pub lost: Option<Lost>,
     pub action: Action,
+    /// How many edits its batch has. One for any other call.
+    pub parts: u8,
     /// Of a read: if the object has nothing beyond `session`, wait for a change. Such a wait ends in an
     /// answer with nothing in it, which means "ask again".
     pub awaits_change: bool,
@@ -33,16 +35,60 @@ pub struct Call {
     pub tried: SmallVec<[NodeId; 4]>,
 }
 
-impl Call {
-    pub fn new(key: Key, session: Frontier, action: Action) -> Self {
-        Self {
-            key,
-            session,
-            named_edits: NamedEdits::NONE,
-            action,
-            awaits_change: false,
-            tried: SmallVec::new(),
+/// How far a call has come whose session is lost.
+///
+/// It must not run, since it would not see the session's edits. But it may have run before, and a winner that is told
+/// `session_lost` never learns that it has won. So its outcome is looked up first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lost {
+    LookingUp,
+    /// The id has run, so the core will answer the operation from the record, or say `id_reused`.
+    Repeating,
+}
+
+/// What a request says of an edit, beside what the edit does.
+struct Envelope<'a> {
+    id: &'a str,
+    token: &'a str,
+    writer: &'a str,
+    number: u64,
+    only_seen: bool,
+    after: &'a [String],
+    answered: &'a str,
+}
+
+macro_rules! envelope {
+    ($request:ident) => {
+        envelope!($request, $request.only_seen, &$request.after)
+    };
+    ($request:ident, $only_seen:expr, $after:expr) => {
+        Envelope {
+            id: &$request.id,
+            token: &$request.token,
+            writer: &$request.writer,
+            number: $request.number,
+            only_seen: $only_seen,
+            after: $after,
+            answered: &$request.answered,
         }
+    };
+}
+
+impl Call {
+    pub fn new(key: Key, session: Token, action: Action) -> Self {
+        Self { key, session, lost: None, action, parts: 1, awaits_change: false, tried: SmallVec::new() }
+    }
+
+    /// What the core is to be asked next.
+    pub fn next_action(&self) -> Action {
+        match self.action {
+            Action::Order { id, .. } if self.lost == Some(Lost::LookingUp) => Action::Outcome { id },
+            _ => self.action.clone(),
+        }
+    }
+
+    pub fn may_have_outcome(&self) -> bool {
+        matches!(self.action, Action::Order { .. } | Action::Outcome { .. })
     }
 
     pub fn may_take_effect(&self) -> bool {
@@ -55,7 +101,7 @@ impl Call {
 
     pub fn id(&self) -> Option<RequestId> {
         match self.action {
-            Action::Edit { id, .. } => id,
+            Action::Edit(EditRequest { id, .. }) => id,
             Action::Order { id, .. } | Action::Outcome { id } => Some(id),
             Action::Read | Action::OrderedRead => None,
         }
@@ -71,42 +117,21 @@ impl Rules<'_> {
     pub fn check(&self, request: &request::Call) -> Result<Call, Error> {
         use request::Call::*;
         let (list, token, action) = match request {
-            Add(add) => {
-                let quantity = amount("quantity", add.quantity.unwrap_or(1), 1)?;
-                let edit = Edit::Add { item: name("item", &add.item)?, quantity };
-                (
-                    &add.list,
-                    &add.token,
-                    self.edit(&add.id, &add.writer, add.number, add.only_seen, edit.encode())?,
-                )
+            Add(it) => return self.list_edit(&it.list, envelope!(it), &[add(&it.item, it.quantity)?]),
+            Change(it) => return self.list_edit(&it.list, envelope!(it), &[change(&it.item, it.by)?]),
+            Set(it) => return self.list_edit(&it.list, envelope!(it), &[set(&it.item, it.quantity)?]),
+            Remove(it) => return self.list_edit(&it.list, envelope!(it), &[remove(&it.item)?]),
+            Put(it) => {
+                return self.list_edit(
+                    &it.list,
+                    envelope!(it),
+                    &[put(it.item.as_deref(), &it.field, &it.text)?],
+                );
             }
-            Change(change) => {
-                let by = amount("by", change.by, -MAX_AMOUNT)?;
-                let edit = Edit::Change { item: name("item", &change.item)?, by };
-                (
-                    &change.list,
-                    &change.token,
-                    self.edit(&change.id, &change.writer, change.number, change.only_seen, edit.encode())?,
-                )
+            Unset(it) => {
+                return self.list_edit(&it.list, envelope!(it), &[unset(it.item.as_deref(), &it.field)?]);
             }
-            Set(set) => {
-                let quantity = amount("quantity", set.quantity, 1)?;
-                let edit = Edit::Set { item: name("item", &set.item)?, quantity };
-                (
-                    &set.list,
-                    &set.token,
-                    self.edit(&set.id, &set.writer, set.number, set.only_seen, edit.encode())?,
-                )
-            }
-            Remove(remove) => {
-                let edit = Edit::Remove { item: name("item", &remove.item)? };
-                (
-                    &remove.list,
-                    &remove.token,
-                    self.edit(&remove.id, &remove.writer, remove.number, remove.only_seen, edit.encode())?,
-                )
-            }
-            Put(_) | Unset(_) | Batch(_) => return Err(invalid("this node takes no fields or batches")),
+            Batch(it) => return self.list_edit(&it.list, envelope!(it), &each_of_batch(&it.edits, part)?),
             Claim(claim) => {
                 let (item, shopper) = (name("item", &claim.item)?, name("shopper", &claim.shopper)?);
                 let operation = Operation::Claim { item, shopper };
@@ -135,12 +160,12 @@ impl Rules<'_> {
             Join(join) => (&join.list, &join.token, Action::Read),
             CounterJoin(join) => return self.on_counter(&join.counter, &join.token, Action::Read),
             Outcome(outcome) => {
-                (&outcome.list, &outcome.token, Action::Outcome { id: parse_id(&outcome.id)? })
+                (&outcome.list, &outcome.token, Action::Outcome { id: parse_id("the id", &outcome.id)? })
             }
             CounterAdd(add) => {
                 let edit = counter::Edit::Add(amount("amount", add.amount.unwrap_or(1), -MAX_AMOUNT)?);
-                let action = self.edit(&add.id, &add.writer, add.number, false, edit.encode())?;
-                return self.on_counter(&add.counter, &add.token, action);
+                let key = Key::new(counter::KIND, name("counter", &add.counter)?);
+                return self.edit(key, envelope!(add, false, &[]), edit.encode());
             }
             CounterTake(take) => {
                 let operation = counter::Operation::Take(amount("amount", take.amount, 1)?.unsigned_abs());
@@ -153,7 +178,7 @@ impl Rules<'_> {
             }
             CounterRead(read) => return self.on_counter(&read.counter, &read.token, reading(read.ordered)),
             CounterOutcome(outcome) => {
-                let action = Action::Outcome { id: parse_id(&outcome.id)? };
+                let action = Action::Outcome { id: parse_id("the id", &outcome.id)? };
                 return self.on_counter(&outcome.counter, &outcome.token, action);
             }
         };
@@ -164,37 +189,38 @@ impl Rules<'_> {
         self.call(Key::new(counter::KIND, name("counter", counter)?), token, action)
     }
 
-    fn call(&self, key: Key, token: &str, mut action: Action) -> Result<Call, Error> {
-        let (session, mut named_edits) = self.seal.open(&key, token).map_err(|bad| match bad {
-            BadToken::Invalid => invalid(
-                "the token is damaged, or about another list or cluster; send this list's latest, or none",
-            ),
-            BadToken::OtherHistory => Error::new(
-                ErrorCode::SessionLost,
-                "the token is from before a restore or a new secret; drop the token",
-            ),
-        })?;
-        if let Action::Edit { id, number, named_edits: before, edit, .. } = &mut action {
-            before.clone_from(&named_edits);
-            // Nothing removes a counter's additions one by one.
-            let edit = list::Edit::decode(edit).ok().filter(|_| key.kind() == Some(list::KIND));
-            let name = EditName::new(id.as_ref().map(|id| &id.0[..]), *number);
-            edit.and_then(|edit| edit.hash(name)).into_iter().for_each(|hash| named_edits.note_own(hash));
+    fn call(&self, key: Key, token: &str, action: Action) -> Result<Call, Error> {
+        let mut call = Call::new(key, Token::default(), action);
+        match self.seal.open(&call.key, token) {
+            Err(BadToken::OtherHistory) if call.may_have_outcome() => call.lost = Some(Lost::LookingUp),
+            opened => call.session = opened.map_err(|bad| bad_token("token", bad))?,
         }
-        Ok(Call { named_edits, ..Call::new(key, session, action) })
+        Ok(call)
     }
 
-    fn edit(
-        &self,
-        id: &str,
-        writer: &str,
-        number: u64,
-        only_seen: bool,
-        edit: EditBytes,
-    ) -> Result<Action, Error> {
-        let number = numbered(writer, number)?;
-        let id = if id.is_empty() && number.is_some() { None } else { Some(self.id(id)?) };
-        Ok(Action::Edit { id, number, only_seen, named_edits: NamedEdits::NONE, edit })
+    fn list_edit(&self, list: &str, envelope: Envelope, edits: &[Edit]) -> Result<Call, Error> {
+        let call =
+            self.edit(Key::new(list::KIND, name("list", list)?), envelope, Edit::encode_batch(edits))?;
+        Ok(Call { parts: edits.len() as u8, ..call })
+    }
+
+    fn edit(&self, key: Key, envelope: Envelope, edit: EditBytes) -> Result<Call, Error> {
+        let Envelope { id, token, writer, number, only_seen, after, answered } = envelope;
+        if after.len() > MAX_AFTER {
+            return Err(invalid(format!("give `after` at most {MAX_AFTER} ids, not {}", after.len())));
+        }
+        let answered = (!answered.is_empty()).then(|| self.seal.open(&key, answered).map(Box::new));
+        let request = EditRequest {
+            edit,
+            id: (!id.is_empty() || number == 0).then(|| self.id(id)).transpose()?,
+            is_first_copy: id.is_empty() && number == 0,
+            writer: parse_writer(writer, number)?,
+            number,
+            only_seen,
+            after: after.iter().map(|id| parse_id("each of `after`", id)).collect::<Result<_, _>>()?,
+            answered: answered.transpose().map_err(|bad| bad_token("token in `answered`", bad))?,
+        };
+        self.call(key, token, Action::Edit(request))
     }
 
     fn order(&self, id: &str, operation: Vec<u8>, sync: i32, brief: bool) -> Result<Action, Error> {
@@ -213,7 +239,7 @@ impl Rules<'_> {
             let made = uuid::Builder::from_unix_timestamp_millis(self.now_unix_millis, &rand::random());
             return Ok(RequestId(made.into_uuid().into_bytes()));
         }
-        parse_id(text)
+        parse_id("the id", text)
     }
 }
 
@@ -230,12 +256,75 @@ pub fn each_of_batch<'a, T, U>(
     edits.iter().enumerate().map(|(index, edit)| read(edit).map_err(|error| at(index, error))).collect()
 }
 
-fn numbered(writer: &str, number: u64) -> Result<Option<Numbered>, Error> {
+fn part(edit: &BatchEdit) -> Result<Edit<'_>, Error> {
+    let (item, field, text) = (edit.item.as_deref(), edit.field.as_deref(), edit.text.as_deref());
+    let needed = match (edit.op(), item, edit.quantity, edit.by, field, text) {
+        (Op::Add, Some(item), quantity, None, None, None) => return add(item, quantity),
+        (Op::Change, Some(item), None, Some(by), None, None) => return change(item, by),
+        (Op::Set, Some(item), Some(quantity), None, None, None) => return set(item, quantity),
+        (Op::Remove, Some(item), None, None, None, None) => return remove(item),
+        (Op::Put, item, None, None, Some(field), Some(text)) => return put(item, field, text),
+        (Op::Unset, item, None, None, Some(field), None) => return unset(item, field),
+        (Op::Add, ..) => "an add only an `item`, and perhaps a `quantity`",
+        (Op::Change, ..) => "a change only an `item` and `by`",
+        (Op::Set, ..) => "a set only an `item` and a `quantity`",
+        (Op::Remove, ..) => "a remove only an `item`",
+        (Op::Put, ..) => "a put only a `field`, a `text`, and perhaps an `item`",
+        (Op::Unset, ..) => "an unset only a `field`, and perhaps an `item`",
+        (Op::Unspecified, ..) => "it an `op` of add, change, set, remove, put or unset",
+    };
+    Err(invalid(format!("give {needed}")))
+}
+
+fn add(item: &str, quantity: Option<i64>) -> Result<Edit<'_>, Error> {
+    Ok(Edit::Add { item: name("item", item)?, quantity: amount("quantity", quantity.unwrap_or(1), 1)? })
+}
+
+fn change(item: &str, by: i64) -> Result<Edit<'_>, Error> {
+    Ok(Edit::Change { item: name("item", item)?, by: amount("by", by, -MAX_AMOUNT)? })
+}
+
+fn set(item: &str, quantity: i64) -> Result<Edit<'_>, Error> {
+    Ok(Edit::Set { item: name("item", item)?, quantity: amount("quantity", quantity, 1)? })
+}
+
+fn remove(item: &str) -> Result<Edit<'_>, Error> {
+    Ok(Edit::Remove { item: name("item", item)? })
+}
+
+fn put<'a>(item: Option<&'a str>, field: &'a str, text: &'a str) -> Result<Edit<'a>, Error> {
+    if text.len() > MAX_TEXT {
+        return Err(invalid(format!(
+            "give the field a text of at most {MAX_TEXT} bytes, not {}",
+            text.len()
+        )));
+    }
+    Ok(Edit::Put {
+        item: item.map(|item| name("item", item)).transpose()?,
+        field: name("field", field)?,
+        text,
+    })
+}
+
+fn unset<'a>(item: Option<&'a str>, field: &'a str) -> Result<Edit<'a>, Error> {
+    Ok(Edit::Unset { item: item.map(|item| name("item", item)).transpose()?, field: name("field", field)? })
+}
+
+fn bad_token(what: &str, bad: BadToken) -> Error {
+    match bad {
+        BadToken::Invalid => invalid(format!(
+            "the {what} is damaged, or about another list or cluster; send one of this list's, or none"
+        )),
+        BadToken::OtherHistory => session_lost(),
+    }
+}
+
+fn parse_writer(writer: &str, number: u64) -> Result<Option<Writer>, Error> {
     match (writer.len(), number) {
         (0, 0) => Ok(None),
-        (1..=MAX_WRITER, 1..=MAX_NUMBER) => Ok(Some(Numbered::new(writer, number))),
+        (1..=MAX_WRITER, ..=MAX_NUMBER) => Ok(Some(Writer::new(writer))),
         _ => Err(invalid(format!(
-            "give a `writer` of 1 to {MAX_WRITER} bytes and a `number` from 1 to {MAX_NUMBER}, or neither"
+            "give a `writer` of 1 to {MAX_WRITER} bytes, with or without a `number` from 1 to {MAX_NUMBER}; or neither"
         ))),
     }
 }
@@ -244,14 +333,14 @@ fn reading(ordered: bool) -> Action {
     if ordered { Action::OrderedRead } else { Action::Read }
 }
 
-fn parse_id(text: &str) -> Result<RequestId, Error> {
+fn parse_id(what: &str, text: &str) -> Result<RequestId, Error> {
     let is_v7 =
         |id: &Uuid| id.get_version() == Some(Version::SortRand) && id.get_variant() == Variant::RFC4122;
     match Uuid::try_parse(text).ok().filter(is_v7) {
         Some(id) => Ok(RequestId(id.into_bytes())),
-        None => {
-            Err(invalid("the id must be a UUID of version 7, such as 01943a6e-7c00-7d3b-9f41-5b2c8e6a1d07"))
-        }
+        None => Err(invalid(format!(
+            "{what} must be a UUID of version 7, such as 01943a6e-7c00-7d3b-9f41-5b2c8e6a1d07"
+        ))),
     }
 }
 
@@ -274,7 +363,7 @@ fn amount(field: &str, amount: i64, least: i64) -> Result<i64, Error> {
 
 #[cfg(test)]
 mod tests {
-    use trellis_api::{AddRequest, ChangeRequest};
+    use trellis_api::{AddRequest, ChangeRequest, ErrorCode};
 
     use super::*;
 
@@ -316,12 +405,11 @@ mod tests {
     }
 
     #[test]
-    fn a_writer_comes_with_a_number_and_then_no_id_is_made() {
+    fn a_number_comes_with_a_writer_and_then_no_id_is_made() {
         let by = |writer: &str, number| add(|add| (add.writer, add.number) = (writer.into(), number));
         assert_eq!(by(&"w".repeat(MAX_WRITER), MAX_NUMBER).unwrap().id(), None);
-        for refused in
-            [by("", 1), by("phone", 0), by(&"w".repeat(MAX_WRITER + 1), 1), by("phone", MAX_NUMBER + 1)]
-        {
+        assert!(by("phone", 0).unwrap().id().is_some());
+        for refused in [by("", 1), by(&"w".repeat(MAX_WRITER + 1), 1), by("phone", MAX_NUMBER + 1)] {
             assert_eq!(refused.err(), Some(ErrorCode::Invalid));
         }
     }
@@ -330,7 +418,7 @@ mod tests {
     fn an_id_is_made_now_or_else_must_be_a_v7_from_any_time() {
         let made = add(|_| ()).unwrap().id().unwrap();
         assert_eq!(made.unix_millis(), NOW);
-        assert_eq!(parse_id(&Uuid::from_bytes(made.0).to_string()), Ok(made));
+        assert_eq!(parse_id("the id", &Uuid::from_bytes(made.0).to_string()), Ok(made));
         assert!(add(|add| add.id = id_at(2 * NOW)).is_ok());
         assert!(add(|add| add.id = "01943a6e-7c00-4d3b-9f41-5b2c8e6a1d07".into()).is_err());
     }

@@ -149,9 +149,7 @@ impl<'a> Door<'a> {
 
     /// Opening a request's tokens has joined them, so they only need a new seal.
     fn join(&self, call: &Call) -> Joined {
-        let mut text = Vec::new();
-        self.rules.seal.token(&call.key, &call.session, &call.named_edits).write_text(&mut text);
-        Joined { token: String::from_utf8(text).expect("base64 is text") }
+        Joined { token: self.rules.seal.token(&call.key, &call.session).text() }
     }
 
     /// `None` only ends a wait for a change.

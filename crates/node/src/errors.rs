@@ -62,6 +62,12 @@ pub fn session_lost() -> Error {
     Error::new(ErrorCode::SessionLost, message)
 }
 
+pub fn stale_token(token: String) -> Error {
+    let message = "the list has edits that the token lacks, and they change this edit's result; send it again with \
+                   this error's `token` to replace them too, or with `only_seen` to leave them, or let the user decide";
+    Error { token, ..Error::new(ErrorCode::StaleToken, message) }
+}
+
 pub fn refused(refusal: Refusal) -> Error {
     let (code, message) = match refusal {
         Refusal::NotHere => (
@@ -82,6 +88,24 @@ pub fn refused(refusal: Refusal) -> Error {
             ErrorCode::IdExpired,
             "this id is too old to judge, and will never run again; read the list, and use a new id if need be",
         ),
+        Refusal::EditIdExpired { unix_millis } => {
+            let message = "this edit's id or number is too old to tell whether it has counted; if it was never sent \
+                           before, send it under a new one (an id of the time in `unix_millis`), and else read the list";
+            return Error { unix_millis, ..Error::new(ErrorCode::IdExpired, message) };
+        }
+        Refusal::UnverifiedId { unix_millis } => {
+            let message = "this node has restarted, and cannot tell yet whether so old an id has counted; ask another, \
+                           or if the edit was never sent before, send it under a new id of the time in `unix_millis`";
+            return Error { unix_millis, ..Error::new(ErrorCode::Behind, message) };
+        }
+        Refusal::LacksEarlierEdit => (
+            ErrorCode::Behind,
+            "this node lacks an edit that `after` names; send those edits to it first, and then this one again",
+        ),
+        Refusal::NotItsAnswer => (
+            ErrorCode::Invalid,
+            "`answered` is not the token of this edit's answer; send that very token, or leave `answered` out",
+        ),
         Refusal::IdAhead => (
             ErrorCode::Invalid,
             "the time in the id is over 90 minutes ahead of the cluster's; set your clock, or leave the id out",
@@ -92,15 +116,12 @@ pub fn refused(refusal: Refusal) -> Error {
              read the list, and decide again",
         ),
         Refusal::TooLarge => {
-            let message = "the list is full, with 50,000 items, 16 MiB of items (those at zero too) or 4 MiB of claims; \
-                 remove or release some, or check it out. Or the edit has a number and no id, and the list holds 65,536 writers, \
-                 or 16,384 edits that wait for a lower number; send the missing numbers first, or give an id";
+            let message = "the list is full, with 50,000 items, 16 MiB of items and fields, 4 MiB of claims or 65,536 \
+                           writers; remove, unset or release some, check it out, or leave `writer` out";
             (ErrorCode::TooLarge, message)
         }
         Refusal::Overloaded => return Overload::ListWaiters.into(),
         Refusal::ListMemory => return Overload::ListMemory.into(),
-        Refusal::ListTime => return Overload::ListTime.into(),
-        Refusal::ListGaps => return Overload::ListGaps.into(),
         Refusal::CacheFull => return Overload::CacheFull.into(),
         Refusal::StoreBehind => return Overload::StoreBehind.into(),
         Refusal::LogBehind => return Overload::LogBehind.into(),

@@ -6,11 +6,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use rustix::process::{Resource, getrlimit};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 use trellis_map::Place;
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
-use trellis_replica::{FilesId, Limits, Settings, ThreadTime};
+use trellis_replica::{FilesId, Limits, Settings};
 use trellis_security::Signer;
 use trellis_storage::DataFolder;
 use trellis_transport::{Frame, Shell, Transport};
@@ -188,11 +187,6 @@ fn history(cluster: &str, map: &ClusterMap) -> String {
     format!("{cluster} {} {} {}", map.charter.id, map.charter.shape.digest(), map.last_loss)
 }
 
-fn thread_time() -> ThreadTime {
-    let running = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
-    ThreadTime { running, passed: crate::worker::uptime() }
-}
-
 fn new_host(config: &Config, place @ Place { node, map, .. }: &Place, files: FilesId, index: usize) -> Host {
     let memory = memory(config);
     let settings = Settings {
@@ -207,7 +201,6 @@ fn new_host(config: &Config, place @ Place { node, map, .. }: &Place, files: Fil
         cache_bytes: memory.objects / config.threads,
         checkpoint_every: CHECKPOINT_EVERY,
         outcome_life: OUTCOME_LIFE,
-        thread_time,
         limits: Limits {
             unsynced_bytes: memory.queues.bytes,
             cache_slack_bytes: MIN_CACHE_SLACK_BYTES / config.threads,

@@ -1,12 +1,12 @@
-//! A token is a session's [`Frontier`] on one object, sealed so that no client can make one up.
+//! A session's [`Token`] for one object, sealed so that no client can make one up.
 //!
-//! In URL-safe base64: a version byte, marks of the secret and the cluster, the frontier, the session's [`NamedEdits`], a 64-bit SipHash of those and the object's name
-//! under the key, and a short checksum. A forged frontier would name edits that never come, and an edit made under it
+//! In URL-safe base64: a version byte, marks of the secret and the cluster, the token's content, a 64-bit SipHash of those and the object's name
+//! under the key, and a short checksum. A forged token would name edits that never come, and an edit made under it
 //! would remove them in advance.
 //!
-//! The key comes from the secret and the cluster's id, so a restore or a new secret ends every token. Their holders
-//! have done nothing wrong, and must be told to drop them. The marks and the checksum, which needs no key, tell such a
-//! token from a damaged one and from a stranger's. They only ever choose between two refusals.
+//! The key comes from the secret and the cluster's id, so a restore or a new secret ends every token, as does a new
+//! version. Their holders have done nothing wrong, and must be told to drop them. The marks and the checksum,
+//! which needs no key, tell such a token from a damaged one and from a stranger's. Nothing else in it is believed.
 
 use std::hash::Hasher;
 
@@ -14,17 +14,16 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use siphasher::sip::SipHasher24;
 use smallvec::SmallVec;
-use trellis_lattice::{Key, NamedEdits};
+use trellis_lattice::{Key, Token};
 use trellis_map::{Charter, ClusterId};
-use trellis_replica::Frontier;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+/// No build opens this one.
+const LOST_VERSION: u8 = 0;
 const HEAD_BYTES: usize = 1 + 2 * size_of::<Mark>();
 const CHECKSUM_BYTES: usize = 3;
 const MAC_BYTES: usize = 8;
-/// For the turn with the count of origins, and for each origin with its number.
-const MOST_BYTES_EACH: usize = 20;
 
 /// Enough for a frontier of five origins and a few named edits, so that no common token touches the heap.
 type Scratch = SmallVec<[u8; 256]>;
@@ -43,12 +42,12 @@ pub struct Seal {
 pub enum BadToken {
     /// Damaged, forged, or about another object or an unrelated cluster.
     Invalid,
-    /// From before a restore, a new founding or a new secret.
+    /// From before a restore, a new founding, a new secret or a new version.
     OtherHistory,
 }
 
 /// A token before base64.
-pub struct Token(Scratch);
+pub struct Sealed(Scratch);
 
 impl Seal {
     pub fn new(secret: &[u8; 16], charter: &Charter) -> Self {
@@ -62,40 +61,45 @@ impl Seal {
         Self { hasher, head: [VERSION, a, b, c, d], clusters }
     }
 
-    pub fn token(&self, key: &Key, frontier: &Frontier, named_edits: &NamedEdits) -> Token {
-        let mut bytes =
-            Scratch::from_elem(0, HEAD_BYTES + MOST_BYTES_EACH * (1 + frontier.seen.iter().len()));
-        bytes[..HEAD_BYTES].copy_from_slice(&self.head);
-        let written = postcard::to_slice(frontier, &mut bytes[HEAD_BYTES..]).expect("there is room").len();
-        bytes.truncate(HEAD_BYTES + written);
-        named_edits.write(|part| bytes.extend_from_slice(part));
+    pub fn token(&self, key: &Key, token: &Token) -> Sealed {
+        let mut bytes = Scratch::from_slice(&self.head);
+        token.write(&mut bytes);
+        self.seal(key, bytes)
+    }
+
+    /// For an answer to a session that is lost. A sound token would hide the loss from the session's later calls.
+    pub fn lost_token(&self, key: &Key) -> Sealed {
+        let mut bytes = Scratch::from_slice(&self.head);
+        bytes[0] = LOST_VERSION;
+        self.seal(key, bytes)
+    }
+
+    fn seal(&self, key: &Key, mut bytes: Scratch) -> Sealed {
         bytes.extend_from_slice(&self.mac(key, &bytes).to_le_bytes());
         bytes.extend_from_slice(&checksum(key, &bytes));
-        Token(bytes)
+        Sealed(bytes)
     }
 
     /// The join of any number of tokens with commas between them, if all are ours and about this object.
-    pub fn open(&self, key: &Key, tokens: &str) -> Result<(Frontier, NamedEdits), BadToken> {
+    pub fn open(&self, key: &Key, tokens: &str) -> Result<Token, BadToken> {
         if tokens.is_empty() {
             return Ok(Default::default());
         }
         let mut opened = tokens.split(',').map(|token| self.open_one(key, token));
-        let (mut frontier, mut named_edits) = opened.next().ok_or(BadToken::Invalid)??;
+        let mut joined = opened.next().ok_or(BadToken::Invalid)??;
         for next in opened {
-            let (its_frontier, its_edits) = next?;
-            frontier.join(&its_frontier);
-            named_edits.join(&its_edits);
+            joined.join(&next?);
         }
-        Ok((frontier, named_edits))
+        Ok(joined)
     }
 
-    fn open_one(&self, key: &Key, token: &str) -> Result<(Frontier, NamedEdits), BadToken> {
+    fn open_one(&self, key: &Key, token: &str) -> Result<Token, BadToken> {
         let mut bytes = Scratch::from_elem(0, base64::decoded_len_estimate(token.len()));
         let length = URL_SAFE_NO_PAD.decode_slice(token, &mut bytes).map_err(|_| BadToken::Invalid)?;
         let whole = bytes[..length].split_last_chunk().filter(|(rest, sum)| **sum == checksum(key, rest));
         let (sealed, mac) =
             whole.and_then(|it| it.0.split_last_chunk::<MAC_BYTES>()).ok_or(BadToken::Invalid)?;
-        let (head @ &[_, a, b, c, d], frontier) = sealed.split_first_chunk().ok_or(BadToken::Invalid)?;
+        let (head @ &[_, a, b, c, d], content) = sealed.split_first_chunk().ok_or(BadToken::Invalid)?;
         if *head != self.head {
             let is_related = [a, b] == self.head[1..3] || self.clusters.contains(&[c, d]);
             return Err(if is_related { BadToken::OtherHistory } else { BadToken::Invalid });
@@ -103,8 +107,7 @@ impl Seal {
         if u64::from_le_bytes(*mac) != self.mac(key, sealed) {
             return Err(BadToken::Invalid);
         }
-        let (frontier, named_edits) = postcard::take_from_bytes(frontier).map_err(|_| BadToken::Invalid)?;
-        Ok((frontier, NamedEdits::read(named_edits)))
+        Token::read(content).map_err(|_| BadToken::Invalid)
     }
 
     fn mac(&self, key: &Key, sealed: &[u8]) -> u64 {
@@ -121,7 +124,11 @@ fn checksum(key: &Key, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
     [a, b, c]
 }
 
-impl Token {
+impl Sealed {
+    pub fn text(&self) -> String {
+        URL_SAFE_NO_PAD.encode(&self.0)
+    }
+
     pub fn text_len(&self) -> usize {
         (self.0.len() * 4).div_ceil(3)
     }
@@ -136,14 +143,14 @@ impl Token {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use trellis_lattice::{Dot, EditName, Origin, list};
+    use trellis_lattice::{Dot, Frontier, Origin};
     use trellis_map::BackupId;
 
     use super::*;
 
     fn text(seal: &Seal, key: &Key, frontier: &Frontier) -> String {
         let mut text = Vec::new();
-        seal.token(key, frontier, &NamedEdits::NONE).write_text(&mut text);
+        seal.token(key, &frontier.clone().into()).write_text(&mut text);
         String::from_utf8(text).unwrap()
     }
 
@@ -165,17 +172,14 @@ mod tests {
     }
 
     #[test]
-    fn a_token_keeps_the_last_of_its_sessions_own_edits() {
-        let (seal, key, mut tokens) = (seal_of(1, 1, None), Key::new('l', "home"), Vec::new());
-        let named = |ids: std::ops::RangeInclusive<u8>| {
-            let (mut named, add) = (NamedEdits::NONE, list::Edit::Add { item: "milk", quantity: 1 });
-            ids.for_each(|id| named.note_own(add.hash(EditName::new(Some(&[id]), None)).unwrap()));
-            named
-        };
-        seal.token(&key, &Frontier::default(), &named(1..=6)).write_text(&mut tokens);
-        tokens.push(b',');
-        seal.token(&key, &Frontier::default(), &named(5..=10)).write_text(&mut tokens);
-        assert_eq!(seal.open(&key, str::from_utf8(&tokens).unwrap()).unwrap().1, named(3..=10));
+    fn a_token_of_an_earlier_version_or_a_lost_session_is_to_be_dropped() {
+        let (seal, key) = (seal_of(1, 1, None), Key::new('l', "home"));
+        let mut earlier = seal.clone();
+        earlier.head[0] = VERSION - 1;
+        assert_eq!(seal.open(&key, &text(&earlier, &key, &Frontier::default())), Err(BadToken::OtherHistory));
+        let mut lost = Vec::new();
+        seal.lost_token(&key).write_text(&mut lost);
+        assert_eq!(seal.open(&key, str::from_utf8(&lost).unwrap()), Err(BadToken::OtherHistory));
     }
 
     fn frontiers() -> impl Strategy<Value = Frontier> {
@@ -186,11 +190,12 @@ mod tests {
 
     proptest! {
         #[test]
-        fn tokens_open_to_their_join(mut a in frontiers(), b in frontiers()) {
+        fn tokens_open_to_their_join(a in frontiers(), b in frontiers()) {
             let (seal, key) = (seal_of(1, 1, None), Key::new('l', "home"));
             let both = format!("{},{}", text(&seal, &key, &a), text(&seal, &key, &b));
-            a.join(&b);
-            prop_assert_eq!(seal.open(&key, &both), Ok((a, NamedEdits::NONE)));
+            let mut joined = Token::from(a);
+            joined.join(&b.into());
+            prop_assert_eq!(seal.open(&key, &both), Ok(joined));
         }
 
         #[test]

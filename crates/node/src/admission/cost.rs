@@ -2,9 +2,10 @@
 //!
 //! Prices are fixed rather than measured. That saves two readings of the clock for each request, covers what a request
 //! costs the other replicas, and does not bill a household for a moment in which the machine was slow.
-//! The few edits that cost far more than their price are charged to their list, by the replica that does the work.
 
 use trellis_replica::Action;
+
+use crate::call::Call;
 
 /// What a connection takes while it waits: its task, and the buffers of TLS and HTTP.
 pub const CONNECTION_BYTES: usize = 48 << 10;
@@ -33,21 +34,29 @@ pub const PIPELINED: u64 = 4;
 /// The most that a refused request is charged.
 pub const MAX_OF_REFUSAL: u64 = 120;
 
-pub fn of_action(action: &Action) -> u64 {
-    match action {
+/// It may search the store, and then takes a place in the order to be sure that there is no outcome.
+pub const LOOKUP: u64 = 1200;
+
+pub fn of_call(call: &Call) -> u64 {
+    match &call.action {
         Action::Read => 5,
-        Action::Edit { .. } => 80,
+        // Every replica applies each part, stores each byte, and looks for each id.
+        Action::Edit(request) => {
+            70 + 10 * u64::from(call.parts) + (request.edit.len() / 32 + 4 * request.after.len()) as u64
+        }
+        Action::Order { .. } if call.lost.is_some() => LOOKUP,
         Action::Order { .. } | Action::OrderedRead => 80,
-        // It may search the store, and then takes a place in the order to be sure that there is no outcome.
-        Action::Outcome { .. } => 1200,
+        Action::Outcome { .. } => LOOKUP,
     }
 }
 
 /// The most that it adds to its list. Even a lookup or an ordered read leaves a new list on the disk.
-pub fn stored_bytes(action: &Action) -> Option<usize> {
-    match action {
+pub fn stored_bytes(call: &Call) -> Option<usize> {
+    match &call.action {
         Action::Read => None,
-        Action::Edit { edit, .. } => Some(STORED_ROW_BYTES + edit.len()),
+        Action::Edit(request) => Some(
+            STORED_ROW_BYTES * usize::from(call.parts) + request.edit.len() + size_of_val(&*request.after),
+        ),
         Action::Order { operation, .. } => Some(STORED_ROW_BYTES + operation.len()),
         Action::OrderedRead | Action::Outcome { .. } => Some(0),
     }

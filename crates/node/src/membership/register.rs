@@ -4,7 +4,7 @@ use prost::Message;
 use tokio::sync::oneshot;
 use trellis_api::Error;
 use trellis_lattice::{Key, register};
-use trellis_replica::{Action, Frontier, RequestId, ShardId, SyncLevel};
+use trellis_replica::{Action, RequestId, ShardId, SyncLevel, Token};
 
 use crate::admission::Account;
 use crate::call::Call;
@@ -51,7 +51,7 @@ pub async fn replace(node: &Node, expected: u64, value: &[u8]) -> Result<bool, E
 }
 
 async fn ask(node: &Node, action: Action) -> Result<Vec<u8>, Error> {
-    let (key, session) = (Key::new(register::KIND, NAME), Frontier::default());
+    let (key, session) = (Key::new(register::KIND, NAME), Token::default());
     let (sender, answer) = oneshot::channel();
     let call = Call::new(key, session, action);
     node.inboxes.offer_one(call, &Account::exempt(), sender)?;

@@ -3,7 +3,7 @@
 use prost::Message;
 use trellis_api::{Counter, CounterOutcome, Error};
 use trellis_lattice::counter;
-use trellis_replica::{Frontier, Outcome, Seats, View};
+use trellis_replica::{Outcome, Seats, Token, View};
 
 use super::{Fields, Renderer, stamp, unreadable};
 
@@ -11,7 +11,7 @@ impl Renderer<'_> {
     pub(super) fn counter_decided(
         &self,
         response: &mut Fields,
-        token: &Frontier,
+        token: &Token,
         outcome: &Outcome,
     ) -> Result<(), Error> {
         response.message(7, |decided| {
@@ -26,7 +26,7 @@ impl Renderer<'_> {
     pub(super) fn counter_shown(
         &self,
         response: &mut Fields,
-        token: &Frontier,
+        token: &Token,
         view: &View,
         unverified: bool,
         unheard: Seats,
@@ -44,7 +44,7 @@ impl Renderer<'_> {
     pub(super) fn counter_recorded(
         &self,
         response: &mut Fields,
-        token: &Frontier,
+        token: &Token,
         outcome: &Outcome,
     ) -> Result<(), Error> {
         response.message(9, |recorded| {

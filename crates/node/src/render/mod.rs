@@ -9,7 +9,7 @@ mod counters;
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use trellis_api::{Error, Joined, Verdict};
 use trellis_lattice::{Key, Malformed, counter, list};
-use trellis_replica::{Answer, Frontier, Outcome, Seats, View};
+use trellis_replica::{Answer, Outcome, Seats, Token, View};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -116,6 +116,9 @@ impl Renderer<'_> {
                 self.counter_shown(response, token, view, *unverified, *unheard)
             }
             Answer::Recorded { token, outcome } => self.counter_recorded(response, token, outcome),
+            Answer::Stale { token } => {
+                Err(errors::stale_token(self.seal.token(&self.call.key, token).text()))
+            }
             Answer::Refused(refusal) => Err(errors::refused(*refusal)),
             Answer::Unknown => Err(errors::unknown()),
         });
@@ -128,8 +131,9 @@ impl Renderer<'_> {
         }
     }
 
-    fn token(&self, fields: &mut Fields, field: u8, frontier: &Frontier) {
-        let token = self.seal.token(&self.call.key, frontier, &self.call.named_edits);
+    fn token(&self, fields: &mut Fields, field: u8, token: &Token) {
+        let Call { key, lost, .. } = self.call;
+        let token = if lost.is_some() { self.seal.lost_token(key) } else { self.seal.token(key, token) };
         fields.header(field, token.text_len());
         token.write_text(fields.0);
     }
@@ -201,6 +205,11 @@ fn write_contents(fields: &mut Fields, list: &list::View) {
         fields.header(2, sized(item) + sized(shopper));
         fields.bytes(1, item.as_bytes());
         fields.bytes(2, shopper.as_bytes());
+    }
+    for (item, name, text) in list.fields() {
+        let texts = item.into_iter().chain([name, text]);
+        fields.header(if item.is_some() { 6 } else { 5 }, texts.clone().map(sized).sum());
+        (1..).zip(texts).for_each(|(number, text)| fields.bytes(number, text.as_bytes()));
     }
 }
 
@@ -306,12 +315,12 @@ mod tests {
         object.view(Point::Agreed, &mut view);
         let (id, unheard) = (RequestId([0xab; 16]), Seats::NONE.with(Seat(0)));
         let answer = Answer::Decided {
-            token: Frontier::default(),
+            token: Token::default(),
             outcome: Outcome { id, fingerprint: 0, position: 7, stamp: 255, unheard, bytes: outcome.into() },
             view: Some(View { position: 8, bytes: view.into() }),
         };
         let (key, action, tried) = (key.clone(), Action::Outcome { id }, Default::default());
-        let call = Call { tried, ..Call::new(key, Frontier::default(), action) };
+        let call = Call { tried, ..Call::new(key, Token::default(), action) };
         let map = ClusterMap::found(&["a,west,h:1,h:2,h:3".parse().unwrap()], 1);
         Renderer { seal: &Seal::new(&[1; 16], &Default::default()), map: &map, call: &call }
             .answer(&mut out, tag, &answer)

@@ -409,7 +409,7 @@ impl<'a> Sorter<'a> {
 #[cfg(test)]
 mod tests {
     use trellis_lattice::{Key, list};
-    use trellis_replica::{Action, Frontier};
+    use trellis_replica::{Action, Token};
 
     use super::*;
     use crate::admission::{Admission, Budget, HouseholdId};
@@ -419,7 +419,7 @@ mod tests {
     }
 
     fn has_room_for(inboxes: &Inboxes, account: &Account, list: &str) -> bool {
-        let call = Call::new(Key::new(list::KIND, list), Frontier::default(), Action::Read);
+        let call = Call::new(Key::new(list::KIND, list), Token::default(), Action::Read);
         inboxes.offer_one(call, account, oneshot::channel().0).is_ok()
     }
 

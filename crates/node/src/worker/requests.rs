@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use trellis_api::{Error, Overload};
-use trellis_replica::{Action, Answer, Presence, Refusal, Request, Ticket};
+use trellis_replica::{Action, Answer, Presence, Refusal, Request, Ticket, Token};
 
 use super::Worker;
-use super::inbox::{Tagged, class_of};
+use super::inbox::{Event, Tagged, class_of};
 use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
 use crate::admission::{Account, Awaits, Passage, Shedding, Wait, cost};
+use crate::call::Lost;
 use crate::errors;
 use crate::map::ClusterMap;
 use crate::node::Node;
@@ -48,7 +49,9 @@ impl Worker {
             || self.replies.is_single(reply) || self.shedding.iter().any(Shedding::is_filling);
         match call.action {
             _ if call.awaits_change => Awaits::Change,
-            Action::Read if is_worth_a_look() && self.host.is_behind(*shard, &call.key, &call.session) => {
+            Action::Read
+                if is_worth_a_look() && self.host.is_behind(*shard, &call.key, &call.session.frontier) =>
+            {
                 Awaits::Peers
             }
             Action::Read | Action::Edit { .. } => Awaits::Disk,
@@ -82,8 +85,7 @@ impl Worker {
             return Err(Overload::LogBehind);
         }
         let is_own_call = !call.awaits_change && self.replies.is_single(reply);
-        account
-            .try_work(cost::of_action(&call.action) + if is_own_call { cost::CALL } else { 0 }, self.now)?;
+        account.try_work(cost::of_call(call) + if is_own_call { cost::CALL } else { 0 }, self.now)?;
         let held = if awaits == Awaits::Peers { self.bytes_held(reply, request) } else { 0 };
         let wait = (held > 0).then(|| account.try_wait(held)).transpose()?;
         self.shedding[class_of(account)].admit(account.flow(*list), awaits, arrived, self.now)?;
@@ -115,7 +117,7 @@ impl Worker {
             Passage::TooMany => return self.fail(&pending, &Overload::HouseholdLoads.into()),
         }
         if account.is_limited()
-            && let Some(bytes) = cost::stored_bytes(&call.action)
+            && let Some(bytes) = cost::stored_bytes(call)
             && let Err(reason) = account.try_write(list, presence.bytes(), bytes, self.now)
         {
             return self.fail(&pending, &reason.into());
@@ -139,7 +141,7 @@ impl Worker {
             }
             Presence::Cold => account.charge_work(cost::LOAD, self.now),
             Presence::Cached { view_bytes: bytes @ RESERVE_FROM_BYTES.., .. } if call.shows_object() => {
-                if call.awaits_change && self.host.is_at(shard, &call.key, &call.session) {
+                if call.awaits_change && self.host.is_at(shard, &call.key, &call.session.frontier) {
                     return self.wait_for_change(pending);
                 }
                 let is_shared = || matches!(call.action, Action::Read) && self.host.has_long_view(&call.key);
@@ -153,9 +155,16 @@ impl Worker {
             }
             _ => {}
         }
-        let (key, session, action) = (call.key.clone(), call.session.clone(), call.action.clone());
+        let (key, session, action) = (call.key.clone(), call.session.clone(), call.next_action());
         let request = Request { ticket: self.tickets.issue(pending).0, shard, key, session, action };
         if is_urgent { self.host.request_urgently(request) } else { self.host.request(request) }
+    }
+
+    /// Answers are taken after the host's flush, perhaps by another thread, so the worker needs one more iteration.
+    fn ask_host_again(&mut self, mut pending: Pending) {
+        pending.room = None;
+        self.ask_host(pending);
+        self.node.inboxes.all()[self.index].post(Event::Look);
     }
 
     /// Goes on with the requests whose lists have been read.
@@ -184,16 +193,24 @@ impl Worker {
         self.replies.account(pending.reply).charge_work(cost::of_answer(bytes), self.now);
         match &answer {
             Answer::Refused(Refusal::NotHere) => return self.pass_on(pending),
-            Answer::Shown { token, .. } if call.awaits_change && call.session.covers(token) => {
+            Answer::Shown { token, .. }
+                if call.awaits_change && call.session.frontier.covers(&token.frontier) =>
+            {
                 return self.wait_for_change(pending);
             }
-            Answer::Edited { token }
-            | Answer::Shown { token, .. }
-            | Answer::Decided { token, .. }
-            | Answer::Recorded { token, .. } => {
-                self.host.name_edits(pending.shard, &call.key, &call.session, token, &mut call.named_edits);
+            Answer::Refused(Refusal::SessionLost) if call.lost.is_none() && call.may_have_outcome() => {
+                (call.session, call.lost) = (Token::default(), Some(Lost::LookingUp));
+                self.replies.account(pending.reply).charge_work(cost::LOOKUP, self.now);
+                return self.ask_host_again(pending);
             }
-            Answer::Refused(_) | Answer::Unknown => {}
+            Answer::Recorded { .. } if call.may_take_effect() && call.lost == Some(Lost::LookingUp) => {
+                call.lost = Some(Lost::Repeating);
+                return self.ask_host_again(pending);
+            }
+            Answer::Refused(Refusal::NotFound) if call.lost.is_some() => {
+                return self.fail(&pending, &errors::session_lost());
+            }
+            _ => {}
         }
         let map = (bytes >= LONG_BYTES).then(|| self.map.clone());
         match map {
@@ -322,6 +339,6 @@ pub(super) fn bytes_of(answer: &Answer) -> usize {
             outcome.bytes.len() + view.as_ref().map_or(0, |view| view.bytes.len())
         }
         Answer::Recorded { outcome, .. } => outcome.bytes.len(),
-        Answer::Edited { .. } | Answer::Refused(_) | Answer::Unknown => 0,
+        Answer::Edited { .. } | Answer::Stale { .. } | Answer::Refused(_) | Answer::Unknown => 0,
     }
 }
