@@ -289,7 +289,8 @@ impl<O: Object> Visit<'_, O> {
         }
         let view = self.view_of_ask(ask);
         let unheard = outcome.unheard;
-        answer(ask, Some(outcome), unheard, view, self.slot.frontier(Point::Agreed))
+        let token = self.token_of_repeat(&ask.caller, view.is_some());
+        answer(ask, Some(outcome), unheard, view, token)
     }
 
     fn offer(&mut self, ask: &mut Ask, contended: bool) -> Offer {

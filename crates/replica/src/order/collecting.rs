@@ -105,7 +105,7 @@ mod tests {
     use super::*;
     use crate::object::task::Task;
     use crate::rig::{ME, Rig, key};
-    use crate::{Action, Frontier, RequestId, Tenant, Ticket};
+    use crate::{Action, RequestId, Tenant, Ticket};
 
     fn add(rig: &mut Rig, id: u128) {
         let action =

@@ -168,21 +168,17 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn answer_from_record(&mut self, caller: &Caller, outcome: Outcome, repeat: Option<Repeat>) {
-        let agreed = self.slot.frontier(Point::Agreed);
         let answer = match repeat {
-            None => Answer::Recorded { token: self.token_that_needs(caller, &agreed, 0), outcome },
+            None => Answer::Recorded { token: self.token_of_repeat(caller, false), outcome },
             Some(repeat) if repeat.fingerprint != outcome.fingerprint => Answer::Refused(Refusal::IdReused),
             Some(repeat) => {
                 self.cx.counters.ordered_repeated += 1;
                 match (!repeat.brief).then(|| self.view_for(caller.view_bytes, Point::Agreed)) {
                     Some(None) => Answer::Unknown,
-                    Some(view) => {
-                        Answer::Decided { token: self.token_that_has_seen(caller, &agreed, 0), outcome, view }
-                    }
-                    None => Answer::Decided {
-                        token: self.token_that_needs(caller, &agreed, 0),
+                    view => Answer::Decided {
+                        token: self.token_of_repeat(caller, view.is_some()),
                         outcome,
-                        view: None,
+                        view: view.flatten(),
                     },
                 }
             }

@@ -1,6 +1,6 @@
 //! The tokens of answers. Each covers the request's.
 
-use trellis_lattice::{Accepted, Object, Recent};
+use trellis_lattice::{Accepted, Object, Point, Recent};
 
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -22,6 +22,16 @@ impl<O: Object> Visit<'_, O> {
         let mut token = caller.token.clone();
         token.cover(frontier, clock.max(self.slot.object.clock()));
         token
+    }
+
+    /// For a recorded outcome. Edits may have been agreed since, which the session has seen only if it gets the view too.
+    pub fn token_of_repeat(&mut self, caller: &Caller, has_view: bool) -> Token {
+        let agreed = self.slot.frontier(Point::Agreed);
+        if has_view {
+            self.token_that_has_seen(caller, &agreed, 0)
+        } else {
+            self.token_that_needs(caller, &agreed, 0)
+        }
     }
 
     pub(super) fn token_of_edit(

@@ -82,7 +82,6 @@ impl Process {
             cache_bytes: shape.cache_bytes,
             checkpoint_every: shape.checkpoint_every,
             outcome_life: shape.outcome_life,
-            thread_time: shape.thread_time,
             limits: shape.limits(),
         };
         let mut hosts: Vec<_> =
