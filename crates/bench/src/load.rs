@@ -18,7 +18,7 @@ use crate::report::{Loaded, Violations};
 const WINDOW: usize = 4096;
 const LISTS_PER_THREAD: f64 = 200_000.0;
 const MOST_THREADS: u32 = 8;
-/// An edit's id is remembered for a minute, so a later retry might count twice.
+/// An edit's id may expire after a minute, and then nothing says whether it counted.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(45);
 /// How many lists must be alike everywhere before the load counts as spread.
 const SAMPLED_LISTS: f64 = 2000.0;

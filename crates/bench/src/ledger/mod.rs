@@ -9,7 +9,8 @@
 //!   that did.
 //!
 //! Changes add up wherever they are made and however often they are sent, since the sequence never goes below zero.
-//! But a decrease dies with what it decreased, so one that may not have seen a `set` leaves the item to be learnt again.
+//! But a decrease is sure to take only from what it saw, so one that may have missed an edit leaves the item to be
+//! learnt again. An edit acts as if it had seen all that its replica has, since the library refreshes a stale token.
 //!
 //! No rule here rests on how long something takes, so they hold through cuts and crashes, though not when a disk
 //! loses synced writes, after which only the history is judged. Where the ledger cannot know, it demands nothing: an
@@ -80,8 +81,10 @@ pub struct Item {
     /// When its last call was answered.
     settled: u32,
     source: Source,
-    /// Some replica may still have edits of it that a `set`, or a checkout, has taken away.
-    was_set: bool,
+    /// It has had a `set` or a decrease, so some of its edits may stand without showing.
+    can_hide_edits: bool,
+    /// Its last `set` may have missed such edits, which do not make a token stale.
+    has_leftovers: bool,
     was_relearnt: bool,
     /// The first position that is known to include all its edits.
     agreed: Option<NonZeroU32>,
@@ -128,7 +131,7 @@ pub enum Intent {
 pub struct Manner {
     /// An earlier attempt may have landed somewhere else, or may still.
     pub repeated: bool,
-    /// It went by its token alone.
+    /// Unless it was repeated, this means that it has the token of a `stale_token`.
     pub only_seen: bool,
 }
 
@@ -154,7 +157,8 @@ impl Item {
             busy,
             settled: 0,
             source,
-            was_set: false,
+            can_hide_edits: false,
+            has_leftovers: false,
             was_relearnt: false,
             agreed: None,
             writer,
@@ -306,24 +310,27 @@ impl Ledger {
         };
         self.strayed |= !source.is_within(self.side.region);
         let item = &mut self.items[at];
-        let replica_saw_all =
-            !manner.repeated && !manner.only_seen && item.source.is_heard(Heard::Replica(source));
+        let replica_saw_all = !manner.repeated && item.source.is_heard(Heard::Replica(source));
+        let is_writer = item.writer == ticket.session;
         let session_saw_all =
-            item.quantity == 0 || item.writer == ticket.session || item.is_agreed_by(ticket.seen_position);
-        let is_decrease = quantity < item.quantity;
-        let needs_past = replaces || item.was_relearnt || (is_decrease && (item.was_set || manner.only_seen));
+            item.quantity == 0 || is_writer && !item.has_leftovers || item.is_agreed_by(ticket.seen_position);
+        let token_saw_all = session_saw_all || replica_saw_all && manner.only_seen;
+        let takes_away = replaces || quantity < item.quantity;
+        // An increase that misses an overdraft may be taken by it.
+        let needs_past = takes_away || item.was_relearnt || item.has_leftovers;
         let may_lack_past = needs_past && !replica_saw_all && !session_saw_all;
-        let is_set = replaces && quantity > 0;
-        // The first copy of a `set` may yet land, and take what comes after it. Nothing comes after a `remove`.
-        if (is_set && manner.repeated) || (replaces && may_lack_past) {
+        if replaces && may_lack_past {
             item.certainty = Certainty::Unknowable;
         } else if may_lack_past && item.certainty == Certainty::Known {
             item.certainty = Certainty::ToRelearn;
         }
-        item.was_set |= is_set;
+        if replaces {
+            item.has_leftovers = item.can_hide_edits && !token_saw_all;
+        }
+        item.can_hide_edits |= takes_away;
         (item.quantity, item.agreed) = (quantity, None);
         item.source = item.source.and(source);
-        item.writer = if session_saw_all || replaces { ticket.session } else { NOBODY };
+        item.writer = if token_saw_all || is_writer || replaces { ticket.session } else { NOBODY };
         if quantity == 0 {
             self.removals = self.removals.and(item.source);
         }

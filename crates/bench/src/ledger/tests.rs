@@ -216,12 +216,37 @@ fn endings(changes: &[(u32, i32, Source)]) -> Vec<i64> {
 }
 
 #[test]
-fn changes_add_up_wherever_they_are_made() {
-    assert_eq!(endings(&[(BOB, 2, THERE), (BOB, 9, THERE)]), [9]);
-    assert_eq!(endings(&[(BOB, 2, THERE), (CAT, 9, HERE), (CAT, 8, HERE)]), [8]);
-    assert_eq!(endings(&[(BOB, 9, THERE), (BOB, 2, THERE)]), [2]);
+fn changes_add_up_unless_a_decrease_may_have_seen_nothing() {
+    assert_eq!(endings(&[(BOB, 7, THERE), (CAT, 9, HERE)]), [9]);
     assert_eq!(endings(&[(BOB, 2, HERE), (CAT, 9, THERE)]), [9]);
+    assert_eq!(endings(&[(BOB, 2, HERE), (CAT, 9, HERE), (CAT, 8, HERE)]), [8]);
     assert_eq!(endings(&[(ANN, 2, THERE), (ANN, 9, THERE)]), [9]);
+    assert!(endings(&[(BOB, 2, THERE), (BOB, 9, THERE)]).contains(&12));
+}
+
+#[test]
+fn a_repeated_set_takes_nothing_that_came_after_it() {
+    let mut story = Story::new(0);
+    let serial = story.add(2);
+    let set = story.ledger.send(Intent::Edit { serial, quantity: 5, replaces: true }, ANN, 0);
+    story.ledger.edited(&set, THERE, Manner { repeated: true, only_seen: true });
+    story.edit(BOB, serial, 7, HERE);
+    assert!(story.ends_with(&[(serial, 7)], 0));
+    assert!(!story.ends_with(&[(serial, 5)], 0));
+}
+
+#[test]
+fn a_smaller_set_may_stand_beneath_one_whose_token_was_not_refreshed() {
+    for refreshed in [false, true] {
+        let mut story = Story::new(0);
+        let serial = story.add(2);
+        for (session, quantity, only_seen) in [(ANN, 3, false), (BOB, 5, refreshed)] {
+            let set = story.ledger.send(Intent::Edit { serial, quantity, replaces: true }, session, 0);
+            story.ledger.edited(&set, HERE, Manner { repeated: false, only_seen });
+        }
+        story.edit(BOB, serial, 0, THERE);
+        assert_eq!(story.ends_with(&[(serial, 3)], 0), !refreshed);
+    }
 }
 
 #[test]
@@ -241,7 +266,7 @@ fn an_item_that_a_decrease_hid_stays_hidden() {
     let mut story = Story::new(0);
     let serial = story.add(2);
     let hide = story.ledger.send(Intent::Edit { serial, quantity: 0, replaces: false }, BOB, 0);
-    story.ledger.edited(&hide, THERE, Manner::default());
+    story.ledger.edited(&hide, HERE, Manner::default());
     assert!(story.ends_with(&[], 0));
     assert!(!story.ends_with(&[(serial, 2)], 0));
 }

@@ -188,8 +188,8 @@ impl Ledger {
             };
             let at = self.items.partition_point(|item| item.serial < serial);
             if self.find(serial).is_none() {
-                self.items
-                    .insert(at, Item::new(serial, quantity as i32, Source::before_the_run(side.region)));
+                let item = Item::new(serial, quantity as i32, Source::before_the_run(side.region));
+                self.items.insert(at, Item { can_hide_edits: true, ..item });
             }
             let item = &mut self.items[at];
             (item.holder, item.held_round, item.held_position) =

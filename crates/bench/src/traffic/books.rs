@@ -112,7 +112,10 @@ impl Books {
 
     fn failed(&mut self, ledger: u32, ticket: &Ticket, error: &Error) {
         let ledger = &mut self.ledgers[ledger as usize];
-        if matches!(error.code(), ErrorCode::Invalid | ErrorCode::IdReused | ErrorCode::IdExpired) {
+        if matches!(
+            error.code(),
+            ErrorCode::Invalid | ErrorCode::IdReused | ErrorCode::IdExpired | ErrorCode::StaleToken
+        ) {
             ledger.violated(&mut self.checks, format_args!("a sound request was refused with {error}"));
         } else if self.is_healthy && error.code() == ErrorCode::NoMajority {
             ledger.violated(&mut self.checks, format_args!("a healthy cluster said {error}"));
