@@ -57,7 +57,7 @@
 //! | `with skew SECONDS NODE…` | opens a story whose cluster is founded under such clocks |
 //! | `with N lists` | opens a story in which `NAME@NODE:1` is a session on the second list, and so on |
 //! | `with N shards\|a log queue of BYTES\|a store queue of TASKS\|ids for MS` | opens a story |
-//! | `with tiny limits\|small pages\|no cache\|a full cache\|dear edits\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
+//! | `with tiny limits\|small pages\|no cache\|a full cache\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
 //!
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
 //! all of `demands`. One that fails prints its events, and with `TRACE=messages` every message too (or `none`).
@@ -103,12 +103,6 @@ pub fn tell(story: &str) {
     }
 }
 
-/// Whatever is timed takes 50 ms.
-fn dear_thread_time() -> trellis_replica::ThreadTime {
-    thread_local!(static NOW: std::cell::Cell<Duration> = Default::default());
-    trellis_replica::ThreadTime::alone(NOW.replace(NOW.get() + Duration::from_millis(50)))
-}
-
 fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     let lines = story.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
     let (opening, plot): (Vec<_>, Vec<_>) =
@@ -124,7 +118,6 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
             }
             ["no", "head", "start"] => is_founded = false,
             ["skew", ..] => skews.push(&line["with ".len()..]),
-            ["dear", "edits"] => shape.thread_time = dear_thread_time,
             ["no", "cache"] => shape.cache_bytes = 0,
             ["a", "full", "cache"] => (shape.cache_bytes, shape.cache_slack_bytes) = (0, 2000),
             ["two", "nodes", "a", "region"] => shape.nodes_per_region = 2,

@@ -186,6 +186,10 @@ impl Session {
         }
     }
 
+    pub fn list(&self) -> &str {
+        &self.list
+    }
+
     pub fn token(&self) -> &str {
         &self.token
     }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trellis_check::history::{Fault, Text};
-use trellis_lattice::{Key, counter};
-use trellis_replica::{Action, Answer, Frontier, Outcome, Refusal, RequestId, SyncLevel, View};
+use trellis_lattice::{Key, Token, counter};
+use trellis_replica::{Action, Answer, Outcome, Refusal, RequestId, SyncLevel, View};
 
 use crate::dice::Dice;
 use crate::failure::{Checked, Failure, demand};
@@ -16,14 +16,14 @@ use crate::failure::{Checked, Failure, demand};
 pub struct CounterSession {
     pub key: Key,
     pub region: usize,
-    pub token: Frontier,
+    pub token: Token,
     /// An ordered operation of unknown fate.
     in_doubt: Option<Action>,
 }
 
 impl CounterSession {
     pub fn new(key: Key, region: usize) -> Self {
-        Self { key, region, token: Frontier::default(), in_doubt: None }
+        Self { key, region, token: Token::default(), in_doubt: None }
     }
 
     /// The action, and the amount if it is an addition.
@@ -51,7 +51,7 @@ impl CounterSession {
                 (self.token, self.in_doubt) = (token.clone(), None);
             }
             Some(Answer::Refused(Refusal::SessionLost | Refusal::SessionUnreachable)) => {
-                self.token = Frontier::default();
+                self.token = Token::default();
             }
             _ => {}
         }

@@ -1,27 +1,25 @@
 //! Between the API, which the workload and the checker speak, and a replica's requests and answers.
 //!
-//! Tokens here are unsigned and legible: `turn_origin.number_…`.
+//! Tokens here are unsigned: the frontier for a reader, as `turn_origin.number_…`, then `~` and the bytes in hex.
 
 use std::fmt::Write;
 
 use trellis_api::request::Call;
 use trellis_api::response::Answer as ApiAnswer;
 use trellis_api::{self as api, ErrorCode};
+use trellis_check::batch;
 use trellis_lattice::list::{self, Edit, Operation};
-use trellis_lattice::{Dot, Key, Malformed, Numbered, Origin};
-use trellis_replica::{Action, Answer, Frontier, Outcome, Refusal, RequestId, Seats, SyncLevel, View};
+use trellis_lattice::{Dot, EditRequest, Key, Malformed, Token, Writer};
+use trellis_replica::{Action, Answer, Outcome, Refusal, RequestId, Seats, SyncLevel, View};
 
 use crate::shape::REGIONS;
 
-/// The list, the session and the action of a call.
-pub fn request_of(call: &Call) -> (Key, Frontier, Action) {
-    let edit = |id: &str, writer: &str, number, only_seen, edit: Edit| Action::Edit {
-        id: (!id.is_empty()).then(|| id_from(id)),
-        number: (number > 0).then(|| Numbered::new(writer, number)),
-        only_seen,
-        named_edits: Default::default(),
-        edit: edit.encode(),
-    };
+/// The list, the session and the action of a call. An edit with no id and no number gets `made_id`, as from a node.
+pub fn request_of(call: &Call, made_id: RequestId) -> (Key, Token, Action) {
+    if let Some(edit) = batch::of_call(call) {
+        let action = Action::Edit(edit_of(&edit, made_id));
+        return (Key::new(list::KIND, &edit.list), parse_tokens(&edit.token), action);
+    }
     let order = |id: &str, operation: Operation, sync, brief| {
         let sync = match sync {
             api::Sync::Reachable => SyncLevel::Reachable,
@@ -31,38 +29,6 @@ pub fn request_of(call: &Call) -> (Key, Frontier, Action) {
         Action::Order { id: id_from(id), operation: operation.encode().into(), sync, brief }
     };
     let (list, token, action) = match call {
-        Call::Add(it) => (
-            &it.list,
-            &it.token,
-            edit(
-                &it.id,
-                &it.writer,
-                it.number,
-                it.only_seen,
-                Edit::Add { item: &it.item, quantity: it.quantity.unwrap_or(1) },
-            ),
-        ),
-        Call::Change(it) => (
-            &it.list,
-            &it.token,
-            edit(&it.id, &it.writer, it.number, it.only_seen, Edit::Change { item: &it.item, by: it.by }),
-        ),
-        Call::Set(it) => (
-            &it.list,
-            &it.token,
-            edit(
-                &it.id,
-                &it.writer,
-                it.number,
-                it.only_seen,
-                Edit::Set { item: &it.item, quantity: it.quantity },
-            ),
-        ),
-        Call::Remove(it) => (
-            &it.list,
-            &it.token,
-            edit(&it.id, &it.writer, it.number, it.only_seen, Edit::Remove { item: &it.item }),
-        ),
         Call::Claim(it) => {
             let claim = Operation::Claim { item: &it.item, shopper: &it.shopper };
             (&it.list, &it.token, order(&it.id, claim, it.sync(), it.brief))
@@ -79,7 +45,34 @@ pub fn request_of(call: &Call) -> (Key, Frontier, Action) {
         Call::Outcome(it) => (&it.list, &it.token, Action::Outcome { id: id_from(&it.id) }),
         _ => unreachable!("the workload is all lists"),
     };
-    (Key::new(list::KIND, list), frontier_from(token).expect("sessions send the tokens they got"), action)
+    (Key::new(list::KIND, list), parse_tokens(token), action)
+}
+
+fn edit_of(edit: &api::BatchRequest, made_id: RequestId) -> EditRequest {
+    let is_first_copy = edit.id.is_empty() && edit.number == 0;
+    EditRequest {
+        edit: Edit::encode_batch(&edit.edits.iter().map(part_of).collect::<Vec<_>>()),
+        id: if edit.id.is_empty() { is_first_copy.then_some(made_id) } else { Some(id_from(&edit.id)) },
+        is_first_copy,
+        writer: (!edit.writer.is_empty()).then(|| Writer::new(&edit.writer)),
+        number: edit.number,
+        only_seen: edit.only_seen,
+        after: edit.after.iter().map(|id| id_from(id)).collect(),
+        answered: (!edit.answered.is_empty()).then(|| parse_tokens(&edit.answered).into()),
+    }
+}
+
+fn part_of(part: &api::BatchEdit) -> Edit<'_> {
+    let (item, owner, field) = (part.item(), part.item.as_deref(), part.field());
+    match part.op() {
+        api::Op::Add => Edit::Add { item, quantity: part.quantity.unwrap_or(1) },
+        api::Op::Change => Edit::Change { item, by: part.by() },
+        api::Op::Set => Edit::Set { item, quantity: part.quantity() },
+        api::Op::Remove => Edit::Remove { item },
+        api::Op::Put => Edit::Put { item: owner, field, text: part.text() },
+        api::Op::Unset => Edit::Unset { item: owner, field },
+        api::Op::Unspecified => unreachable!("sessions make sound edits"),
+    }
 }
 
 pub fn api_answer(key: &Key, id: &str, answer: &Answer) -> Result<ApiAnswer, Malformed> {
@@ -87,6 +80,10 @@ pub fn api_answer(key: &Key, id: &str, answer: &Answer) -> Result<ApiAnswer, Mal
         Answer::Edited { token } => {
             ApiAnswer::Edited(api::Edited { id: id.into(), token: token_from(token) })
         }
+        Answer::Stale { token } => ApiAnswer::Error(api::Error {
+            token: token_from(token),
+            ..api::Error::new(ErrorCode::StaleToken, "")
+        }),
         Answer::Shown { token, view, unverified, unheard } => ApiAnswer::Shown(api::Shown {
             token: token_from(token),
             list: Some(list_from(view)?),
@@ -104,7 +101,13 @@ pub fn api_answer(key: &Key, id: &str, answer: &Answer) -> Result<ApiAnswer, Mal
             token: token_from(token),
             outcome: Some(outcome_from(key, outcome)?),
         }),
-        Answer::Refused(refusal) => ApiAnswer::Error(api::Error::new(code_from(*refusal), "")),
+        Answer::Refused(refusal) => {
+            let unix_millis = match *refusal {
+                Refusal::EditIdExpired { unix_millis } | Refusal::UnverifiedId { unix_millis } => unix_millis,
+                _ => 0,
+            };
+            ApiAnswer::Error(api::Error { unix_millis, ..api::Error::new(code_from(*refusal), "") })
+        }
         Answer::Unknown => ApiAnswer::Error(api::Error::new(ErrorCode::Unknown, "")),
     })
 }
@@ -112,17 +115,15 @@ pub fn api_answer(key: &Key, id: &str, answer: &Answer) -> Result<ApiAnswer, Mal
 pub fn code_from(refusal: Refusal) -> ErrorCode {
     match refusal {
         Refusal::NotHere => ErrorCode::NoReplica,
-        Refusal::Invalid | Refusal::IdAhead => ErrorCode::Invalid,
+        Refusal::Invalid | Refusal::IdAhead | Refusal::NotItsAnswer => ErrorCode::Invalid,
         Refusal::NotFound => ErrorCode::NotFound,
         Refusal::IdReused => ErrorCode::IdReused,
         Refusal::TokenTooOld => ErrorCode::TokenTooOld,
-        Refusal::IdExpired => ErrorCode::IdExpired,
+        Refusal::IdExpired | Refusal::EditIdExpired { .. } => ErrorCode::IdExpired,
         Refusal::TooLarge => ErrorCode::TooLarge,
         Refusal::Overloaded
         | Refusal::CacheFull
         | Refusal::ListMemory
-        | Refusal::ListTime
-        | Refusal::ListGaps
         | Refusal::StoreBehind
         | Refusal::LogBehind
         | Refusal::TimedOut => ErrorCode::Overloaded,
@@ -130,31 +131,36 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::NotAllHeard => ErrorCode::NotAllHeard,
         Refusal::SessionUnreachable => ErrorCode::SessionUnreachable,
         Refusal::SessionLost => ErrorCode::SessionLost,
-        Refusal::Behind | Refusal::Damaged => ErrorCode::Behind,
+        Refusal::Behind | Refusal::Damaged | Refusal::UnverifiedId { .. } | Refusal::LacksEarlierEdit => {
+            ErrorCode::Behind
+        }
         Refusal::DiskFull => ErrorCode::DiskFull,
     }
 }
 
-pub fn token_from(frontier: &Frontier) -> String {
-    let mut token = frontier.turn.to_string();
-    for Dot { origin, number } in frontier.seen.iter() {
-        write!(token, "_{:x}.{number}", origin.0).expect("a string takes any text");
+pub fn token_from(token: &Token) -> String {
+    let (mut text, mut bytes) = (token.frontier.turn.to_string(), Vec::new());
+    for Dot { origin, number } in token.frontier.seen.iter() {
+        write!(text, "_{:x}.{number}", origin.0).expect("a string takes any text");
     }
-    token
+    text.push('~');
+    token.write(&mut bytes);
+    let digits = bytes.into_iter().flat_map(|byte: u8| [byte >> 4, byte & 15]);
+    text.extend(digits.filter_map(|digit| char::from_digit(digit.into(), 16)));
+    text
 }
 
-fn frontier_from(tokens: &str) -> Option<Frontier> {
-    let mut frontier = Frontier::default();
-    for part in tokens.split([',', '_']).filter(|part| !part.is_empty()) {
-        match part.split_once('.') {
-            None => frontier.turn = frontier.turn.max(part.parse().ok()?),
-            Some((origin, number)) => {
-                let origin = Origin(u64::from_str_radix(origin, 16).ok()?);
-                frontier.seen.add(Dot { origin, number: number.parse().ok()? });
-            }
-        }
-    }
-    Some(frontier)
+fn parse_tokens(tokens: &str) -> Token {
+    let parse = |text: &str| {
+        let hex = text.split_once('~')?.1;
+        let bytes = (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).ok());
+        Token::read(&bytes.collect::<Option<Vec<_>>>()?).ok()
+    };
+    let mut each = (tokens.split(',').filter(|text| !text.is_empty()))
+        .map(|text| parse(text).expect("sessions send the tokens they got"));
+    let mut joined = each.next().unwrap_or_default();
+    each.for_each(|token| joined.join(&token));
+    joined
 }
 
 fn id_from(text: &str) -> RequestId {
@@ -172,13 +178,22 @@ fn list_from(view: &View) -> Result<api::List, Malformed> {
 }
 
 fn receipt_from(list: list::View) -> api::Receipt {
+    let (mut fields, mut item_fields) = (Vec::new(), Vec::new());
+    for (item, name, text) in list.fields() {
+        let (name, text) = (name.into(), text.into());
+        match item {
+            None => fields.push(api::Field { name, text }),
+            Some(item) => item_fields.push(api::ItemField { item: item.into(), name, text }),
+        }
+    }
     api::Receipt {
         items: list.items().map(|(name, quantity)| api::Item { name: name.into(), quantity }).collect(),
         claims: list
             .claims()
             .map(|(item, shopper)| api::Claim { item: item.into(), shopper: shopper.into() })
             .collect(),
-        ..Default::default()
+        fields,
+        item_fields,
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use trellis_check::history::{Attempt, Call, Fault};
 use trellis_lattice::{Dot, Key};
 use trellis_mesh::NodeId;
-use trellis_replica::{Fact, Frontier, LoggedEdits, ShardId, edits_of_batch, facts_of_batch, node_of};
+use trellis_replica::{Fact, LoggedEdits, ShardId, edits_of_batch, facts_of_batch, node_of};
 use trellis_storage::{Disk, Log, Reading, SharedSimulatedDisk, SimulatedDisk};
 
 use super::rot::{SECTOR, spoil};

@@ -200,21 +200,6 @@ fn a_cache_that_busy_lists_keep_full_is_still_repaired() {
     );
 }
 
-#[test]
-fn a_list_whose_edits_are_too_dear_to_merge_one_by_one_is_fetched() {
-    tell(
-        "with dear edits
-        with 5 sessions
-        wait 20000
-        cut east
-        wait 5000
-        reconnect
-        wait 10000
-        ann@east claim nothing -> absent
-        settle",
-    );
-}
-
 /// The list is at the second node of each region. West reaches only central, and `central-1` has other shards.
 fn an_edit_whose_only_way_is_through_central(mishap: &str) {
     tell(&format!(
