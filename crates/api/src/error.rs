@@ -102,6 +102,15 @@ impl From<Status> for Error {
 }
 
 #[test]
+fn an_error_passes_through_trailers_whole() {
+    let bare = Error::new(ErrorCode::StaleToken, "read again");
+    let full = Error { id: "an-id".into(), token: "a_token".into(), unix_millis: 7, ..bare.clone() };
+    for error in [bare, full] {
+        assert_eq!(Error::from(Status::from(error.clone())), error);
+    }
+}
+
+#[test]
 fn spellings_are_in_the_order_of_the_codes() {
     for (number, (code, name, ..)) in SPELLINGS.into_iter().enumerate() {
         assert_eq!(code as usize, number);

@@ -46,6 +46,7 @@ mod worker;
 pub use backup::{Restore, forgotten_founders};
 pub use config::{Config, Listen, ServeArgs};
 pub use digests::{DigestQuery, DigestScope, Digests};
+pub use http::batch_from_json;
 pub use membership::{ClusterStatus, MemberCommand, MemberStatus, split_number};
 pub use observe::{NodeStatus, PeerStatus};
 pub use serve::serve;

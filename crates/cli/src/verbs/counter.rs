@@ -14,7 +14,7 @@ pub enum CounterVerb {
         on: Subject,
         #[arg(default_value_t = 1, allow_negative_numbers = true)]
         amount: i64,
-        /// A UUIDv7. Sent again under the same id within 50 s, the addition counts once
+        /// A UUIDv7. Sent again under the same id, the addition counts once
         #[arg(long)]
         id: Option<String>,
     },

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use trellis_client::Error;
 use trellis_client::api::response::Answer;
-use trellis_client::api::{Claim, CounterOutcome, Item, List, Outcome, Verdict};
+use trellis_client::api::{self, Claim, CounterOutcome, Field, Item, ItemField, List, Outcome, Verdict};
 
 pub fn answer(answer: &Answer) -> Value {
     without_nulls(match answer {
@@ -46,14 +46,29 @@ pub fn answer(answer: &Answer) -> Value {
 
 pub fn failure(error: &Error) -> Value {
     match error {
-        Error::Refused(error) => json!({"error": {"code": error.code().name(), "message": error.message}}),
+        Error::Refused(error) => json!({"error": refusal(error)}),
         Error::Unknown { id, token, last } => without_nulls(json!({
             "id": id,
             "token": (!token.is_empty()).then_some(token),
             "error": {"code": "unknown", "message": error.to_string(), "id": id},
-            "last_attempt": {"code": last.code().name(), "message": last.message},
+            "last_attempt": refusal(last),
         })),
     }
+}
+
+fn refusal(error: &api::Error) -> Value {
+    without_nulls(json!({
+        "code": error.code().name(),
+        "message": error.message,
+        "token": (!error.token.is_empty()).then_some(&error.token),
+        "unix_millis": (error.unix_millis != 0).then_some(error.unix_millis),
+    }))
+}
+
+/// JSON may hold the control characters from U+007F up as they are, and some terminals obey those.
+pub fn printable(value: &Value) -> String {
+    let escape = |c: char| if c.is_control() { format!("\\u{:04x}", c as u32) } else { c.into() };
+    value.to_string().chars().map(escape).collect()
 }
 
 pub fn verdict_name(verdict: Verdict) -> String {
@@ -61,12 +76,21 @@ pub fn verdict_name(verdict: Verdict) -> String {
 }
 
 fn list(list: &List) -> Value {
-    json!({
-        "items": items(&list.items),
-        "claims": claims(&list.claims),
-        "round": list.round,
-        "position": list.position,
-    })
+    let mut json = contents(&list.items, &list.claims, &list.fields, &list.item_fields);
+    json["round"] = list.round.into();
+    json["position"] = list.position.into();
+    json
+}
+
+fn contents(quantities: &[Item], holders: &[Claim], fields: &[Field], item_fields: &[ItemField]) -> Value {
+    let mut json = json!({"items": items(quantities), "claims": claims(holders)});
+    for Field { name, text } in fields {
+        json["fields"][name] = text.as_str().into();
+    }
+    for ItemField { item, name, text } in item_fields {
+        json["item_fields"][item][name] = text.as_str().into();
+    }
+    json
 }
 
 fn outcome(outcome: &Outcome) -> Value {
@@ -78,7 +102,7 @@ fn outcome(outcome: &Outcome) -> Value {
         "stamp": outcome.stamp,
         "holder": outcome.holder,
         "quantity": outcome.quantity,
-        "receipt": receipt.map(|receipt| json!({"items": items(&receipt.items), "claims": claims(&receipt.claims)})),
+        "receipt": receipt.map(|it| contents(&it.items, &it.claims, &it.fields, &it.item_fields)),
     }))
 }
 

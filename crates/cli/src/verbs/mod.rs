@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 use clap::{Args, Subcommand, ValueEnum};
 use trellis_client::api::response::Answer;
-use trellis_client::api::{self, Decided};
+use trellis_client::api::{self, Decided, Edited};
 use trellis_client::{Error, Operation, Session};
 
 use crate::target::Target;
@@ -23,6 +23,7 @@ pub enum Verb {
     Add {
         #[command(flatten)]
         edit: Edit,
+        item: String,
         #[arg(default_value_t = 1, allow_negative_numbers = true)]
         quantity: i64,
     },
@@ -30,22 +31,48 @@ pub enum Verb {
     Change {
         #[command(flatten)]
         edit: Edit,
+        item: String,
         #[arg(allow_negative_numbers = true)]
         by: i64,
     },
     /// Replace an item's quantity
-    #[command(mut_arg("id", |id| id.requires("token")))]
     Set {
         #[command(flatten)]
         edit: Edit,
+        item: String,
         #[arg(allow_negative_numbers = true)]
         quantity: i64,
     },
     /// Take an item off a list
-    #[command(mut_arg("id", |id| id.requires("token")))]
     Remove {
         #[command(flatten)]
         edit: Edit,
+        item: String,
+    },
+    /// Write a text into a field of a list, or of one of its items
+    Put {
+        #[command(flatten)]
+        edit: Edit,
+        #[command(flatten)]
+        field: Field,
+        /// Up to 4 KiB
+        #[arg(allow_hyphen_values = true)]
+        text: String,
+    },
+    /// Take a field off a list, or off one of its items
+    Unset {
+        #[command(flatten)]
+        edit: Edit,
+        #[command(flatten)]
+        field: Field,
+    },
+    /// Make up to 100 edits in order, so that all show or none
+    Batch {
+        #[command(flatten)]
+        edit: Edit,
+        /// A JSON array such as '[{"op": "add", "item": "milk"}]', or - to read it from standard input
+        #[arg(value_parser = parse_edits)]
+        edits: Edits,
     },
     /// Show a list
     Show {
@@ -118,11 +145,44 @@ pub struct Subject {
 pub struct Edit {
     #[command(flatten)]
     on: Subject,
-    item: String,
-    /// A UUIDv7. Sent again under the same id within 50 s, the edit counts once. A set or remove then takes only
-    /// what --token covers
+    /// A UUIDv7. Sent again under the same id, the edit counts once. It then takes only what --token covers, and
+    /// gets stale_token if the node has more that matters
     #[arg(long)]
     id: Option<String>,
+    /// Take what --token covers and leave the rest. Say so when you send an edit again, with its first token
+    #[arg(long)]
+    only_seen: bool,
+    /// Up to 64 random bytes that name this device, so that the edit can be sent again for 30 days and not a minute
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    writer: Option<String>,
+}
+
+#[derive(Args)]
+pub struct Field {
+    field: String,
+    /// The item that has the field [default: the list itself]
+    #[arg(long)]
+    item: Option<String>,
+}
+
+#[derive(Clone)]
+pub struct Edits(Vec<api::BatchEdit>);
+
+fn parse_edits(argument: &str) -> anyhow::Result<Edits> {
+    let text = if argument == "-" { std::io::read_to_string(std::io::stdin())? } else { argument.into() };
+    Ok(Edits(trellis_node::batch_from_json(&text)?))
+}
+
+impl Edit {
+    async fn send(&self, mut operation: Operation<Edited>) -> Result<Answer, Error> {
+        if self.only_seen {
+            operation = operation.only_seen();
+        }
+        if let Some(writer) = &self.writer {
+            operation = operation.writer(writer);
+        }
+        under(&self.id, operation).await.map(Answer::Edited)
+    }
 }
 
 #[derive(Args)]
@@ -187,7 +247,10 @@ impl Verb {
             Self::Add { edit, .. }
             | Self::Change { edit, .. }
             | Self::Set { edit, .. }
-            | Self::Remove { edit } => edit.id.as_deref(),
+            | Self::Remove { edit, .. }
+            | Self::Put { edit, .. }
+            | Self::Unset { edit, .. }
+            | Self::Batch { edit, .. } => edit.id.as_deref(),
             Self::Claim { ordered, .. } | Self::Release { ordered, .. } | Self::Checkout { ordered, .. } => {
                 ordered.id.as_deref()
             }
@@ -202,7 +265,10 @@ impl Verb {
             Self::Add { edit, .. }
             | Self::Change { edit, .. }
             | Self::Set { edit, .. }
-            | Self::Remove { edit } => &edit.on,
+            | Self::Remove { edit, .. }
+            | Self::Put { edit, .. }
+            | Self::Unset { edit, .. }
+            | Self::Batch { edit, .. } => &edit.on,
             Self::Show { on, .. } | Self::Watch { on } | Self::Outcome { on, .. } => on,
             Self::Claim { ordered, .. } | Self::Release { ordered, .. } | Self::Checkout { ordered, .. } => {
                 &ordered.on
@@ -213,16 +279,17 @@ impl Verb {
 
     async fn perform(&self, session: &Session, output: &Output<'_>) -> Result<ExitCode, Error> {
         let answer = match self {
-            Self::Add { edit, quantity } => {
-                Answer::Edited(under(&edit.id, session.add(&edit.item, *quantity)).await?)
+            Self::Add { edit, item, quantity } => edit.send(session.add(item, *quantity)).await?,
+            Self::Change { edit, item, by } => edit.send(session.change(item, *by)).await?,
+            Self::Set { edit, item, quantity } => edit.send(session.set(item, *quantity)).await?,
+            Self::Remove { edit, item } => edit.send(session.remove(item)).await?,
+            Self::Put { edit, field: Field { field, item }, text } => {
+                edit.send(session.put(item.as_deref(), field, text)).await?
             }
-            Self::Change { edit, by } => {
-                Answer::Edited(under(&edit.id, session.change(&edit.item, *by)).await?)
+            Self::Unset { edit, field: Field { field, item } } => {
+                edit.send(session.unset(item.as_deref(), field)).await?
             }
-            Self::Set { edit, quantity } => {
-                Answer::Edited(under(&edit.id, session.set(&edit.item, *quantity)).await?)
-            }
-            Self::Remove { edit } => Answer::Edited(under(&edit.id, session.remove(&edit.item)).await?),
+            Self::Batch { edit, edits } => edit.send(session.batch(edits.0.clone())).await?,
             Self::Show { ordered: false, .. } => Answer::Shown(session.read().await?),
             Self::Show { ordered: true, .. } => Answer::Shown(session.read_ordered().await?),
             Self::Watch { .. } => return watch(session, output).await,

@@ -43,7 +43,7 @@ impl<'a> Output<'a> {
 
     pub fn print(&self, answer: &Answer) -> io::Result<()> {
         if self.as_json {
-            return writeln!(io::stdout(), "{}", json::answer(answer));
+            return writeln!(io::stdout(), "{}", json::printable(&json::answer(answer)));
         }
         let served = self.last_attempt.lock().unwrap_or_else(PoisonError::into_inner).take();
         text::write(&mut anstream::stdout().lock(), self.verb, answer, served)
@@ -51,13 +51,16 @@ impl<'a> Output<'a> {
 
     pub fn failure(&self, error: &Error) -> ExitCode {
         match error {
+            Error::Refused(last) | Error::Unknown { last, .. } if last.code() == ErrorCode::StaleToken => {
+                eprintln!("error: {last}: add --only-seen, or give --token {}", last.token)
+            }
             Error::Unknown { token, .. } if !token.is_empty() => {
                 eprintln!("error: {error}; add --token {token}")
             }
             _ => eprintln!("error: {error}"),
         }
         if self.as_json {
-            let _ = writeln!(io::stdout(), "{}", json::failure(error));
+            let _ = writeln!(io::stdout(), "{}", json::printable(&json::failure(error)));
         }
         ExitCode::from(match error.code() {
             ErrorCode::Invalid => 2,

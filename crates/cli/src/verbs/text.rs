@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anstyle::{AnsiColor, Style};
 use trellis_client::api::response::Answer;
-use trellis_client::api::{Claim, CounterOutcome, Item, Outcome, Shown, Verdict};
+use trellis_client::api::{Claim, CounterOutcome, Field, Item, ItemField, Outcome, Shown, Verdict};
 
 use super::Verb;
 use super::counter::CounterVerb;
@@ -60,20 +60,27 @@ pub fn write(out: &mut impl Write, verb: &Verb, answer: &Answer, served: Option<
 
 fn edit_summary(verb: &Verb) -> String {
     match verb {
-        Verb::Add { edit, quantity } => format!("added {quantity} {}", printable(&edit.item)),
-        Verb::Change { edit, by } => format!("changed {} by {by:+}", printable(&edit.item)),
-        Verb::Set { edit, quantity } => format!("set {} to {quantity}", printable(&edit.item)),
-        Verb::Remove { edit } => format!("removed {}", printable(&edit.item)),
+        Verb::Add { item, quantity, .. } => format!("added {quantity} {}", printable(item)),
+        Verb::Change { item, by, .. } => format!("changed {} by {by:+}", printable(item)),
+        Verb::Set { item, quantity, .. } => format!("set {} to {quantity}", printable(item)),
+        Verb::Remove { item, .. } => format!("removed {}", printable(item)),
+        Verb::Put { field, .. } => format!("put {}", field_name(field)),
+        Verb::Unset { field, .. } => format!("unset {}", field_name(field)),
+        Verb::Batch { edits, .. } => format!("made a batch of {}", edits.0.len()),
         Verb::Counter(CounterVerb::Add { amount, .. }) => format!("added {amount}"),
         _ => "done".to_owned(),
     }
+}
+
+fn field_name(super::Field { field, item }: &super::Field) -> String {
+    format!("{} of {}", printable(field), item.as_deref().map_or("the list".into(), printable))
 }
 
 fn write_list(out: &mut impl Write, name: &str, shown: &Shown, served: &str) -> io::Result<()> {
     let Some(list) = &shown.list else { return Ok(()) };
     let name = printable(name);
     writeln!(out, "{BOLD}{name}{BOLD:#}: round {}, position {}{served}", list.round, list.position)?;
-    write_table(out, &list.items, &list.claims)?;
+    write_table(out, &list.items, &list.claims, &list.fields, &list.item_fields)?;
     write_doubts(out, shown.unverified, &shown.unheard)
 }
 
@@ -109,11 +116,23 @@ fn write_outcome(out: &mut impl Write, verb: &Verb, outcome: &Outcome, served: &
     };
     let verdict = verdict_name(outcome.verdict()).replace('_', " ");
     writeln!(out, "{style}{verdict}{style:#} at position {}: {story}{served}", outcome.position)?;
-    outcome.receipt.iter().try_for_each(|receipt| write_table(out, &receipt.items, &receipt.claims))
+    outcome
+        .receipt
+        .iter()
+        .try_for_each(|it| write_table(out, &it.items, &it.claims, &it.fields, &it.item_fields))
 }
 
-/// A claim outlives the removal of its item, so a row may have a holder and no quantity.
-fn write_table(out: &mut impl Write, items: &[Item], claims: &[Claim]) -> io::Result<()> {
+/// A claim outlives the removal of its item, and a field needs none, so a row may have no quantity.
+fn write_table(
+    out: &mut impl Write,
+    items: &[Item],
+    claims: &[Claim],
+    fields: &[Field],
+    item_fields: &[ItemField],
+) -> io::Result<()> {
+    for Field { name, text } in fields {
+        writeln!(out, "  {DIM}{}:{DIM:#} {}", printable(name), printable(text))?;
+    }
     let mut rows: BTreeMap<&str, (String, String)> = BTreeMap::new();
     for claim in claims {
         rows.insert(&claim.item, ("-".to_owned(), format!("  claimed by {}", printable(&claim.shopper))));
@@ -121,13 +140,20 @@ fn write_table(out: &mut impl Write, items: &[Item], claims: &[Claim]) -> io::Re
     for item in items {
         rows.entry(&item.name).or_default().0 = item.quantity.to_string();
     }
+    for field in item_fields {
+        rows.entry(&field.item).or_insert_with(|| ("-".to_owned(), String::new()));
+    }
     if rows.is_empty() {
         return writeln!(out, "  {DIM}no items{DIM:#}");
     }
     let names = rows.keys().map(|name| printable(name).chars().count()).max().unwrap_or(0);
     let digits = rows.values().map(|(quantity, _)| quantity.len()).max().unwrap_or(0);
+    let mut item_fields = item_fields.iter().peekable();
     for (name, (quantity, holder)) in rows {
         writeln!(out, "  {:<names$}  {quantity:>digits$}{holder}", printable(name))?;
+        while let Some(field) = item_fields.next_if(|field| field.item == name) {
+            writeln!(out, "    {DIM}{}:{DIM:#} {}", printable(&field.name), printable(&field.text))?;
+        }
     }
     Ok(())
 }
@@ -139,7 +165,7 @@ fn write_unheard(out: &mut impl Write, regions: &[String]) -> io::Result<()> {
     writeln!(out, "  {BEWARE}unheard:{BEWARE:#} it may have missed edits made in {}", regions.join(", "))
 }
 
-/// Names come from other users, who must not be able to send commands to this terminal.
+/// Names and texts come from other users, who must not be able to send commands to this terminal.
 fn printable(name: &str) -> String {
     name.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
 }

@@ -112,6 +112,11 @@ fn a_backup_under_load_holds_all_that_was_acknowledged_before_it() {
     concurrently(&won[..wins], |won| won.is_kept_by(&cluster, "b-1"));
     let stale = format!("?token={}", won[0].claim.token());
     List::new(&cluster, won[0].list.clone()).get("a-1", &stale).expect_error("session_lost");
+    // One of the two passes it on.
+    for node in ["a-1", "a-2"] {
+        let Won { list, item, claim } = &won[0];
+        List::new(&cluster, list.clone()).repeats_for_a_lost_session(node, item, claim, &claim.token());
+    }
 }
 
 #[test]

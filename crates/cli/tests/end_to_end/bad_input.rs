@@ -10,13 +10,17 @@ use trellis_client::{Client, Options, Route, Session};
 
 use crate::harness::*;
 
-const VERBS: [&str; 7] = ["add", "change", "set", "remove", "claim", "release", "checkout"];
+const VERBS: [&str; 10] =
+    ["batch", "add", "change", "set", "remove", "put", "unset", "claim", "release", "checkout"];
 
 fn valid(verb: &str) -> serde_json::Value {
     match verb {
         "add" | "set" => json!({"item": "milk", "quantity": 1}),
         "change" => json!({"item": "milk", "by": 1}),
         "remove" => json!({"item": "milk"}),
+        "put" => json!({"field": "title", "text": "Sunday"}),
+        "unset" => json!({"field": "title"}),
+        "batch" => json!({"edits": [{"op": "add", "item": "milk"}]}),
         "checkout" => json!({"shopper": "ann", "round": 0}),
         _ => json!({"item": "milk", "shopper": "ann"}),
     }
@@ -64,15 +68,23 @@ fn a_field_that_is_unknown_missing_or_out_of_range_is_invalid() {
         (&VERBS[..], "colour", &[json!("red")][..]),
         (&VERBS, "id", &ids),
         (&VERBS, "token", &[json!(7), json!("nonsense")]),
-        (&VERBS[..6], "item", &names),
-        (&VERBS[4..], "shopper", &names),
+        (&VERBS[1..9], "item", &names),
+        (&VERBS[7..], "shopper", &names),
         (&["add", "set"], "quantity", &amounts),
         (&["add", "set"], "quantity", &[json!(0), json!(-1)]),
         (&["change"], "by", &amounts),
         (&["change", "remove"], "quantity", &[json!(1)]),
-        (&VERBS[..4], "sync", &[json!("all")]),
-        (&VERBS[4..], "sync", &[json!("most"), json!(1)]),
-        (&VERBS[4..], "brief", &[json!("yes")]),
+        (&VERBS[..7], "sync", &[json!("all")]),
+        (&VERBS[7..], "sync", &[json!("most"), json!(1)]),
+        (&VERBS[7..], "brief", &[json!("yes")]),
+        (&["put", "unset"], "field", &names),
+        (&["put"], "text", &[json!("x".repeat(4097)), json!("é".repeat(2049)), json!(7), json!(null)]),
+        (&["unset"], "text", &[json!("Sunday")]),
+        (&VERBS[..7], "after", &[json!(new_id()), json!([""]), json!([ids[1]]), json!(vec![new_id(); 1001])]),
+        (&VERBS[..7], "answered", &[json!(7), json!("nonsense")]),
+        (&VERBS[..7], "writer", &[json!(""), json!("w".repeat(65))]),
+        (&VERBS[..7], "number", &[json!(0), json!(1)]),
+        (&VERBS[7..], "after", &[json!([])]),
         (&["checkout"], "round", &[json!(-1), json!(0.5), json!("0")]),
     ];
     for (verbs, field, values) in cases {

@@ -137,6 +137,87 @@ fn a_failed_call_names_its_code_in_a_trailer() {
 }
 
 #[test]
+fn fields_batches_and_stale_tokens_work_in_single_calls_and_on_a_pipeline() {
+    async fn singly(lists: &mut ListsClient<Channel>, call: Call) -> Answer {
+        let edited = match call {
+            Call::Put(put) => lists.put(put).await,
+            Call::Unset(unset) => lists.unset(unset).await,
+            Call::Batch(batch) => lists.batch(batch).await,
+            other => panic!("{other:?}"),
+        };
+        edited.map_or_else(|status| Answer::Error(status.into()), |it| Answer::Edited(it.into_inner()))
+    }
+
+    let cluster = Cluster::healthy();
+    for is_pipelined in [false, true] {
+        let list = cluster.list().name;
+        let put = |item: Option<&str>, field: &str| PutRequest {
+            list: list.clone(),
+            item: item.map(Into::into),
+            field: field.into(),
+            text: "é".repeat(2048),
+            ..Default::default()
+        };
+        let part =
+            |op: Op, by| BatchEdit { op: op.into(), item: Some("milk".into()), by, ..Default::default() };
+        let batch = |edits| Call::Batch(BatchRequest { list: list.clone(), edits, ..Default::default() });
+        block_on(async {
+            let mut west = connect(&cluster, WEST).await;
+            let mut send = async |call| {
+                let answer = match is_pipelined {
+                    true => pipeline(&mut west, vec![Some(call)]).await.remove(&1).unwrap(),
+                    false => singly(&mut west, call).await,
+                };
+                if let Answer::Error(error) = answer { Err(error) } else { Ok(()) }
+            };
+            for (item, field) in [(None, "title"), (None, "shop"), (Some("milk"), "note")] {
+                send(Call::Put(put(item, field))).await.unwrap();
+            }
+            send(batch(vec![part(Op::Add, None), part(Op::Change, Some(2))])).await.unwrap();
+            for bad in [
+                Call::Put(put(Some(""), "note")),
+                batch(Vec::new()),
+                batch(vec![part(Op::Add, None), part(Op::Remove, Some(1))]),
+                batch(vec![part(Op::Add, None), BatchEdit { op: 99, ..part(Op::Add, None) }]),
+            ] {
+                assert_eq!(send(bad).await.unwrap_err().code(), ErrorCode::Invalid);
+            }
+            let unset =
+                UnsetRequest { list: list.clone(), id: new_id(), field: "shop".into(), ..Default::default() };
+            let stale = send(Call::Unset(unset.clone())).await.unwrap_err();
+            assert_eq!(stale.code(), ErrorCode::StaleToken);
+            let unset = UnsetRequest { token: stale.token, ..unset };
+            let early = send(Call::Unset(UnsetRequest { after: vec![new_id()], ..unset.clone() })).await;
+            assert_eq!(early.unwrap_err().code(), ErrorCode::Behind);
+            send(Call::Unset(unset)).await.unwrap();
+
+            let due = List {
+                items: vec![item("milk", 3)],
+                fields: vec![Field { name: "title".into(), text: "é".repeat(2048) }],
+                item_fields: vec![ItemField {
+                    item: "milk".into(),
+                    name: "note".into(),
+                    text: "é".repeat(2048),
+                }],
+                ..Default::default()
+            };
+            let watch = WatchRequest { list: list.clone(), token: String::new() };
+            let mut states = patiently(async || west.watch(watch.clone()).await).await;
+            assert_eq!(states.message().await.unwrap().unwrap().list.unwrap(), due);
+            let checkout = CheckoutRequest {
+                list: list.clone(),
+                id: new_id(),
+                shopper: "ann".into(),
+                ..Default::default()
+            };
+            let bought = patiently(async || west.checkout(checkout.clone()).await).await;
+            let receipt = bought.outcome.unwrap().receipt.unwrap();
+            assert_eq!((receipt.fields, receipt.item_fields), (due.fields, due.item_fields));
+        });
+    }
+}
+
+#[test]
 fn a_pipeline_answers_each_request_once_and_a_bad_one_spoils_no_other() {
     let cluster = Cluster::healthy();
     let lists: Vec<_> = (0..10).map(|_| cluster.list()).collect();

@@ -125,23 +125,51 @@ fn an_id_from_far_ahead_serves_an_edit_but_no_ordered_operation() {
 }
 
 #[test]
-fn an_edit_under_an_old_id_is_refused_only_if_it_says_that_it_was_sent_long_ago() {
-    let cluster = Cluster::launch(Cluster::config());
-    // West then has not heard east's clock.
-    [EAST, WEST].into_iter().for_each(|node| cluster.kill(node).unwrap());
+fn a_restarted_replica_doubts_an_old_id_until_it_has_verified_the_list_and_says_how_to_go_on() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    cluster.cut(&["west"]);
     cluster.restart(WEST);
-    eventually("west takes edits", || {
-        when(cluster.list().post(WEST, "add", json!({"item": "tea"})), Reply::is_ok)
-    });
-    let ago = |seconds| (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() - seconds) * 1000;
-    let add = |sent: u64| {
-        let id = uuid::Builder::from_unix_timestamp_millis(ago(80), &[7; 10]).into_uuid();
-        let body = json!({"item": "milk", "id": id.to_string()}).to_string();
-        let headers = [("content-type", "application/json"), ("trellis-sent", &sent.to_string())];
-        reply(post_with(&cluster.list().url(WEST, "/add"), &headers, &body))
+    let add_at = |millis: u64| {
+        let id = uuid::Builder::from_unix_timestamp_millis(millis, &[7; 10]).into_uuid();
+        json!({"item": "milk", "id": id.to_string()})
     };
-    assert_eq!(add(ago(80)).code(), "overloaded");
-    eventually("the prompt copy is taken", || when(add(ago(0)), Reply::is_ok));
+    let old = add_at(SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64 - 80_000);
+    let doubted = list.post(WEST, "add", old.clone());
+    doubted.expect_error("behind");
+    list.post(WEST, "add", add_at(doubted["error"]["unix_millis"].as_u64().unwrap())).expect_ok();
+    cluster.heal();
+    list.settles_on(json!({"milk": 1}));
+    let judged = list.post_patiently(WEST, "add", old);
+    assert!(judged.is_ok() || judged.code() == "id_expired", "{judged:?}");
+    list.settles_on(json!({"milk": 1 + u8::from(judged.is_ok())}));
+}
+
+#[test]
+fn a_time_of_sending_makes_no_difference() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    list.add(WEST, "milk", 2);
+    let (url, decrease) = (list.url(WEST, "/change"), r#"{"item": "milk", "by": -1}"#);
+    reply(post_with(&url, &[("trellis-sent", "1000")], decrease)).expect_ok();
+    list.settles_on(json!({"milk": 1}));
+}
+
+#[test]
+fn a_writer_goes_beside_an_id_or_with_a_number_and_numbers_order_nothing() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    let with_id = json!({"item": "milk", "writer": "phone", "id": new_id()});
+    let numbered = |number: u64| json!({"item": "tea", "writer": "tablet", "number": number});
+    list.post(WEST, "remove", numbered(2)).expect_ok();
+    cluster.cut(&["east"]);
+    for node in [WEST, WEST, EAST] {
+        assert_eq!(list.post(node, "add", with_id.clone()).expect_ok()["id"], with_id["id"]);
+        assert!(list.post(node, "add", numbered(1)).expect_ok()["id"].is_null());
+    }
+    list.post(WEST, "remove", numbered(1)).expect_error("id_reused");
+    cluster.heal();
+    list.settles_on(json!({"milk": 1, "tea": 1}));
 }
 
 #[test]
@@ -155,7 +183,7 @@ fn an_edit_sent_again_counts_once_at_any_node_that_has_the_first_copy() {
     list.post(EAST, "add", add.clone()).expect_ok();
     list.settles_on(json!({"milk": 2}));
 
-    let remove = json!({"item": "milk", "id": new_id()});
+    let remove = json!({"item": "milk", "id": new_id(), "token": list.get(WEST, "").token()});
     list.post(WEST, "remove", remove.clone()).expect_ok();
     list.add(WEST, "milk", 5);
     list.settles_on(json!({"milk": 5}));

@@ -68,15 +68,68 @@ fn a_run_under_a_given_id_is_never_called_refused() {
 }
 
 #[test]
-fn a_remove_under_a_given_id_takes_only_what_its_token_covers() {
+fn a_remove_under_a_given_id_is_told_of_a_stale_token_or_takes_only_what_that_covers() {
     let cluster = Cluster::healthy();
     let list = cluster.list();
     let seen = list.add(WEST, "milk", 5).token();
     list.add(WEST, "milk", 1);
     let remove = format!("remove LIST milk --id {} --region west", new_id());
-    assert_eq!(verb(&cluster, &list, &remove).code, Some(2));
-    verb(&cluster, &list, &format!("{remove} --token {seen}")).prints(0, "removed milk");
+    verb(&cluster, &list, &remove).fails_in_one_line(5, "stale_token");
+    verb(&cluster, &list, &format!("{remove} --token {seen}")).fails_in_one_line(5, "--only-seen");
+    assert_eq!(list.items(WEST), json!({"milk": 6}));
+    verb(&cluster, &list, &format!("{remove} --token {seen} --only-seen")).prints(0, "removed milk");
     list.settles_on(json!({"milk": 1}));
+
+    let set = format!("set LIST milk 4 --id {} --writer phone --region west", new_id());
+    let stale = verb(&cluster, &list, &format!("{set} --json")).json();
+    let fresh = stale["last_attempt"]["token"].as_str().unwrap();
+    verb(&cluster, &list, &format!("{set} --token {fresh}")).prints(0, "set milk to 4");
+    list.settles_on(json!({"milk": 4}));
+}
+
+#[test]
+fn fields_and_batches_are_written_and_shown() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    let run = |line| verb(&cluster, &list, &format!("{line} --region west"));
+    run("put LIST title Sunday").prints(0, "put title of the list");
+    run("put LIST note -green --item tea").prints(0, "put note of tea");
+    run("put LIST size big --item tea").prints(0, "put size of tea");
+    run("unset LIST size --item tea").prints(0, "unset size of tea");
+    run(r#"batch LIST [{"op":"add","item":"milk"},{"op":"put","item":"milk","field":"kind","text":"oat"}]"#)
+        .prints(0, "made a batch of 2");
+    run(r#"batch LIST [{"op":"add","item":"jam"},{"op":"set","item":"jam"}]"#)
+        .fails_in_one_line(2, "edits[1]");
+    for bad in ["batch LIST []", "batch LIST milk", "batch LIST -"] {
+        assert_eq!(run(bad).code, Some(2), "{bad}");
+    }
+    let table = "  milk  1\n    kind: oat\n  tea   -\n    note: green\n";
+    run("show LIST").prints(0, &format!("  title: Sunday\n{table}"));
+    assert_eq!(run("show LIST --json").json()["list"], list.read(WEST));
+    let id = new_id();
+    let checkout = format!("checkout LIST ann --round 0 --id {id}");
+    verb(&cluster, &list, &checkout).prints(0, table);
+    let outcome = &verb(&cluster, &list, &format!("{checkout} --json")).json()["outcome"];
+    assert_eq!(*outcome, list.get_patiently(WEST, &format!("/outcomes/{id}"))["outcome"]);
+}
+
+#[test]
+fn no_text_of_a_user_commands_the_terminal() {
+    let cluster = Cluster::healthy();
+    let (list, text) = (cluster.list(), "\u{1b}[2J\u{9b}2J\u{7}\r\n\u{7f}");
+    for item in [None, Some(text)] {
+        list.post(WEST, "put", json!({"item": item, "field": text, "text": text})).expect_ok();
+    }
+    let [plain, as_json] =
+        ["", " --json"].map(|how| verb(&cluster, &list, &format!("show LIST --region west{how}")));
+    for (ended, lines) in [(&plain, 4), (&as_json, 1)] {
+        assert_eq!(
+            String::from_iter(ended.stdout.matches(char::is_control)),
+            "\n".repeat(lines),
+            "{ended:?}"
+        );
+    }
+    assert_eq!(as_json.json()["list"], list.read(WEST));
 }
 
 #[test]

@@ -17,6 +17,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use trellis_api::{Error, ErrorCode, REQUEST_HEADER, TIME_HEADER};
 
+pub use self::requests::batch_from_json;
 use crate::errors::invalid;
 use crate::node::Node;
 use crate::{cluster_header, guard, listener};

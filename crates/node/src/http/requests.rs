@@ -152,6 +152,12 @@ pub fn counter_request(counter: String, verb: &str, body: &[u8]) -> Result<Call,
     })
 }
 
+/// Reads the `edits` of a batch, given by themselves.
+pub fn batch_from_json(text: &str) -> Result<Vec<BatchEdit>, Error> {
+    let malformed = |error| invalid(format!("give the edits as a JSON array: {error:.300}"));
+    batch(&serde_json::from_str::<Vec<_>>(text).map_err(|error| malformed(error.to_string()))?)
+}
+
 fn batch(edits: &[Box<RawValue>]) -> Result<Vec<BatchEdit>, Error> {
     let read = |edit: &RawValue| {
         let EditInBatch { op, item, quantity, by, field, text } = parse(edit.get().as_bytes())?;
@@ -194,7 +200,7 @@ fn manner(sync: Option<Sync>, brief: Option<bool>) -> (i32, bool) {
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
     // Serde would also fill a struct from an array.
     if !body.trim_ascii_start().starts_with(b"{") {
-        return Err(invalid("send a JSON object as the body, such as {\"item\": \"milk\"}"));
+        return Err(invalid("send a JSON object, such as {\"item\": \"milk\"}"));
     }
     serde_json::from_slice(body)
         .map_err(|error| invalid(format!("mend the body: {:.300}", error.to_string())))

@@ -9,13 +9,14 @@ use ureq::http::Response;
 
 use super::PATIENCE;
 
-const STATUSES: [(&str, u16); 16] = [
+const STATUSES: [(&str, u16); 17] = [
     ("invalid", 400),
     ("unauthenticated", 401),
     ("forbidden", 403),
     ("not_found", 404),
     ("id_reused", 409),
     ("id_expired", 409),
+    ("stale_token", 409),
     ("token_too_old", 409),
     ("session_lost", 410),
     ("too_large", 413),

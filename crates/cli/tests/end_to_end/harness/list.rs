@@ -159,6 +159,31 @@ impl<'a> List<'a> {
         list
     }
 
+    /// Ann's `claim` of `item` still gives its outcome under a `lost` token. Nothing new runs, and the token stays lost.
+    #[track_caller]
+    pub fn repeats_for_a_lost_session(&self, node: &str, item: &str, claim: &Reply, lost: &str) {
+        let (list, id) = (Self::new(self.cluster, self.name.clone()), claim["id"].as_str().unwrap());
+        let position = || list.get_patiently(node, "?ordered=true").expect_ok()["list"]["position"].clone();
+        let before = position();
+        let send = |shopper: &str, id: &str| {
+            list.post_patiently(
+                node,
+                "claim",
+                json!({"item": item, "shopper": shopper, "id": id, "token": lost}),
+            )
+        };
+        let look_up = |id: &str| list.get_patiently(node, &format!("/outcomes/{id}?token={lost}"));
+        assert_eq!(send("ann", id).expect_ok()["list"]["claims"][item], "ann");
+        for again in [send("ann", id), look_up(id)] {
+            assert_eq!(again.bytes_of("outcome"), claim.bytes_of("outcome"));
+            list.get_patiently(node, &format!("?token={}", again.token())).expect_error("session_lost");
+        }
+        send("bob", id).expect_error("id_reused");
+        send("ann", &new_id()).expect_error("session_lost");
+        look_up(&new_id()).expect_error("session_lost");
+        assert_eq!(position(), before);
+    }
+
     fn token(&self) -> Option<String> {
         Some(self.session.as_ref()?.lock().unwrap().clone()).filter(|token| !token.is_empty())
     }
