@@ -126,8 +126,10 @@ fn a_session_whose_only_disk_was_destroyed_is_told_to_drop_its_token() {
     let cluster = Cluster::healthy();
     let list = cluster.list();
     let ann = list.session();
+    ann.add(WEST, "tea", 1);
+    let won = ann.claim(WEST, "tea", "ann");
     cluster.cut(&["east"]);
-    ann.add(EAST, "milk", 2);
+    let lost = ann.add(EAST, "milk", 2).token();
     cluster.kill(EAST).unwrap();
     cluster.wipe_disk(EAST).unwrap();
     cluster.network().heal();
@@ -135,6 +137,9 @@ fn a_session_whose_only_disk_was_destroyed_is_told_to_drop_its_token() {
     cluster.heal();
     ann.get_patiently(WEST, "").expect_error("session_lost");
     ann.post_patiently(WEST, "claim", json!({"item": "milk", "shopper": "ann"})).expect_error("session_lost");
+    for node in [WEST, EAST] {
+        list.repeats_for_a_lost_session(node, "tea", &won, &lost);
+    }
     assert_eq!(list.claim(WEST, "milk", "ann")["outcome"]["verdict"], "absent");
 }
 

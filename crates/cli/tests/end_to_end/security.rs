@@ -65,6 +65,15 @@ fn a_credential_allows_what_it_says_and_no_more() {
     assert_eq!(reader.get("/v1/lists/smiths.weekly").expect_ok()["list"]["items"], json!({"milk": 1}));
     reader.post("/v1/lists/smiths.weekly/add", milk.clone()).expect_error("forbidden");
     reader.post("/v1/lists/smiths.weekly/claim", claim.clone()).expect_error("forbidden");
+    reader.post("/v1/lists/smiths.weekly/put", json!({"field": "a", "text": "b"})).expect_error("forbidden");
+    reader.post("/v1/lists/smiths.weekly/unset", json!({"field": "a"})).expect_error("forbidden");
+    let batch = json!({"edits": [{"op": "remove", "item": "milk"}]});
+    reader.post("/v1/lists/smiths.weekly/batch", batch).expect_error("forbidden");
+    // Another cluster's client has another cluster's credential, and must be sent on rather than told to give up.
+    let Caller { http, address } =
+        Caller::new(&cluster, WEST, &showing(&cluster, "another.clusters.credential"));
+    let stray = http.get(&address, "/v1/lists/smiths.weekly").header("trellis-cluster", "another");
+    reply(stray.call().unwrap()).expect_error("no_replica");
     monitor.get("/v1/lists/smiths.weekly").expect_error("forbidden");
     writer.post("/v1/lists/joneses/add", milk).expect_error("forbidden");
     for path in ["joneses", "joneses/watch", "smiths", &format!("joneses/outcomes/{}", new_id())] {
