@@ -9,7 +9,7 @@ use prost::Message;
 use trellis_api::{Request, Requests};
 use trellis_fuzz::cluster::{Cluster, Machine, SHARD, UNIX_MILLIS};
 use trellis_fuzz::{door, story};
-use trellis_lattice::Key;
+use trellis_lattice::{EditRequest, Key};
 use trellis_map::Change;
 use trellis_mesh::{Mesh, NodeId, Now, Region, Settings};
 use trellis_replica::backup::{Item, export};
@@ -48,9 +48,11 @@ fn main() {
     for (_, answer) in &alone.answers {
         if let Answer::Edited { token } = answer {
             let mut text = Vec::new();
-            door::seal().token(&Key::new('l', "home"), token, &Default::default()).write_text(&mut text);
+            door::seal().token(&Key::new('l', "home"), token).write_text(&mut text);
             keep("token", text);
-            keep("token", postcard::to_stdvec(token).unwrap());
+            let mut content = Vec::new();
+            token.write(&mut content);
+            keep("token", content);
         }
     }
     disk(&alone.machines[0]);
@@ -111,7 +113,9 @@ fn disk(Machine { store, log, .. }: &Machine) {
             let mut input = [&[key.as_bytes()[0], 0, object.len() as u8], *object].concat();
             for call in story::calls().iter().filter(|call| call.key == *key) {
                 match &call.action {
-                    Action::Edit { edit, .. } => input.extend([&[6, edit.len() as u8], &edit[..]].concat()),
+                    Action::Edit(EditRequest { edit, .. }) => {
+                        input.extend([&[6, edit.len() as u8], &edit[..]].concat())
+                    }
                     Action::Order { operation, .. } => {
                         input.extend([&[3, operation.len() as u8], &operation[..]].concat())
                     }

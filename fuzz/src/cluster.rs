@@ -56,7 +56,6 @@ impl Cluster {
                 checkpoint_every: Duration::from_secs(1),
                 outcome_life: Duration::from_secs(3600),
                 limits: Limits::tiny(),
-                thread_time: Default::default,
             };
             Host::new(settings, clock(Duration::ZERO))
         };

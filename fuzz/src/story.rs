@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, UNIX_MILLIS};
 use crate::{door, requests};
 
 /// A verb and the fields of its body. A verb in capitals is the counter's.
-const LINES: [(&str, &str); 11] = [
+const LINES: [(&str, &str); 14] = [
     ("add", r#""item":"milk","quantity":2"#),
     ("add", r#""item":"eggs""#),
     ("ADD", r#""amount":7"#),
@@ -21,6 +21,9 @@ const LINES: [(&str, &str); 11] = [
     ("remove", r#""item":"milk""#),
     ("checkout", r#""shopper":"bob","round":0,"brief":true"#),
     ("add", r#""item":"tea""#),
+    ("put", r#""item":"tea","field":"note","text":"green""#),
+    ("batch", r#""edits":[{"op":"add","item":"jam"},{"op":"put","field":"title","text":"Home"}]"#),
+    ("unset", r#""field":"title""#),
 ];
 
 fn id(number: usize) -> String {
@@ -29,7 +32,11 @@ fn id(number: usize) -> String {
 
 /// One request to a line: a verb, a space, and a body.
 pub fn json() -> String {
-    let line = |(number, (verb, fields))| format!("{verb} {{\"id\":\"{}\",{fields}}}\n", id(number));
+    let line = |(number, (verb, fields))| match verb {
+        // The story has no tokens, so with an id these would be refused as stale.
+        "change" | "set" | "remove" | "unset" => format!("{verb} {{{fields}}}\n"),
+        _ => format!("{verb} {{\"id\":\"{}\",{fields}}}\n", id(number)),
+    };
     LINES.into_iter().enumerate().map(line).collect()
 }
 
@@ -37,9 +44,9 @@ pub fn parse(line: &[u8]) -> Option<request::Call> {
     let (verb, body) = line.split_at(line.iter().position(|byte| *byte == b' ')?);
     match str::from_utf8(verb).ok()? {
         verb if verb.starts_with(char::is_uppercase) => {
-            requests::counter_request("stock".into(), &verb.to_lowercase(), body, 0).ok()
+            requests::counter_request("stock".into(), &verb.to_lowercase(), body).ok()
         }
-        verb => requests::request("home".into(), verb, body, 0).ok(),
+        verb => requests::request("home".into(), verb, body).ok(),
     }
 }
 

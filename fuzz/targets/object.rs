@@ -2,7 +2,9 @@
 
 #![no_main]
 
-use trellis_lattice::{AnyObject, Cut, Dot, EditName, Key, Object, Origin, Point, Seen, Submission};
+use trellis_lattice::{
+    AnyObject, Cut, Dot, EditRequest, Key, Object, Origin, Point, RequestId, Seen, Submission,
+};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&kind, mut rest)) = input.split_first() else { return };
@@ -18,11 +20,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             0 => object = AnyObject::decode(&key, bytes).unwrap_or(object),
             1 => drop(object.merge(bytes, &retired)),
             2 => drop(object.agree(bytes)),
-            3 => drop(object.step(seen.iter().len() as u64, bytes, &mut out)),
+            3 => drop(object.step(bytes, &mut out)),
             4 => drop(object.apply(dot, &seen, bytes)),
-            5 if bytes.is_empty() => {
-                object.collect(1, &Cut { seen, turn: 1, unfolded: Some(1), ..Cut::default() })
-            }
+            5 if bytes.is_empty() => object.collect(
+                1,
+                &Cut { seen, turn: 1, ids_before: u64::MAX, unsummed: Some(1), ..Cut::default() },
+            ),
             5 => {
                 let agreed = object.seen(Point::Agreed).clone();
                 object.retire(&agreed);
@@ -30,17 +33,19 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             }
             _ => {
                 let mut change = Vec::new();
-                let submission = Submission {
-                    edit: bytes,
-                    name: EditName::new(Some(&[*what, *length]), None),
+                let request = EditRequest {
+                    edit: bytes.into(),
+                    id: Some(RequestId([what ^ length; 16])),
+                    is_first_copy: what % 8 == 6,
                     only_seen: what % 8 == 7,
-                    token: &seen,
+                    ..EditRequest::default()
+                };
+                let submission = Submission {
+                    request: &request,
+                    token: &Default::default(),
                     ahead: &Seen::default(),
-                    turn: 1,
-                    covers_session: true,
-                    named_edits: &Default::default(),
                     lacks_object: false,
-                    origin,
+                    unverified_before: 0,
                 };
                 if object.prepare(&submission, &mut change).is_ok() {
                     let _ = object.apply(dot, &seen, &change);

@@ -283,17 +283,13 @@ mod tests {
         let (mut object, mut delta) = (AnyObject::empty(key), Vec::new());
         for (number, (item, &quantity)) in (1..).zip(items) {
             let (mut change, author) = (Vec::new(), object.seen(Point::Merged).clone());
+            let edit = list::Edit::Add { item, quantity }.encode()[..].into();
             let submission = trellis_lattice::Submission {
-                edit: &list::Edit::Add { item, quantity }.encode(),
-                name: Default::default(),
-                only_seen: false,
-                token: &Seen::NONE,
+                request: &trellis_lattice::EditRequest { edit, number, ..Default::default() },
+                token: &Token::default(),
                 ahead: &Seen::NONE,
-                turn: 0,
-                covers_session: true,
-                named_edits: &Default::default(),
                 lacks_object: false,
-                origin: Origin(1),
+                unverified_before: 0,
             };
             object.prepare(&submission, &mut change).unwrap();
             object.apply(Dot { origin: Origin(1), number }, &author, &change).unwrap();
@@ -311,7 +307,7 @@ mod tests {
         operation: list::Operation,
     ) -> trellis_api::Decided {
         let (mut outcome, mut view, mut out) = (Vec::new(), Vec::new(), Vec::new());
-        object.step(1, &operation.encode(), &mut outcome).unwrap();
+        object.step(&operation.encode(), &mut outcome).unwrap();
         object.view(Point::Agreed, &mut view);
         let (id, unheard) = (RequestId([0xab; 16]), Seats::NONE.with(Seat(0)));
         let answer = Answer::Decided {
