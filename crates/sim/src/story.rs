@@ -9,13 +9,12 @@
 //!
 //! | Line | Meaning |
 //! |---|---|
-//! | `NAME@NODE add\|change\|set ITEM N`, `remove ITEM [seen]` | an edit by that session, which keeps its token; `seen` is `only_seen` |
+//! | `NAME@NODE add ITEM N`, and the other [`edits`] | an edit by that session, which keeps its token |
 //! | `NAME@NODE claim\|release ITEM [all\|session]`, `checkout ROUND` | an ordered operation |
-//! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id |
+//! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id, an edit with `only_seen` |
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
 //! | `NAME@NODE claim ITEM under NAME` | a claim under the id of that session's last claim |
 //! | `stamps rise` | each outcome that the story was told has a higher stamp than the one before |
-//! | an `add`, then `numbered N` | names it by that number of its session, and by no id |
 //! | a request without `->` | is sent, and the story goes on without its answer |
 //! | `NAME -> ANSWER`, `NAME -> waiting` | the answer to that request; none has come yet |
 //! | `-> ANSWER \| ANSWER` | either is right |
@@ -62,6 +61,7 @@
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
 //! all of `demands`. One that fails prints its events, and with `TRACE=messages` every message too (or `none`).
 
+mod edits;
 mod steering;
 
 use std::collections::BTreeMap;
@@ -71,6 +71,7 @@ use std::time::Duration;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{self as api};
+use trellis_check::batch;
 use trellis_map::Change;
 use trellis_mesh::{Lane, NodeId};
 use trellis_replica::{Seat, ShardId, Ticket};
@@ -136,6 +137,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     let mut teller = Teller {
         world: World::new(shape, Dice::new(seed), detail),
         sessions: BTreeMap::new(),
+        edits: BTreeMap::new(),
         unanswered: BTreeMap::new(),
         stamps: Vec::new(),
     };
@@ -160,8 +162,9 @@ struct Teller {
     world: World,
     /// Each session's token and last request.
     sessions: BTreeMap<String, (String, Option<Call>)>,
+    edits: BTreeMap<String, edits::Edits>,
     /// The last request of each session, if it was sent without `->`.
-    unanswered: BTreeMap<String, Ticket>,
+    unanswered: BTreeMap<String, (NodeId, Ticket)>,
     /// Of the outcomes, in the order in which they were told.
     stamps: Vec<String>,
 }
@@ -172,29 +175,44 @@ impl Teller {
             line.split_once("->").map_or((line, None), |(deed, it)| (deed, Some(it.trim())));
         let words: Vec<_> = deed.split_whitespace().collect();
         if let (&[name], Some(expected), false) = (&words[..], expected, deed.contains('@')) {
-            let ticket = *self.unanswered.get(name).ok_or_else(|| nonsense(line))?;
-            return self.hear(line, name, ticket, expected);
+            let sent = *self.unanswered.get(name).ok_or_else(|| nonsense(line))?;
+            return self.hear(line, name, sent, expected);
         }
         let Some((name, node)) = words[0].split_once('@') else { return self.befall(&words) };
         let (node, list) = node.split_once(':').unwrap_or((node, "0"));
         let (node, call) = (self.node(node)?, self.compose(name, number(list)?, &words[1..])?);
-        let ticket = self.world.call(node, &call);
+        let sent = (node, self.world.call(node, &call));
         self.sessions.entry(name.into()).or_default().1 = Some(call);
         let Some(expected) = expected else {
-            self.unanswered.insert(name.into(), ticket);
+            self.unanswered.insert(name.into(), sent);
             return self.world.run_for(ms(0));
         };
-        self.hear(line, name, ticket, expected)
+        self.hear(line, name, sent, expected)
     }
 
-    fn hear(&mut self, line: &str, name: &str, ticket: Ticket, expected: &str) -> Checked {
+    fn hear(&mut self, line: &str, name: &str, (node, ticket): (NodeId, Ticket), expected: &str) -> Checked {
         if expected == "waiting" && !self.world.clients.has_answer(ticket) {
             return Ok(());
         }
         let answer = self.world.await_answer(ticket)?;
         let answer = api_answer(&self.world.clients.keys[0], "", &answer).map_err(|_| nonsense(line))?;
-        if let Answer::Decided(decided) = &answer {
-            self.stamps.extend(decided.outcome.iter().map(|it| it.stamp.clone()));
+        let (edits, last) = (
+            self.edits.entry(name.into()).or_default(),
+            &mut self.sessions.entry(name.into()).or_default().1,
+        );
+        match (&answer, last.as_ref().and_then(batch::of_call)) {
+            (Answer::Decided(decided), _) => {
+                self.stamps.extend(decided.outcome.iter().map(|it| it.stamp.clone()))
+            }
+            (Answer::Shown(shown), _) => edits.on_list_shown(&shown.token),
+            (Answer::Edited(edited), Some(edit)) => edits.on_answer(edit, &edited.token),
+            (Answer::Error(error), Some(edit)) if error.code() == api::ErrorCode::StaleToken => {
+                if let Some(edit) = edits.refreshed(edit, &error.token) {
+                    let ticket = self.world.call(node, last.insert(batch::into_call(edit)));
+                    return self.hear(line, name, (node, ticket), expected);
+                }
+            }
+            _ => {}
         }
         let (mut said, token) = retell(answer);
         if line.split_whitespace().nth(1) == Some("again") {
@@ -225,43 +243,6 @@ impl Teller {
         let item = words.get(1).copied().unwrap_or_default().to_owned();
         let (shopper, sync, brief) = (name.to_owned(), sync.into(), false);
         Ok(match words {
-            ["add", _, amount] => Call::Add(api::AddRequest {
-                list,
-                id,
-                token,
-                item,
-                quantity: Some(number(amount)?),
-                ..Default::default()
-            }),
-            ["add", _, amount, "numbered", nth] => Call::Add(api::AddRequest {
-                list,
-                token,
-                item,
-                quantity: Some(number(amount)?),
-                writer: shopper,
-                number: number(nth)?,
-                ..Default::default()
-            }),
-            ["change", _, by] => Call::Change(api::ChangeRequest {
-                list,
-                id,
-                token,
-                item,
-                by: number(by)?,
-                ..Default::default()
-            }),
-            ["set", _, amount] => Call::Set(api::SetRequest {
-                list,
-                id,
-                token,
-                item,
-                quantity: number(amount)?,
-                ..Default::default()
-            }),
-            ["remove", _] | ["remove", _, "seen"] => {
-                let only_seen = words.len() > 2;
-                Call::Remove(api::RemoveRequest { list, id, token, item, only_seen, ..Default::default() })
-            }
             ["claim", _] => Call::Claim(api::ClaimRequest { list, id, token, item, shopper, sync, brief }),
             ["release", _] => {
                 Call::Release(api::ReleaseRequest { list, id, token, item, shopper, sync, brief })
@@ -283,8 +264,15 @@ impl Teller {
                 Call::Claim(api::ClaimRequest { list, id, token, item, shopper, sync, brief })
             }
             ["outcome", of] => Call::Outcome(api::OutcomeRequest { list, id: self.id_of_claim(of)?, token }),
-            ["again"] => last.ok_or_else(|| nonsense("again"))?,
-            _ => return Err(nonsense(&words.join(" "))),
+            ["again"] => {
+                let last = last.ok_or_else(|| nonsense("again"))?;
+                batch::of_call(&last)
+                    .map_or(last, |it| batch::into_call(api::BatchRequest { only_seen: true, ..it }))
+            }
+            _ => {
+                let edit = api::BatchRequest { list, id, token, ..Default::default() };
+                batch::into_call(self.edits.entry(name.into()).or_default().compose(name, edit, words)?)
+            }
         })
     }
 
@@ -558,6 +546,8 @@ fn retell(answer: Answer) -> (String, Option<String>) {
         Answer::Shown(shown) => {
             let list = shown.list.unwrap_or_default();
             let mut parts = items(&list.items);
+            parts.extend(list.fields.iter().map(|it| format!("{} is {}", it.name, it.text)));
+            parts.extend(list.item_fields.iter().map(|it| format!("{}.{} is {}", it.item, it.name, it.text)));
             parts.extend(list.claims.iter().map(|claim| format!("{} has {}", claim.shopper, claim.item)));
             parts.extend(parts.is_empty().then(|| "empty".into()));
             parts.extend(shown.unverified.then(|| "unverified".into()));

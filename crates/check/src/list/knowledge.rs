@@ -67,6 +67,8 @@ struct Walk<'a> {
     uses_left: Vec<u32>,
     /// What a step showed to the attempt that it answered at first hand.
     shown_first_hand: BTreeMap<usize, Knowledge>,
+    /// The edits that each `stale_token` added to its session, which had neither made nor read them.
+    unread: BTreeMap<usize, Vec<usize>>,
 }
 
 pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &mut Report) {
@@ -85,6 +87,7 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
         covered: vec![None; timeline.attempts.len()],
         uses_left: vec![0; timeline.attempts.len()],
         shown_first_hand: BTreeMap::new(),
+        unread: BTreeMap::new(),
     };
     visits.iter().flat_map(|(_, visit)| parents(visit)).for_each(|parent| walk.uses_left[parent] += 1);
     for (position, visit) in visits {
@@ -156,7 +159,7 @@ impl<'a> Walk<'a> {
     }
 
     /// Judges `stale_token` or `token_too_old`, and adds to `past` what a fresh token covers.
-    fn check_refusal(&self, index: usize, code: ErrorCode, past: &mut Knowledge, report: &mut Report) {
+    fn check_refusal(&mut self, index: usize, code: ErrorCode, past: &mut Knowledge, report: &mut Report) {
         let attempt = self.timeline.attempts[index];
         let refused = Refused { attempt, past, edits: &self.judge.edits, run: self.judge.run };
         let (is_justified, why_not) = match code {
@@ -167,12 +170,14 @@ impl<'a> Walk<'a> {
             let givers = self.timeline.links[index].parents.iter().map(|&at| self.timeline.attempts[at]);
             (format!("`{}`, but the token {why_not}", code.name()), givers.take(3).chain([attempt]))
         });
-        let held = refused.held();
-        past.arrived.extend(held);
+        let mut held = refused.held();
+        held.retain(|&edit| !past.arrived.put(edit));
+        self.unread.insert(index, held);
     }
 
     /// The answer to an edit with `answered` covers what those tokens do, but for the session's own edits that have
     /// yet to reach this replica, and what they took away. A new copy may also escape what had taken the old one.
+    /// Edits that the session has only from a `stale_token`, with no read since, go the way of its own.
     fn carry_over(&self, index: usize, past: &mut Knowledge) {
         let (resent, edits) = (self.timeline.attempts[index], &self.judge.edits);
         self.timeline.links[index]
@@ -181,7 +186,15 @@ impl<'a> Walk<'a> {
             .flat_map(|&at| &self.covered[at])
             .for_each(|it| past.join(it));
         let mut slots = FixedBitSet::with_capacity(edits.slots.len());
-        for own in self.timeline.ancestors(index).flat_map(|at| edits.of_attempt[at].clone()) {
+        let mut was_read = FixedBitSet::with_capacity(index);
+        let unread_or_own = self.timeline.ancestors(index).flat_map(|at| {
+            if was_read[at] || self.timeline.attempts[at].answer.list().is_some() {
+                was_read.extend(self.timeline.links[at].givers());
+            }
+            let unread = self.unread.get(&at).filter(|_| !was_read[at]);
+            edits.of_attempt[at].clone().chain(unread.into_iter().flatten().copied())
+        });
+        for own in unread_or_own {
             let edit = &edits.all[own];
             if !edits.of_attempt[index].contains(&own) && !edit.was_held_for(resent, self.judge.run) {
                 past.arrived.remove(own);

@@ -78,7 +78,8 @@ impl<'a> Causes<'a> {
 
     /// An edit gets `behind` for lack of one in its `after`, or for its age from a replica that has restarted.
     fn may_be_behind(&self, edit: &'a Attempt) -> bool {
-        let is_old = edit.is_named() && self.is_aged(edit, edit, self.run.edit_memory_us);
+        let is_old = edit.route.misled_by_clocks
+            || edit.is_named() && self.is_aged(edit, edit, self.run.edit_memory_us);
         is_old && !self.run.was_healthy_for(edit)
             || edit.after.iter().any(|id| !self.was_held_for(self.named(id), edit))
     }
@@ -91,9 +92,9 @@ impl<'a> Causes<'a> {
                 side.others.contains(&accepted.route.region)
                     && self.run.precedes(accepted.answered_us, side.until_us)
             };
-            !it.answer.is_refusal()
-                && !self.run.precedes(accepted.answered_us, it.sent_us)
-                && !(self.run.precedes(token_given_us, it.sent_us) && self.run.sides_of(it).any(is_across))
+            let is_cut_off =
+                self.run.precedes(token_given_us, it.sent_us) && self.run.sides_of(it).any(is_across);
+            !(it.answer.is_refusal() || self.run.precedes(accepted.answered_us, it.sent_us) || is_cut_off)
         };
         if self.under_id(accepted).iter().filter(|it| !it.answer.is_refusal()).count() > 1 {
             return;

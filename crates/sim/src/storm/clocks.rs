@@ -88,6 +88,12 @@ impl World {
         self.misled.covers(id) && self.unix_micros() / 1000 < expires_millis
     }
 
+    /// A restarted node that is cut off cannot tell a clock that is ahead from a long time spent down.
+    pub fn looks_old_at(&self, node: NodeId, edit: RequestId) -> bool {
+        let (clock, life) = (self.clock_of(node).system_micros, self.shape.limits().unverified_id_life());
+        clock > self.unix_micros() && edit.unix_millis() + (life.as_millis() as u64) < clock / 1000
+    }
+
     pub fn note_id_sent(&mut self, id: RequestId) {
         if self.now() < self.misled.until {
             self.misled.newest_id = self.misled.newest_id.max(Some(id.unix_millis()));

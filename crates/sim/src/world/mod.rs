@@ -154,6 +154,7 @@ impl World {
         let setup = Setup {
             edit_memory_us: Some(shape.edit_id_life.min(ms(60_000)).as_micros() as u64),
             outcome_memory_us: Some(shape.outcome_life.as_micros() as u64),
+            max_standing_edits: Some((2 * shape.limits().unsummed_edits).into()),
             zero_us: machine::FIRST_UNIX_MICROS,
             ..Setup::default()
         };

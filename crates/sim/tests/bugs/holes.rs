@@ -527,7 +527,7 @@ fn a_remove_in_a_hole_takes_all_that_its_replica_had_seen() {
         ruin south
         bob@south add milk 2   -> ok
         ann@west add milk 4    -> ok
-        cat@south remove milk  -> ok
+        cat@south remove milk plain -> ok
         heal
         wait 5000
         dan@west read          -> eggs 1, milk 4

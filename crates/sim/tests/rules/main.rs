@@ -7,6 +7,7 @@
 
 mod answering;
 mod collecting;
+mod editing;
 mod holding;
 mod leaving;
 mod recovery;
