@@ -224,7 +224,7 @@ impl Items {
         let (Submission { request, token, ahead, .. }, hash) = (terms.submission, Name::hash_of_item(item));
         let in_token = token.names().filter(|it| [hash, Name::ANY_ITEM].contains(&it.item)).map(|it| it.id);
         let in_after = request.after.iter().map(|id| EditId::from(*id));
-        let (mut names, mut clock) = (SmallVec::<[EditId; 8]>::new(), terms.clock);
+        let (mut names, mut clock) = (SmallVec::<[(bool, EditId); 8]>::new(), terms.clock);
         for (id, is_in_after) in in_token.map(|id| (id, false)).chain(in_after.map(|id| (id, true))) {
             let (mut places, mut is_covered) = (SmallVec::<[(u8, u64); 4]>::new(), false);
             for row in pile.rows_with(id) {
@@ -234,7 +234,8 @@ impl Items {
             // Whoever merges this change has all that this replica has. So a dot that is here needs no name.
             let may_yet_come = || (is_in_after || !ahead.is_empty()) && !self.has_row_with(id);
             if id != terms.id && !is_covered && (!places.is_empty() || may_yet_come()) {
-                names.push(id);
+                let is_placed = !places.is_empty() || token.names().any(|name| name.id == id);
+                names.push((is_placed, id));
             }
             places.sort_unstable();
             places.dedup_by_key(|(part, _)| *part);
@@ -242,14 +243,20 @@ impl Items {
         }
         names.sort_unstable();
         names.dedup();
+        let unplaced = u16::try_from(names.partition_point(|it| !it.0)).unwrap_or(u16::MAX);
         let binding = |own: Option<EditId>| {
             NewBinding::new(
                 terms.saw.iter(),
-                names.iter().copied().chain(own),
+                names.iter().map(|it| it.1).chain(own),
                 ahead.iter().filter(|it| it.is_edit()),
             )
         };
-        Bound { plain: binding(None), with_own: (terms.batch != 0).then(|| binding(Some(terms.id))), clock }
+        Bound {
+            plain: binding(None),
+            with_own: (terms.batch != 0).then(|| binding(Some(terms.id))),
+            clock,
+            unplaced,
+        }
     }
 
     /// For rows whose token lacks some of the object's edits.
@@ -290,8 +297,9 @@ struct Bound {
     plain: NewBinding,
     /// For a decrease that follows an increase in its own batch.
     with_own: Option<NewBinding>,
-    /// The highest place of all that.
+    /// The highest place of all that, as far as it is known here.
     clock: u64,
+    unplaced: u16,
 }
 
 /// The rows of one item. A part that a later one removes is left out, so no removal has to take from its own id.
@@ -319,6 +327,7 @@ fn place<'a>(
         if let Some(bound) = bound.filter(|_| part.takes()) {
             row.binding = bound.plain.get();
             if part.kind == Kind::Decrease {
+                row.unplaced = bound.unplaced;
                 row.place = bound.clock.max(own_increase.unwrap_or(0)).min(MAX_PLACE);
                 row.binding =
                     bound.with_own.as_ref().filter(|_| own_increase.is_some()).unwrap_or(&bound.plain).get();

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::binding::Binding;
-use super::count::{Context, Fate};
+use super::count::{Context, Fate, place_of};
 use super::forgotten::{Forgotten, Memory};
 use super::pile::Pile;
 use super::row::{Age, Kind, Row, Rows, unpack};
@@ -194,6 +194,14 @@ impl Pass<'_> {
         let (agreed, counted) = (&pile.cx.seen.agreed, pile.count(Point::Agreed));
         let mut rows: Vec<_> =
             pile.rows().filter(|row| agreed.has(row.dot)).map(|row| (row, counted.fate(&row))).collect();
+        // An old increase has all its copies, and may now be dropped or summed.
+        for (row, _) in rows.iter_mut().filter(|(row, _)| row.unplaced > 0) {
+            let old = row
+                .unplaced_names()
+                .filter(|id| pile.rows_with(*id).any(|it| is_old(&it, self.passed, self.cut)));
+            let named = old.flat_map(|id| pile.rows_with(id)).filter(|it| agreed.has(it.dot));
+            row.place = place_of(row, &Vec::from_iter(named));
+        }
         let is_over =
             |row: &Row| is_old(row, self.passed, self.cut) && self.awaited(row, agreed).next().is_none();
         let edit = |row: &Row| (row.id, row.part, row.batch, row.amount);

@@ -91,6 +91,14 @@ pub(super) fn judge(cx: Context, rows: &[Row], fates: &mut [Fate]) {
     }
 }
 
+/// Where a row goes in the replay. A decrease that was taken before an increase which it names did not know that one's
+/// place, and would take nothing from it if it stayed below. `named` has at least the rows that it names.
+pub(super) fn place_of(row: &Row, named: &[Row]) -> u64 {
+    let is_named = |it: &&Row| it.kind.is_increase() && row.unplaced_names().any(|id| id == it.id);
+    let lowest = |it: &Row| named.iter().filter(|copy| copy.is_copy_of(it)).map(|copy| copy.place).min();
+    named.iter().filter(is_named).filter_map(lowest).fold(row.place, u64::max)
+}
+
 /// The order of a replay. Amounts in one slot have one sign, so their order does not matter.
 #[inline]
 pub(super) fn slot(place: u64, amount: i64) -> u64 {

@@ -44,8 +44,12 @@ pub(super) fn read_change<'a>(
 }
 
 #[inline]
-fn check_row(item: &[u8], row: &Row) -> Result<(), Malformed> {
-    if item == OWN_FIELDS && !row.kind.has_field() { Err(Malformed) } else { row.check_as_edit() }
+pub(super) fn check_row(item: &[u8], row: &Row) -> Result<(), Malformed> {
+    if !row.dot.is_edit() || item == OWN_FIELDS && !row.kind.has_field() {
+        Err(Malformed)
+    } else {
+        row.check_as_edit()
+    }
 }
 
 /// None if it is empty.
@@ -190,7 +194,7 @@ impl Items {
 pub(super) fn check_items(items: Reader, span: &Points) -> Result<(), Malformed> {
     for_each_item(items, span, |item, rows| {
         check_item(item)?;
-        rows.check(|_, row| match row.dot.is_edit() && row.dot.number > 0 && span.merged.has(row.dot) {
+        rows.check(|_, row| match row.dot.number > 0 && span.merged.has(row.dot) {
             true => check_row(item, row),
             false => Err(Malformed),
         })

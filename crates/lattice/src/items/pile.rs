@@ -88,6 +88,11 @@ impl<'a> Pile<'a> {
             counted.rows.extend_from_slice(on_trial);
             counted.fates.resize(counted.rows.len(), Fate::Spent);
             count::judge(self.cx, &counted.rows, &mut counted.fates);
+            for at in 0..counted.rows.len() {
+                if counted.rows[at].unplaced > 0 {
+                    counted.rows[at].place = count::place_of(&counted.rows[at], &counted.rows);
+                }
+            }
         }
         counted
     }

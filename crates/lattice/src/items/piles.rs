@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::count::Context;
+use super::delta::check_row;
 use super::long::{Long, Tally};
 use super::pile::Pile;
 use super::row::{Packed, Row, Rows};
@@ -123,11 +124,10 @@ impl Piles {
             let rows = Rows { bytes, origins: cx.seen.origins() };
             rows.check(|packed, row| {
                 note(packed, row);
-                if row.dot.number > 0 && cx.seen.merged.has(row.dot) && row.part < u8::MAX {
-                    row.check()
-                } else {
-                    Err(Malformed)
+                if row.dot.number == 0 || !cx.seen.merged.has(row.dot) || row.part == u8::MAX {
+                    return Err(Malformed);
                 }
+                if cx.seen.agreed.has(row.dot) { row.check() } else { check_row(name, row) }
             })?;
             if summary.is_long != is_long(rows) || name == OWN_FIELDS && summary.quantity > 0 {
                 return Err(Malformed);

@@ -100,6 +100,8 @@ pub(super) struct Row<'a> {
     pub kind: Kind,
     /// What spent it may be forgotten. This never travels: every replica comes to it by itself.
     pub is_spent: bool,
+    /// How many of a decrease's first names are of edits whose places it did not know. See [`place_of`](super::count::place_of).
+    pub unplaced: u16,
     pub age: Age,
     /// Where it goes in the replay of its item. It is a logical number, which no wall clock affects.
     pub place: u64,
@@ -113,6 +115,7 @@ pub(super) struct Row<'a> {
 const AGE_SHIFT: u8 = 3;
 const IS_SPENT: u8 = 1 << 5;
 const HAS_PART: u8 = 1 << 6;
+const HAS_UNPLACED: u8 = 1 << 7;
 
 impl<'a> Row<'a> {
     /// Beyond every real dot, for a row that has yet to get one.
@@ -126,6 +129,7 @@ impl<'a> Row<'a> {
             batch: 0,
             kind,
             is_spent: false,
+            unplaced: 0,
             age: Age::Old,
             place: 0,
             amount,
@@ -143,6 +147,10 @@ impl<'a> Row<'a> {
             && (self.part, self.batch, self.kind, self.amount)
                 == (other.part, other.batch, other.kind, other.amount)
             && (self.field, self.text) == (other.field, other.text)
+    }
+
+    pub fn unplaced_names(&self) -> impl Iterator<Item = EditId> + use<'a> {
+        self.binding.names().take(self.unplaced.into())
     }
 
     /// A hash of all that its request asked for.
@@ -187,8 +195,13 @@ impl<'a> Row<'a> {
         };
         let has_part = self.part != 0 || self.batch != 0;
         let flags = (u8::from(self.is_spent) * IS_SPENT) | (u8::from(has_part) * HAS_PART);
-        out.put_byte(self.kind as u8 | age << AGE_SHIFT | flags);
+        out.put_byte(
+            self.kind as u8 | age << AGE_SHIFT | flags | (u8::from(self.unplaced > 0) * HAS_UNPLACED),
+        );
         out.put(&self.id.0.to_le_bytes());
+        if self.unplaced > 0 {
+            out.put(&self.unplaced.to_le_bytes());
+        }
         if has_part {
             out.put_byte(self.part);
             out.put(&self.batch.to_le_bytes());
@@ -211,6 +224,9 @@ impl<'a> Row<'a> {
         let head = reader.byte()?;
         let mut row = Self::new(dot, Kind::ALL[usize::from(head & 7)], 0);
         (row.id, row.is_spent) = (EditId(reader.fixed()?), head & IS_SPENT != 0);
+        if head & HAS_UNPLACED != 0 {
+            row.unplaced = u16::from_le_bytes(reader.array()?);
+        }
         if head & HAS_PART != 0 {
             (row.part, row.batch) = (reader.byte()?, u32::from_le_bytes(reader.array()?));
         }
@@ -241,7 +257,7 @@ impl<'a> Row<'a> {
             }
             Kind::Remove | Kind::Count | Kind::Seal => true,
         };
-        if !is_sound {
+        if !is_sound || self.unplaced > 0 && self.kind != Kind::Decrease {
             Err(Malformed)
         } else if self.binding.is_empty() {
             Ok(())

@@ -44,7 +44,7 @@ pub(super) struct Summed {
 /// Sums what is sealed, and seals more. The rows that it replaces are spent.
 pub(super) fn step(cx: Context, rows: &mut [(Row, Fate)], turn: u64, cut: &Cut, passed: &Seen) -> Summed {
     let mut summed = Summed::default();
-    let is_counter = rows.len() > 1 && rows.iter().all(|(row, _)| row.kind == Kind::Count);
+    let is_counter = rows.iter().all(|(row, _)| row.kind == Kind::Count);
     if is_counter {
         summed.total(rows, passed);
         return summed;

@@ -216,7 +216,9 @@ impl Token {
 
     fn add_name(&mut self, name: Name, role: Role) {
         match self.names.iter_mut().find(|(known, _)| known.id == name.id) {
-            Some((_, known)) => *known = role.max(*known),
+            // One role says that it is the session's, and the other that `saw` covers it.
+            Some((_, known)) if *known != role => *known = Role::Own,
+            Some(_) => {}
             None => self.names.push((name, role)),
         }
     }

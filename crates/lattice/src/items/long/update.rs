@@ -9,7 +9,7 @@ use super::tally::{
     ALL_GROUPS, FIRST_DOT, Group, INCREASES, OTHER_AMOUNTS, Removed, SEALS, Set, Standing, Step, Tally,
     after, after_origin, group_of_field, name_as_dot,
 };
-use crate::items::count::{Fate, slot, worth_of_set};
+use crate::items::count::{Fate, place_of, slot, worth_of_set};
 use crate::items::row::{Kind, Row};
 use crate::items::tree::{Entry, Only};
 use crate::{Dot, Origin};
@@ -82,6 +82,10 @@ impl<'t, 'a> Update<'t, 'a> {
 
     fn add(&mut self, row: &Row) {
         let duplicates = self.duplicates(row);
+        let is_watched = row.kind.is_increase() && self.tally.watching.len() > 0;
+        if is_watched {
+            self.wake(name_as_dot(row.id), row.id.0);
+        }
         if self.source.cx.is_spent_alone(row)
             || duplicates.iter().any(Option::is_none)
             || self.is_removed(row)
@@ -89,19 +93,17 @@ impl<'t, 'a> Update<'t, 'a> {
             return duplicates.into_iter().flatten().take(1).for_each(|copy| self.spend(copy));
         }
         let new = Standing { has_duplicate: !duplicates.is_empty(), ..Standing::of(row) };
-        let speaks = duplicates.iter().flatten().all(|it| (new.place, new.dot) < (it.place, it.dot));
+        let mut others = duplicates.iter().flatten().filter_map(|it| self.source.row(it.dot, it.part));
+        let speaks = others.all(|it| (row.place, row.dot) < (it.place, it.dot));
         for copy in duplicates.into_iter().flatten() {
             self.set_fate(
                 Standing { has_duplicate: true, ..copy },
                 if speaks { Fate::Duplicate } else { copy.fate },
             );
         }
-        if row.kind.is_increase() && self.tally.watching.len() > 0 {
-            self.wake(name_as_dot(row.id), row.id.0);
-            if self.tally.first_increase(row.dot.origin).is_none() {
-                self.wake(row.dot, u64::MAX);
-                self.wake(Dot { origin: row.dot.origin.original(), ..row.dot }, u64::MAX);
-            }
+        if is_watched && self.tally.first_increase(row.dot.origin).is_none() {
+            self.wake(row.dot, u64::MAX);
+            self.wake(Dot { origin: row.dot.origin.original(), ..row.dot }, u64::MAX);
         }
         if speaks { self.let_speak(new) } else { self.set_fate(new, Fate::Duplicate) }
     }
@@ -291,10 +293,18 @@ impl<'t, 'a> Update<'t, 'a> {
     fn judge_decrease(&mut self, dot: Dot, part: u8) {
         let entry =
             self.tally.standing.get((OTHER_AMOUNTS, dot, part)).filter(|it| it.fate != Fate::Duplicate);
-        let Some((entry, Row { binding, .. })) = entry.and_then(|it| Some((it, self.source.row(dot, part)?)))
-        else {
+        let Some((mut entry, row)) = entry.and_then(|it| Some((it, self.source.row(dot, part)?))) else {
             return;
         };
+        let binding = row.binding;
+        if row.unplaced > 0 {
+            let named =
+                Vec::from_iter(row.unplaced_names().flat_map(|id| self.tally.rows_with(self.source, id)));
+            row.unplaced_names()
+                .for_each(|id| self.tally.watching.insert(Only((name_as_dot(id), dot, part))));
+            self.set_fate(entry, Fate::Duplicate);
+            entry = Standing { place: place_of(&row, &named), fate: Fate::Duplicate, ..entry };
+        }
         // The origin of which it covers the most is likely to be the last that removals leave bare.
         let by_dot = self.tally.first_increases().filter_map(|first| {
             let number = self.source.cx.reach(binding, first.origin);

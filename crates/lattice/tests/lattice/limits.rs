@@ -1,0 +1,200 @@
+//! How large lists, deltas and tokens get.
+
+use std::collections::BTreeMap;
+
+use rand::prelude::*;
+use trellis_lattice::list::{self, Edit, Operation};
+use trellis_lattice::{Garbage, Object, Origin, Point, Rejected, Token};
+
+use crate::replica::{Entry, Replica, sealed, written};
+
+/// Twenty bytes, in no particular order.
+fn name(number: usize) -> String {
+    format!("{:016x} jar", (number as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+fn add(item: &str) -> Edit<'_> {
+    Edit::Add { item, quantity: 1 }
+}
+
+fn list_of(items: usize) -> Replica {
+    let mut list = Replica::list(1);
+    (0..items).for_each(|nth| _ = list.plain(add(&name(nth))));
+    list
+}
+
+#[test]
+fn a_list_at_rest_takes_about_twice_its_names() {
+    for items in [1, 12, 25, 500] {
+        let mut list = list_of(items);
+        list.collect(256);
+        assert!(list.bytes().len() <= 40 * items + 45, "{} bytes for {items}", list.bytes().len());
+    }
+}
+
+#[test]
+fn removed_items_leave_nothing_behind_and_no_claim_carries_them_meanwhile() {
+    let mut list = list_of(5000);
+    (0..5000).for_each(|nth| _ = list.plain(Edit::Remove { item: &name(nth) }));
+    list.take(&Entry { delta: list.delta(), ..Entry::default() });
+    list.plain(add("milk"));
+    assert!(list.delta().len() < 64 && list.object.garbage() == Garbage::Much);
+    list.collect(256);
+    assert!(
+        list.bytes().len() < 100 && list.object.heap_bytes() < 1000 && list.object.garbage() == Garbage::None
+    );
+}
+
+#[test]
+fn a_full_list_takes_no_new_item_but_still_merges() {
+    let (mut list, mut other) = (list_of(list::MAX_ITEMS), Replica::list(2));
+    assert_eq!(list.try_plain(&add("milk").encode()).err(), Some(Rejected::TooLarge));
+    list.plain(add(&name(7)));
+    list.apply(&other.plain(add("milk")));
+    list.reload();
+    assert_eq!(list.shown().items.len(), list::MAX_ITEMS + 1);
+    [0, 1].map(|nth| list.plain(Edit::Remove { item: &name(nth) }));
+    list.plain(add("eggs"));
+}
+
+#[test]
+fn fields_and_claims_are_bounded_in_bytes_and_removing_makes_room() {
+    let (mut list, text) = (Replica::list(1), "x".repeat(list::MAX_TEXT));
+    let put = |list: &mut Replica, nth| {
+        list.try_plain(&Edit::Put { item: Some(&name(nth)), field: "note", text: &text }.encode()).is_ok()
+    };
+    let taken = (0..).take_while(|nth| put(&mut list, *nth)).count();
+    assert!((3900..=list::MAX_ITEM_BYTES / list::MAX_TEXT).contains(&taken), "{taken}");
+    list.plain(Edit::Remove { item: &name(0) });
+    assert!(put(&mut list, taken));
+
+    let (mut list, shopper) = (list_of(20_000), &text[..list::MAX_NAME]);
+    list.collect(256);
+    let claims = (0..).map(|nth| Operation::Claim { item: &name(nth), shopper }.encode());
+    let won =
+        claims.take_while(|it| list.object.has_room_for(it) && list.object.step(it, &mut Vec::new()).is_ok());
+    assert!((14_000..=list::MAX_CLAIM_BYTES / 276).contains(&won.count()));
+    assert!(list.object.has_room_for(&Operation::Release { item: &name(0), shopper }.encode()));
+}
+
+#[test]
+fn a_large_list_grows_and_shrinks_like_a_plain_map() {
+    let (r, mut list, mut map) = (&mut SmallRng::seed_from_u64(1), Replica::list(1), BTreeMap::new());
+    for step in 0..60_000 {
+        let item = name(r.random_range(0..8000));
+        if r.random_ratio(if step < 30_000 { 9 } else { 1 }, 10) {
+            list.plain(add(&item));
+            *map.entry(item).or_default() += 1;
+        } else {
+            list.plain(Edit::Remove { item: &item });
+            map.remove(&item);
+        }
+        if step % 5000 == 4999 {
+            if step % 2 == 0 {
+                list.reload()
+            } else {
+                _ = list.collect(256)
+            }
+            assert_eq!(list.shown().items, map);
+        }
+    }
+}
+
+#[test]
+fn an_item_that_five_replicas_keep_changing_is_summed_without_a_change_in_its_quantity() {
+    let (r, mut replicas) = (&mut SmallRng::seed_from_u64(1), [1, 2, 3, 4, 5].map(Replica::list));
+    let mut never_collected = Replica::list(9);
+    for _ in 0..100 {
+        let edits = (0..100).map(|_| (r.random_range(0..5), r.random_range(-3..=3)));
+        let sent: Vec<_> =
+            edits.map(|(at, by)| replicas[at].plain(Edit::Change { item: "milk", by })).collect();
+        for replica in replicas.iter_mut().chain([&mut never_collected]) {
+            sent.iter().for_each(|sent| replica.apply(sent));
+        }
+        let entry = replicas[0].collect(256);
+        replicas[1..].iter_mut().for_each(|replica| _ = replica.take(&entry));
+        assert!(replicas.iter().all(|it| it.view(Point::Merged) == never_collected.view(Point::Merged)));
+        assert!(replicas[0].bytes().len() < 30_000, "{} bytes", replicas[0].bytes().len());
+    }
+}
+
+#[test]
+fn a_set_that_waits_for_a_lost_edit_keeps_neither_sums_nor_checkouts_from_going() {
+    let [mut list, mut lost] = [1, 2].map(Replica::list);
+    let lost_add = lost.plain(add("milk"));
+    list.submit(
+        &sealed(1, &[Edit::Set { item: "milk", quantity: 3 }]),
+        &lost.read(Token::default()).unwrap(),
+    )
+    .unwrap();
+    for round in 0..50 {
+        (0..200).for_each(|_| _ = list.plain(add("milk")));
+        (0..2).for_each(|_| _ = list.collect(16));
+        assert!(list.bytes().len() < 800, "{} bytes", list.bytes().len());
+        let operation = Some(Operation::Checkout { shopper: "ann", round }.encode());
+        list.take(&Entry { operation, ..Entry::default() });
+    }
+    list.collect(16);
+    list.apply(&lost_add);
+    assert!(list.bytes().len() < 150 && list.shown().items.is_empty());
+}
+
+#[test]
+fn a_token_is_too_old_only_for_an_item_with_over_512_edits_of_which_it_lacks_256() {
+    for (before, since, is_taken) in [(1, 511, true), (1000, 256, true), (1000, 257, false)] {
+        let mut list = Replica::list(1);
+        (0..before).for_each(|_| _ = list.plain(add("milk")));
+        let token = list.read(Token::default()).unwrap();
+        (0..since).for_each(|_| _ = list.plain(add("milk")));
+        (0..2).for_each(|_| _ = list.collect(256));
+        let refusal = list.submit(&sealed(9, &[Edit::Remove { item: "milk" }]), &token).err();
+        assert_eq!(refusal, (!is_taken).then_some(Rejected::TokenTooOld));
+        assert_eq!(list.shown().quantity("milk"), if is_taken { since } else { before + since });
+    }
+}
+
+#[test]
+fn two_hundred_incarnations_leave_a_list_under_twice_its_size() {
+    let mut list = list_of(12);
+    list.collect(256);
+    let at_first = list.bytes().len();
+    for nth in 0..200 {
+        list.origin = Origin(100 + nth as u64);
+        list.plain(Edit::Set { item: &name(nth % 12), quantity: 2 });
+        list.collect(256);
+        list.take(&Entry { retired: Some(list.frontier().seen), ..Entry::default() });
+    }
+    assert!(list.bytes().len() < 2 * at_first, "{} bytes after {at_first}", list.bytes().len());
+    assert_eq!(list.frontier().seen.iter().len(), 1);
+}
+
+/// A node adds 16 bytes, and writes four characters for three.
+fn characters(token: &Token) -> usize {
+    (written(|out| token.write(out)).len() + 16).div_ceil(3) * 4
+}
+
+#[test]
+fn a_token_stays_short_after_any_run_of_calls() {
+    for (others, most) in [(0, 300), (20, 1000)] {
+        let (r, mut replicas) = (&mut SmallRng::seed_from_u64(1), [1, 2, 3, 4, 5].map(Replica::list));
+        let (mut token, mut sent) = (Token::default(), Vec::new());
+        for serial in 1..300 {
+            let mut edits =
+                (0..).map(|_| (r.random_range(0..5), name(r.random_range(0..30)), r.random_ratio(1, 9)));
+            sent.extend(edits.by_ref().take(others).map(|(at, item, _)| replicas[at].plain(add(&item))));
+            let (at, item, reads) = edits.next().unwrap();
+            let (replica, request) = (&mut replicas[at.min(others)], sealed(serial, &[add(&item)]));
+            sent.iter().for_each(|sent| replica.apply(sent));
+            if others == 0 {
+                replica.everywhere = replica.have.clone();
+            }
+            let (accepted, own) = replica.submit(&request, &token).unwrap();
+            sent.extend(own);
+            token.join(&replica.token_of_edit(token.clone(), &request, accepted));
+            if reads {
+                token.join(&replica.read(token.clone()).unwrap());
+            }
+            assert!(characters(&token) < most, "{} characters", characters(&token));
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! The objects, seen only through the `Object` trait.
+
+mod hostile;
+mod limits;
+mod oracle;
+mod replica;
+mod search;
+mod shapes;
+mod stories;
+mod verdicts;
+mod world;

@@ -1,0 +1,179 @@
+//! What an object must show. It has every copy that was ever made, forgets nothing, and shares no logic with the crate.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use trellis_lattice::{Dot, EditId, Frontier, Seen, Token};
+
+use crate::replica::Shown;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Op {
+    Change(i64),
+    Set(i64),
+    Remove,
+    Put(&'static str, &'static str),
+    Unset(&'static str),
+    /// A counter's.
+    Count(i64),
+}
+
+impl Op {
+    pub fn field(self) -> &'static str {
+        if let Self::Put(field, _) | Self::Unset(field) = self { field } else { "" }
+    }
+
+    pub fn is_increase(self) -> bool {
+        matches!(self, Self::Change(1..) | Self::Set(_))
+    }
+
+    pub fn takes(self) -> bool {
+        !matches!(self, Self::Change(0..) | Self::Count(_))
+    }
+
+    pub fn removes(self, other: Self) -> bool {
+        match self {
+            Self::Remove => true,
+            Self::Set(_) | Self::Put(..) | Self::Unset(_) => self.field() == other.field(),
+            Self::Change(_) | Self::Count(_) => false,
+        }
+    }
+}
+
+/// The list's own fields have the empty item.
+pub type Part = (&'static str, Op);
+
+/// What a token says that its session has seen.
+#[derive(Deserialize)]
+pub struct Sight {
+    _frontier: Frontier,
+    pub saw: Seen,
+    pub clock: u64,
+    names: Vec<(EditId, u16, u16, u8)>,
+    _others: (Seen, bool),
+    /// The second is the clock above which the answered edit was placed.
+    pub answer: Option<(u16, u64, bool)>,
+}
+
+impl Sight {
+    pub fn of(token: &Token) -> Self {
+        postcard::from_bytes(&postcard::to_extend(token, Vec::new()).unwrap()).unwrap()
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = EditId> {
+        self.names.iter().map(|it| it.0)
+    }
+}
+
+/// One accepted copy of a request.
+#[derive(Clone, Debug)]
+pub struct Copy {
+    pub id: EditId,
+    pub dot: Dot,
+    pub parts: Vec<Part>,
+    pub saw: Seen,
+    pub names: Vec<EditId>,
+    /// Those in its `after` that neither its token nor its replica had.
+    pub lacked: Vec<EditId>,
+    /// Of each part.
+    pub places: Vec<u64>,
+}
+
+pub struct Edit<'a> {
+    /// The one that counts comes first.
+    pub copies: Vec<&'a Copy>,
+    part: usize,
+    pub item: &'static str,
+    pub op: Op,
+}
+
+impl Edit<'_> {
+    pub fn id(&self) -> EditId {
+        self.copies[0].id
+    }
+}
+
+pub struct Oracle<'a> {
+    pub copies: Vec<&'a Copy>,
+    /// What was agreed at the last checkout.
+    pub bought: &'a Seen,
+    /// What each number of retirements stands for, as far as the replica has taken them.
+    pub retired: &'a [Seen],
+}
+
+impl<'a> Oracle<'a> {
+    fn covers(&self, by: &Copy, part: usize, edit: &Edit) -> bool {
+        let retired = &self.retired[(by.saw.retirements() as usize).min(self.retired.len() - 1)];
+        if by.id == edit.id() {
+            return edit.part < part;
+        }
+        by.names.contains(&edit.id())
+            || edit.copies.iter().any(|it| by.saw.has(it.dot) || retired.has(it.dot))
+    }
+
+    /// A decrease that came before an edit in its `after` goes after the increases that it names.
+    fn place(&self, edit: &Edit) -> u64 {
+        let (first, mut lowest) = (edit.copies[0], BTreeMap::new());
+        let floats = matches!(edit.op, Op::Change(..0));
+        for copy in self.copies.iter().filter(|it| floats && first.lacked.contains(&it.id)) {
+            for (part, _) in
+                copy.parts.iter().enumerate().filter(|(_, it)| it.0 == edit.item && it.1.is_increase())
+            {
+                let place = lowest.entry((copy.id, part)).or_insert(u64::MAX);
+                *place = copy.places[part].min(*place);
+            }
+        }
+        lowest.into_values().fold(first.places[edit.part], u64::max)
+    }
+
+    pub fn standing(&self) -> Vec<Edit<'a>> {
+        let mut edits = BTreeMap::new();
+        for &copy in &self.copies {
+            for (part, &(item, op)) in copy.parts.iter().enumerate() {
+                edits
+                    .entry((copy.id, part))
+                    .or_insert(Edit { copies: vec![], part, item, op })
+                    .copies
+                    .push(copy);
+            }
+        }
+        let mut edits: Vec<_> = edits.into_values().collect();
+        edits.iter_mut().for_each(|edit| edit.copies.sort_by_key(|it| (it.places[edit.part], it.dot)));
+        let is_spent = |edit: &Edit| {
+            let takes = |by: &Edit| {
+                by.item == edit.item
+                    && by.op.removes(edit.op)
+                    && by.copies.iter().any(|copy| self.covers(copy, by.part, edit))
+            };
+            matches!(edit.op, Op::Remove | Op::Unset(_))
+                || !edit.item.is_empty() && edit.copies.iter().any(|it| self.bought.has(it.dot))
+                || edits.iter().any(takes)
+        };
+        let spent: Vec<_> = edits.iter().map(is_spent).collect();
+        edits.into_iter().zip(spent).filter(|it| !it.1).map(|it| it.0).collect()
+    }
+
+    pub fn shown(&self) -> Shown {
+        let (mut standing, mut shown, mut largest_sets) =
+            (self.standing(), Shown::default(), BTreeMap::new());
+        standing.sort_by_key(|edit| (self.place(edit), !edit.op.is_increase(), edit.id()));
+        for edit in &standing {
+            let backs = |it: &Edit| {
+                it.item == edit.item && it.op.is_increase() && self.covers(edit.copies[0], edit.part, it)
+            };
+            let quantity = shown.items.entry(edit.item.into()).or_default();
+            let largest_set = largest_sets.entry(edit.item).or_insert(0);
+            match edit.op {
+                Op::Change(by) if by > 0 || standing.iter().any(backs) => *quantity = (*quantity + by).max(0),
+                Op::Set(to) if to > *largest_set => *quantity += to - std::mem::replace(largest_set, to),
+                Op::Count(by) => *quantity += by,
+                Op::Put(field, text) => {
+                    _ = shown.fields.insert((edit.item.into(), field.into()), text.into())
+                }
+                _ => {}
+            }
+        }
+        shown.items.retain(|_, quantity| *quantity != 0);
+        shown
+    }
+}

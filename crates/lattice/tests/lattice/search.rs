@@ -1,0 +1,206 @@
+//! Random histories, and all the small ones. `HISTORIES=1000000` tries more.
+
+use std::sync::Mutex;
+
+use rand::prelude::*;
+use trellis_lattice::{counter, list};
+
+use crate::oracle::{Op, Part};
+use crate::world::{Manner, Met, Step, Verdict, Way, World};
+
+struct Mix {
+    kind: char,
+    items: &'static [&'static str],
+    removals: u32,
+    has_fields: bool,
+}
+
+impl Mix {
+    fn part(&self, r: &mut SmallRng) -> Part {
+        let (amount, item) = (r.random_range(1..=5), *self.items.choose(r).unwrap());
+        let (field, text) =
+            (*["note", "aisle"].choose(r).unwrap(), *["a", "b", "c", "d", ""].choose(r).unwrap());
+        let owner = *[item, item, ""].choose(r).unwrap();
+        match r.random_range(0..70 + self.removals) {
+            _ if self.kind == counter::KIND => ("milk", Op::Count(r.random_range(-5..=5))),
+            _ if self.has_fields && r.random_ratio(1, 4) => (owner, Op::Put(field, text)),
+            _ if self.has_fields && r.random_ratio(1, 8) => (owner, Op::Unset(field)),
+            0..40 => (item, Op::Change(amount)),
+            40..70 => (item, Op::Change(-amount)),
+            _ => (item, *[Op::Set(amount), Op::Remove].choose(r).unwrap()),
+        }
+    }
+}
+
+/// Each seed draws its own mix, so some histories are mostly cut, some mostly repeats, and half have bad disks.
+pub fn history(seed: u64) -> (World, Vec<Step>) {
+    let r = &mut SmallRng::seed_from_u64(seed);
+    let (replicas, sessions, is_long) =
+        (*[3, 3, 3, 5].choose(r).unwrap(), r.random_range(1..5), r.random_ratio(1, 25));
+    let mix = Mix {
+        kind: if r.random_ratio(1, 10) { counter::KIND } else { list::KIND },
+        items: if is_long || r.random() { &["milk"] } else { &["milk", "eggs"] },
+        removals: *[2, 10, 30].choose(r).unwrap(),
+        has_fields: r.random_ratio(1, 3),
+    };
+    let world = World::new(mix.kind, replicas, sessions, *[0, 1, 2, 20, 256, 256].choose(r).unwrap());
+    let (disks, restarts, batches) = (seed as u32 % 2, r.random_range(0..2), r.random_ratio(1, 3));
+    let edits = if is_long { 60 } else { 12 };
+    let weights = [edits, 8, 6, 8, 3, 3, 1, 5, 3, disks, disks, disks, restarts, 1, 4];
+    let weights: Vec<_> = weights.iter().map(|most| most * r.random_range(1..5)).enumerate().collect();
+    let (mut steps, mut made) = (vec![], 0);
+    for _ in 0..if is_long { 200 } else { r.random_range(10..60) } {
+        let (at, session) = (r.random_range(0..replicas), r.random_range(0..sessions));
+        steps.push(match weights.choose_weighted(r, |it| it.1).unwrap().0 {
+            1 if made > 0 => {
+                let back = if r.random() { made.min(2) } else { made };
+                let request = made - 1 - r.random_range(0..back);
+                Step::Copy { request, at, heard: r.random(), newer_token: r.random_ratio(1, 4) }
+            }
+            0 | 1 => {
+                use Manner::*;
+                let manner =
+                    *[Plain, Plain, Prompt, Prompt, Sealed, Sealed, Queued, Numbered].choose(r).unwrap();
+                // Some devices' clocks are far ahead or far behind.
+                let is_skewed = manner != Plain && r.random_ratio(1, 8);
+                let millis = if is_skewed { r.random_range(1..200) } else { 50 + 2 * made as u64 };
+                let count =
+                    if batches && mix.kind == list::KIND && r.random() { r.random_range(2..5) } else { 1 };
+                let parts = (0..count).map(|_| mix.part(r)).collect();
+                let at = (manner == Plain || r.random_ratio(7, 8)).then_some(at);
+                made += 1;
+                Step::Edit { session, parts, millis, manner, at, heard: r.random_ratio(3, 4) }
+            }
+            2 => Step::Read { session, at },
+            3 => {
+                let ways =
+                    [Way::Changes(1), Way::Changes(2), Way::Changes(usize::MAX), Way::Fetch, Way::Whole];
+                Step::Pass { from: r.random_range(0..replicas), to: at, way: *ways.choose(r).unwrap() }
+            }
+            4 => Step::Learn { at },
+            5 => Step::Report { at },
+            6 => Step::Agree { at, checkout: r.random() },
+            7 => Step::Collect { at },
+            8 => Step::Heal,
+            9 => Step::Snapshot { at },
+            10 => Step::Swap { at, empty: r.random_ratio(1, 3) },
+            11 => Step::Return { to: at },
+            12 => Step::Restart { at },
+            13 => Step::Resend { session, at },
+            _ => Step::Age(48 + 2 * made as u64),
+        });
+    }
+    (world, steps)
+}
+
+fn run(world: &World, steps: &[Step]) -> Result<Met, String> {
+    let mut world = world.clone();
+    steps.iter().try_for_each(|step| world.step(step))?;
+    world.finish().map(|()| world.met)
+}
+
+/// Drops steps for as long as the history still fails.
+fn shrink(world: &World, mut steps: Vec<Step>) -> Vec<Step> {
+    let without = |steps: &[Step], at: usize| {
+        let is_edit = |step: &&Step| matches!(step, Step::Edit { .. });
+        let gone = if is_edit(&&steps[at]) { steps[..at].iter().filter(is_edit).count() } else { usize::MAX };
+        let mut rest = [&steps[..at], &steps[at + 1..]].concat();
+        for step in &mut rest {
+            if let Step::Copy { request, .. } = step {
+                *request -= usize::from(*request > gone);
+            }
+        }
+        rest
+    };
+    for _ in 0..4 {
+        for at in (0..steps.len()).rev() {
+            steps = Some(without(&steps, at)).filter(|it| run(world, it).is_err()).unwrap_or(steps);
+        }
+    }
+    steps
+}
+
+#[test]
+fn random_histories_show_what_the_oracle_says() {
+    const THREADS: u64 = 4;
+    let histories = std::env::var("HISTORIES").map_or(20_000, |it| it.parse().unwrap());
+    let (met, failures) = (Mutex::new(Met::new()), Mutex::new(Vec::new()));
+    let try_seed = |seed| {
+        let (world, steps) = history(seed);
+        match run(&world, &steps) {
+            Ok(new) => new
+                .into_iter()
+                .for_each(|(case, times)| *met.lock().unwrap().entry(case).or_default() += times),
+            Err(_) => {
+                let steps = shrink(&world, steps);
+                let (told, why) =
+                    (steps.iter().map(|step| format!("{step:?}")), run(&world, &steps).unwrap_err());
+                let head = format!("seed {seed}, {} unsummed: {why}", world.unsummed);
+                failures.lock().unwrap().push(Vec::from_iter([head].into_iter().chain(told)));
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for first in 0..THREADS {
+            let seeds = (first..histories).step_by(THREADS as usize);
+            scope.spawn(|| seeds.take_while(|_| failures.lock().unwrap().len() < 8).for_each(try_seed));
+        }
+    });
+    let (met, mut failures) = (met.into_inner().unwrap(), failures.into_inner().unwrap());
+    failures.sort_by_key(Vec::len);
+    assert!(failures.is_empty(), "\n{}", failures.concat().join("\n"));
+    assert!(met.len() == 12 && met.values().all(|times| *times > 200), "too tame: {met:#?}");
+}
+
+/// Three replicas and one item. Replicas that no step has named yet are alike, so only the first of them is tried.
+/// `left` has how many more edits, copies, reads, passes, checkouts, collections, empty disks and restarts may come.
+fn explore(world: &World, left: [u8; 8], named: usize) -> Verdict {
+    let count = world.requests();
+    for at in 0..3.min(named + 1) {
+        let mut moves = vec![(2, vec![Step::Read { session: 0, at }])];
+        for op in [Op::Change(2), Op::Change(-3), Op::Set(count as i64 + 4), Op::Remove] {
+            for (session, manner) in [(0, Manner::Sealed), (1, Manner::Plain)] {
+                let (parts, millis, heard) = (vec![("milk", op)], count as u64 + 1, session == 0);
+                moves.push((0, vec![Step::Edit { session, parts, millis, manner, at: Some(at), heard }]));
+            }
+        }
+        moves.extend(
+            (0..count).map(|request| (1, vec![Step::Copy { request, at, heard: false, newer_token: false }])),
+        );
+        let sources = (0..named).filter(|from| *from != at);
+        moves.extend(sources.map(|from| (3, vec![Step::Pass { from, to: at, way: Way::Fetch }])));
+        moves.extend([
+            (4, vec![Step::Agree { at, checkout: true }]),
+            // Only one replica learns of the collection, so that later edits race with it.
+            (5, vec![Step::Age(count as u64 + 1), Step::Heal, Step::Collect { at }]),
+            (6, vec![Step::Swap { at, empty: true }]),
+            (7, vec![Step::Restart { at }]),
+        ]);
+        for (kind, steps) in moves.into_iter().filter(|it| left[it.0] > 0 && (count > 0 || it.0 == 0)) {
+            let (mut next, mut left) = (world.clone(), left);
+            left[kind] -= 1;
+            let verdict = steps.iter().try_for_each(|step| next.step(step));
+            verdict
+                .and_then(|()| explore(&next, left, named.max(at + 1)))
+                .map_err(|why| format!("{steps:?}\n{why}"))?;
+        }
+    }
+    if left == [0; 8] { world.clone().finish() } else { Ok(()) }
+}
+
+#[test]
+fn so_do_all_small_histories() {
+    let scopes = [
+        [3, 1, 0, 0, 0, 0, 0, 0],
+        [3, 0, 0, 0, 0, 1, 0, 0],
+        [2, 1, 1, 1, 0, 0, 0, 0],
+        [2, 1, 0, 0, 1, 1, 0, 0],
+        [2, 1, 0, 0, 0, 1, 1, 0],
+        [2, 0, 0, 0, 0, 2, 0, 1],
+    ];
+    let world = || World::new(list::KIND, 3, 2, 0);
+    std::thread::scope(|threads| {
+        _ = scopes
+            .map(|it| threads.spawn(move || explore(&world(), it, 0).unwrap_or_else(|why| panic!("{why}"))));
+    });
+}

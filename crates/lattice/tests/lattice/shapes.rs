@@ -1,0 +1,217 @@
+//! Batches, fields, ids and the other types of object.
+
+use trellis_lattice::list::{self, Edit, Operation};
+use trellis_lattice::{
+    Cut, EditRequest, MAX_AMOUNT, Object, Point, Rejected, Seen, Token, Writer, changes_of_delta, counter,
+    register, shadow_of_change,
+};
+
+use crate::replica::{Entry, Replica, Sent, sealed};
+
+fn add(item: &str, quantity: i64) -> Edit<'_> {
+    Edit::Add { item, quantity }
+}
+
+fn note(text: &str) -> Edit<'_> {
+    Edit::Put { item: Some("milk"), field: "note", text }
+}
+
+fn order(replica: &mut Replica, operation: Vec<u8>) -> Vec<u8> {
+    replica.take(&Entry { delta: replica.delta(), operation: Some(operation), ..Entry::default() })
+}
+
+fn send(replica: &mut Replica, request: &EditRequest) -> Result<Option<Sent>, Rejected> {
+    replica.submit(request, &Token::default()).map(|(_, sent)| sent)
+}
+
+#[test]
+fn a_batch_that_is_sent_twice_runs_once_and_in_order() {
+    let (remove, decrease) = (Edit::Remove { item: "milk" }, Edit::Change { item: "milk", by: -1 });
+    let batch = sealed(1, &[add("milk", 9), remove, add("milk", 5), decrease, add("eggs", 2)]);
+    let mut replicas = [1, 2].map(Replica::list);
+    let sent = replicas.each_mut().map(|it| send(it, &batch).unwrap().unwrap());
+    replicas[0].apply(&sent[1]);
+    assert_eq!(["milk", "eggs"].map(|item| replicas[0].shown().quantity(item)), [4, 2]);
+}
+
+#[test]
+fn a_set_leaves_an_items_fields_and_a_checkout_the_lists_own() {
+    let mut list = Replica::list(1);
+    let texts =
+        |list: &Replica| [("milk", "note"), ("", "title")].map(|it| list.shown().text(it.0, it.1).is_some());
+    for edit in [
+        note("oat"),
+        Edit::Put { item: None, field: "title", text: "Home" },
+        Edit::Set { item: "milk", quantity: 3 },
+    ] {
+        list.plain(edit);
+    }
+    assert_eq!(texts(&list), [true, true]);
+    let mut removed = list.clone();
+    removed.plain(Edit::Remove { item: "milk" });
+    assert_eq!(texts(&removed), [false, true]);
+    let outcome = order(&mut list, Operation::Checkout { shopper: "ann", round: 0 }.encode());
+    let receipt = list::Outcome::decode(&outcome).unwrap().receipt.unwrap();
+    assert_eq!(Vec::from_iter(receipt.fields()), [(None, "title", "Home"), (Some("milk"), "note", "oat")]);
+    assert_eq!(texts(&list), [false, true]);
+}
+
+#[test]
+fn an_unset_leaves_the_put_that_it_did_not_see() {
+    let [mut west, mut east] = [1, 2].map(Replica::list);
+    west.plain(note("oat"));
+    east.plain(note("soy"));
+    east.plain(Edit::Unset { item: Some("milk"), field: "note" });
+    west.merge(&east);
+    assert_eq!(west.shown().text("milk", "note"), Some("oat"));
+}
+
+#[test]
+fn edits_out_of_bounds_are_rejected_with_their_whole_batch() {
+    let (name, text) = ("x".repeat(list::MAX_NAME + 1), "x".repeat(list::MAX_TEXT + 1));
+    let (set, change) =
+        (Edit::Set { item: "milk", quantity: 0 }, Edit::Change { item: "milk", by: -MAX_AMOUNT - 1 });
+    let unnamed = Edit::Unset { item: None, field: "" };
+    let bad = [
+        add("milk", 0),
+        add("milk", MAX_AMOUNT + 1),
+        add("", 1),
+        add(&name, 1),
+        note(&text),
+        set,
+        change,
+        unnamed,
+    ];
+    let batches = bad.map(|edit| vec![add("eggs", 1), edit]);
+    for batch in batches.into_iter().chain([vec![], vec![add("eggs", 1); list::MAX_BATCH + 1]]) {
+        assert_eq!(send(&mut Replica::list(1), &sealed(1, &batch)).err(), Some(Rejected::Malformed));
+    }
+}
+
+#[test]
+fn an_id_with_another_body_is_refused_in_small_lists_and_in_large() {
+    for others in [0, 2000] {
+        let mut list = Replica::list(1);
+        send(&mut list, &sealed(7, &[add("milk", 1)])).unwrap();
+        (0..others).for_each(|nth| _ = list.plain(add(&format!("item {nth}"), 1)));
+        for other in [&[add("milk", 2)][..], &[add("eggs", 1)], &[add("milk", 1), add("eggs", 1)]] {
+            assert_eq!(send(&mut list, &sealed(7, other)).err(), Some(Rejected::IdReused));
+        }
+        assert!(send(&mut list, &sealed(7, &[add("milk", 1)])).unwrap().is_none());
+    }
+}
+
+#[test]
+fn two_edits_that_two_replicas_took_under_one_id_both_count() {
+    let [mut west, mut east] = [1, 2].map(Replica::list);
+    send(&mut west, &sealed(7, &[add("milk", 1)])).unwrap();
+    send(&mut east, &sealed(7, &[add("milk", 2)])).unwrap();
+    west.merge(&east);
+    assert_eq!(west.shown().quantity("milk"), 3);
+}
+
+fn numbered(number: u64) -> EditRequest {
+    EditRequest { id: None, writer: Some(Writer(7)), number, ..sealed(0, &[add("milk", 1)]) }
+}
+
+#[test]
+fn a_number_counts_once_for_thirty_days_and_then_leaves_nothing() {
+    let collect = |list: &mut Replica, day| {
+        let cut = Cut { seen: list.have.clone(), ids_before: u64::MAX, days: (day, day), ..Cut::default() };
+        list.take(&Entry { delta: list.delta(), cut: Some(cut), ..Entry::default() });
+        list.bytes().len()
+    };
+    let mut list = Replica::list(1);
+    send(&mut list, &numbered(1)).unwrap();
+    list.plain(Edit::Remove { item: "milk" });
+    let remembering = collect(&mut list, 100);
+    assert_eq!(collect(&mut list, 131), remembering);
+    assert!(send(&mut list, &numbered(1)).unwrap().is_none());
+    assert!(collect(&mut list, 132) < remembering - 8);
+}
+
+#[test]
+fn numbers_may_begin_anywhere_and_have_any_gaps() {
+    let mut list = Replica::list(1);
+    for number in (1000..41_000).step_by(2) {
+        assert!(send(&mut list, &numbered(number)).unwrap().is_some());
+        if number % 1000 == 0 {
+            list.collect(16);
+        }
+    }
+    (0..3).for_each(|_| _ = list.collect(16));
+    assert_eq!(list.shown().quantity("milk"), 20_000);
+    assert!(list.bytes().len() < 1500, "{} bytes", list.bytes().len());
+    assert!(send(&mut list, &numbered(40_998)).unwrap().is_none());
+    assert!(send(&mut list, &numbered(40_997)).unwrap().is_some());
+    assert_eq!(send(&mut list, &numbered(1000)).err(), Some(Rejected::IdExpired(0)));
+}
+
+#[test]
+fn a_shadow_counts_once_beside_its_edit_and_goes_with_whatever_saw_that() {
+    let [mut west, mut east] = [1, 2].map(Replica::list);
+    let (lost, saved) = (west.plain(add("milk", 1)), west.plain(add("milk", 5)));
+    let token = west.read(Token::default()).unwrap();
+    let change = shadow_of_change(&saved.change, &saved.author.seen, &Seen::NONE).unwrap();
+    assert_eq!(changes_of_delta(&west.delta(), &Seen::NONE).unwrap()[1], (saved.dot, change.clone()));
+    east.apply(&Sent { dot: saved.dot.shadow(), author: Default::default(), change });
+    assert_eq!(east.shown().quantity("milk"), 5);
+
+    let mut found = east.clone();
+    [&lost, &saved].map(|sent| found.apply(sent));
+    assert_eq!(found.shown().quantity("milk"), 6);
+
+    east.submit(&sealed(9, &[Edit::Remove { item: "milk" }]), &token).unwrap();
+    assert_eq!(east.shown().quantity("milk"), 0);
+    east.collect(16);
+    [&lost, &saved].map(|sent| east.apply(sent));
+    assert_eq!(east.shown().quantity("milk"), 0);
+}
+
+#[test]
+fn a_counter_gives_no_more_than_it_sees_and_keeps_what_a_reset_did_not_see() {
+    use counter::Operation::{Reset, Take};
+    let take = |stock: &mut Replica, operation: counter::Operation| {
+        counter::Outcome::decode(&order(stock, operation.encode())).map(|it| (it.taken, it.left)).unwrap()
+    };
+    let add = |stock: &mut Replica, amount| stock.try_plain(&counter::Edit::Add(amount).encode()).unwrap();
+    let mut stock = Replica::new(counter::KIND, 1);
+    add(&mut stock, 5);
+    let late = add(&mut Replica::new(counter::KIND, 2), 4);
+    assert_eq!([take(&mut stock, Take(3)), take(&mut stock, Take(u64::MAX))], [(3, 2), (2, 0)]);
+    add(&mut stock, -1);
+    assert_eq!([take(&mut stock, Take(1)), take(&mut stock, Reset)], [(0, -1), (-1, 0)]);
+    stock.apply(&late);
+    assert_eq!(counter::View::decode(&stock.view(Point::Merged)).unwrap().value, 4);
+}
+
+#[test]
+fn a_register_stores_only_on_the_version_expected() {
+    let mut map = Replica::new(register::KIND, 1);
+    let mut store = |expected, value| {
+        register::Outcome::decode(&order(&mut map, register::Operation { expected, value }.encode())).unwrap()
+    };
+    assert_eq!(store(0, b"first"), register::Outcome { stored: true, version: 1 });
+    assert_eq!(store(0, b"rival"), register::Outcome { stored: false, version: 1 });
+    assert_eq!(
+        register::View::decode(&map.view(Point::Merged)),
+        Ok(register::View { version: 1, value: b"first" })
+    );
+}
+
+#[test]
+fn a_delta_from_a_later_agreed_is_refused() {
+    let mut ahead = Replica::list(1);
+    ahead.plain(add("milk", 1));
+    let mut behind = ahead.clone();
+    ahead.collect(16);
+    assert!(behind.object.merge(&ahead.delta(), &Seen::NONE).is_err());
+}
+
+#[test]
+fn an_unknown_type_refuses_everything() {
+    let mut unknown = Replica::new('?', 1);
+    assert!(unknown.try_plain(&add("milk", 1).encode()).is_err());
+    assert!(unknown.object.step(&[0], &mut Vec::new()).is_err());
+    unknown.reload();
+}

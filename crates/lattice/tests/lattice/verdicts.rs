@@ -1,0 +1,83 @@
+//! A list's outcomes and claims follow from nothing but its log, and the items that were agreed before each step.
+
+use std::collections::BTreeMap;
+
+use rand::prelude::*;
+use trellis_lattice::Point;
+use trellis_lattice::list::{Edit, Operation, Outcome, Verdict, View};
+
+use crate::replica::{Entry, Replica, Shown};
+
+#[derive(Default)]
+struct Decided {
+    claims: BTreeMap<String, String>,
+    round: u64,
+}
+
+fn claims_of(view: View) -> BTreeMap<String, String> {
+    view.claims().map(|(item, holder)| (item.to_owned(), holder.to_owned())).collect()
+}
+
+impl Decided {
+    fn step(&mut self, operation: Operation, shown: Shown, outcome: Outcome) {
+        let plain =
+            |verdict| Outcome { verdict, round: self.round, holder: None, quantity: None, receipt: None };
+        match operation {
+            Operation::Claim { item, shopper } => {
+                match (self.claims.get(item), shown.items.get(item).copied()) {
+                    (Some(holder), _) => {
+                        assert_eq!(outcome, Outcome { holder: Some(holder), ..plain(Verdict::Lost) })
+                    }
+                    (None, None) => assert_eq!(outcome, plain(Verdict::Absent)),
+                    (None, quantity) => {
+                        assert_eq!(
+                            outcome,
+                            Outcome { holder: Some(shopper), quantity, ..plain(Verdict::Won) }
+                        );
+                        self.claims.insert(item.to_owned(), shopper.to_owned());
+                    }
+                }
+            }
+            Operation::Release { item, shopper }
+                if self.claims.get(item).is_some_and(|held| held == shopper) =>
+            {
+                assert_eq!(outcome, plain(Verdict::Released));
+                self.claims.remove(item);
+            }
+            Operation::Release { .. } => assert_eq!(outcome, plain(Verdict::NotHeld)),
+            Operation::Checkout { round, .. } if round == self.round => {
+                let receipt = outcome.receipt.unwrap();
+                assert_eq!(outcome, Outcome { receipt: Some(receipt), ..plain(Verdict::Won) });
+                assert_eq!(
+                    (Shown::of(receipt), claims_of(receipt)),
+                    (shown, std::mem::take(&mut self.claims))
+                );
+                self.round += 1;
+            }
+            Operation::Checkout { .. } => assert_eq!(outcome, plain(Verdict::Lost)),
+        }
+    }
+}
+
+#[test]
+fn verdicts_follow_from_the_log_and_no_edit_ends_a_claim() {
+    let (r, mut list, mut decided) = (&mut SmallRng::seed_from_u64(1), Replica::list(1), Decided::default());
+    for _ in 0..5000 {
+        let (item, shopper) =
+            (*["milk", "eggs", "tea"].choose(r).unwrap(), *["ann", "bob"].choose(r).unwrap());
+        let edits = [Edit::Add { item, quantity: 2 }, Edit::Change { item, by: -1 }, Edit::Remove { item }];
+        // The edit comes after the entry was made, so the step does not see it.
+        let (delta, agreed) = (list.delta(), list.shown());
+        list.plain(*edits.choose(r).unwrap());
+        let operation = match r.random_range(0..10) {
+            0 => Operation::Checkout { shopper, round: decided.round + r.random_range(0..2) },
+            1..4 => Operation::Release { item, shopper },
+            _ => Operation::Claim { item, shopper },
+        };
+        let outcome = list.take(&Entry { delta, operation: Some(operation.encode()), ..Entry::default() });
+        decided.step(operation, agreed, Outcome::decode(&outcome).unwrap());
+        let view = list.view(Point::Merged);
+        let view = View::decode(&view).unwrap();
+        assert_eq!((claims_of(view), view.round), (decided.claims.clone(), decided.round));
+    }
+}

@@ -1,0 +1,722 @@
+//! Replicas, sessions, disks and one agreed log. After every step, both points of the replica are held to the oracle.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use trellis_lattice::list::{self, Edit};
+use trellis_lattice::{
+    Cut, Dot, EditBytes, EditId, EditRequest, Garbage, Object, Origin, Point, Rejected, Seen, Token, Writer,
+    counter,
+};
+
+use crate::oracle::{Copy, Op, Oracle, Part, Sight};
+use crate::replica::{Entry, Replica, Sent, Shown, id};
+
+pub type Verdict = Result<(), String>;
+
+macro_rules! demand {
+    ($holds:expr, $($why:tt)*) => { if !$holds { return Err(format!($($why)*)); } };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Manner {
+    /// With no id.
+    Plain,
+    /// With an id and `only_seen`.
+    Sealed,
+    /// With an id. It refreshes once if it hears `stale_token`.
+    Prompt,
+    /// Sealed, with a writer too.
+    Queued,
+    /// With `only_seen`, a writer and a number.
+    Numbered,
+}
+
+/// How one replica comes by what another has.
+#[derive(Clone, Copy, Debug)]
+pub enum Way {
+    /// Up to so many, in causal order.
+    Changes(usize),
+    /// A delta, a difference or the whole object: the least that will do.
+    Fetch,
+    Whole,
+}
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    /// A session makes an edit, and sends its first copy `at` a replica. It may never hear the answer.
+    Edit {
+        session: usize,
+        parts: Vec<Part>,
+        millis: u64,
+        manner: Manner,
+        at: Option<usize>,
+        heard: bool,
+    },
+    /// A copy of an earlier request arrives, however late.
+    Copy {
+        request: usize,
+        at: usize,
+        heard: bool,
+        newer_token: bool,
+    },
+    /// A stranded session sends its answered edits here.
+    Resend {
+        session: usize,
+        at: usize,
+    },
+    Read {
+        session: usize,
+        at: usize,
+    },
+    /// Ids from before this time are now a minute old.
+    Age(u64),
+    /// A partition is any time in which nothing passes.
+    Pass {
+        from: usize,
+        to: usize,
+        way: Way,
+    },
+    Learn {
+        at: usize,
+    },
+    Report {
+        at: usize,
+    },
+    Agree {
+        at: usize,
+        checkout: bool,
+    },
+    Collect {
+        at: usize,
+    },
+    /// The same disk, under a new origin.
+    Restart {
+        at: usize,
+    },
+    Snapshot {
+        at: usize,
+    },
+    /// The replica starts on its snapshot, or on an empty disk. Its real disk is given up, and no cut waits for it.
+    Swap {
+        at: usize,
+        empty: bool,
+    },
+    Return {
+        to: usize,
+    },
+    /// The live replicas pass, learn and report everything.
+    Heal,
+}
+
+#[derive(Clone, Default)]
+struct Session {
+    token: Token,
+    /// The requests that it has made or been shown, and the most that its token can fairly cover.
+    knew: BTreeSet<usize>,
+    may_take: BTreeSet<usize>,
+    unread: BTreeSet<usize>,
+    unanswered: BTreeSet<usize>,
+    /// With the tokens of their first answers.
+    answered: BTreeMap<usize, Token>,
+}
+
+#[derive(Clone)]
+struct Request {
+    request: EditRequest,
+    parts: Vec<Part>,
+    session: usize,
+    /// The session when it was made.
+    then: Session,
+}
+
+pub struct Fact {
+    copy: Copy,
+    request: usize,
+    pub sent: Sent,
+    /// What its replica had, with the retired dots.
+    had: Seen,
+    is_resent: bool,
+}
+
+#[derive(Default)]
+pub struct Turn {
+    pub entry: Entry,
+    agreed: Seen,
+    bought: Seen,
+    stable: Option<Cut>,
+    /// The agreed view after it, and its outcome.
+    result: (Vec<u8>, Vec<u8>),
+}
+
+/// How often the checks met the cases that matter.
+pub type Met = BTreeMap<&'static str, u64>;
+
+#[derive(Clone)]
+pub struct World {
+    kind: char,
+    pub replicas: Vec<Replica>,
+    snapshots: Vec<Replica>,
+    is_unverified: Vec<bool>,
+    given_up: Seen,
+    had_disk_fault: bool,
+    /// What each replica last said that it has, its turn, and which ids were old.
+    reports: Vec<(Seen, u64, u64)>,
+    aged: u64,
+    retired: Vec<Seen>,
+    pub unsummed: u32,
+    pub log: Vec<Rc<Turn>>,
+    sessions: Vec<Session>,
+    requests: Vec<Rc<Request>>,
+    pub facts: Vec<Rc<Fact>>,
+    origins: u64,
+    pub met: Met,
+}
+
+pub fn encode(parts: &[Part]) -> EditBytes {
+    let edit = |&(item, op): &Part| match op {
+        Op::Change(by) => Edit::Change { item, by }.encode(),
+        Op::Set(quantity) => Edit::Set { item, quantity }.encode(),
+        Op::Remove => Edit::Remove { item }.encode(),
+        Op::Put(field, text) => {
+            Edit::Put { item: Some(item).filter(|it| !it.is_empty()), field, text }.encode()
+        }
+        Op::Unset(field) => Edit::Unset { item: Some(item).filter(|it| !it.is_empty()), field }.encode(),
+        Op::Count(by) => counter::Edit::Add(by).encode(),
+    };
+    parts.iter().flat_map(edit).collect()
+}
+
+/// What the caller expects who has seen everything.
+fn plain_result(mut shown: Shown, parts: &[Part]) -> Shown {
+    for &(item, op) in parts {
+        shown.fields.retain(|(of, field), _| of != item || op != Op::Remove && op.field() != field);
+        let quantity = shown.items.entry(item.into()).or_default();
+        match op {
+            Op::Change(by) => *quantity = (*quantity + by).max(0),
+            Op::Count(by) => *quantity += by,
+            Op::Set(to) => *quantity = to,
+            Op::Remove => *quantity = 0,
+            Op::Put(field, text) => _ = shown.fields.insert((item.into(), field.into()), text.into()),
+            Op::Unset(_) => {}
+        }
+    }
+    shown.items.retain(|_, quantity| *quantity != 0);
+    shown
+}
+
+impl World {
+    pub fn new(kind: char, count: usize, sessions: usize, unsummed: u32) -> Self {
+        let replicas: Vec<_> = (1..=count as u64).map(|nth| Replica::new(kind, origin(nth).0)).collect();
+        Self {
+            kind,
+            snapshots: replicas.clone(),
+            replicas,
+            is_unverified: vec![false; count],
+            given_up: Seen::default(),
+            had_disk_fault: false,
+            reports: vec![Default::default(); count],
+            aged: 0,
+            retired: vec![Seen::default()],
+            unsummed,
+            log: vec![Rc::default()],
+            sessions: vec![Session::default(); sessions],
+            requests: vec![],
+            facts: vec![],
+            origins: count as u64,
+            met: Met::new(),
+        }
+    }
+
+    pub fn requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn token(&self, session: usize) -> &Token {
+        &self.sessions[session].token
+    }
+
+    fn note(&mut self, case: &'static str, is_so: bool) {
+        *self.met.entry(case).or_default() += u64::from(is_so);
+    }
+
+    pub fn step(&mut self, step: &Step) -> Verdict {
+        match *step {
+            Step::Edit { session, ref parts, millis, manner, at, heard } => {
+                let index = self.make(session, parts, millis, manner);
+                at.map_or(Ok(()), |at| self.call(index, at, heard))?;
+            }
+            Step::Copy { request: index, at, heard, newer_token } if index < self.requests() => {
+                let mut copy = Request::clone(&self.requests[index]);
+                // A copy that nobody waits for may be the first, held up. A repeat says `only_seen`.
+                copy.request.only_seen |= heard || std::mem::take(&mut copy.request.is_first_copy);
+                copy.request.is_first_copy = false;
+                if newer_token {
+                    copy.then = self.sessions[copy.session].clone();
+                }
+                self.send(index, &copy, at, heard)?;
+            }
+            Step::Copy { .. } => {}
+            Step::Resend { session, at } => self.resend(session, at)?,
+            Step::Read { session, at } => self.read(session, at)?,
+            Step::Age(aged) => self.aged = self.aged.max(aged),
+            Step::Pass { from, to, way: Way::Changes(most) } => {
+                self.pass(&self.replicas[from].have.clone(), to, most)?
+            }
+            Step::Pass { from, to, way } => self.fetch(from, to, matches!(way, Way::Whole))?,
+            Step::Learn { at } => self.learn(at, self.replicas[at].turn + 1)?,
+            Step::Report { at } => self.report(at),
+            Step::Agree { at, checkout } => self.propose(at, checkout, None)?,
+            Step::Collect { at } => {
+                let (mut seen, mut turn, mut ids_before) = self.reports[0].clone();
+                for report in self.reports.clone() {
+                    (seen, turn, ids_before) =
+                        (seen.meet(&report.0), turn.min(report.1), ids_before.min(report.2));
+                    self.pass(&report.0, at, usize::MAX)?;
+                }
+                let unsummed = Some(self.unsummed);
+                self.propose(at, false, Some(Cut { seen, turn, ids_before, unsummed, ..Cut::default() }))?;
+            }
+            Step::Restart { at } => {
+                self.origins += 1;
+                (self.replicas[at].origin, self.is_unverified[at]) = (origin(self.origins), true);
+                self.replicas[at].everywhere = Seen::default();
+                self.replicas[at].reload();
+                self.check(at)?;
+            }
+            Step::Snapshot { at } => self.snapshots[at] = self.replicas[at].clone(),
+            Step::Swap { at, empty } => {
+                self.given_up.join(&self.replicas[at].have);
+                self.had_disk_fault = true;
+                self.replicas[at] =
+                    if empty { Replica::new(self.kind, 0) } else { self.snapshots[at].clone() };
+                self.step(&Step::Restart { at })?;
+            }
+            Step::Return { to } => self.pass(&self.given_up.clone(), to, usize::MAX)?,
+            Step::Heal => {
+                let all: Seen = self.replicas.iter().flat_map(|it| it.have.iter()).collect();
+                for at in 0..self.replicas.len() {
+                    self.pass(&all, at, usize::MAX)?;
+                    self.learn(at, u64::MAX)?;
+                    self.is_unverified[at] = false;
+                    self.report(at);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Every disk returns. All replicas must end alike, with every accepted edit, and with no garbage.
+    pub fn finish(&mut self) -> Verdict {
+        self.step(&Step::Return { to: 0 })?;
+        (self.aged, self.unsummed) = (u64::MAX, 0);
+        for checkout in [false, false, false, true, false] {
+            self.step(&Step::Heal)?;
+            let view = self.replicas[0].view(Point::Merged);
+            demand!(self.replicas.iter().all(|it| it.view(Point::Merged) == view), "replicas differ");
+            self.step(&Step::Agree { at: 0, checkout })?;
+            self.step(&Step::Collect { at: 0 })?;
+        }
+        let list = &self.replicas[0];
+        demand!(self.facts.iter().all(|fact| list.have.has(fact.copy.dot)), "an edit never spread");
+        let has_item = list.bytes().windows(4).any(|it| it == b"milk" || it == b"eggs");
+        demand!(!has_item && list.object.garbage() == Garbage::None, "an emptied list has garbage");
+        demand!(list.frontier().seen.iter().all(|dot| !self.has_ended(dot)), "an ended origin stays");
+        Ok(())
+    }
+
+    fn has_ended(&self, dot: Dot) -> bool {
+        dot.is_edit() && self.replicas.iter().all(|it| it.origin != dot.origin)
+    }
+
+    /// With all the dots that its retirements stand for.
+    fn whole(&self, seen: &Seen) -> Seen {
+        seen.iter().chain(self.retired[seen.retirements() as usize].iter()).collect()
+    }
+
+    fn under(&self, seen: &Seen) -> BTreeSet<usize> {
+        self.facts.iter().filter(|fact| seen.has(fact.copy.dot)).map(|fact| fact.request).collect()
+    }
+
+    fn shares_item(&self, index: usize, parts: &[Part]) -> bool {
+        self.requests[index].parts.iter().any(|it| parts.iter().any(|part| part.0 == it.0))
+    }
+
+    fn make(&mut self, session: usize, parts: &[Part], millis: u64, manner: Manner) -> usize {
+        let (index, then) = (self.requests(), self.sessions[session].clone());
+        let earlier =
+            then.unanswered.iter().filter(|it| manner != Manner::Plain && self.shares_item(**it, parts));
+        let numbered = self.requests.iter().filter(|it| it.session == session && it.request.number > 0);
+        let request = EditRequest {
+            edit: encode(parts),
+            id: (manner != Manner::Numbered).then(|| id(millis, index as u64)),
+            is_first_copy: manner == Manner::Plain,
+            writer: matches!(manner, Manner::Queued | Manner::Numbered).then_some(Writer(session as u64)),
+            number: if manner == Manner::Numbered { numbered.count() as u64 + 1 } else { 0 },
+            only_seen: !matches!(manner, Manner::Plain | Manner::Prompt),
+            after: earlier.filter_map(|it| self.requests[*it].request.id).collect(),
+            answered: None,
+        };
+        self.requests.push(Rc::new(Request { request, parts: parts.into(), session, then }));
+        self.sessions[session].unanswered.extend((manner != Manner::Plain).then_some(index));
+        index
+    }
+
+    /// A library's first attempt, and what it does about `behind` and `stale_token`.
+    fn call(&mut self, index: usize, at: usize, heard: bool) -> Verdict {
+        let mut request = Request::clone(&self.requests[index]);
+        let mut refusal = self.send(index, &request, at, heard)?;
+        if refusal == Some(Rejected::LacksEarlierEdit) {
+            for earlier in 0..index {
+                let mut first = Request::clone(&self.requests[earlier]);
+                if first.request.id.is_some_and(|id| request.request.after.contains(&id)) {
+                    first.request.only_seen = true;
+                    self.send(earlier, &first, at, false)?;
+                }
+            }
+            refusal = self.send(index, &request, at, heard)?;
+        }
+        if heard && refusal == Some(Rejected::StaleToken) {
+            request.then.token = self.replicas[at].fresh_token(request.then.token);
+            request.then.may_take.extend(self.under(&self.replicas[at].have));
+            request.request.only_seen = true;
+            self.requests[index] = Rc::new(request.clone());
+            let refusal = self.send(index, &request, at, heard)?;
+            demand!(refusal.is_none(), "{refusal:?} after a refresh");
+        }
+        Ok(())
+    }
+
+    /// In their order, each naming the earlier ones of its item. It skips those that it has since removed.
+    fn resend(&mut self, session: usize, at: usize) -> Verdict {
+        let mut sent = Vec::new();
+        for (index, mut answered) in self.sessions[session].answered.clone() {
+            let mut again = Request::clone(&self.requests[index]);
+            let removes = |by: &Request, part: &Part| {
+                by.then.knew.contains(&index)
+                    && by.parts.iter().any(|it| it.0 == part.0 && it.1.removes(part.1))
+            };
+            let later = || self.sessions[session].answered.keys().map(|it| &*self.requests[*it]);
+            if again.parts.iter().all(|part| later().any(|by| removes(by, part))) {
+                continue;
+            }
+            answered.join(&self.sessions[session].token);
+            let known =
+                sent.iter().filter(|it| again.then.knew.contains(it) && self.shares_item(**it, &again.parts));
+            again.request.after.extend(known.filter_map(|it: &usize| self.requests[*it].request.id));
+            (again.request.only_seen, again.request.answered) = (true, Some(Box::new(answered)));
+            match self.send(index, &again, at, false)? {
+                None => sent.push(index),
+                Some(Rejected::IdExpired(_)) => {}
+                Some(_) => break,
+            }
+        }
+        Ok(())
+    }
+
+    fn send(
+        &mut self,
+        index: usize,
+        sent: &Request,
+        at: usize,
+        heard: bool,
+    ) -> Result<Option<Rejected>, String> {
+        let (Request { request, parts, then, .. }, before) = (sent, self.replicas[at].clone());
+        self.replicas[at].unverified_before = if self.is_unverified[at] { self.aged } else { 0 };
+        let is_fresh = Sight::of(&then.token).saw.covers(&before.frontier().seen);
+        let due = plain_result(before.shown(), parts);
+        let (accepted, change) = match self.replicas[at].submit(request, &then.token) {
+            Ok(taken) => taken,
+            Err(refusal) => {
+                let (case, is_fair) = match refusal {
+                    Rejected::IdExpired(_) => {
+                        ("id_expired", request.id.is_some_and(|it| it.unix_millis() < self.aged))
+                    }
+                    Rejected::UnverifiedId => ("an unverified id", self.is_unverified[at]),
+                    Rejected::LacksEarlierEdit => ("an edit out of order", !request.after.is_empty()),
+                    Rejected::TokenTooOld => ("token_too_old", !is_fresh && self.may_be_summed()),
+                    Rejected::StaleToken => {
+                        let mut tried = before.clone();
+                        let taken =
+                            tried.submit(&EditRequest { only_seen: true, ..request.clone() }, &then.token);
+                        (
+                            "stale_token",
+                            !is_fresh && !request.only_seen && (taken.is_err() || tried.shown() != due),
+                        )
+                    }
+                    _ => ("", false),
+                };
+                demand!(is_fair && !request.is_first_copy, "a needless {refusal:?}");
+                demand!(self.replicas[at].bytes() == before.bytes(), "a refusal changed something");
+                self.note(case, true);
+                return Ok(Some(refusal));
+            }
+        };
+        if let Some(change) = change {
+            let is_first = self.facts.iter().all(|fact| fact.request != index);
+            let is_due = !parts.iter().any(|part| part.1.takes()) || is_fresh || !request.only_seen;
+            let shown = self.replicas[at].shown();
+            let is_overtaken = self.facts.iter().any(|fact| fact.copy.names.contains(&request.edit_id()));
+            demand!(
+                !is_first || !is_due || is_overtaken || shown == due,
+                "its caller reads {shown:?}, not {due:?}"
+            );
+            let (copy, is_resent) = (self.meaning(sent, &before, change.dot), request.answered.is_some());
+            self.facts.push(Rc::new(Fact {
+                copy,
+                request: index,
+                sent: change,
+                had: before.have,
+                is_resent,
+            }));
+            self.note("a second copy", !is_first);
+            self.note("a resent copy", is_resent);
+            self.check(at)?;
+        } else {
+            demand!(self.facts.iter().any(|fact| fact.request == index), "a new edit passed for a repeat");
+        }
+        if heard {
+            let token = self.replicas[at].token_of_edit(then.token.clone(), request, accepted);
+            self.hear(index, sent, at, token)?;
+        }
+        Ok(None)
+    }
+
+    /// What the contract says that a copy has seen, and where it is placed.
+    fn meaning(&self, Request { request, parts, then, .. }: &Request, replica: &Replica, dot: Dot) -> Copy {
+        let (sight, id) = (Sight::of(&then.token), request.edit_id());
+        let here = || self.facts.iter().map(|it| &it.copy).filter(|it| replica.have.has(it.dot));
+        let after: Vec<_> = request.after.iter().map(|it| EditId::from(*it)).collect();
+        let (mut saw, mut clock, mut base) =
+            (sight.saw.clone(), sight.clock, replica.object.clock().max(sight.clock));
+        if request.is_first_copy {
+            (saw, clock) = (replica.have.iter().chain(then.token.dots()).collect(), base);
+        }
+        if let Some(answered) = &request.answered {
+            base = Sight::of(answered).answer.unwrap().1;
+        }
+        saw.join(&self.whole(&saw).meet(&self.log[replica.turn as usize].agreed));
+        let mut places = Vec::<u64>::new();
+        for (nth, &(item, op)) in parts.iter().enumerate() {
+            let lowest = |id: &EditId, nth| here().filter(|it| it.id == *id).map(|it| it.places[nth]).min();
+            let named = here().filter(|it| after.contains(&it.id)).flat_map(|copy| {
+                (0..copy.parts.len())
+                    .filter(|it| copy.parts[*it].0 == item)
+                    .filter_map(|it| lowest(&copy.id, it))
+            });
+            let own =
+                (0..nth).filter(|it| parts[*it].0 == item && parts[*it].1.is_increase()).map(|it| places[it]);
+            let is_replaced = parts[nth + 1..].iter().any(|later| later.0 == item && later.1.removes(op));
+            places.push(match op {
+                Op::Remove | Op::Unset(_) | Op::Count(_) => 0,
+                _ if is_replaced => 0,
+                Op::Change(..0) => named.chain(own).fold(clock, u64::max),
+                _ => base + 1 + nth as u64,
+            });
+        }
+        let is_lacked = |id: &EditId| here().all(|it| it.id != *id) && sight.names().all(|it| it != *id);
+        let lacked = after.iter().copied().filter(is_lacked).collect();
+        Copy {
+            id,
+            dot,
+            parts: parts.clone(),
+            saw,
+            names: sight.names().chain(after).collect(),
+            lacked,
+            places,
+        }
+    }
+
+    /// The answer is joined to the session's latest token, whatever else it has heard meanwhile.
+    fn hear(&mut self, index: usize, sent: &Request, at: usize, token: Token) -> Verdict {
+        let mut now = std::mem::take(&mut self.sessions[sent.session]);
+        now.token.join(&token);
+        now.knew.insert(index);
+        now.may_take.extend(sent.then.may_take.iter().chain([&index]));
+        now.unread.extend(sent.then.unread.iter().chain([&index]));
+        if sent.request.is_first_copy || now.unread.len() > 8 {
+            now.may_take.extend(self.under(&self.whole(&now.token.frontier.seen)));
+        }
+        if now.unanswered.remove(&index) && self.under(&self.replicas[at].have).contains(&index) {
+            now.answered.insert(index, token);
+        }
+        self.sessions[sent.session] = now;
+        self.check_token(sent.session)
+    }
+
+    fn read(&mut self, session: usize, at: usize) -> Verdict {
+        if let Some(token) = self.replicas[at].read(self.sessions[session].token.clone()) {
+            let (shown, now) = (self.under(&self.replicas[at].have), &mut self.sessions[session]);
+            demand!(now.knew.is_subset(&shown), "a read lacks an edit of its session");
+            (now.token, now.unread, now.may_take, now.knew) = (token, BTreeSet::new(), shown.clone(), shown);
+        }
+        self.check_token(session)
+    }
+
+    /// A session's removals take all that it has made or been shown, and nothing else.
+    fn check_token(&self, session: usize) -> Verdict {
+        let (session, sight) = (&self.sessions[session], Sight::of(self.token(session)));
+        let mut covered = self.under(&self.whole(&sight.saw));
+        let highest = |index: &usize| {
+            let copies = self.facts.iter().filter(|it| it.request == *index);
+            copies.filter_map(|it| it.copy.places.iter().max()).min().copied()
+        };
+        demand!(
+            covered.iter().all(|it| highest(it) <= Some(sight.clock)),
+            "a token's clock is behind what it saw"
+        );
+        covered.extend(
+            self.facts.iter().filter(|it| sight.names().any(|id| id == it.copy.id)).map(|it| it.request),
+        );
+        demand!(session.knew.is_subset(&covered), "a token lacks an edit that its session knows");
+        demand!(covered.is_subset(&session.may_take), "a token covers an edit that its session never saw");
+        Ok(())
+    }
+
+    fn report(&mut self, at: usize) {
+        self.reports[at] = (self.replicas[at].have.clone(), self.replicas[at].turn, self.aged);
+        self.replicas[at].everywhere =
+            self.reports.iter().fold(self.reports[at].0.clone(), |all, it| all.meet(&it.0));
+    }
+
+    fn pass(&mut self, source: &Seen, to: usize, most: usize) -> Verdict {
+        let lacks =
+            |fact: &&Rc<Fact>| source.has(fact.copy.dot) && !self.replicas[to].have.has(fact.copy.dot);
+        let lacking: Vec<_> = self.facts.iter().filter(lacks).take(most).cloned().collect();
+        for fact in &lacking {
+            self.learn(to, fact.sent.author.turn)?;
+            self.replicas[to].apply(&fact.sent);
+        }
+        if lacking.is_empty() { Ok(()) } else { self.check(to) }
+    }
+
+    fn fetch(&mut self, from: usize, to: usize, is_whole: bool) -> Verdict {
+        let (mut source, replica) = (self.replicas[from].clone(), &mut self.replicas[to]);
+        let (is_behind, mut difference) = (source.turn > replica.turn, Vec::new());
+        if !is_whole && source.object.difference(replica.turn, &replica.frontier().seen, &mut difference) {
+            let joined = replica.object.join_difference(&difference, is_behind, &replica.retired());
+            demand!(joined.is_ok(), "a difference was refused");
+            replica.have.join(&source.have);
+        } else if is_behind {
+            source.reload();
+            source.merge(replica);
+            (replica.object, replica.have) = (source.object, source.have);
+        } else {
+            replica.merge(&source);
+        }
+        replica.turn = replica.turn.max(source.turn);
+        if self.is_unverified[to] && !self.is_unverified[from] {
+            // Once a peer knows of this incarnation, no cut uses the report of the last.
+            self.is_unverified[to] = false;
+            self.report(to);
+        }
+        self.check(to)
+    }
+
+    fn propose(&mut self, at: usize, checkout: bool, stable: Option<Cut>) -> Verdict {
+        self.learn(at, u64::MAX)?;
+        let (mut leader, last) = (self.replicas[at].clone(), &self.log[self.log.len() - 1]);
+        let round = self.log.iter().filter(|it| it.entry.operation.is_some()).count() as u64;
+        let operation = checkout.then(|| match self.kind {
+            list::KIND => list::Operation::Checkout { shopper: "ann", round }.encode(),
+            _ => counter::Operation::Reset.encode(),
+        });
+        let seen = leader.frontier().seen;
+        let cut = stable
+            .as_ref()
+            .and_then(|it| leader.object.cut(it, |dot| !seen.has(dot) && leader.have.has(dot)));
+        let ended = stable.as_ref().map(|stable| {
+            let agreed_by_all = &self.log[stable.turn as usize].agreed;
+            Seen::from_iter(seen.iter().filter(|dot| self.has_ended(*dot) && agreed_by_all.has(*dot)))
+        });
+        let retired = ended.filter(|it| !it.is_empty() || leader.object.idle_origins() > 0);
+        let all_retired =
+            |new: &Seen| new.iter().chain(self.retired[self.retired.len() - 1].iter()).collect();
+        self.retired.extend(retired.as_ref().map::<Seen, _>(all_retired));
+        let bought = if checkout { leader.have.clone() } else { last.bought.clone() };
+        let entry = Entry { delta: leader.delta(), operation, cut, retired };
+        let outcome = leader.take(&entry);
+        let result = (leader.view(Point::Agreed), outcome);
+        self.log.push(Rc::new(Turn { entry, agreed: leader.have, bought, stable, result }));
+        self.learn(at, u64::MAX)
+    }
+
+    fn learn(&mut self, at: usize, through: u64) -> Verdict {
+        for turn in self.replicas[at].turn + 1..=through.min(self.log.len() as u64 - 1) {
+            let (turn, replica) = (self.log[turn as usize].clone(), &mut self.replicas[at]);
+            let outcome = replica.take(&turn.entry);
+            demand!((replica.view(Point::Agreed), outcome) == turn.result, "an entry has two results");
+            self.check(at)?;
+        }
+        Ok(())
+    }
+
+    fn may_be_summed(&self) -> bool {
+        let parts: usize = self.requests.iter().map(|it| it.parts.len()).sum();
+        let sums =
+            |cut: &Cut| self.kind == counter::KIND || cut.unsummed.is_some_and(|it| parts > 2 * it as usize);
+        self.log.iter().flat_map(|it| &it.entry.cut).any(sums)
+    }
+
+    /// A copy that a collection did not wait for. That takes an old, empty or given-up disk.
+    fn straggles(&self, fact: &Fact, turn: u64) -> bool {
+        let missed = |it: &Fact, cut: &Cut| !it.had.covers(&cut.seen) || it.sent.author.turn < cut.turn;
+        let is_source =
+            |it: &&Rc<Fact>| it.copy.dot == fact.copy.dot || fact.is_resent && it.request == fact.request;
+        let cuts = self.log[..=turn as usize]
+            .iter()
+            .filter(|it| !it.agreed.has(fact.copy.dot))
+            .flat_map(|it| &it.stable);
+        self.had_disk_fault
+            && cuts.into_iter().any(|cut| self.facts.iter().filter(is_source).any(|it| missed(it, cut)))
+    }
+
+    /// The contract's two limits: a straggler may meet a sum, or a given-up disk's copy an id that is forgotten.
+    fn may_miscount(&self, fact: &Fact, turn: u64) -> bool {
+        let id = fact.copy.id;
+        let knows_id = |it: &Copy| it.dot != fact.copy.dot && (it.id == id || it.names.contains(&id));
+        self.straggles(fact, turn)
+            && (self.may_be_summed()
+                || self.given_up.has(fact.copy.dot) && self.facts.iter().any(|it| knows_id(&it.copy)))
+    }
+
+    fn check(&mut self, at: usize) -> Verdict {
+        let replica = &self.replicas[at];
+        let (turn, mut is_exact) = (&self.log[replica.turn as usize], true);
+        for (point, seen) in [(Point::Merged, &replica.have), (Point::Agreed, &turn.agreed)] {
+            let facts = || self.facts.iter().filter(|it| seen.has(it.copy.dot));
+            let retired = &self.retired[..=replica.have.retirements() as usize];
+            let oracle =
+                Oracle { copies: facts().map(|it| &it.copy).collect(), bought: &turn.bought, retired };
+            let (mut shown, mut due) = (replica.shown_at(point), oracle.shown());
+            for &(item, _) in
+                facts().filter(|it| self.may_miscount(it, replica.turn)).flat_map(|it| &it.copy.parts)
+            {
+                let amount = |part: &Part| match part.1 {
+                    Op::Change(by) | Op::Set(by) | Op::Count(by) if part.0 == item => by.max(0),
+                    _ => 0,
+                };
+                let most: i64 = facts().flat_map(|it| &it.copy.parts).map(amount).sum();
+                demand!(shown.quantity(item) <= most, "replica {at} shows more than was ever added");
+                for it in [&mut shown, &mut due] {
+                    it.items.remove(item);
+                    it.fields.retain(|(of, _), _| of != item);
+                }
+                is_exact = false;
+            }
+            demand!(shown == due, "replica {at} shows {shown:?} at {point:?}, not {due:?}");
+        }
+        let (has_retired, is_long) = (replica.have.retirements() > 0, replica.bytes().len() > 1500);
+        self.note("an exact view", is_exact);
+        self.note("an exact view of a long item", is_exact && is_long);
+        self.note("an exact view with a sum", is_exact && self.may_be_summed());
+        self.note("an exact view after a retirement", is_exact && has_retired);
+        self.note("an exact view after a disk fault", is_exact && self.had_disk_fault);
+        Ok(())
+    }
+}
+
+/// In no particular order, as real ones are.
+fn origin(nth: u64) -> Origin {
+    Origin(nth.wrapping_mul(0x9e37_79b9) % 0xf_fffb)
+}
