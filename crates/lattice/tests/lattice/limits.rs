@@ -53,7 +53,7 @@ fn a_full_list_takes_no_new_item_but_still_merges() {
     list.apply(&other.plain(add("milk")));
     list.reload();
     assert_eq!(list.shown().items.len(), list::MAX_ITEMS + 1);
-    [0, 1].map(|nth| list.plain(Edit::Remove { item: &name(nth) }));
+    (0..2).for_each(|nth| _ = list.plain(Edit::Remove { item: &name(nth) }));
     list.plain(add("eggs"));
 }
 

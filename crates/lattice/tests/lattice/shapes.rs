@@ -158,13 +158,13 @@ fn a_shadow_counts_once_beside_its_edit_and_goes_with_whatever_saw_that() {
     assert_eq!(east.shown().quantity("milk"), 5);
 
     let mut found = east.clone();
-    [&lost, &saved].map(|sent| found.apply(sent));
+    [&lost, &saved].into_iter().for_each(|sent| found.apply(sent));
     assert_eq!(found.shown().quantity("milk"), 6);
 
     east.submit(&sealed(9, &[Edit::Remove { item: "milk" }]), &token).unwrap();
     assert_eq!(east.shown().quantity("milk"), 0);
     east.collect(16);
-    [&lost, &saved].map(|sent| east.apply(sent));
+    [&lost, &saved].into_iter().for_each(|sent| east.apply(sent));
     assert_eq!(east.shown().quantity("milk"), 0);
 }
 

@@ -87,6 +87,7 @@ pub struct Done {
     pub(crate) holes: Vec<Hole>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a task is not worth an allocation")]
 pub enum JobResult {
     Loaded(Vec<(Key, Loaded)>),
     Repair(Box<RepairResult>),

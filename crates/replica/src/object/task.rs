@@ -18,6 +18,7 @@ use crate::spread::survey::Question;
 use crate::{Action, Frontier, Outcome, RequestId, Seat, Ticket, Token};
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "the largest is the commonest")]
 pub enum Task {
     Request(Caller, Action),
 

@@ -80,6 +80,7 @@ impl Ask {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "it is never stored")]
 enum Next {
     Wait,
     Answer(Answer),
