@@ -14,6 +14,8 @@ def built(variable, path, command, folder=ROOT):
 
 
 def trellis(): return built("TRELLIS", f"{RELEASE}/trellis", "cargo build --release --locked -p trellis")
+def migrate(): return built("TRELLIS_MIGRATE", f"{RELEASE}/trellis-migrate", "cargo build --release --locked -p trellis -p trellis-migrate")
+def format_3(): return built("FORMAT_3_TRELLIS", f"{os.path.dirname(RELEASE)}/format-3/trellis", "scripts/build-format-3")
 
 
 def rust_driver():

@@ -11,10 +11,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
@@ -24,9 +25,9 @@ use trellis_replica::store::Row;
 use crate::Progress;
 use crate::stream::{self, Contents, Destination};
 
-pub(crate) const FORMAT: u32 = 3;
-/// It has a number where later ones may have intervals of time, and is read as it is.
-const OLDEST_FORMAT: u32 = 2;
+pub const FORMAT: u32 = 4;
+/// Those that `trellis-migrate` takes.
+pub const OLDER_FORMATS: RangeInclusive<u32> = 2..=3;
 const MANIFEST: &str = "manifest.json";
 const SUMS: &str = "SHA256SUMS";
 const SHARDS: &str = "shards";
@@ -68,6 +69,30 @@ fn file_of(shard: ShardId) -> String {
 impl Archive {
     /// Reads the manifest, and none of the shards.
     pub fn open(folder: &Path) -> Result<Self> {
+        let archive = Self::open_any(folder)?;
+        match archive.manifest.format {
+            FORMAT => Ok(archive),
+            format if OLDER_FORMATS.contains(&format) => {
+                bail!(
+                    "the backup has format {format}; convert it with `trellis-migrate`, as docs/upgrading.md says"
+                )
+            }
+            format => bail!("the backup has format {format}; use the build that took it"),
+        }
+    }
+
+    /// One of the [`OLDER_FORMATS`], whose shards only [`Self::read_stream`] can give.
+    pub fn open_older(folder: &Path) -> Result<Self> {
+        let archive = Self::open_any(folder)?;
+        let format = archive.manifest.format;
+        ensure!(
+            OLDER_FORMATS.contains(&format),
+            "the backup has format {format}, and only 2 and 3 are migrated"
+        );
+        Ok(archive)
+    }
+
+    fn open_any(folder: &Path) -> Result<Self> {
         let sums = read_small(&folder.join(SUMS))
             .with_context(|| format!("{} is no finished backup, for it has no {SUMS}", folder.display()))?;
         let sums = String::from_utf8_lossy(&sums);
@@ -81,11 +106,6 @@ impl Archive {
             Ok(manifest)
         };
         let manifest = read().with_context(|| damaged(&folder.join(MANIFEST)))?;
-        ensure!(
-            (OLDEST_FORMAT..=FORMAT).contains(&manifest.format),
-            "the backup has format {}; use the build that took it",
-            manifest.format
-        );
         Ok(Self { folder: folder.into(), manifest, sums })
     }
 
@@ -118,8 +138,6 @@ impl Archive {
         regions: &[String],
         mut store: impl FnMut(Row) -> Result<()>,
     ) -> Result<Contents> {
-        let name = file_of(shard);
-        let path = self.folder.join(&name);
         // Any index above zero would do, so long as every node that restores this backup takes the same.
         let index = u64::from(self.manifest.began_unix_seconds) + 1;
         let to = Destination {
@@ -131,16 +149,24 @@ impl Archive {
         };
         let mut failed_store = None;
         let store = |row| store(row).map_err(|error| failed_store = Some(error)).ok().context("not stored");
-        let read = read_file(&path, to, store).and_then(|(sum, contents)| {
+        let read = self.read_stream(shard, |input| stream::read(input, to, store));
+        failed_store.map_or(read, Err)
+    }
+
+    /// Lets `read` go through all of one shard's stream, and then checks its sum.
+    pub fn read_stream<T>(&self, shard: ShardId, read: impl FnOnce(&mut dyn Read) -> Result<T>) -> Result<T> {
+        let name = file_of(shard);
+        let path = self.folder.join(&name);
+        let read = read_file(&path, read).and_then(|(sum, result)| {
             ensure!(self.sums.get(&name) == Some(&sum), "its checksum does not match");
-            Ok(contents)
+            Ok(result)
         });
-        failed_store.map_or_else(|| read.with_context(|| damaged(&path)), Err)
+        read.with_context(|| damaged(&path))
     }
 }
 
 /// A backup that is being written.
-pub(crate) struct Draft(PathBuf);
+pub struct Draft(PathBuf);
 
 impl Draft {
     /// It will hold every list, so only its owner may look into it.
@@ -159,7 +185,7 @@ impl Draft {
         io::copy(&mut input, &mut file)?;
         file.sync_all()?;
         let to = Destination { shard, shards, old_regions: &[], regions: ANY_REGIONS, index: 1 };
-        read_file(&path, to, |_| Ok(()))
+        read_file(&path, |input| stream::read(input, to, |_| Ok(())))
     }
 
     /// `sums` are in the order of the shards.
@@ -191,14 +217,10 @@ fn read_small(path: &Path) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn read_file(
-    path: &Path,
-    to: Destination,
-    store: impl FnMut(Row) -> Result<()>,
-) -> Result<(String, Contents)> {
+fn read_file<T>(path: &Path, read: impl FnOnce(&mut dyn Read) -> Result<T>) -> Result<(String, T)> {
     let mut file = Summed { file: File::open(path)?, sum: digest::Context::new(&SHA256) };
-    let contents = stream::read(&mut file, to, store)?;
-    Ok((hex(file.sum.finish()), contents))
+    let result = read(&mut file)?;
+    Ok((hex(file.sum.finish()), result))
 }
 
 /// Sums the very bytes that are used.

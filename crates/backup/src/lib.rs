@@ -11,7 +11,7 @@ pub mod protocol;
 pub mod stream;
 mod take;
 
-pub use archive::{Archive, Manifest};
+pub use archive::{Archive, Draft, FORMAT, Manifest, OLDER_FORMATS};
 pub use take::{Source, take};
 
 /// Is told of each shard that is done, from several threads.

@@ -1,7 +1,7 @@
 //! One shard, as a node sends it and as it is kept: a zstd frame with a checksum, and in it the shard's
 //! [`Item`]s, each after its length. The last is the horizon, so a stream that was cut short cannot pass for whole.
 
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,35 @@ impl<W: Write> Writer<W> {
     }
 }
 
+pub struct Reader<R: Read> {
+    decoder: BufReader<zstd::Decoder<'static, BufReader<R>>>,
+    item: Vec<u8>,
+}
+
+impl<R: Read> Reader<R> {
+    pub fn new(input: R) -> io::Result<Self> {
+        let mut decoder = zstd::Decoder::new(input)?;
+        decoder.window_log_max(MOST_WINDOW_LOG)?;
+        Ok(Self { decoder: BufReader::new(decoder), item: Vec::new() })
+    }
+
+    pub fn item<'a, T: Deserialize<'a>>(&'a mut self) -> Result<T> {
+        let mut length = [0; 4];
+        self.decoder.read_exact(&mut length).context("it ends too soon")?;
+        let length = u32::from_le_bytes(length);
+        self.item.clear();
+        let count = self.decoder.by_ref().take(length.into()).read_to_end(&mut self.item)?;
+        ensure!(count == length as usize, "it ends too soon");
+        postcard::from_bytes(&self.item).context("an item cannot be read")
+    }
+
+    /// Reading to the end is also what checks the frame's checksum.
+    pub fn finish(&mut self) -> Result<()> {
+        ensure!(self.decoder.read(&mut [0])? == 0, "it goes on after its end");
+        Ok(())
+    }
+}
+
 /// Which shard a stream must be of, and what it is to become.
 #[derive(Clone, Copy)]
 pub struct Destination<'a> {
@@ -82,17 +111,15 @@ impl Destination<'_> {
 
 /// Checks every item, and gives `store` the rows of a restored shard. Only the last of them makes it a shard.
 pub fn read(input: impl Read, to: Destination, mut store: impl FnMut(Row) -> Result<()>) -> Result<Contents> {
-    let mut input = zstd::Decoder::new(input)?;
-    input.window_log_max(MOST_WINDOW_LOG)?;
-    let mut input = io::BufReader::new(input);
+    let mut reader = Reader::new(input)?;
     let mut founding =
         Founding { shard: to.shard, regions: to.regions.len(), index: to.index, have: Seen::default() };
-    let (mut contents, mut bytes) = (Contents::default(), Vec::new());
+    let mut contents = Contents::default();
     let belongs = |key: &Key| {
         key.as_bytes().len() <= MOST_KEY_BYTES && trellis_api::shard_of(key.name(), to.shards) == to.shard.0
     };
     loop {
-        let mut item = next_item(&mut input, &mut bytes)?;
+        let mut item = reader.item()?;
         if let Item::Outcome(_, kept) = &mut item {
             kept.outcome.unheard = to.reseat(kept.outcome.unheard);
         }
@@ -101,26 +128,17 @@ pub fn read(input: impl Read, to: Destination, mut store: impl FnMut(Row) -> Res
             Item::Object(key, ..) | Item::Outcome(key, _) if !belongs(key) => bail!("it is of another shard"),
             Item::Object(..) => contents.objects += 1,
             Item::Outcome(..) => contents.outcomes += 1,
-            Item::Retired(_) => {}
-            // Reading to the end is also what checks the frame's checksum.
-            Item::Horizon(_) => ensure!(input.read(&mut [0])? == 0, "it goes on after its end"),
+            Item::Retired(_) | Item::Horizon(_) => {}
         }
-        for row in founding.rows::<AnyObject>(item).context("an object cannot be read")? {
-            store(row)?;
+        let rows = founding.rows::<AnyObject>(item).context("an object cannot be read")?;
+        if is_last {
+            reader.finish()?;
         }
+        rows.into_iter().try_for_each(&mut store)?;
         if is_last {
             return Ok(contents);
         }
     }
-}
-
-fn next_item<'a>(input: &mut impl Read, bytes: &'a mut Vec<u8>) -> Result<Item<'a>> {
-    let mut length = [0; 4];
-    input.read_exact(&mut length).context("it ends too soon")?;
-    let length = u32::from_le_bytes(length);
-    bytes.clear();
-    ensure!(input.take(length.into()).read_to_end(bytes)? == length as usize, "it ends too soon");
-    postcard::from_bytes(bytes).context("an item cannot be read")
 }
 
 #[cfg(test)]

@@ -8,6 +8,6 @@ mod cluster;
 mod command;
 mod network;
 
-pub use cluster::{ClusterConfig, LocalCluster, Manifest, ManifestNode, Node, Stray, Usage};
+pub use cluster::{ClusterConfig, Guardian, LocalCluster, Manifest, ManifestNode, Node, Stray, Usage};
 pub use command::{DEFAULT_DIR, DemoArgs, demo};
 pub use network::{Network, NetworkConfig, REGIONS, RoundTrips, Traffic};

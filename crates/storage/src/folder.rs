@@ -28,10 +28,9 @@ use crate::log::{Log, LogError, LogOptions, Reading, Recovery, TAIL};
 use crate::small_file::{self, Found};
 use crate::store::{ObjectStore, StoreError, StoreOptions, shard_of_file};
 
-const FORMAT: u32 = 3;
-/// A folder of this format is read as it is, and marked as of the present one: the build that wrote it would take the new
-/// kinds of record for damage.
-const PREVIOUS_FORMAT: u32 = 2;
+const FORMAT: u32 = 4;
+/// The oldest that `trellis-migrate` takes.
+const OLDEST_MIGRATED_FORMAT: u32 = 2;
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
 const LOG: &str = "log";
 const STORE: &str = "store";
@@ -65,6 +64,11 @@ pub enum FolderError {
          run the build that wrote it, or choose an empty folder"
     )]
     OlderFormat { path: PathBuf, found: u32 },
+    #[error(
+        "the data folder {path} has format {found}, and this build has {FORMAT}; \
+         keep the folder, and convert it with `trellis-migrate`, as docs/upgrading.md says"
+    )]
+    Unmigrated { path: PathBuf, found: u32 },
     #[error("{path} holds {file:?} and is no data folder of Trellis; choose an empty or a new folder")]
     Unrelated { path: PathBuf, file: OsString },
     #[error("cannot tell whose data is in {0}; empty the folder, and the node will refill it from its peers")]
@@ -343,13 +347,6 @@ impl DataFolder {
             }
         };
         let salt = self.check_identity(&String::from_utf8_lossy(&text), wanted)?;
-        let text = match text.strip_prefix(format!("format {PREVIOUS_FORMAT}\n").as_bytes()) {
-            Some(rest) => {
-                to_write = copies.iter().collect();
-                [format!("format {FORMAT}\n").as_bytes(), rest].concat()
-            }
-            None => text,
-        };
         for path in to_write {
             small_file::replace(path, &text).map_err(|cause| self.failed(cause))?;
         }
@@ -366,8 +363,11 @@ impl DataFolder {
         if found > FORMAT {
             return Err(FolderError::NewerFormat { path, found });
         }
-        if found < PREVIOUS_FORMAT {
+        if found < OLDEST_MIGRATED_FORMAT {
             return Err(FolderError::OlderFormat { path, found });
+        }
+        if found < FORMAT {
+            return Err(FolderError::Unmigrated { path, found });
         }
         let (found, cluster) = (field("cluster")?.to_owned(), format!("{:?}", wanted.cluster));
         if found != cluster {

@@ -100,7 +100,7 @@ fn a_new_volume_a_first_start_that_crashed_and_an_operators_notes_are_no_obstacl
 
 #[test]
 fn another_format_is_refused() {
-    for (format, advice) in [(b"format 4", "upgrade"), (b"format 1", "the build that wrote it")] {
+    for (format, advice) in [(b"format 5", "upgrade"), (b"format 1", "the build that wrote it")] {
         let temporary = tempfile::tempdir().unwrap();
         let path = temporary.path();
         open(path, "demo", "west-1").unwrap().replace_file("next", format).unwrap();
@@ -110,22 +110,22 @@ fn another_format_is_refused() {
 }
 
 #[test]
-fn a_folder_of_the_previous_format_is_read_and_marked_as_of_the_present_one() {
-    let temporary = tempfile::tempdir().unwrap();
-    let path = temporary.path();
-    let identity = |format| format!("format {format}\ncluster \"demo\"\nnode \"west-1\"\nsalt 7");
-    let folder = open(path, "demo", "west-1").unwrap();
-    for (name, format) in [("identity", 2), ("identity.copy", 2), ("expected", 3)] {
-        folder.replace_file("next", identity(format).as_bytes()).unwrap();
-        fs::rename(path.join("next.state"), path.join(name)).unwrap();
+fn a_folder_of_an_earlier_format_is_left_as_it_is_for_the_migration() {
+    for format in [2, 3] {
+        let temporary = tempfile::tempdir().unwrap();
+        let path = temporary.path();
+        let identity = format!("format {format}\ncluster \"demo\"\nnode \"west-1\"\nsalt 7");
+        let (folder, copies) = (open(path, "demo", "west-1").unwrap(), ["identity", "identity.copy"]);
+        for name in copies {
+            folder.replace_file("next", identity.as_bytes()).unwrap();
+            fs::rename(path.join("next.state"), path.join(name)).unwrap();
+        }
+        drop(folder);
+        let read = || copies.map(|name| fs::read(path.join(name)).unwrap());
+        let before = read();
+        assert!(complaint(path, "demo", "west-1").contains("`trellis-migrate`"));
+        assert_eq!(read(), before);
     }
-    drop(folder);
-    let expected = fs::read(path.join("expected")).unwrap();
-    drop(open(path, "demo", "west-1").unwrap());
-    assert_eq!(
-        ["identity", "identity.copy"].map(|name| fs::read(path.join(name)).unwrap() == expected),
-        [true; 2]
-    );
 }
 
 #[test]

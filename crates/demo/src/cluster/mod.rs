@@ -35,7 +35,7 @@ use trellis_security::{Access, Http};
 
 use crate::Network;
 pub use config::ClusterConfig;
-use guardian::Guardian;
+pub use guardian::Guardian;
 pub use manifest::{Manifest, ManifestNode};
 use ports::Ports;
 use process::Process;

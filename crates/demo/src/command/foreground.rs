@@ -46,6 +46,9 @@ pub fn run(args: &DemoArgs) -> Result<()> {
     let demo = Arc::new(Demo { cluster: LocalCluster::prepare(config)?, published: Mutex::new(None) });
     let unpublish = || drop(std::fs::remove_file(Manifest::path(&args.dir)));
     unpublish();
+    if let Some(backup) = &args.restore {
+        demo.cluster.nodes().iter().try_for_each(|node| demo.cluster.restore(backup, node))?;
+    }
     layout.save(&args.dir)?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -24,9 +24,14 @@ impl Layout {
             return Ok(Self {
                 port: args.port.unwrap_or(DEFAULT_PORT),
                 nodes_per_region: args.nodes_per_region.unwrap_or(1),
-                has_samples: false,
+                has_samples: args.restore.is_some(),
             });
         };
+        ensure!(
+            args.restore.is_none(),
+            "{} holds a demo already; restore into another --dir",
+            args.dir.display()
+        );
         let last: Self = toml::from_str(&text)
             .ok()
             .with_context(|| format!("cannot understand {}", path(&args.dir).display()))?;

@@ -25,6 +25,9 @@ pub struct DemoArgs {
     /// [default: 1, or what the folder has]
     #[arg(long, value_name = "N")]
     nodes_per_region: Option<usize>,
+    /// Begin with this backup's lists, in a new --dir
+    #[arg(long, value_name = "BACKUP")]
+    restore: Option<PathBuf>,
     /// Cap each direction between two regions at this many Mbit/s
     #[arg(long, value_name = "MBIT")]
     bandwidth: Option<f64>,

@@ -1,0 +1,171 @@
+//! A leaf is rows laid end to end in the order of their names: a sized name, then a sized body.
+//! The sizes are ASCII numbers, so a row whose body is text can be copied into a view as it is.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use super::{Body, Verdict};
+use crate::Malformed;
+use crate::wire::{Put, Reader};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    /// The name with its size before it.
+    pub head: &'a [u8],
+    pub name: &'a [u8],
+    pub body: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Rows<'a>(pub &'a [u8]);
+
+impl<'a> Rows<'a> {
+    #[inline(always)]
+    fn read(&mut self) -> Result<Row<'a>, Malformed> {
+        let mut reader = Reader(self.0);
+        let name = reader.ascii_number().and_then(|size| reader.take(size))?;
+        let head = &self.0[..self.0.len() - reader.0.len()];
+        let body = reader.ascii_number().and_then(|size| reader.take(size))?;
+        self.0 = reader.0;
+        Ok(Row { head, name, body })
+    }
+
+    /// Checks bytes from outside: whole rows in order, each of which passes `check`.
+    pub fn check(mut self, mut check: impl FnMut(Row<'a>) -> Result<(), Malformed>) -> Result<(), Malformed> {
+        let mut last: &[u8] = &[];
+        while !self.0.is_empty() {
+            let row = self.read()?;
+            if compare(last, row.name).is_ge() {
+                return Err(Malformed);
+            }
+            last = row.name;
+            check(row)?;
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Iterator for Rows<'a> {
+    type Item = Row<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Row<'a>> {
+        self.read().ok()
+    }
+}
+
+/// Byte order. Names are short, so a word at a time inline beats a call to `memcmp`.
+#[inline(always)]
+pub(crate) fn compare(mut left: &[u8], mut right: &[u8]) -> Ordering {
+    while let (Some((a, left_rest)), Some((b, right_rest))) =
+        (left.split_first_chunk(), right.split_first_chunk())
+    {
+        let (a, b) = (u64::from_be_bytes(*a), u64::from_be_bytes(*b));
+        if a != b {
+            return a.cmp(&b);
+        }
+        (left, right) = (left_rest, right_rest);
+    }
+    left.iter().cmp(right)
+}
+
+/// Where the row of that name is, with its body; or the empty place where it would go.
+#[inline]
+pub(super) fn find<'a>(leaf: &'a [u8], name: &[u8]) -> (Range<usize>, Option<&'a [u8]>) {
+    // Each row's place depends on the row before, so a walk over a cold leaf would wait once for every row.
+    let (mut rows, mut start) = (Rows(leaf), 0);
+    while let Some(row) = rows.next() {
+        let end = leaf.len() - rows.0.len();
+        match compare(row.name, name) {
+            Ordering::Less => start = end,
+            Ordering::Equal => return (start..end, Some(row.body)),
+            Ordering::Greater => break,
+        }
+    }
+    (start..start, None)
+}
+
+/// Returns by how many bytes the leaf grew, if it was written to.
+pub(super) fn update(
+    leaf: &mut Vec<u8>,
+    name: &[u8],
+    decide: impl FnOnce(Option<&[u8]>, &mut Body) -> Verdict,
+) -> Option<isize> {
+    let (place, old) = find(leaf, name);
+    let mut body = Body::new();
+    match (decide(old, &mut body), old) {
+        (Verdict::Keep, _) | (Verdict::Delete, None) => None,
+        (Verdict::Delete, Some(_)) => Some(splice(leaf, place, &[])),
+        (Verdict::Write, Some(old)) => Some(replace_body(leaf, place.end - old.len()..place.end, &body)),
+        (Verdict::Write, None) => Some(splice(leaf, place, &[&size(name), name, &size(&body), &body])),
+    }
+}
+
+/// Like [`update`], for every row in turn.
+pub(super) fn sweep(leaf: &mut Vec<u8>, decide: &mut impl FnMut(Row, &mut Body) -> Verdict) -> Option<isize> {
+    let (mut start, mut grown, mut body) = (0, None, Body::new());
+    loop {
+        let mut rows = Rows(&leaf[start..]);
+        let Some(row) = rows.next() else { return grown };
+        let (after, end) = (rows.0.len(), leaf.len() - rows.0.len());
+        let old_body = end - row.body.len()..end;
+        body.clear();
+        match decide(row, &mut body) {
+            Verdict::Keep => {}
+            Verdict::Write => *grown.get_or_insert(0) += replace_body(leaf, old_body, &body),
+            Verdict::Delete => *grown.get_or_insert(0) += splice(leaf, start..end, &[]),
+        }
+        start = leaf.len() - after;
+    }
+}
+
+#[inline(always)]
+fn size(bytes: &[u8]) -> smallvec::SmallVec<[u8; 16]> {
+    let mut size = smallvec::SmallVec::new();
+    size.put_ascii_number(bytes.len() as u64);
+    size
+}
+
+fn replace_body(leaf: &mut Vec<u8>, old: Range<usize>, body: &[u8]) -> isize {
+    if old.len() == body.len() {
+        leaf[old].copy_from_slice(body);
+        return 0;
+    }
+    let start = old.start - size(&leaf[old.clone()]).len();
+    splice(leaf, start..old.end, &[&size(body), body])
+}
+
+/// Millions of leaves are in memory at once, so they grow by small steps and give room back.
+#[inline]
+fn splice(leaf: &mut Vec<u8>, place: Range<usize>, parts: &[&[u8]]) -> isize {
+    let added: usize = parts.iter().map(|part| part.len()).sum();
+    let (old_len, new_len) = (leaf.len(), leaf.len() - place.len() + added);
+    let roomy = new_len + new_len / 8 + 48;
+    if new_len > leaf.capacity() {
+        leaf.reserve_exact(roomy - old_len);
+    }
+    leaf.resize(new_len.max(old_len), 0);
+    leaf.copy_within(place.end..old_len, place.start + added);
+    leaf.truncate(new_len);
+    let mut at = place.start;
+    for part in parts {
+        leaf[at..at + part.len()].copy_from_slice(part);
+        at += part.len();
+    }
+    if leaf.capacity() > 2 * roomy {
+        leaf.shrink_to(roomy);
+    }
+    new_len as isize - old_len as isize
+}
+
+/// Cuts rows into leaves of `size` bytes or a row more, each with its first name.
+pub(super) fn pieces(mut rest: &[u8], size: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
+    std::iter::from_fn(move || {
+        let mut rows = Rows(rest);
+        let first = rows.next()?.name;
+        while rest.len() - rows.0.len() < size && rows.next().is_some() {}
+        let piece;
+        (piece, rest) = rest.split_at(rest.len() - rows.0.len());
+        Some((first, piece))
+    })
+}
