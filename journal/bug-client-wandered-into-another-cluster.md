@@ -1,6 +1,6 @@
 # The Rust client sent calls to another cluster at a dead member's address
 
-Status: open. One fix was tried, and undone.
+Status: fixed by [sealed edits and named clusters](sealed-edits-in-libraries.md). The rest is as it stood before.
 
 ## How it showed
 

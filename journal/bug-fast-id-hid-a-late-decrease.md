@@ -1,6 +1,6 @@
 # An id that was a little fast made a late decrease seem prompt
 
-Status: fixed for a repeat with the error's token. It is open for one with only a stored id and token.
+Status: fixed by [sealed edits and named clusters](sealed-edits-in-libraries.md). The rest is as it stood before.
 
 ## How it showed
 

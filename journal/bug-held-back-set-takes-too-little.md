@@ -1,6 +1,6 @@
 # A `set` that a library had held back took too little when it was repeated
 
-Status: open. Two fixes brought it, and are kept, since without them others' adds were lost for good.
+Status: fixed by [sealed edits and named clusters](sealed-edits-in-libraries.md). The rest is as it stood before.
 
 ## How it showed
 

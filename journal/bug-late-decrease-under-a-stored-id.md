@@ -1,6 +1,6 @@
 # A late decrease under a stored id took a later add
 
-Status: fixed, but for a first copy that left with no token.
+Status: fixed by [sealed edits and named clusters](sealed-edits-in-libraries.md). The rest is as it stood before.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # One node's fast clock made a library repeat an edit for too long
 
-Status: fixed for a repeat that has the error's token. It is open for one that has only the id.
+Status: fixed by [sealed edits and named clusters](sealed-edits-in-libraries.md). The rest is as it stood before.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A `remove` after a brief claim took nothing
 
-Status: fixed for a session that has done nothing else. It is open for the others.
+Status: fixed by [sealed edits and named clusters](sealed-edits-in-libraries.md). The rest is as it stood before.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A replayed claim let the `remove` after it take a later add
 
-Status: fixed for a claim or checkout that has been followed by another. It is open for a read.
+Status: fixed for a repeated claim, and for a prepared edit. After a read, a call with only a stored id [cannot be told from a new one](sealed-edits-in-libraries.md#what-no-library-can-tell-apart).
 
 ## How it showed
 
