@@ -587,7 +587,8 @@ class Conformance:
                 doubt = self.unknown("forbidden", lambda: ann.remove("milk"))
                 self.assertEqual([request["verb"] for request in gateway.log()], ["remove", "remove"])
                 self.post("west", "add", item="milk", quantity=1)
-                ann.add("milk", 2)
+                # An edit of the milk in Ann's own session would send the remove first.
+                ann.driver.open(self.name, token=ann.token()).add("milk", 2)
                 self.shows(ann, {"milk": 8})
                 if later == "the same client":
                     ann = ann.driver.open(self.name)
@@ -610,8 +611,12 @@ class Conformance:
             # The first copy was only held up. It arrives now, at the node that lacks the repeat.
             region = next(it["region"] for it in gateway.nodes if it["name"] != repeat["node"])
             self.post(region, "add", item="milk", quantity=5)
-            terms = {name: first[name] for name in ("id", "token", "only_seen") if first.get(name)}
-            self.post(region, verb, **terms, **dict(zip(["item", "quantity"], args)))
+            copy = {name: first[name] for name in ("id", "token", "only_seen") if first.get(name)} | dict(zip(["item", "quantity"], args))
+            with self.assertRaises(urllib.error.HTTPError) as refusal:
+                self.post(region, verb, **copy)
+            self.assertEqual(json.load(refusal.exception)["error"]["code"], "stale_token")
+            self.shows(self.open(region), {"milk": 5})
+            self.post(region, verb, **copy, only_seen=True)
             self.shows(self.open(region), {"milk": left})
 
     def test_the_late_first_copy_of_a_decrease_takes_nothing_that_was_added_after_the_call(self):

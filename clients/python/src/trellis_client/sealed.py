@@ -63,5 +63,5 @@ def parse(text: str) -> Edit | None:
     with suppress(ValueError):
         match json.loads(base64.urlsafe_b64decode(text.removeprefix(PREFIX) + "==")):
             case {"op": op, "id": str(id)} as edit if op in OPS and plain_id(id) == id:
-                return {"token": "", **edit}
+                return {**edit, "token": edit.get("token", "")}
     return None
