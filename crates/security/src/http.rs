@@ -47,6 +47,7 @@ impl Http {
                 roots.push(root);
             }
         }
+        #[allow(deprecated, reason = "the transport's choice, for the same reasons")]
         let tls = TlsConfig::builder()
             .unversioned_rustls_crypto_provider(rustls::crypto::ring::default_provider().into())
             .root_certs(RootCerts::from(roots));
