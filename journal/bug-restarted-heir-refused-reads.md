@@ -1,6 +1,6 @@
 # A sound heir refused reads after a restart beside a damaged peer
 
-Status: fixed for one restart. [After two it is open](bug-sound-disk-refused-a-read.md#what-is-open), as for a founder.
+Status: fixed, [also after several restarts](bug-sound-disk-refused-a-read.md#what-is-open), as for a founder.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A sound disk refused a read after restarts
 
-Status: fixed for one restart. After two it is open.
+Status: fixed.
 
 ## How it showed
 
@@ -21,14 +21,14 @@ Only this one refusal changes. What counts as verified, and what the replica tel
 
 ## What is open
 
-A node that has restarted, rejoined and restarted again, all before its Raft log first caught up, no longer knows that all its lives ran on one disk. It still refuses, and so does a refilled folder, or a copy of an heir's. By reading, a copy of a founder's folder answers as a snapshot would.
+A node that has restarted, rejoined and restarted again, all before its Raft log first caught up, used to forget that all its lives ran on one disk. Format 4 stores that (`first_disk_of`). A refilled folder still refuses, as it must, and so does a copy of an heir's. By reading, a copy of a founder's folder answers as a snapshot would.
 
 It would do to ask only for the folder's sign. But that stays if just `log` and `store` are deleted, and such a disk could then show a list without a claim that it had shown before. So that was not built.
 
 ## Test
 
 In `crates/sim/tests/bugs/disks.rs`, `a_sound_founder_that_restarts_beside_a_lost_store_shows_its_copy` fails without the fix. `a_refilled_disk_beside_a_lost_store_shows_no_unverified_list` keeps the refusal that is meant, and
-`known_issue_a_sound_founder_that_restarts_twice_beside_a_lost_store_shows_no_list` shows what is open. `only_the_disk_that_a_seat_began_on_has_all_it_showed` tries each sign.
+`a_sound_founder_that_restarts_twice_beside_a_lost_store_shows_its_copy` needs the stored note. `only_the_disk_that_a_seat_began_on_has_all_it_showed` tries each sign.
 With the fix, seed 6039507 ran as before up to its refused reads, and was clean.
 
 ## Cost

@@ -26,10 +26,11 @@ An heir gets credit for a full member's log whatever the bar, unless one of its 
 That fix at first gave a second winner. An heir rejoined, and then got credit for a log from an old disk. The peers had known that disk to be old,
 but keep only each seat's last life. So an heir that has rejoined now gets credit only if its last tenant had rejoined too, and so knew what its disk was worth.
 
+An heir that had rejoined twice without its log used to forget that it did so on one disk. Format 4 stores that (`first_disk_of`).
+
 **Still open.** These heirs count as empty, though no disk has lost anything:
 
 - One that rejoins before it gets the log of a last tenant that has restarted, for the reason above.
-- One that has rejoined twice without its log, and restarts again. Its disk keeps only the last life that rejoined on it, and to keep more takes a new format.
 - One whose last tenant was itself a founder or an heir that had not been a full member. This is by reading, and has no story.
 
 The simulator's seed 31034 `--with operator,moves` on `e58ce6f` is of the first kind, but for a restart of the heir too. The heir rejoined before it had the snapshot that its last tenant's log needed, and both were killed within a tenth of a second.
@@ -40,7 +41,7 @@ In a restore, the regions that still wait for their copies count as harmed besid
 ## Test
 
 `one_hole_stops_no_shard_though_a_founder_rejoins_…` in `crates/sim/tests/bugs/logs.rs`, the two stories `two_empty_disks_stop_no_shard_…` in `crates/sim/tests/rules/rejoining.rs`,
-and in `crates/sim/tests/bugs/moving.rs` the stories from `two_empty_disks_stop_no_shard_…` on. The one about two restarts is expected to fail.
+and in `crates/sim/tests/bugs/moving.rs` the stories from `two_empty_disks_stop_no_shard_…` on.
 `an_heir_that_has_rejoined_gets_no_credit_for_a_log_that_may_be_old` shows the second winner.
 
 `crates/model/src/harm` now demands that two old or empty disks never stop a shard. Its mistakes `DoubtABarredNewcomer` and `CreditNoBarredLog` are the second and third causes.

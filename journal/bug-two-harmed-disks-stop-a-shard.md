@@ -1,6 +1,6 @@
 # Two harmed disks can stop a shard that has lost nothing
 
-Status: open in part. A true word for the restarted disks ends the wait, with no loss accepted. Without an operator it does not end.
+Status: a limit. A true word for the restarted disks ends the wait, with no loss accepted. Without an operator it does not end.
 
 ## How it showed
 
@@ -15,7 +15,9 @@ and the third were on an old disk that shows no sign of it. Going on would then 
 ## Fix
 
 Only the restarted disks are in doubt, so `trellis vouch` ends the wait, and `status` now says so. An heir that had already rejoined did not take its last tenant's word, and now does.
-Some heirs take no word, as when that tenant left while running and has restarted since, or was itself waiting for the entry. If one of those is needed for a majority, the shard still needs `accept-loss`.
+A tenant that left while running used to keep its holds only in memory, so after a restart no word was taken for its disk. Its checkpoints now store those holds (`holds_to_store`), and the disk goes on speaking for the tenancy.
+Leaving them among its live holds would have been shorter. But no entry ever releases a guest's, and backups and lost sessions wait for live holds.
+An heir whose last tenant was itself waiting for the entry inherits that bar, and no word lowers it. If such an heir is needed for a majority, the shard still needs `accept-loss`.
 
 Three ways to do without the operator were worked out and not built:
 
@@ -25,16 +27,20 @@ Three ways to do without the operator were worked out and not built:
 
 ## An offer in three holes
 
-Open. Two witnesses held an offer that was never decided, and holes take it from both. A third witness's log cannot tell what it held. The fourth has only restarted, and denies the offer, as an old disk would.
-The shard then waits for `accept-loss`. The fourth replica would take a true word, and that would end the wait, but its status does not offer it: it counts as one that has forgotten while the shard awaits acceptance.
+Two witnesses held an offer that was never decided, and holes take it from both. A third witness's log cannot tell what it held. The fourth has only restarted, and denies the offer, as an old disk would.
+A true word for the fourth ends the wait. `trellis vouch` used to refuse it, since every replica counted as forgetful while its shard awaited acceptance. One that would take a word no longer does.
 If the fourth cannot tell either, nothing shows that the offer was not decided, and the wait is right.
 
-A review of the simulator's allowances found it. The story is `known_issue_a_shard_goes_on_though_three_holes_meet_an_offer_that_was_never_decided`. No fix was tried.
+A review of the simulator's allowances found it. The story is `a_word_ends_the_wait_if_three_holes_meet_an_offer_that_was_never_decided`.
 
 ## Test
 
-In `crates/sim/tests/bugs/logs.rs`, `known_issue_a_shard_goes_on_though_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed` and the three stories after it.
-In `moving.rs`, `an_heir_that_has_rejoined_takes_its_last_tenants_word` and `known_issue_words_end_the_wait_…`. `crates/model/src/harm` checks that true words are enough after any two faults, unless an heir has inherited a bar.
+In `crates/sim/tests/bugs/logs.rs`, `a_shard_waits_for_a_word_if_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed` and the three stories after it.
+In `moving.rs`, `an_heir_that_has_rejoined_takes_its_last_tenants_word` and `words_end_the_wait_…`. `crates/model/src/harm` checks that true words are enough after any two faults, unless an heir has inherited a bar.
+
+The simulator failed about one seed in 5,000 over this wait, which no store can avoid. Its operator now gives true words there after 13 s (`doubts_a_third_disk`), and the shard must settle within the same 30 s as before.
+Seeds 8009402 and 6049152 of `e3f7f27` ran as before up to the word, and were then clean. In the second no replica called itself forgetful, so the sign is a lost entry and not that.
+Seed 8001341 is of another kind: two logs of three ended in a hole, where the simulator had counted fewer.
 
 ## Cost
 

@@ -28,10 +28,10 @@ use crate::log::{Log, LogError, LogOptions, Reading, Recovery, TAIL};
 use crate::small_file::{self, Found};
 use crate::store::{ObjectStore, StoreError, StoreOptions, shard_of_file};
 
-const FORMAT: u32 = 3;
-/// A folder of this format is read as it is, and marked as of the present one: the build that wrote it would take the new
+const FORMAT: u32 = 4;
+/// A folder of this format or a later one is read as it is, and marked as of the present one: the build that wrote it would take the new
 /// kinds of record for damage.
-const PREVIOUS_FORMAT: u32 = 2;
+const OLDEST_FORMAT: u32 = 2;
 const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
 const LOG: &str = "log";
 const STORE: &str = "store";
@@ -343,7 +343,9 @@ impl DataFolder {
             }
         };
         let salt = self.check_identity(&String::from_utf8_lossy(&text), wanted)?;
-        let text = match text.strip_prefix(format!("format {PREVIOUS_FORMAT}\n").as_bytes()) {
+        let after_older_format = (OLDEST_FORMAT..FORMAT)
+            .find_map(|older| text.strip_prefix(format!("format {older}\n").as_bytes()));
+        let text = match after_older_format {
             Some(rest) => {
                 to_write = copies.iter().collect();
                 [format!("format {FORMAT}\n").as_bytes(), rest].concat()
@@ -366,7 +368,7 @@ impl DataFolder {
         if found > FORMAT {
             return Err(FolderError::NewerFormat { path, found });
         }
-        if found < PREVIOUS_FORMAT {
+        if found < OLDEST_FORMAT {
             return Err(FolderError::OlderFormat { path, found });
         }
         let (found, cluster) = (field("cluster")?.to_owned(), format!("{:?}", wanted.cluster));

@@ -100,7 +100,7 @@ fn a_new_volume_a_first_start_that_crashed_and_an_operators_notes_are_no_obstacl
 
 #[test]
 fn another_format_is_refused() {
-    for (format, advice) in [(b"format 4", "upgrade"), (b"format 1", "the build that wrote it")] {
+    for (format, advice) in [(b"format 5", "upgrade"), (b"format 1", "the build that wrote it")] {
         let temporary = tempfile::tempdir().unwrap();
         let path = temporary.path();
         open(path, "demo", "west-1").unwrap().replace_file("next", format).unwrap();
@@ -115,7 +115,7 @@ fn a_folder_of_the_previous_format_is_read_and_marked_as_of_the_present_one() {
     let path = temporary.path();
     let identity = |format| format!("format {format}\ncluster \"demo\"\nnode \"west-1\"\nsalt 7");
     let folder = open(path, "demo", "west-1").unwrap();
-    for (name, format) in [("identity", 2), ("identity.copy", 2), ("expected", 3)] {
+    for (name, format) in [("identity", 2), ("identity.copy", 2), ("expected", 4)] {
         folder.replace_file("next", identity(format).as_bytes()).unwrap();
         fs::rename(path.join("next.state"), path.join(name)).unwrap();
     }

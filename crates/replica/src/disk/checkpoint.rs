@@ -81,6 +81,9 @@ pub struct State {
     /// See [`Salvage::has_gaps`].
     #[serde(deserialize_with = "wire::unless_ended")]
     pub gaps: Vec<Dot>,
+    /// A base of format 3 ends before this field.
+    #[serde(deserialize_with = "wire::unless_ended")]
+    pub first_disk_of: Option<u64>,
 }
 
 impl Base {
@@ -365,7 +368,7 @@ impl<O: Object> Shard<O> {
             disk: replica.standing.disk,
             present: cx.expiry.present(),
             raft: replica.group.log().after(if keeps_entries { 0 } else { replica.group.applied() }),
-            holds: replica.holds.to_vec(),
+            holds: replica.holds_to_store(),
             damage: replica.damage.to_stored(),
             losses: replica.losses.record().clone(),
             unsalvaged: replica.checkpoints.salvage.to_vec(),
@@ -377,6 +380,7 @@ impl<O: Object> Shard<O> {
             former_have: replica.damage.former_have().clone(),
             was_base_lost: replica.checkpoints.was_base_lost && replica.is_refilling(),
             gaps: replica.checkpoints.salvage.gaps.clone(),
+            first_disk_of: replica.standing.first_disk_of,
         };
         let base = Base {
             shard: id,

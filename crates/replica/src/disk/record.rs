@@ -67,4 +67,6 @@ pub enum Record<'a> {
     FormerHave(Seen),
     /// The objects that the checkpoint before it has stored with edits which some peer is not known to have.
     UnspreadEdits(BTreeMap<Origin, Edited>),
+    /// See [`Standing::first_disk_of`](crate::life::rejoin::Standing::first_disk_of).
+    FirstDiskOf(Option<u64>),
 }

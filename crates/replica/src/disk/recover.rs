@@ -54,7 +54,7 @@ impl Replica {
             self.strays.insert(cx.now(), key, seen);
         }
         self.lives.restore(&state.lives);
-        self.standing.disk = state.disk;
+        (self.standing.disk, self.standing.first_disk_of) = (state.disk, state.first_disk_of);
         self.checkpoints.was_base_lost = state.was_base_lost;
         self.checkpoints.salvage.gaps = state.gaps;
         (self.checkpoints.tag, self.checkpoints.latest_tag) = (state.tag, state.tag);
@@ -192,6 +192,7 @@ impl<O: Object> Shard<O> {
             | Record::UnspreadEdits(_)
             | Record::FormerHave(_) => {}
             Record::Disk(state) => replica.standing.disk = state,
+            Record::FirstDiskOf(tenancy) => replica.standing.first_disk_of = tenancy,
         }
         Ok(())
     }

@@ -220,6 +220,8 @@ pub struct ShardStatus {
     pub damage: DamageStatus,
     /// Its log was damaged or is known to be an old one, or its store is older than its log, and it has not yet made up for that.
     pub has_forgotten: bool,
+    /// Its Raft log once went further than it does now.
+    pub has_lost_entries: bool,
     /// A majority's disks may have lost what they decided. On an operator's word the shard uses those terms and turns again.
     pub awaits_acceptance: bool,
     /// Its disk is a copy, or its node has run on another since.

@@ -70,11 +70,6 @@ impl LastRejoined {
         self.0[seat.index()] >= (since, 1)
     }
 
-    /// Whether it is the first life of the tenancy `since`.
-    pub fn is_first_life(&self, seat: Seat, since: u64) -> bool {
-        self.0[seat.index()] == (since, 1)
-    }
-
     /// For an heir that has the log of the tenancy `after`: which of its lives that log is from, by the last tenant's `disk`.
     pub fn inheriting(mut self, seat: Seat, after: u64, disk: &Self) -> Self {
         let (own, last) = (&mut self.0[seat.index()], disk.0[seat.index()]);

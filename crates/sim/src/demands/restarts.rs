@@ -1,7 +1,8 @@
 //! When restarts may stop a shard from ordering, and the operator who then vouches for the disks.
 //!
 //! An operator who vouched at every delay would hide a replica that fails to rejoin by itself. So the world gives no word
-//! unless a majority has been down or rejoining at once, and some node that must answer never will.
+//! unless a majority has been down or rejoining at once, and either some node that must answer never will, or two harmed
+//! disks may have taken a claim with them.
 
 use std::time::Duration;
 
@@ -101,10 +102,17 @@ impl World {
         machine.has_forgotten || machine.has_lost_rows || was_cloned
     }
 
-    /// As `trellis vouch` does it: for each node that waits in such a shard, unless the node knows better.
     pub(super) fn vouch_if_the_contract_asks_for_it(&mut self) {
-        let stopped: Vec<_> =
-            self.outages.iter().copied().filter(|shard| self.lacks_an_answer_for_good(*shard)).collect();
+        self.vouch_where(Self::lacks_an_answer_for_good, "world: words that a shard needed");
+    }
+
+    pub(super) fn vouch_beside_two_harmed_disks(&mut self) {
+        self.vouch_where(Self::doubts_a_third_disk, "world: words beside two harmed disks");
+    }
+
+    /// As `trellis vouch` does it: for each node that waits in such a shard, unless the node knows better.
+    fn vouch_where(&mut self, is_stopped: fn(&Self, ShardId) -> bool, count: &str) {
+        let stopped: Vec<_> = self.outages.iter().copied().filter(|shard| is_stopped(self, *shard)).collect();
         for node in self.shape.nodes() {
             let shards: Vec<_> = self.statuses(node).flat_map(|it| it.shards).collect();
             let is_obstacle = |it: &ShardStatus| {
@@ -116,30 +124,26 @@ impl World {
                 it.awaits_word && stopped.contains(&it.shard) && !self.could_rejoin(it.shard).contains(&node)
             };
             if shards.iter().any(needs_word) && !shards.iter().any(is_obstacle) {
-                self.trace.counts.add("world: words that a shard needed", 1);
+                self.trace.counts.add(count, 1);
                 self.vouch_for(node);
             }
         }
     }
 
-    /// Gives the known wait a name of its own among the failures. It is a failure all the same.
-    pub(super) fn why_unsettled(&self) -> &'static str {
-        if self.outages.iter().any(|shard| self.doubts_a_third_disk(*shard)) {
-            "a shard waits for an operator after two harmed disks"
-        } else {
-            "a healthy cluster did not settle"
-        }
-    }
-
-    /// Whether all have rejoined and none leads, beside a log that has lost records and a second harmed disk. The others
-    /// then wait in case one of theirs is an old one: see `journal/bug-two-harmed-disks-stop-a-shard.md`.
+    /// Whether an entry or an offer is missing beside two disks that the world has harmed. The replicas must then wait in case
+    /// a third disk is an old one: see `journal/bug-two-harmed-disks-stop-a-shard.md`.
     fn doubts_a_third_disk(&self, shard: ShardId) -> bool {
         let tenants = self.map.tenants(shard);
-        let statuses = || tenants.iter().filter_map(|it| Some((it.node, self.shard_status(it.node, shard)?)));
-        let is_harmed =
-            |(node, it): &(NodeId, ShardStatus)| it.has_forgotten || self.forgetful.contains(node);
-        statuses().filter(|(_, it)| it.rejoined && it.stalled && it.leader.is_none()).count() == tenants.len()
-            && statuses().any(|(_, it)| it.has_forgotten)
+        let statuses = || tenants.iter().filter_map(|it| Some((it, self.shard_status(it.node, shard)?)));
+        let is_harmed = |(tenant, it): &(&Tenant, ShardStatus)| {
+            let last_tenant = tenant.succession.and(tenant.predecessors.last());
+            self.forgetful.contains(&tenant.node)
+                || it.has_forgotten && self.has_cause_for_doubt(tenant.node)
+                || last_tenant.is_some_and(|node| self.has_cause_for_doubt(*node)) && !it.awaits_word
+        };
+        statuses().filter(|(_, it)| it.stalled && it.leader.is_none()).count() == tenants.len()
+            && statuses().all(|(_, it)| it.rejoined || it.awaits_acceptance)
+            && statuses().any(|(_, it)| it.has_lost_entries || it.awaits_acceptance)
             && statuses().filter(is_harmed).count() >= 2
     }
 

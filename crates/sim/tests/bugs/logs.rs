@@ -1364,9 +1364,9 @@ fn a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed(restarted: &s
 }
 
 #[test]
-#[should_panic(expected = "but it was: no_majority")]
-fn known_issue_a_shard_goes_on_though_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed() {
-    a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed("north", "");
+fn a_shard_waits_for_a_word_if_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed() {
+    let then = "dan@east claim milk -> no_majority \n vouch north \n wait 5000";
+    a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed("north", then);
 }
 
 #[test]
@@ -1595,9 +1595,9 @@ fn an_offer_that_two_holes_take_stops_no_shard_if_two_witnesses_deny_it() {
 }
 
 #[test]
-#[should_panic(expected = "but it was: no_majority")]
-fn known_issue_a_shard_goes_on_though_three_holes_meet_an_offer_that_was_never_decided() {
-    holes_meet_an_offer_that_was_never_decided("erase * north", "");
+fn a_word_ends_the_wait_if_three_holes_meet_an_offer_that_was_never_decided() {
+    let then = "eve@south claim milk -> no_majority \n expect south vouchable \n vouch south \n wait 5000";
+    holes_meet_an_offer_that_was_never_decided("erase * north", then);
 }
 
 #[test]
