@@ -1,6 +1,6 @@
 # A loss goes unreported if rot takes the edit's row, the base and the log
 
-Status: open. A fix was tried and failed. No rule can report it without also reporting losses that are none.
+Status: fixed by [noting the last edits](noting-the-last-edits.md). The rest of this entry is from before that, and its three stories now begin with `a_loss_is_reported_`.
 
 ## How it showed
 

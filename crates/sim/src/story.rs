@@ -494,6 +494,10 @@ impl Teller {
                 world.meet_cluster(node)?;
             }
             "founding" => world.machine_mut(node).forget_that_it_has_founded(),
+            // A crash may lose power, and with it the two unsynced files that tell where the log ends.
+            "sync-spare" => ["head", "last"]
+                .iter()
+                .for_each(|name| _ = trellis_storage::Disk::sync(world.machine_mut(node).disk(), name)),
             "lose-spare" => drop(trellis_storage::Disk::remove(world.machine_mut(node).disk(), "last")),
             "rot" => world.rot_since_copy(node),
             "ruin" => world.ruin_store(node),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Origin, Seen};
 
+use super::acknowledged::Acknowledged;
 use super::lost_holds::HoldName;
 use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
@@ -69,4 +70,6 @@ pub enum Record<'a> {
     UnspreadEdits(BTreeMap<Origin, Edited>),
     /// See [`Standing::first_disk_of`](crate::life::rejoin::Standing::first_disk_of).
     FirstDiskOf(Option<u64>),
+    /// Goes with [`Self::Reached`], and is for the same start.
+    Acknowledged(Acknowledged),
 }

@@ -187,6 +187,7 @@ impl<O: Object> Shard<O> {
             Record::Present(millis) => cx.expiry.corroborate(millis, false),
             Record::Reached(_)
             | Record::Holding(_)
+            | Record::Acknowledged(_)
             | Record::Unspread(_)
             | Record::Unnamed(_)
             | Record::UnspreadEdits(_)

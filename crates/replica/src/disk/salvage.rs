@@ -23,6 +23,7 @@ use trellis_lattice::{
     Dot, EditName, Key, Malformed, Object, Point, Seen, changes_of_delta, shadow_of_change,
 };
 
+use super::acknowledged::NotesAfterHoles;
 use super::lost_holds::HoldName;
 use super::record::Record;
 use super::recover::Chain;
@@ -101,7 +102,8 @@ pub struct Salvage {
     /// As the last salvaged record of them has it.
     lives: Vec<Life>,
     /// This node's latest edits that the store or the log is known to have, whether or not their streams count them.
-    own_edits: Seen,
+    pub(super) own_edits: Seen,
+    pub(super) notes: NotesAfterHoles,
     /// The last dot of each stretch of this node's edits that the log skips, until the peers have said whether they have it.
     /// Checkpoints keep them, since the log that showed them is then let go.
     pub(super) gaps: Vec<Dot>,
@@ -135,6 +137,7 @@ impl Salvage {
     /// For a shard of which nothing comes before the hole, in the store or the log.
     pub fn begin_behind_hole(&mut self) {
         self.hole = Hole::Matters;
+        self.notes.on_hole();
     }
 }
 
@@ -156,14 +159,29 @@ impl Replica {
     /// It may have held records of any shard.
     pub fn note_hole(&mut self) {
         match &mut self.checkpoints.salvage.hole {
-            Hole::Matters => self.standing.disk.is_open_ended = true,
+            Hole::Matters => self.note_open_end(),
             hole => *hole = Hole::Passed,
         }
     }
 
-    /// Lets a later start tell what a hole before this point has taken of the Raft log and the holds, if anything.
+    /// Until a note follows, nothing tells what the last hole has taken.
+    fn note_open_end(&mut self) {
+        self.standing.disk.is_open_ended = true;
+        self.checkpoints.salvage.notes.on_hole();
+    }
+
+    /// Lets a later start tell what a hole before this point has taken of the edits, the Raft log and the holds, if anything.
     pub fn write_reached(&self, cx: &mut Context) {
-        if self.is_open() && self.tenancy.seat.is_some() && !self.standing.disk.is_open_ended {
+        if !self.is_open() {
+            return;
+        }
+        let knows_its_log = self.tenancy.seat.is_some() && !self.standing.disk.is_open_ended;
+        let acknowledged = self.acknowledged(cx);
+        // `Reached` alone says that there is nothing to name.
+        if !acknowledged.is_empty() || !knows_its_log {
+            cx.outbox.write(self.id, self.checkpoints.generation, &Record::Acknowledged(acknowledged));
+        }
+        if knows_its_log {
             let end = self.group.log().end().max(self.fragments.end());
             cx.outbox.write(self.id, self.checkpoints.generation, &Record::Reached(end));
             if let Some(names) = self.hold_names() {
@@ -179,8 +197,10 @@ impl Replica {
                 // Entries that follow a hole tell how far the log had come too, but not what was held.
                 self.standing.disk.is_open_ended &= !self.has_met_a_hole();
                 self.checkpoints.salvage.lost_holds.clear();
+                self.checkpoints.salvage.notes.on_note();
                 self.note_reached(end);
             }
+            Record::Acknowledged(note) => self.read_acknowledged(generation, note),
             Record::Holding(names) => self.note_holding(generation, names),
             Record::FormerHave(have) => self.damage.note_former_have(&have),
             Record::UnspreadEdits(named) if generation >= self.checkpoints.stored => {
@@ -215,7 +235,7 @@ impl Replica {
             checkpoints.salvage.hole = Hole::None;
         } else {
             (checkpoints.salvage.hole, checkpoints.has_gap) = (Hole::Matters, true);
-            self.standing.disk.is_open_ended = true;
+            self.note_open_end();
             self.standing.disk.founded &= !is_log_gone;
             self.note_forgotten();
         }

@@ -185,7 +185,7 @@ impl<O: Object> Host<O> {
         for (_, piece) in wire::split(batch).flatten() {
             if matches!(
                 wire::decode(wire::body(piece)),
-                Ok((0u64.., Record::Reached(_) | Record::Holding(_)))
+                Ok((0u64.., Record::Reached(_) | Record::Holding(_) | Record::Acknowledged(_)))
             ) {
                 self.salvage(piece);
             }
@@ -208,6 +208,7 @@ impl<O: Object> Host<O> {
             self.create(id);
         }
         self.with(id, |shard, cx| {
+            shard.replica.look_for_lost_last_edits(cx, tenants);
             shard.replica.narrow_gaps();
             shard.replica.place(cx, tenants)
         });

@@ -92,6 +92,10 @@ impl UnspreadEdits {
             .filter_map(|(origin, it)| Some(Dot { origin: *origin, number: *it.objects.get(key)? }))
     }
 
+    pub fn has_any_of(&self, origin: Origin) -> bool {
+        self.named.contains_key(&origin)
+    }
+
     /// An origin's edits up to this number may be in any row.
     pub fn unnamed_through(&self, origin: Origin) -> u64 {
         self.named.get(&origin).map_or_else(|| self.stored.get(origin), |it| it.after)

@@ -1101,8 +1101,7 @@ fn known_issue_a_list_is_called_lost_if_rot_takes_its_only_edit_though_that_was_
 }
 
 #[test]
-#[should_panic(expected = "the backup passes for whole")]
-fn known_issue_a_loss_goes_unreported_if_rot_takes_the_row_the_base_and_the_log() {
+fn a_loss_is_reported_if_rot_takes_the_row_the_base_and_the_log() {
     with_a_lost_row_and_no_log(
         "rot-rows zebra south\nrot-bases south",
         "cat@west:1 read -> session_lost\nbackup falls short",
@@ -1111,8 +1110,7 @@ fn known_issue_a_loss_goes_unreported_if_rot_takes_the_row_the_base_and_the_log(
 
 /// The edit is in no checkpoint yet, and nothing follows the hole that could count it.
 #[test]
-#[should_panic(expected = "the backup passes for whole")]
-fn known_issue_a_loss_goes_unreported_if_rot_takes_the_end_of_the_log() {
+fn a_loss_is_reported_if_rot_takes_the_end_of_the_log() {
     tell(
         "
         with log holes
@@ -1122,6 +1120,7 @@ fn known_issue_a_loss_goes_unreported_if_rot_takes_the_end_of_the_log() {
         wait 3000
         cat@south add zebra 1     -> ok
         wait 200
+        sync-spare south
         crash south
         erase zebra south
         heal
@@ -1132,7 +1131,7 @@ fn known_issue_a_loss_goes_unreported_if_rot_takes_the_end_of_the_log() {
     );
 }
 
-/// The row, the base and the log again, but without the zebra. South is left with the same disk, so an alarm for that loss would sound here too.
+/// The row, the base and the log again, but without the zebra. The spare copy of the last note shows that south had made no edit.
 #[test]
 fn a_backup_is_whole_if_rot_takes_a_row_the_base_and_the_log_but_no_edit() {
     tell(
@@ -1146,6 +1145,7 @@ fn a_backup_is_whole_if_rot_takes_a_row_the_base_and_the_log_but_no_edit() {
         wait 2000
         cut south
         wait 8000
+        sync-spare south
         crash south
         rot-rows tea south
         rot-bases south

@@ -198,9 +198,15 @@ fn a_lost_edit_takes_no_later_one_with_it_and_its_session_is_told() {
 
 #[test]
 fn a_backup_is_not_whole_over_an_edit_that_is_known_to_have_been_in_a_hole() {
-    for (before, list, backup) in
-        [("cut west", 0, "falls short"), ("cut west", 1, "falls short"), ("", 1, "")]
-    {
+    for (before, list, then, backup) in [
+        ("cut west", 0, "", "falls short"),
+        ("cut west", 1, "", "falls short"),
+        ("cut west", 0, "wait 300", "falls short"),
+        ("cut west", 1, "wait 300", "falls short"),
+        ("", 1, "wait 300", ""),
+        // Nothing is lost, but no note follows the hole to prove it.
+        ("", 1, "", "falls short"),
+    ] {
         tell(&format!(
             "
             with log holes
@@ -209,6 +215,7 @@ fn a_backup_is_not_whole_over_an_edit_that_is_known_to_have_been_in_a_hole() {
             ann@west add apples 1       -> ok
             wait 200
             bob@west:{list} add eggs 6  -> ok
+            {then}
             crash west
             erase apples west
             heal
@@ -287,6 +294,7 @@ fn a_backup_is_whole_if_a_second_hole_follows_the_checkpoint_of_a_salvaged_edit(
         eve@east add figs 1       -> ok
         wait 100
         checkpoint west
+        wait 300                  # for the note that tells what the hole can have taken
         crash west
         erase figs west
     ",
@@ -347,8 +355,7 @@ fn a_backup_is_not_whole_over_a_lost_edit_before_those_that_were_logged_out_of_o
 
 /// North is away, so the gap waits in the base.
 #[test]
-#[should_panic(expected = "the backup passes for whole")]
-fn known_issue_a_loss_goes_unreported_if_rot_takes_the_base_that_knew_of_a_gap() {
+fn a_loss_is_reported_if_rot_takes_the_base_that_knew_of_a_gap() {
     with_salvaged_edits_and_no_base(APPLES_LOST, 1, "cut north", LOSS_IS_TOLD);
 }
 
@@ -1001,6 +1008,7 @@ fn a_fetched_decrease_that_is_salvaged_takes_from_its_own_round() {
             bob@central read         -> apples 1, eggs 4
             wait 500
             {meanwhile}
+            sync-spare west central
             crash west central
             erase eggs west
             erase apples west central

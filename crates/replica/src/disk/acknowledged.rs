@@ -1,0 +1,90 @@
+//! How a start learns that a hole in the log has taken this node's last edits of a shard.
+//!
+//! A node numbers its edits, so a later edit shows a gap. After the last there is none. So the note that a host writes
+//! within a quarter of a second of any write says how far the numbers had come. A hole with no such note after it may have
+//! taken anything, and counts as a loss until an operator accepts it.
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Dot, Seen};
+
+use crate::host::context::Context;
+use crate::replica::{Replica, node_of};
+use crate::{MAX_COUNT, Tenant};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Acknowledged {
+    last_edits: Seen,
+    /// See [`Salvage::has_gaps`](super::salvage::Salvage::has_gaps). The base keeps them too, but it may be lost.
+    gaps: Vec<Dot>,
+}
+
+impl Acknowledged {
+    pub fn is_empty(&self) -> bool {
+        self.last_edits.is_empty() && self.gaps.is_empty()
+    }
+}
+
+/// Start-up: what the notes say of the holes before them.
+#[derive(Default)]
+pub struct NotesAfterHoles {
+    last_edits: Seen,
+    is_note_due: bool,
+}
+
+impl NotesAfterHoles {
+    pub fn on_hole(&mut self) {
+        self.is_note_due = true;
+    }
+
+    pub fn on_note(&mut self) {
+        self.is_note_due = false;
+    }
+}
+
+impl Replica {
+    pub(super) fn acknowledged(&self, cx: &Context) -> Acknowledged {
+        // Every start adds an origin, so an earlier one is left out once it is stored and every peer has it.
+        let is_safe = |dot: Dot| {
+            dot.origin != self.origin
+                && self.unspread_edits.stored.has(dot)
+                && !self.unspread_edits.has_any_of(dot.origin)
+        };
+        let is_own = |dot: Dot| node_of(dot.origin) == cx.settings.node && !dot.origin.is_shadow();
+        let last_edits = self.streams.have().iter().filter(|dot| is_own(*dot) && !is_safe(*dot)).collect();
+        Acknowledged { last_edits, gaps: self.checkpoints.salvage.gaps.clone() }
+    }
+
+    pub(super) fn read_acknowledged(&mut self, generation: u64, note: Acknowledged) {
+        let (follows_hole, salvage) = (self.has_met_a_hole(), &mut self.checkpoints.salvage);
+        salvage.notes.on_note();
+        if follows_hole {
+            salvage.notes.last_edits.join(&note.last_edits);
+        }
+        if generation >= self.checkpoints.stored {
+            salvage.gaps.extend(note.gaps);
+            salvage.gaps.sort_unstable();
+            salvage.gaps.dedup();
+        }
+    }
+
+    /// Start-up, once the log is read: what the notes name and the disk lacks becomes a gap, for the peers to fill.
+    pub fn look_for_lost_last_edits(&mut self, cx: &Context, tenants: &[Tenant]) {
+        self.weigh_hole(None);
+        let notes = std::mem::take(&mut self.checkpoints.salvage.notes);
+        for dot in notes.last_edits.iter() {
+            let is_here = self.checkpoints.salvage.own_edits.has(dot)
+                || dot.number < self.streams.next_of(dot.origin).number
+                // It is in a row, though the base that counted it may be lost. If the row is lost too, its repair says so.
+                || self.own_unspread_edits().any(|(_, it)| it.origin == dot.origin && it >= dot);
+            if !is_here {
+                self.checkpoints.salvage.gaps.push(dot);
+            }
+        }
+        let me = cx.settings.node;
+        let took_edits = tenants.iter().any(|it| it.node == me || it.predecessors.contains(&me));
+        if notes.is_note_due && took_edits {
+            // No peer can fill this one. The origin is new, so no earlier acceptance covers it.
+            self.checkpoints.salvage.gaps.push(Dot { origin: self.origin, number: MAX_COUNT - 1 });
+        }
+    }
+}
