@@ -1,6 +1,6 @@
 # A session was called lost while a seat's next tenant had its edit
 
-Status: fixed. A last copy at a seat's earlier tenant is [open](#what-is-open).
+Status: fixed, also for a last copy at [a seat's earlier tenant](#an-earlier-tenant).
 
 ## How it showed
 
@@ -17,10 +17,12 @@ If one is out of reach or silent, or has changes of that origin waiting, the ans
 
 The step is taken only where the answer was `session_lost`, and sends nothing unless the shard is moving or has just moved.
 
-## What is open
+## An earlier tenant
 
-A seat's earlier tenant is asked, but not waited for. If it is out of reach, and has the last copy of an edit that another node took, the session is called lost. The edit merges when that node returns.
-A developer found this with a story, while looking for siblings. No fix was tried. Waiting for it would leave every lost session of its shards at `behind` until that node returns or is declared destroyed.
+A seat's earlier tenant was asked, but not waited for. If it was out of reach with the last copy of an edit that another node took, the session was called lost, and the edit merged later.
+A developer found this with a story, while looking for siblings. It is now waited for. The price is that every lost session of its shards gets `behind` until that node returns or is declared destroyed.
+
+## What is open
 
 By the code, a replica whose map does not yet name a successor does not ask it either. No story shows that.
 
@@ -34,7 +36,7 @@ In `crates/sim/tests/bugs/moving.rs`. These four got `session_lost` without the 
 - `a_session_is_not_lost_if_a_seats_successor_takes_over_while_the_seats_are_asked`
 
 `a_lost_session_need_not_wait_for_the_end_of_a_move` shows that a true loss is still told. The stories replace the test that replayed the seed, which now passes.
-`known_issue_a_session_is_called_lost_if_only_a_replaced_node_out_of_reach_has_its_edit` shows what is open.
+`a_session_is_not_lost_if_only_a_replaced_node_out_of_reach_has_its_edit` covers the earlier tenant.
 
 ## Cost
 

@@ -106,6 +106,7 @@ impl<O: Object> Visit<'_, O> {
                     return self.seek_session(caller, out_of_reach);
                 };
                 let may_come = self.may_wait_somewhere(origin)
+                    || self.replica.may_yet_be_handed_edits(self.cx)
                     || self.may_be_at_a_successor(caller, origin, ended.max(caller.arrived))?;
                 return Some(if may_come { out_of_reach } else { Refusal::SessionLost });
             }
