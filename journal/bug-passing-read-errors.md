@@ -1,6 +1,6 @@
 # Read errors that passed made a node destroy intact data
 
-Status: fixed, except for errors that are confined to a few pages of a file. Found by a tester of ordered operations.
+Status: fixed. Errors in only a few pages, which the last section leaves open, have [a later fix](unreadable-is-not-lost.md). Found by a tester of ordered operations.
 
 ## How it showed
 

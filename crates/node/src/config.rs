@@ -69,6 +69,9 @@ pub struct ServeArgs {
     /// How much it reads each second to find rot. 0 stops that, and the comparing of replicas too [default: 2]
     #[arg(long, value_name = "MIB")]
     pub scrub_mib: Option<u32>,
+    /// Take read errors for lasting damage, and lose what only those bytes held. For one start, after such errors have stopped the node
+    #[arg(long)]
+    pub give_up_unreadable: bool,
     /// How many shards the cluster has, for good [default: 1024]
     #[arg(long)]
     pub shards: Option<u32>,
@@ -118,6 +121,11 @@ pub struct Config {
     pub remember_mib: u64,
     pub scrub_mib: u32,
     pub shards: u32,
+    // Lets a node go on over bad sectors that no peer is known to make up for. Off, and in no file, since a read error
+    // that would have passed then destroys data. Give it for one start, once the errors have proved to last. See
+    // journal/unreadable-is-not-lost.md.
+    #[serde(skip)]
+    pub give_up_unreadable: bool,
     // Lets a proxy carry the links between nodes, which is how the demo delays and cuts them. Off, since nodes can
     // usually dial each other. Set it where they cannot, or to a dead port to read a folder in isolation
     // (docs/operating.md). No gain was measured, and no journal entry covers it.
@@ -180,6 +188,7 @@ impl Default for Config {
             peer_proxy: None,
             demo_control: None,
             tls: None,
+            give_up_unreadable: false,
             insecure: false,
             allowed_hosts: Vec::new(),
             listen: Listen::default(),
@@ -224,6 +233,7 @@ impl Config {
                 }
                 _ => file.tls,
             },
+            give_up_unreadable: args.give_up_unreadable,
             insecure: args.insecure || file.insecure,
             allowed_hosts: if args.allowed_hosts.is_empty() {
                 file.allowed_hosts

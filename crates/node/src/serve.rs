@@ -91,6 +91,12 @@ fn find_place(config: &Config, ports: &Ports) -> Result<Admitted> {
     let tls = config.tls.as_ref().map(|files| Tls::load(files, &config.me().peer)).transpose()?;
     let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
     let data = Arc::new(DataFolder::open_or_take_over(&config.data, &identity)?);
+    if config.give_up_unreadable {
+        tracing::warn!(
+            "whatever cannot be read in this run is given up; leave --give-up-unreadable out of the next start"
+        );
+        data.unreadable().give_up_all();
+    }
     crate::backup::refuse_unfinished(&config.data)?;
     let (folder, intent) = (membership::disk::load(&data)?, config.intent());
     folder.check(&intent).map_err(|unfit| anyhow!("the data folder {} {unfit}", config.data.display()))?;

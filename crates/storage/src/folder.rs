@@ -23,7 +23,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
-use crate::disk::{FileDisk, is_unreadable};
+use crate::disk::{FileDisk, UnreadablePolicy, is_unreadable};
 use crate::log::{Log, LogError, LogOptions, Reading, Recovery, TAIL};
 use crate::small_file::{self, Found};
 use crate::store::{ObjectStore, StoreError, StoreOptions, shard_of_file};
@@ -101,6 +101,7 @@ pub struct DataFolder {
     remembered: Mutex<HashMap<PathBuf, Found>>,
     /// The room that rewrites of the store have borrowed.
     borrowed_bytes: Arc<AtomicU64>,
+    unreadable: Arc<UnreadablePolicy>,
     /// The folder itself, since a lock file could be deleted as stale.
     lock: File,
 }
@@ -134,6 +135,7 @@ impl DataFolder {
             replacing: Mutex::new(()),
             remembered: Mutex::default(),
             borrowed_bytes: Arc::default(),
+            unreadable: Arc::default(),
             lock,
         };
         folder.salt = folder.establish(identity)?;
@@ -159,6 +161,11 @@ impl DataFolder {
             }
             opened => opened,
         }
+    }
+
+    /// For the log and the store alike.
+    pub fn unreadable(&self) -> &UnreadablePolicy {
+        &self.unreadable
     }
 
     pub fn path(&self) -> &Path {
@@ -230,7 +237,11 @@ impl DataFolder {
         } else if !has_store {
             Log::create(&mut log)?;
         }
-        let store = ObjectStore::open(disk, options, self.borrowed_bytes.clone())?;
+        let store = ObjectStore::open(
+            disk.with_policy(self.unreadable.clone()),
+            options,
+            self.borrowed_bytes.clone(),
+        )?;
         if self.store_owners().is_empty() {
             let mark = self.path.join(STORE).join(self.owner_name());
             // On a full disk, the next start will do it.
@@ -384,7 +395,7 @@ impl DataFolder {
 
     fn log_disk(&self) -> Result<FileDisk, FolderError> {
         let disk = FileDisk::open(&self.path.join(LOG)).map_err(|cause| self.failed(cause))?;
-        Ok(disk.counting_as_free(self.borrowed_bytes.clone()))
+        Ok(disk.counting_as_free(self.borrowed_bytes.clone()).with_policy(self.unreadable.clone()))
     }
 
     fn state_path(&self, name: &str) -> PathBuf {

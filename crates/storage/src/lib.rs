@@ -14,7 +14,9 @@ mod reclaim;
 mod small_file;
 mod store;
 
-pub use disk::{Disk, FileDisk, OpenFile, SharedDisk, SharedSimulatedDisk, SimulatedDisk, Space};
+pub use disk::{
+    Disk, FileDisk, OpenFile, SharedDisk, SharedSimulatedDisk, SimulatedDisk, Space, UnreadablePolicy,
+};
 pub use folder::{DataFolder, FolderError, Identity};
 pub use log::{
     Log, LogError, LogEvent, LogOptions, LogStats, LogWriter, Reading, Recovery, Scrubbed, Stripes,

@@ -2,14 +2,15 @@
 
 mod jobs;
 mod recovery;
+mod spare_copies;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
-use trellis_replica::BatchId;
 use trellis_replica::store::Store;
+use trellis_replica::{BatchId, ShardId};
 use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, Scrubbed, StoreOptions};
 
 use self::jobs::JobThreads;
@@ -44,6 +45,10 @@ impl Disk {
     ) -> Result<Self> {
         let store = Arc::new(folder.open_store(StoreOptions { memory_bytes: store_memory_bytes })?);
         let (log, found) = recovery::recover(&folder, &store, hosts)?;
+        let asked = inboxes.clone();
+        folder
+            .unreadable()
+            .give_up_shards_if(move |shard| spare_copies::await_spare_copies(&asked, ShardId(shard)));
         let jobs = JobThreads::start(&store, &inboxes)?;
         let news = Arc::new(LogNews::default());
         news.times_damaged.store(found.mended_pages + u64::from(found.damaged), Relaxed);

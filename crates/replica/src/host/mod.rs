@@ -13,6 +13,7 @@ pub mod paging;
 pub mod prefetch;
 pub mod queues;
 pub mod settings;
+mod spare_copies;
 pub mod status;
 pub mod time_share;
 pub mod usage;

@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::file::uncache;
+use super::unreadable::ADVICE;
 use super::{is_unreadable, pieces};
 
 /// The least that the kernel reads, and so the least that one bad sector takes with it.
@@ -115,7 +116,7 @@ pub(super) fn of_no_sector(error: io::Error) -> io::Error {
     io::Error::new(error.kind(), error)
 }
 
-fn is_doubtful(error: &io::Error) -> bool {
+pub(crate) fn is_doubtful(error: &io::Error) -> bool {
     is_unreadable(error) && error.kind() != io::ErrorKind::UnexpectedEof
 }
 
@@ -128,9 +129,5 @@ fn is_delivered((file, page): &(File, u64)) -> bool {
 }
 
 fn unsure(path: &Path, cause: &io::Error) -> io::Error {
-    io::Error::other(format!(
-        "cannot read {}, nor what lies around it ({cause}). That may pass, so nothing has been given up as lost; \
-         start the node again when its disk works",
-        path.display()
-    ))
+    io::Error::other(format!("cannot read {}, nor what lies around it ({cause}). {ADVICE}", path.display()))
 }

@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use super::{Disk, OpenFile, Space, doubt};
+use super::{Disk, OpenFile, Space, UnreadablePolicy, doubt};
 use crate::reclaim;
 use crate::small_file::ensure_unmoved;
+use crate::store::shard_of_file;
 
 /// The log works on six files at a time: three small ones, a segment, a spare and one that it scrubs.
 const MOST_OPEN_FILES: usize = 8;
@@ -20,6 +21,7 @@ pub struct FileDisk {
     folder: File,
     open: HashMap<String, File>,
     borrowed_bytes: Arc<AtomicU64>,
+    unreadable: Arc<UnreadablePolicy>,
 }
 
 impl FileDisk {
@@ -31,12 +33,17 @@ impl FileDisk {
             folder: File::open(path)?,
             open: HashMap::new(),
             borrowed_bytes: Arc::default(),
+            unreadable: Arc::default(),
         })
     }
 
     /// As a [`Disk`], it counts this many bytes as free, since whoever has them is about to give them back.
     pub(crate) fn counting_as_free(self, borrowed_bytes: Arc<AtomicU64>) -> Self {
         Self { borrowed_bytes, ..self }
+    }
+
+    pub(crate) fn with_policy(self, unreadable: Arc<UnreadablePolicy>) -> Self {
+        Self { unreadable, ..self }
     }
 
     fn place(&self) -> io::Result<&Path> {
@@ -67,8 +74,12 @@ impl Disk for FileDisk {
     }
 
     fn read(&mut self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let path = self.path.join(name);
-        doubt::read_at(self.file(name, false).map_err(doubt::of_no_sector)?, &path, offset, buffer)
+        let (path, unreadable) = (self.path.join(name), self.unreadable.clone());
+        read_at(&unreadable, self.file(name, false).map_err(doubt::of_no_sector)?, &path, offset, buffer)
+    }
+
+    fn may_give_up(&self) -> bool {
+        self.unreadable.gives_up_all()
     }
 
     fn uncache(&mut self, name: &str, bytes: std::ops::Range<u64>) {
@@ -127,12 +138,16 @@ impl super::SharedDisk for FileDisk {
     fn create(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
         let path = self.place()?.join(name);
         let file = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
-        Ok(Box::new(RealFile(file, path)))
+        Ok(Box::new(RealFile(file, path, self.unreadable.clone())))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
         let path = self.place()?.join(name);
-        Ok(Box::new(RealFile(File::options().read(true).write(true).open(&path)?, path)))
+        Ok(Box::new(RealFile(
+            File::options().read(true).write(true).open(&path)?,
+            path,
+            self.unreadable.clone(),
+        )))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -165,7 +180,21 @@ pub(super) fn uncache(file: &File, bytes: std::ops::Range<u64>) {
 #[cfg(not(target_os = "linux"))]
 pub(super) fn uncache(_: &File, _: std::ops::Range<u64>) {}
 
-struct RealFile(File, PathBuf);
+fn read_at(
+    policy: &UnreadablePolicy,
+    file: &File,
+    path: &Path,
+    offset: u64,
+    buffer: &mut [u8],
+) -> io::Result<()> {
+    if policy.gives_up_all() {
+        file.read_exact_at(buffer, offset)
+    } else {
+        doubt::read_at(file, path, offset, buffer)
+    }
+}
+
+struct RealFile(File, PathBuf, Arc<UnreadablePolicy>);
 
 /// If the file has been removed, this is its last reader letting go.
 impl Drop for RealFile {
@@ -184,7 +213,11 @@ impl OpenFile for RealFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        doubt::read_at(&self.0, &self.1, offset, buffer)
+        read_at(&self.2, &self.0, &self.1, offset, buffer)
+    }
+
+    fn may_give_up(&self) -> bool {
+        self.2.gives_up(self.1.file_name().and_then(|name| shard_of_file(name.to_str()?)))
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -6,12 +6,14 @@
 pub(crate) mod doubt;
 mod file;
 mod simulated;
+pub(crate) mod unreadable;
 
 use std::io;
 use std::ops::Range;
 
 pub use file::FileDisk;
 pub use simulated::{SharedSimulatedDisk, SimulatedDisk};
+pub use unreadable::UnreadablePolicy;
 
 const COPIED_AT_ONCE: u64 = 1 << 20;
 
@@ -39,6 +41,11 @@ pub trait Disk {
 
     /// Asks that the next read of these bytes come from the disk, and not from a copy in memory.
     fn uncache(&mut self, _name: &str, _bytes: Range<u64>) {}
+
+    /// Whether what cannot be read may be recorded as lost. See [`UnreadablePolicy`].
+    fn may_give_up(&self) -> bool {
+        false
+    }
 
     /// Creates or extends the file as needed.
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
@@ -82,6 +89,11 @@ pub trait OpenFile: Send + Sync {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Whether what cannot be read of its present length may be recorded as lost. May block. See [`UnreadablePolicy`].
+    fn may_give_up(&self) -> bool {
+        false
+    }
 
     fn truncate(&self, length: u64) -> io::Result<()>;
 

@@ -216,6 +216,11 @@ fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 impl Disk for SimulatedDisk {
     const SECTOR: u64 = SECTOR as u64;
 
+    /// Its read errors never pass.
+    fn may_give_up(&self) -> bool {
+        true
+    }
+
     fn list(&mut self) -> io::Result<Vec<(String, u64)>> {
         let length = |file| self.contents[file].current.len() as u64;
         Ok(self.names.iter().map(|(name, file)| (name.clone(), length(file))).collect())
@@ -340,6 +345,11 @@ struct SimulatedFile {
 }
 
 impl OpenFile for SimulatedFile {
+    /// Its read errors never pass.
+    fn may_give_up(&self) -> bool {
+        true
+    }
+
     fn length(&self) -> io::Result<u64> {
         Ok(self.disk.lock().named(&self.name)?.current.len() as u64)
     }

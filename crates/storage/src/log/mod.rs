@@ -47,6 +47,8 @@ pub enum LogError {
          given up as lost; start the node again when its disk works"
     )]
     EndUnknown,
+    #[error("cannot read more of the log than parity mends. {}", crate::disk::unreadable::ADVICE)]
+    Unreadable,
 }
 
 impl From<io::Error> for LogError {

@@ -19,6 +19,7 @@ use super::last_batches::LastBatches;
 use super::segments::{Segment, Segments};
 use super::stripe::{Finding, OpenStripe, Stripes, TAIL, Tail, Trailer};
 use super::{LAST_POSITION, Log, LogError, LogOptions, unless_out_of_room};
+use crate::disk::unreadable::Watched;
 use crate::disk::{Disk, has_bad_sector, is_unreadable, read_or_zeros, write_again};
 
 /// How a recovered batch may be used.
@@ -46,10 +47,11 @@ impl<D: Disk> Log<D> {
     /// Shows `visit` every batch that was synced and not released, oldest first. It may also be shown
     /// released batches before them, and the batches of the one unsynced write after them.
     pub fn recover(
-        mut disk: D,
+        disk: D,
         options: LogOptions,
         visit: &mut dyn FnMut(Reading, &[u8]),
     ) -> Result<(Self, Recovery), LogError> {
+        let mut disk = Watched::new(disk);
         let files = disk.list()?;
         let mut segments = Segments::from_files(&files);
         let mut head = load_head(&mut disk, &files, &mut segments)?;
@@ -62,6 +64,9 @@ impl<D: Disk> Log<D> {
             && may_hide_a_frame(&mut disk, last, options.stripes, head.reached)?
         {
             return Err(LogError::EndUnknown);
+        }
+        if is_tail_unreadable && disk.may_recover() {
+            return Err(LogError::Unreadable);
         }
         let mut mended_early = 0;
         if std::mem::take(&mut head.has_whole_tail) && lacks_a_slot {
@@ -91,6 +96,9 @@ impl<D: Disk> Log<D> {
         let Reader { mut head, position: end, mut recovery, unreadable, intact, has_torn_end, .. } =
             Reader::new(head, visit).read(&mut files, &mut segments)?;
         if head.salvage.is_some_and(|stretch| stretch.until.is_none()) {
+            if files.disk.may_recover() {
+                return Err(LogError::Unreadable);
+            }
             unless_out_of_room(keep_remains(files.disk, &segments, options.stripes, &unreadable))?;
             // Without the tail, nothing shows that it was never synced. On a disk that has just rotted, it may well have been.
             if has_torn_end && files.tail.is_none() {
@@ -131,7 +139,7 @@ impl<D: Disk> Log<D> {
             unless_out_of_room(disk.write(TAIL, 0, &[]))?;
         }
         disk.sync_names()?;
-        Ok((Self::resume(disk, options, segments, head, open, resumable)?, recovery))
+        Ok((Self::resume(disk.disk, options, segments, head, open, resumable)?, recovery))
     }
 
     /// Marks all of the log for salvage, because what it continues is lost.

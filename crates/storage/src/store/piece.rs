@@ -7,8 +7,9 @@
 //! trailer  start of the stripe, place of the manifest     lets a lost catalog be rebuilt
 //! ```
 
+use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -16,6 +17,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::parity::{BLANK, Group, Parity, Stripe, xor_into};
 use super::room::{Debt, Loan};
 use super::{Sizes, StoreError};
+use crate::disk::doubt::is_doubtful;
+use crate::disk::unreadable::ADVICE;
 use crate::disk::{OpenFile, is_unreadable, pieces};
 
 pub(super) const CHECKSUM_BYTES: usize = 8;
@@ -95,6 +98,9 @@ pub(super) struct ShardFile {
     file: Box<dyn OpenFile>,
     stripes: Mutex<Vec<Stripe>>,
     is_flawed: AtomicBool,
+    failed_reads: AtomicU64,
+    /// What cannot be read before this offset may be recorded as lost.
+    dispensable_before: AtomicU64,
     /// Of the rewrite that replaced this file. The room comes back only once its last reader has closed it.
     pub(super) debt: OnceLock<Debt>,
 }
@@ -107,6 +113,8 @@ impl ShardFile {
             file,
             stripes: Mutex::default(),
             is_flawed: AtomicBool::new(false),
+            failed_reads: AtomicU64::new(0),
+            dispensable_before: AtomicU64::new(0),
             debt: OnceLock::new(),
         }
     }
@@ -132,10 +140,11 @@ impl ShardFile {
 
     /// Reads and checks one piece. `None` means that it is lost.
     pub(super) fn read(&self, extent: Extent) -> Result<Option<Vec<u8>>, StoreError> {
-        let mut bytes = Vec::new();
+        let (mut bytes, failed_reads) = (Vec::new(), self.failed_reads.load(Relaxed));
         if !self.read_unchecked(extent, &mut bytes)? || self.check(&bytes, extent.offset).is_none() {
             self.note_flaw();
             if !self.mend(extent, &mut bytes)? {
+                self.confirm_loss(extent, failed_reads)?;
                 return Ok(None);
             }
         }
@@ -143,12 +152,31 @@ impl ShardFile {
         Ok(Some(bytes))
     }
 
+    /// Fails if the piece may only be unreadable for now. `failed_reads` is the count from before it was tried.
+    fn confirm_loss(&self, piece: Extent, failed_reads: u64) -> Result<(), StoreError> {
+        if self.failed_reads.load(Relaxed) == failed_reads
+            || piece.offset < self.dispensable_before.load(Relaxed)
+        {
+            return Ok(());
+        }
+        let length = self.length()?;
+        if !self.file.may_give_up() {
+            let why = format!("cannot read more of {} than parity mends. {ADVICE}", self.id.name());
+            return Err(StoreError::Disk(io::Error::other(why)));
+        }
+        self.dispensable_before.fetch_max(length, Relaxed);
+        Ok(())
+    }
+
     /// For several pieces in a row, which the caller must [`check`](Self::check) one by one. Returns whether the
     /// disk gave them at all.
     pub(super) fn read_unchecked(&self, extent: Extent, bytes: &mut Vec<u8>) -> Result<bool, StoreError> {
         bytes.resize(extent.length as usize, 0);
         match self.file.read(extent.offset, bytes) {
-            Err(error) if is_unreadable(&error) => Ok(false),
+            Err(error) if is_unreadable(&error) => {
+                self.failed_reads.fetch_add(is_doubtful(&error).into(), Relaxed);
+                Ok(false)
+            }
             other => Ok(other.map(|()| true)?),
         }
     }
@@ -174,6 +202,7 @@ impl ShardFile {
         let (page, mut bytes) = (self.sizes.page_bytes, Vec::new());
         for data_end in (1..=limit.min(self.length()?) / page).rev().map(|pages| pages * page) {
             let trailer = Extent { offset: data_end - TRAILER_BYTES, length: TRAILER_BYTES };
+            let failed_reads = self.failed_reads.load(Relaxed);
             if self.read_unchecked(trailer, &mut bytes)?
                 && let Some(payload) = self.check(&bytes, trailer.offset)
                 && let (&[start, offset, length], []) = payload.as_chunks()
@@ -183,6 +212,7 @@ impl ShardFile {
             {
                 return Ok(Some(written));
             }
+            self.confirm_loss(trailer, failed_reads)?;
         }
         Ok(None)
     }
