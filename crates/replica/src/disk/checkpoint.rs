@@ -84,6 +84,8 @@ pub struct State {
     /// A base of format 3 ends before this field.
     #[serde(deserialize_with = "wire::unless_ended")]
     pub first_disk_of: Option<u64>,
+    #[serde(deserialize_with = "wire::unless_ended")]
+    pub may_lack_earlier_edits: bool,
 }
 
 impl Base {
@@ -381,6 +383,7 @@ impl<O: Object> Shard<O> {
             was_base_lost: replica.checkpoints.was_base_lost && replica.is_refilling(),
             gaps: replica.checkpoints.salvage.gaps.clone(),
             first_disk_of: replica.standing.first_disk_of,
+            may_lack_earlier_edits: replica.standing.may_lack_earlier_edits,
         };
         let base = Base {
             shard: id,

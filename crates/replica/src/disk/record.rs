@@ -72,4 +72,6 @@ pub enum Record<'a> {
     FirstDiskOf(Option<u64>),
     /// Goes with [`Self::Reached`], and is for the same start.
     Acknowledged(Acknowledged),
+    /// See [`earlier_edits`](crate::life::earlier_edits).
+    MayLackEarlierEdits(bool),
 }

@@ -61,6 +61,8 @@ struct Offered {
     /// Witnesses that had no edit outside it.
     heard: Seats,
     undrained: Seats,
+    /// They count as heard only if all are. See [`earlier_edits`](crate::life::earlier_edits).
+    lacking_earlier_edits: Seats,
     heard_after: u64,
 }
 
@@ -264,9 +266,11 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// The seats that may have acknowledged edits which no report will name.
-    fn unspoken_for(&self) -> Seats {
+    fn unspoken_for(&self, witnesses: Seats) -> Seats {
         let own = self.replica.tenancy.seat.filter(|_| self.awaits_salvage());
-        self.replica.undrained().or(own.into_iter().collect())
+        let unspoken = self.replica.undrained().or(own.into_iter().collect());
+        let hears_all = witnesses.minus(unspoken).covers(self.replica.tenancy.seats());
+        if hears_all { unspoken } else { unspoken.or(self.replica.lacking_earlier_edits()) }
     }
 
     /// Here, or at one of these seats, which have just answered a fetch.
@@ -312,7 +316,7 @@ impl<O: Object> Visit<'_, O> {
                 asker: me,
                 time: self.cx.clock.wall_micros,
                 brief: ask.brief,
-                unheard: if gather { self.unspoken_for() } else { Seats::NONE },
+                unheard: if gather { self.unspoken_for(witnesses) } else { Seats::NONE },
                 step: ask.step.clone(),
                 expires: ask.barrier.map(Barrier::expired_times).unwrap_or_default(),
             },
@@ -335,6 +339,7 @@ impl<O: Object> Visit<'_, O> {
             holding: Seats::NONE,
             heard: Seats::NONE,
             undrained: offer.operation.unheard,
+            lacking_earlier_edits: if gather { self.replica.lacking_earlier_edits() } else { Seats::NONE },
             heard_after: 0,
         });
         self.replica.tell(self.cx, witnesses, &Message::Offer(Box::new(offer.clone())));
@@ -449,6 +454,8 @@ impl<O: Object> Visit<'_, O> {
         view: Option<View>,
         agreed: Frontier,
     ) {
+        let offered = ask.offered.as_ref().filter(|_| !unheard.is_empty());
+        let unheard = offered.map_or(unheard, |it| unheard.or(it.lacking_earlier_edits));
         match ask.barrier {
             Some(barrier) => self.on_barrier_passed(ask.caller, barrier, &agreed),
             None => self.answer(&ask.caller, answer(&ask, outcome, unheard, view, agreed)),

@@ -36,6 +36,8 @@ pub struct Progress {
     pub rejoined: bool,
     /// It began with an empty disk, and has yet to get every object.
     pub refilling: bool,
+    /// See [`earlier_edits`](crate::life::earlier_edits).
+    pub may_lack_earlier_edits: bool,
     /// Its disk has lost rows, so some object may lack what `have` and `copied` say.
     pub damaged: bool,
     /// `have` names every edit that it holds or has acknowledged, and any loss that it knows of is on its disk.
@@ -122,6 +124,7 @@ impl Replica {
             },
             rejoined: self.is_rejoined(),
             refilling: self.is_refilling(),
+            may_lack_earlier_edits: self.standing.may_lack_earlier_edits,
             damaged: self.damage.withholds_progress(self.id),
             accounted_for: self.is_accounted_for() && !has_unstored_loss,
             passed_edits: self.stability.passed_edits(),
@@ -144,6 +147,8 @@ impl Replica {
             theirs.have == mine.have
                 && theirs.losses == mine.losses
                 && !theirs.damaged
+                && !(mine.seated && mine.may_lack_earlier_edits)
+                && !(theirs.seated && theirs.may_lack_earlier_edits)
                 && self.tenancy.seat_of(node).is_none_or(|seat| {
                     theirs.rejoined && !theirs.refilling && theirs.accounted_for && in_step(seat)
                 })
@@ -175,6 +180,7 @@ impl Replica {
         self.sources
             .known
             .retain(|source| tenancy.names(source.node) || cx.since(source.heard) < FORGET_AFTER);
+        self.compare_earlier_edits(cx);
         let mine = self.progress();
         for node in self.correspondents(cx) {
             let wants_reply = !self.agrees_with(node, &mine);

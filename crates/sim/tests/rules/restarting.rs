@@ -105,7 +105,7 @@ fn a_word_stands_in_for_a_region_whose_disk_is_full_or_has_stalled() {
 
 /// North rejoins while only west, the leader, has an entry that it never commits. West dies for good, and south returns.
 /// No three regions are ever down or rejoining at once.
-fn a_bar_and_an_empty_disk(south: &str) -> String {
+fn a_bar_and_an_empty_disk(south: &str, unheard: &str) -> String {
     format!(
         "
         ann@west add milk 1     -> ok
@@ -120,7 +120,7 @@ fn a_bar_and_an_empty_disk(south: &str) -> String {
         crash west
         mend south
         wait 30000
-        bob@central claim milk  -> won 1, unheard west
+        bob@central claim milk  -> won 1, unheard {unheard}
     "
     )
 }
@@ -128,12 +128,12 @@ fn a_bar_and_an_empty_disk(south: &str) -> String {
 /// `bar-by-the-leaders-log`: south takes north's bar, which no log meets, and the two never vote.
 #[test]
 fn four_regions_order_though_one_has_an_empty_disk_and_another_has_heard_the_dead_leader() {
-    tell(&a_bar_and_an_empty_disk("wipe south"));
+    tell(&a_bar_and_an_empty_disk("wipe south", "west south"));
 }
 
 #[test]
 fn no_bar_outlives_a_leader_that_had_not_committed_it() {
-    tell(&a_bar_and_an_empty_disk(""));
+    tell(&a_bar_and_an_empty_disk("", "west"));
 }
 
 /// West, central and north decide ann's claim behind a cut. West is then rolled back, to a snapshot that `copy` takes.

@@ -1,0 +1,56 @@
+//! Whether a replica speaks for the edits that its node acknowledged in earlier incarnations.
+//!
+//! An edit that an empty, old or damaged disk has lost may be left at just one peer. A claim that hears this replica but not
+//! that peer lacks the edit, so it must name both regions in `unheard`. That lasts until every seat has been compared with.
+//! An old disk that shows no sign cannot be told from a restart, and is not covered.
+
+use trellis_lattice::{Dot, Origin};
+
+use crate::disk::record::Record;
+use crate::host::context::Context;
+use crate::replica::{Replica, node_of};
+use crate::spread::progress::Source;
+use crate::{Seat, Seats};
+
+impl Replica {
+    /// Just before it rejoins, which overwrites the evidence.
+    pub(super) fn doubt_earlier_edits(&mut self, cx: &mut Context) {
+        let disk = self.standing.disk;
+        if disk.forgot.is_some() || self.is_outrun() || !disk.founded && !self.has_all_it_showed(cx) {
+            self.set_may_lack_earlier_edits(cx, true);
+            self.compare_earlier_edits(cx);
+        }
+    }
+
+    pub fn compare_earlier_edits(&mut self, cx: &mut Context) {
+        if !self.standing.may_lack_earlier_edits {
+            return;
+        }
+        let is_earlier = |origin: Origin| node_of(origin) == cx.settings.node && origin != self.origin;
+        let lacks = |dot: Dot| is_earlier(dot.origin) && self.streams.have_of(dot.origin) < dot.number;
+        let has_no_more = |Source { progress, drained, .. }: &Source| {
+            // Nobody will ever get the rest of what a damaged peer once had.
+            drained.is_some() || progress.accounted_for && !progress.have.iter().any(lacks)
+        };
+        let is_compared = |seat| self.sources.get(self.tenancy.node(seat)).is_some_and(has_no_more);
+        if self.tenancy.others().iter().all(is_compared) {
+            self.set_may_lack_earlier_edits(cx, false);
+        }
+    }
+
+    fn set_may_lack_earlier_edits(&mut self, cx: &mut Context, may_lack: bool) {
+        if std::mem::replace(&mut self.standing.may_lack_earlier_edits, may_lack) != may_lack {
+            self.write(cx, &Record::MayLackEarlierEdits(may_lack));
+            self.sources.speak_soon();
+        }
+    }
+
+    /// The seats that have said so, this one included.
+    pub fn lacking_earlier_edits(&self) -> Seats {
+        let may_lack = |seat: &Seat| match self.sources.get(self.tenancy.node(*seat)) {
+            _ if self.tenancy.seat == Some(*seat) => self.standing.may_lack_earlier_edits,
+            source => source.is_some_and(|it| it.progress.may_lack_earlier_edits),
+        };
+        self.tenancy.seats().iter().filter(may_lack).collect()
+    }
+}
