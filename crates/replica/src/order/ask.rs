@@ -168,7 +168,11 @@ impl<O: Object> Visit<'_, O> {
             return refuse(Refusal::NotHere);
         }
         // Those who count may be a majority and still elect nobody, while one of them bars every log in reach.
-        let too_late = if self.replica.can_order(self.cx) { Refusal::TimedOut } else { Refusal::NoMajority };
+        let too_late = if self.replica.can_order(self.cx) || self.replica.is_electing_slowly(self.cx) {
+            Refusal::TimedOut
+        } else {
+            Refusal::NoMajority
+        };
         if self.cx.now() >= ask.caller.deadline() {
             return refuse(too_late);
         }

@@ -21,6 +21,10 @@ use crate::{Seat, Seats};
 
 /// Added to every wait that goes by round trips, for the disks and the threads.
 const SLACK: Duration = Duration::from_millis(60);
+/// Takes the place of [`SLACK`] in an election that needs the votes of ailing replicas. Each of its four messages may wait for
+/// a slow sync. It doubles with each term that has had no leader, up to [`MAX_DOUBLINGS`] times.
+const SLOW_DISK_SLACK: Duration = Duration::from_millis(500);
+const MAX_DOUBLINGS: u64 = 3;
 /// A pre-vote changes nothing, so it is simply asked again until the voters have lost the leader too.
 const PRE_VOTE_AGAIN: Duration = Duration::from_millis(70);
 /// An ailing leader gets this long to hand over by itself.
@@ -72,6 +76,15 @@ impl Replica {
     pub fn can_order(&self, cx: &Context) -> bool {
         self.group.leader().is_some_and(|leader| cx.reaches(self.tenancy.node(leader)))
             && self.has_majority(cx)
+    }
+
+    /// Whether a majority has lately agreed to an election, which takes long since most replicas ail.
+    pub fn is_electing_slowly(&self, cx: &Context) -> bool {
+        let is_recent = |(_, since)| cx.since(since) < self.longest_wait(cx);
+        self.has_majority(cx)
+            && self.voters(cx, Health::Well).len() < self.majority()
+            && self.group.term() > self.group.log().end().term
+            && self.election.leaderless.is_some_and(is_recent)
     }
 
     pub fn may_lead(&self) -> bool {
@@ -144,7 +157,13 @@ impl Replica {
 
     /// The time that one candidate is given before the next stands.
     fn step(&self, cx: &Context) -> Duration {
-        2 * self.round_trip(cx, self.tenancy.seats()) + SLACK
+        let failed_terms = self.group.term().saturating_sub(self.group.log().end().term);
+        let slack = if self.voters(cx, Health::Well).len() >= self.majority() {
+            SLACK
+        } else {
+            SLOW_DISK_SLACK * (1 << failed_terms.min(MAX_DOUBLINGS))
+        };
+        2 * self.round_trip(cx, self.tenancy.seats()) + slack
     }
 
     fn longest_wait(&self, cx: &Context) -> Duration {
