@@ -29,6 +29,7 @@ Start with the first two.
 | [long-lists](long-lists.md) | Writing a large object as a patch, inside the store |
 | [noting-the-last-edits](noting-the-last-edits.md) | Telling that a hole has taken a shard's last edits, or may have |
 | [unreadable-is-not-lost](unreadable-is-not-lost.md) | Stopping at a read error, unless peers have all that was stored |
+| [elections-on-slow-disks](elections-on-slow-disks.md) | More time for each candidate while no majority is well |
 | [disk-stalls](disk-stalls.md) | What the log waited for: small steps, paced rewrites, and a memory budget that counts edit ids |
 | [damage](damage.md) | Parity, holes and provisional objects, so that rot costs a block at most; scrubbing and comparing |
 | [holes-in-logs](holes-in-logs.md) | Parity by pages, piecing Raft logs together, and edits whose predecessor is lost |
