@@ -44,6 +44,7 @@
 //! | `ruin NODE`, `refusing NODE` | spoils all of a running node's store; a claim there must be refused within a second |
 //! | `rot NODE` | spoils what a crashed node has written to its store since `copy`, which leaves the older rows beneath a hole |
 //! | `erase TEXT NODE…` | in a story `with log holes`, wipes out the frames of crashed nodes' logs that have that text, or all for `*` |
+//! | `sync-spare NODE` | makes the spare copy of its log's end outlast a loss of power |
 //! | `lose-spare NODE` | takes the spare copy of its log's end too |
 //! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |
 //! | `checkpoint NODE…`, `rot-rows TEXT NODE…` | they write their stores; crashed nodes lose the blocks of their stores that have that text |
@@ -475,6 +476,10 @@ impl Teller {
                 world.meet_cluster(node)?;
             }
             "founding" => world.machine_mut(node).forget_that_it_has_founded(),
+            // A crash may lose power, and with it the two unsynced files that tell where the log ends.
+            "sync-spare" => ["head", "last"]
+                .iter()
+                .for_each(|name| _ = trellis_storage::Disk::sync(world.machine_mut(node).disk(), name)),
             "lose-spare" => drop(trellis_storage::Disk::remove(world.machine_mut(node).disk(), "last")),
             "rot" => world.rot_since_copy(node),
             "ruin" => world.ruin_store(node),

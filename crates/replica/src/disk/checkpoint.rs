@@ -82,6 +82,11 @@ pub struct State {
     /// See [`Salvage::has_gaps`].
     #[serde(deserialize_with = "wire::unless_ended")]
     pub gaps: Vec<Dot>,
+    /// A base of format 3 ends before this field.
+    #[serde(deserialize_with = "wire::unless_ended")]
+    pub first_disk_of: Option<u64>,
+    #[serde(deserialize_with = "wire::unless_ended")]
+    pub may_lack_earlier_edits: bool,
 }
 
 impl Base {
@@ -368,7 +373,7 @@ impl<O: Object> Shard<O> {
             disk: replica.standing.disk,
             present: cx.expiry.present(),
             raft: replica.group.log().after(if keeps_entries { 0 } else { replica.group.applied() }),
-            holds: replica.holds.to_vec(),
+            holds: replica.holds_to_store(),
             damage: replica.damage.to_stored(),
             losses: replica.losses.record().clone(),
             unsalvaged: replica.checkpoints.salvage.to_vec(),
@@ -380,6 +385,8 @@ impl<O: Object> Shard<O> {
             former_have: replica.damage.former_have().clone(),
             was_base_lost: replica.checkpoints.was_base_lost && replica.is_refilling(),
             gaps: replica.checkpoints.salvage.gaps.clone(),
+            first_disk_of: replica.standing.first_disk_of,
+            may_lack_earlier_edits: replica.standing.may_lack_earlier_edits,
         };
         let base = Base {
             shard: id,

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Origin, Seen};
 
+use super::acknowledged::Acknowledged;
 use super::lost_holds::HoldName;
 use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
@@ -67,4 +68,10 @@ pub enum Record<'a> {
     FormerHave(Seen),
     /// The objects that the checkpoint before it has stored with edits which some peer is not known to have.
     UnspreadEdits(BTreeMap<Origin, Edited>),
+    /// See [`Standing::first_disk_of`](crate::life::rejoin::Standing::first_disk_of).
+    FirstDiskOf(Option<u64>),
+    /// Goes with [`Self::Reached`], and is for the same start.
+    Acknowledged(Acknowledged),
+    /// See [`earlier_edits`](crate::life::earlier_edits).
+    MayLackEarlierEdits(bool),
 }

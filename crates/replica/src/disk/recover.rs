@@ -54,7 +54,8 @@ impl Replica {
             self.strays.insert(cx.now(), key, seen);
         }
         self.lives.restore(&state.lives);
-        self.standing.disk = state.disk;
+        (self.standing.disk, self.standing.first_disk_of) = (state.disk, state.first_disk_of);
+        self.standing.may_lack_earlier_edits = state.may_lack_earlier_edits;
         self.checkpoints.was_base_lost = state.was_base_lost;
         self.checkpoints.salvage.gaps = state.gaps;
         (self.checkpoints.tag, self.checkpoints.latest_tag) = (state.tag, state.tag);
@@ -187,11 +188,14 @@ impl<O: Object> Shard<O> {
             Record::Present(millis) => cx.expiry.corroborate(millis, false),
             Record::Reached(_)
             | Record::Holding(_)
+            | Record::Acknowledged(_)
             | Record::Unspread(_)
             | Record::Unnamed(_)
             | Record::UnspreadEdits(_)
             | Record::FormerHave(_) => {}
             Record::Disk(state) => replica.standing.disk = state,
+            Record::MayLackEarlierEdits(may_lack) => replica.standing.may_lack_earlier_edits = may_lack,
+            Record::FirstDiskOf(tenancy) => replica.standing.first_disk_of = tenancy,
         }
         Ok(())
     }
