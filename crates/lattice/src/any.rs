@@ -154,6 +154,16 @@ impl Object for AnyObject {
         dispatch!(self, object => object.step(turn, operation, outcome), Self::Unknown(_) => Err(Malformed))
     }
 
+    fn restore_step(
+        &mut self,
+        turn: u64,
+        operation: &[u8],
+        outcome: Option<&[u8]>,
+        in_doubt: &mut Vec<Vec<u8>>,
+    ) -> Result<(), Malformed> {
+        dispatch!(self, it => it.restore_step(turn, operation, outcome, in_doubt), Self::Unknown(_) => Err(Malformed))
+    }
+
     fn garbage(&self) -> Garbage {
         dispatch!(self, object => object.garbage(), Self::Unknown(_) => Garbage::None)
     }

@@ -113,6 +113,17 @@ pub trait Object: Clone + Send + 'static {
     }
     /// Takes an ordered operation of the entry for `turn` on `agreed`, and joins the result into `merged`.
     fn step(&mut self, turn: u64, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed>;
+    /// Takes a step again after an accepted loss, on a state that lacks an earlier one. It must leave nothing to be won twice.
+    /// `outcome` is the recorded one, if that is left. `in_doubt` is the object's own note from one such step to the next.
+    fn restore_step(
+        &mut self,
+        turn: u64,
+        operation: &[u8],
+        _outcome: Option<&[u8]>,
+        _in_doubt: &mut Vec<Vec<u8>>,
+    ) -> Result<(), Malformed> {
+        self.step(turn, operation, &mut Vec::new())
+    }
 
     /// Costs the same however large the object is.
     fn garbage(&self) -> Garbage;

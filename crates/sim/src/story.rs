@@ -14,6 +14,7 @@
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id |
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
 //! | `NAME@NODE claim ITEM under NAME` | a claim under the id of that session's last claim |
+//! | `given-up NAME…` | an accepted loss may have taken the outcome of each one's last claim, and of no other |
 //! | `stamps rise` | each outcome that the story was told has a higher stamp than the one before |
 //! | an `add`, then `numbered N` | names it by that number of its session, and by no id |
 //! | a request without `->` | is sent, and the story goes on without its answer |
@@ -383,6 +384,14 @@ impl Teller {
                 let answer = self.world.await_answer(ticket)?;
                 let is_there = matches!(&answer, trellis_replica::Answer::Shown { view, .. } if view.position == position);
                 demand!(is_there, "the story went otherwise", "{answer:?}");
+                return Ok(());
+            }
+            ["given-up", names @ ..] => {
+                for name in names {
+                    let id = self.id_of_claim(name)?.replace('-', "");
+                    let id = u128::from_str_radix(&id, 16).map_err(|_| nonsense(name))?.to_be_bytes();
+                    self.world.clients.decided.retain(|(_, decided)| decided.0 != id);
+                }
                 return Ok(());
             }
             ["stamps", "rise"] => {

@@ -5,6 +5,7 @@
 
 mod edit;
 mod operation;
+mod restore;
 mod view;
 
 pub use edit::Edit;
@@ -241,6 +242,16 @@ impl Object for List {
             Operation::Checkout { round, .. } => self.checkout(turn, round, outcome),
         }
         Ok(())
+    }
+
+    fn restore_step(
+        &mut self,
+        turn: u64,
+        operation: &[u8],
+        outcome: Option<&[u8]>,
+        in_doubt: &mut Vec<Vec<u8>>,
+    ) -> Result<(), Malformed> {
+        self.restore(turn, operation, outcome, in_doubt)
     }
 
     fn garbage(&self) -> Garbage {

@@ -233,6 +233,7 @@ impl Founding {
                     was_base_lost: false,
                     gaps: Vec::new(),
                     first_disk_of: None,
+                    accepted: None,
                 };
                 let base = Base { shard: self.shard, generation: 1, forgotten, state: Some(state) };
                 Ok(vec![base_row(self.shard, wire::encode(&base))])

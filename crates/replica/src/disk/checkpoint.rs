@@ -19,6 +19,7 @@ use crate::order::fragments::Link;
 use crate::order::offer::Offer;
 use crate::order::raft_log::{LogEnd, RaftLog};
 use crate::repair::StoredDamage;
+use crate::repair::acceptance::Accepted;
 use crate::repair::losses::{LossDetails, LossRecord};
 use crate::replica::Replica;
 use crate::shard::Shard;
@@ -84,6 +85,8 @@ pub struct State {
     /// A base of format 3 ends before this field.
     #[serde(deserialize_with = "wire::unless_ended")]
     pub first_disk_of: Option<u64>,
+    #[serde(deserialize_with = "wire::unless_ended")]
+    pub accepted: Option<Accepted>,
 }
 
 impl Base {
@@ -357,7 +360,8 @@ impl<O: Object> Shard<O> {
         checkpoints.writing = Some(Writing { first_batch: checkpoints.first_batch.take(), histories });
 
         // After holes in other logs, this one may have the last copy of an entry whose object has rotted here.
-        let keeps_entries = replica.sources.known.iter().any(|it| it.progress.lacks_entries_it_had());
+        let keeps_entries = replica.damage.exists()
+            || replica.sources.known.iter().any(|it| it.progress.lacks_entries_it_had());
         let state = State {
             tag: replica.checkpoints.latest_tag,
             have: replica.streams.have(),
@@ -381,6 +385,7 @@ impl<O: Object> Shard<O> {
             was_base_lost: replica.checkpoints.was_base_lost && replica.is_refilling(),
             gaps: replica.checkpoints.salvage.gaps.clone(),
             first_disk_of: replica.standing.first_disk_of,
+            accepted: replica.acceptance_to_store(cx),
         };
         let base = Base {
             shard: id,

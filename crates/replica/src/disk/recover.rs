@@ -11,6 +11,7 @@ use crate::life::tenancy::Presence;
 use crate::object::cache::Evicted;
 use crate::object::task::{Replay, Task};
 use crate::object::visit::Visit;
+use crate::repair::acceptance::StoredAcceptance;
 use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 use crate::spread::stream::Change;
@@ -65,6 +66,7 @@ impl Replica {
         self.fragments.extend(state.fragments);
         self.fragments.note_reached(state.fragments_end);
         self.damage.restore(state.damage)?;
+        self.damage.stored_acceptance = StoredAcceptance::restored(state.accepted);
         self.damage.note_former_have(&state.former_have);
         self.losses.merge(state.losses, state.loss_details);
         state.untidy.iter().for_each(|key| self.untidy.insert(key));

@@ -224,6 +224,7 @@ impl Replica {
     /// This disk has lost records of the shard, or may have.
     pub fn note_forgotten(&mut self) {
         self.standing.disk.forgot.get_or_insert_default();
+        self.damage.stored_acceptance.do_not_resume();
         // Until a checkpoint says so, only the damage does. If the log let go of it, the next start would not know.
         self.checkpoints.note_write(BatchId(0));
     }

@@ -313,7 +313,7 @@ impl<O: Object> Host<O> {
     /// generation, a checkpoint begins as soon as one can.
     pub fn has_stored(&mut self, id: ShardId, generation: u64) -> bool {
         let has_stored = |shard: &mut Shard<O>, cx: &mut Context| {
-            let is_under_repair = shard.replica.damage.is_accepted() && shard.replica.damage.exists();
+            let is_under_repair = shard.replica.is_giving_up(cx);
             let generation = generation.max(shard.replica.checkpoints.repaired_by);
             shard.store_through(cx, generation) && !is_under_repair
         };

@@ -144,6 +144,12 @@ impl<O: Object> Visit<'_, O> {
         }
         let mut retired = self.merged_with_shard();
         self.unspoken().for_each(|dots| _ = retired.join(dots));
+        // A source's `have` also counts edits that its copy had lost. Of an origin that the object names, no later dot is retired.
+        if self.replica.damage.is_provisional(&self.slot.key) {
+            let named = retired.meet(self.slot.seen());
+            retired.retain(|dot| self.slot.seen().get(dot.origin) == 0);
+            retired.join(&named);
+        }
         retired
     }
 
@@ -177,8 +183,7 @@ impl<O: Object> Visit<'_, O> {
 
 /// The peer's copy had lost the second edit, which its shard went on counting. Another replica has it.
 #[test]
-#[should_panic(expected = "it neither has the edit nor takes it")]
-fn known_issue_an_object_under_repair_takes_an_edit_that_its_source_had_lost() {
+fn an_object_under_repair_takes_an_edit_that_its_source_had_lost() {
     use trellis_mesh::NodeId;
 
     use crate::rig::{ME, Rig, edits};

@@ -14,6 +14,7 @@ use trellis_lattice::{Cut, Key, Object, Point, Seen};
 use super::offer::{Attempt, Verdict};
 use crate::message::Message;
 use crate::object::history::{Kept, fingerprint};
+use crate::object::slot::Head;
 use crate::object::visit::Visit;
 use crate::{IdTimes, Outcome, RequestId, Seat, Seats};
 
@@ -59,6 +60,13 @@ pub struct Operation {
 }
 
 impl Operation {
+    /// Expires the ids that it names, and returns its step, unless its own id has expired.
+    pub fn admit(&self, head: &mut Head) -> Option<&Bytes> {
+        head.expired.join(&self.expires);
+        head.forgotten.join(&self.withheld_times());
+        self.step.as_ref().filter(|_| !head.expired.contains(self.id.unix_millis()))
+    }
+
     /// Of a barrier whose asker may have dropped the outcome of the id that it expires. Such a barrier takes its own id
     /// from the same millisecond. A field for it would make the logs of earlier versions unreadable.
     fn withheld_times(&self) -> IdTimes {
@@ -225,10 +233,7 @@ impl<O: Object> Visit<'_, O> {
             if self.replica.tenancy.seat.is_none_or(|me| operation.unheard.has(me)) {
                 self.slot.heard_after = entry.turn;
             }
-            self.slot.head.expired.join(&operation.expires);
-            self.slot.head.forgotten.join(&operation.withheld_times());
-            let is_expired = self.slot.head.expired.contains(operation.id.unix_millis());
-            let step = operation.step.as_ref().filter(|_| !is_expired);
+            let step = operation.admit(&mut self.slot.head);
             let outcome = step.map(|step| self.step(operation, step));
             if self.replica.will_miss_commit(operation.asker) {
                 self.send_verdict(operation, outcome.clone(), true);

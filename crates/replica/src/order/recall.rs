@@ -32,6 +32,8 @@ pub struct Office {
     stage: Stage,
     /// Entries that followed lost ones, by object and oldest first.
     stranded: BTreeMap<Key, Vec<Entry>>,
+    /// This leader was elected without entries whose loss an operator has accepted.
+    follows_loss: bool,
 }
 
 #[derive(Default)]
@@ -90,6 +92,7 @@ impl Replica {
                 since: cx.now(),
                 stage: Stage::Recalling { asked: None, answers: Vec::new() },
                 stranded: BTreeMap::new(),
+                follows_loss: self.fragments.is_accepted(),
             };
         }
         let (majority, others) = (self.majority(), self.tenancy.others());
@@ -107,13 +110,14 @@ impl Replica {
                 self.start_recovery(offers);
             }
         }
+        let may_open = matches!(self.office.stage, Stage::Recovering(0)) && !self.is_storing_a_lineage();
         match &mut self.office.stage {
             Stage::Recalling { asked, answers } if asked.is_none_or(|at| cx.since(at) > again) => {
                 *asked = Some(cx.now());
                 let silent = others.minus(answers.iter().map(|(seat, _)| *seat).collect());
                 self.tell(cx, silent, &Message::Recall { term, lives: self.lives.digest() });
             }
-            Stage::Recovering(0) => {
+            Stage::Recovering(_) if may_open => {
                 cx.counters.terms_led += 1;
                 self.propose(cx, &Command::Open, Urgency::Awaited);
                 self.office.stage = Stage::Open;
@@ -185,6 +189,15 @@ pub fn in_order(stranded: Vec<Entry>, held: &[Offer], seats: Seats) -> Vec<(Entr
     entries
 }
 
+/// The first of these rising turns that follows neither `reached` nor another of them.
+fn first_after_a_gap(mut reached: u64, mut turns: impl Iterator<Item = u64>) -> Option<u64> {
+    turns.find(|&turn| {
+        let skips = turn > reached + 1;
+        reached = reached.max(turn);
+        skips
+    })
+}
+
 #[test]
 fn an_offer_does_not_stand_in_for_a_lost_entry_if_a_later_one_has_its_operation() {
     let (offer, seats) = (super::samples::offer(1), Seats::first(5));
@@ -203,7 +216,16 @@ impl<O: Object> Visit<'_, O> {
         // A decided offer would seem to skip a turn, and be left out, while the entry before it is being collected.
         self.take_early_entries_at_once();
         let stranded = self.replica.office.stranded.remove(&self.slot.key).unwrap_or_default();
-        for (entry, parent) in in_order(stranded, &offers, self.replica.tenancy.seats()) {
+        let entries = in_order(stranded.clone(), &offers, self.replica.tenancy.seats());
+        if self.replica.office.follows_loss
+            && let Some(turn) = first_after_a_gap(self.tail().0, entries.iter().map(|(it, _)| it.turn))
+        {
+            // Raft cannot carry it, and to drop it would let its item be won again. This waits for the repair.
+            self.give_up_turns_before(turn);
+            self.replica.office.stranded.insert(self.slot.key.clone(), stranded);
+            return self.run(Task::Recover(term, offers));
+        }
+        for (entry, parent) in entries {
             // Replicas fetch a new lineage whole. One that has yet to would take this entry for a sign of a lost turn.
             if lineage_of(entry.turn) < lineage_of(self.slot.head.turn) {
                 continue;

@@ -16,6 +16,7 @@ use super::losses::Span;
 use crate::Frontier;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
+use crate::replica::Replica;
 use crate::spread::stream::Change;
 
 /// At 500 turns a second, an object would take 70 years for so many.
@@ -34,10 +35,20 @@ pub struct Begun {
     stored_by: u64,
 }
 
+impl Replica {
+    /// Such a lineage may have turns from holds and stranded entries, which must be kept until it is on disk.
+    pub fn is_storing_a_lineage(&self) -> bool {
+        self.damage.lineages_begun.values().any(|it| self.checkpoints.stored < it.stored_by)
+    }
+}
+
 impl<O: Object> Visit<'_, O> {
     /// One replica does this for all, once it has heard them.
-    pub(super) fn begin_lineage(&mut self) {
+    ///
+    /// The row may be from before an earlier loss. What builds on a `named` turn of that loss's lineage must be old too.
+    pub(super) fn begin_lineage(&mut self, named: u64) {
         let head = &mut self.slot.head;
+        head.turn = head.turn.max(lineage_of(named) * TURNS_PER_LINEAGE);
         (head.turn, head.tip, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, None, head.position);
         (self.slot.heard_after, self.slot.changed) = (head.turn, true);
         let (first_turn, at) = (head.turn, self.cx.now());
@@ -164,7 +175,7 @@ mod tests {
             (rig.replica().standing.disk.filled, rig.replica().standing.verified) = (true, true);
             rig.replica().standing.rejoined = crate::Seats::first(5);
             rig.slot.head.turn = turn;
-            rig.visit().begin_lineage();
+            rig.visit().begin_lineage(0);
             rig
         };
         // It took two turns from holds, which had ended by the time that it was back from a crash.

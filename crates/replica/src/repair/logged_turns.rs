@@ -4,8 +4,11 @@
 //! last entries: there may be no leader, the links may be slow, or an earlier entry of another object may be in no log.
 //! To wait for Raft could take for ever, and to go on without those entries would let their items be won again.
 //!
-//! So before anything is given up, every seat sends its log and holds. The object takes what is its own, for as long as
-//! each is its next turn, and only then begins its new [lineage](super::lineage).
+//! So before anything is given up, every seat sends its log and holds. The object takes what is its own, and only then begins
+//! its new [lineage](super::lineage).
+//!
+//! Up to the first turn that no log has, each gives what it gave before. A later one ran on a state that is lost, and could come
+//! out otherwise. So its operations are [restored](Object::restore_step) by their [stored outcomes](super::logged_outcomes).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,21 +16,23 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Lane, NodeId};
 
+use super::logged_outcomes::{FindLogged, Ids};
 use super::object::Provisional;
-use super::{Case, RepairMessage, Retry};
+use super::{Case, RepairMessage, RepairWork, Retry};
 use crate::disk::job::object_key;
 use crate::host::context::Context;
 use crate::life::adoption::{Adopter, Answer};
+use crate::object::history::Kept;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
-use crate::order::entry::Entry;
+use crate::order::entry::{Entry, Operation};
 use crate::order::fragments::{Link, entries_that_stand};
 use crate::order::offer::Offer;
 use crate::order::raft_log::LogEnd;
 use crate::order::recall::in_order;
 use crate::replica::Replica;
 use crate::store::Table;
-use crate::{Seat, Seats};
+use crate::{IdTimes, Outcome, RequestId, Seat, Seats};
 
 /// All that one replica has of the shard's Raft log, and the offers that it holds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,6 +51,11 @@ pub struct LoggedTurns {
     retry: Retry,
     /// None until every seat has answered.
     objects: Option<BTreeMap<Key, Turns>>,
+    /// Of the damaged objects' operations among them.
+    ids: Ids,
+    /// The nodes that have yet to look for those in their stores.
+    unsearched: BTreeSet<NodeId>,
+    outcomes: BTreeMap<Key, BTreeMap<RequestId, Outcome>>,
 }
 
 /// One object's entries in the order of the log, and its held offers.
@@ -53,7 +63,7 @@ type Turns = (Vec<Entry>, Vec<Offer>);
 
 impl LoggedTurns {
     pub(super) fn are_known(&self) -> bool {
-        self.objects.is_some()
+        self.objects.is_some() && self.unsearched.is_empty()
     }
 }
 
@@ -67,7 +77,7 @@ impl Replica {
 
     pub(super) fn on_log_copy(&mut self, from: NodeId, case: Case, copy: LogCopy) {
         let is_possible = copy.holds.iter().all(|offer| offer.can_be_held(self.tenancy.seats()));
-        let is_wanted = self.damage.is_current(case) && !self.damage.logged_turns.are_known();
+        let is_wanted = self.damage.is_current(case) && self.damage.logged_turns.objects.is_none();
         if let Some(seat) = self.tenancy.seat_of(from).filter(|_| is_wanted && is_possible) {
             self.damage.logged_turns.copies.insert(seat, copy);
         }
@@ -77,17 +87,37 @@ impl Replica {
         if !self.damage.is_accepted || self.damage.logged_turns.are_known() {
             return;
         }
+        // A node that has lost its seat meanwhile may never answer.
+        let is_awaited = |node: &NodeId| *node == cx.settings.node || self.tenancy.seat_of(*node).is_some();
+        self.damage.logged_turns.unsearched.retain(is_awaited);
         let answered: Seats = self.damage.logged_turns.copies.keys().copied().collect();
         let silent = self.tenancy.others().minus(answered);
-        if silent.is_empty() {
-            return self.sort_logged_turns();
+        if silent.is_empty() && self.damage.logged_turns.objects.is_none() {
+            self.sort_logged_turns(cx);
         }
-        if self.damage.logged_turns.retry.is_due(cx) {
-            let round_trip = self.round_trip(cx, silent);
-            self.damage.logged_turns.retry.hurry_if(true);
-            self.damage.logged_turns.retry.note_asked(cx, round_trip);
-            for seat in silent.iter() {
-                self.send_repair(cx, self.tenancy.node(seat), Lane::Order, RepairMessage::LogWanted(case));
+        if !self.damage.logged_turns.retry.is_due(cx) {
+            return;
+        }
+        let round_trip = self.round_trip(cx, silent);
+        self.damage.logged_turns.retry.hurry_if(true);
+        self.damage.logged_turns.retry.note_asked(cx, round_trip);
+        let LoggedTurns { objects, ids, unsearched, .. } = &self.damage.logged_turns;
+        for seat in silent.iter().filter(|_| objects.is_none()) {
+            self.send_repair(cx, self.tenancy.node(seat), Lane::Order, RepairMessage::LogWanted(case));
+        }
+        for &to in unsearched {
+            if to == cx.settings.node {
+                self.run_repair(cx, RepairWork::FindLogged(FindLogged { to, case, ids: ids.clone() }));
+            } else {
+                self.send_repair(cx, to, Lane::Bulk, RepairMessage::LoggedOutcomesWanted(case, ids.clone()));
+            }
+        }
+    }
+
+    pub(super) fn on_logged_outcomes(&mut self, from: NodeId, case: Case, found: Vec<(Key, Outcome)>) {
+        if self.damage.is_current(case) && self.damage.logged_turns.unsearched.remove(&from) {
+            for (key, outcome) in found {
+                self.damage.logged_turns.outcomes.entry(key).or_default().insert(outcome.id, outcome);
             }
         }
     }
@@ -106,7 +136,7 @@ impl Replica {
         best.filter(|offer| Some(offer.term) == last_term).cloned().collect()
     }
 
-    fn sort_logged_turns(&mut self) {
+    fn sort_logged_turns(&mut self, cx: &Context) {
         let mut copies = std::mem::take(&mut self.damage.logged_turns.copies);
         copies.extend(self.tenancy.seat.map(|me| (me, self.copy_log())));
         let mut objects = BTreeMap::<Key, Turns>::new();
@@ -117,35 +147,107 @@ impl Replica {
         for entry in entries_that_stand(copies.into_values().flat_map(|copy| copy.links), &committed) {
             objects.entry(entry.key.clone()).or_default().0.push(entry);
         }
-        // No row may be left to name such an object, and it would then pass for one that never was.
-        for key in objects.keys() {
+        // A leader that was elected without the lost entries has a log that leads back to none of those behind them.
+        for entry in self.fragments.stranded() {
+            objects.entry(entry.key.clone()).or_default().0.push(entry);
+        }
+        let mut ids = Ids::new();
+        for (key, (entries, offers)) in &objects {
             let row = object_key(self.id, key.as_bytes());
-            if self.damage.holes_of(Table::Objects).any(|hole| hole.matches(&row)) {
+            let is_in_hole = self.damage.holes_of(Table::Objects).any(|hole| hole.matches(&row));
+            // No row may be left to name such an object, and it would then pass for one that never was.
+            if is_in_hole {
                 self.damage.unexamined += 1;
                 self.tasks.push_back((key.clone(), Task::Examine));
             }
+            if is_in_hole || self.damage.is_provisional(key) {
+                let logged = entries.iter().flat_map(|it| &it.operations);
+                for operation in
+                    logged.chain(offers.iter().map(|it| &it.operation)).filter(|it| it.step.is_some())
+                {
+                    ids.entry(key.clone()).or_default().insert(operation.id);
+                }
+            }
         }
-        self.damage.logged_turns.objects = Some(objects);
+        let peers = self.tenancy.others().iter().map(|seat| self.tenancy.node(seat));
+        let unsearched = peers.chain([cx.settings.node]).filter(|_| !ids.is_empty()).collect();
+        self.damage.logged_turns =
+            LoggedTurns { objects: Some(objects), ids, unsearched, ..LoggedTurns::default() };
         // A turn leaves a log once it is in a row, and an earlier answer about that row would lack it too.
         self.damage.objects.values_mut().for_each(Provisional::forget_answers);
     }
 }
 
+/// What an object keeps from one restored turn to the next.
+#[derive(Default)]
+struct Restoration {
+    in_doubt: Vec<Vec<u8>>,
+    /// The times of the ids that have run, and whose outcomes cannot be shown.
+    unanswerable: IdTimes,
+}
+
 impl<O: Object> Visit<'_, O> {
     /// Only just before a new lineage. Some of them may never be committed, so no copy that follows Raft may have them.
     pub(super) fn take_logged_turns(&mut self) {
-        let objects = self.replica.damage.logged_turns.objects.as_ref();
-        let (entries, offers) = objects.and_then(|all| all.get(&self.slot.key)).cloned().unwrap_or_default();
-        let mut ids = BTreeSet::new();
-        for (entry, parent) in in_order(entries, &offers, self.replica.tenancy.seats()) {
+        let (logged, key) = (&self.replica.damage.logged_turns, &self.slot.key);
+        let (entries, offers) =
+            logged.objects.as_ref().and_then(|all| all.get(key)).cloned().unwrap_or_default();
+        let outcomes = logged.outcomes.get(key).cloned().unwrap_or_default();
+        let (mut ids, mut refuted_turn, mut restoration) = (BTreeSet::new(), None, None::<Restoration>);
+        for (mut entry, parent) in in_order(entries, &offers, self.replica.tenancy.seats()) {
             let head = &self.slot.head;
-            if entry.turn == head.turn + 1 && parent.is_none_or(|parent| head.tip == Some(parent)) {
-                // If a turn's first entry is lost, the one that repeats it may have an operation that ran in a later turn.
-                if !entry.operations.iter().filter(|it| it.step.is_some()).all(|it| ids.insert(it.id)) {
-                    return;
-                }
-                self.take_entry(&entry);
+            if entry.turn <= head.turn {
+                continue;
             }
+            let is_next = entry.turn == head.turn + 1;
+            // An offer is decided only together with the one that it follows.
+            if parent.is_some()
+                && if is_next { head.tip != parent } else { refuted_turn == Some(entry.turn - 1) }
+            {
+                refuted_turn = Some(entry.turn);
+                continue;
+            }
+            // If a turn's first entry is lost, the one that repeats it may have an operation that ran in a later turn.
+            let count = entry.operations.len();
+            entry.operations.retain(|it| it.step.is_none() || ids.insert(it.id));
+            if is_next && entry.operations.len() == count && restoration.is_none() {
+                self.take_entry(&entry);
+                continue;
+            }
+            // A delta that builds on lost edits changes nothing. The cut and the retirement hold only with those edits.
+            _ = self.slot.object.agree(&entry.delta);
+            (self.slot.head.turn, self.slot.head.tip) = (entry.turn, entry.tip);
+            let restoration = restoration.get_or_insert_default();
+            for operation in &entry.operations {
+                self.restore(operation, outcomes.get(&operation.id), restoration);
+            }
+        }
+        restoration.inspect(|it| _ = self.slot.head.expired.join(&it.unanswerable));
+    }
+
+    /// It never records an outcome that the caller may not have been told. A retry gets the stored one, or `IdExpired`.
+    fn restore(&mut self, operation: &Operation, outcome: Option<&Outcome>, restoration: &mut Restoration) {
+        let (slot, millis) = (&mut *self.slot, operation.id.unix_millis());
+        let step = operation.admit(&mut slot.head);
+        let is_in_row =
+            outcome.is_some_and(|it| it.position <= slot.head.position && slot.head.may_have_run(it.id));
+        let Some(step) = step.filter(|_| !is_in_row) else { return };
+        let stored = outcome.map(|it| &it.bytes[..]);
+        // Bytes that are malformed changed nothing the first time either.
+        _ = slot.object.restore_step(slot.head.turn, step, stored, &mut restoration.in_doubt);
+        let stamp = outcome.map_or(operation.time, |it| it.stamp);
+        slot.head.stamp = stamp.max(slot.head.stamp.saturating_add(1));
+        slot.head.used_ids.note(operation.id);
+        self.cx.expiry.note_outcome(millis);
+        // An object has an outcome for each position, so none can be kept beyond one that is lost.
+        match outcome.filter(|it| it.position == slot.head.position + 1) {
+            Some(outcome) => {
+                slot.head.position += 1;
+                slot.history
+                    .recent
+                    .push(Kept { newest_id: slot.head.used_ids.newest(), outcome: outcome.clone() });
+            }
+            None => _ = restoration.unanswerable.join(&IdTimes::of(millis..millis + 1)),
         }
     }
 }

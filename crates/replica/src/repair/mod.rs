@@ -19,8 +19,10 @@
 //! Those go into the record of [`losses`]. If neither happens, no copy is left, and only an operator ends the wait
 //! ([`Replica::accept_loss`]). The object then takes its [`logged_turns`], and begins a new [`lineage`].
 
+pub mod acceptance;
 pub mod compare;
 pub mod lineage;
+mod logged_outcomes;
 mod logged_turns;
 pub mod losses;
 pub mod names;
@@ -40,7 +42,9 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Malformed, Object, Seen};
 use trellis_mesh::{Lane, NodeId};
 
+use self::acceptance::StoredAcceptance;
 use self::compare::{Comparison, Differences, Page};
+use self::logged_outcomes::{FindLogged, Ids};
 use self::logged_turns::{LogCopy, LoggedTurns};
 use self::losses::{LossDetails, LossRecord};
 use self::names::{NameSearch, Names, NamesWanted};
@@ -58,7 +62,7 @@ use crate::spread::listing::Mark;
 use crate::spread::progress::Progress;
 use crate::spread::stream::Change;
 use crate::store::{Hole, ScrubCursor, Scrubbed, Store, Table};
-use crate::{Seat, Seats, ShardId};
+use crate::{Outcome, Seat, Seats, ShardId};
 
 /// Beyond the round trip. Each further time that a question is asked, the wait is doubled, up to the longest.
 const ASK_AGAIN: Duration = Duration::from_millis(250);
@@ -108,6 +112,8 @@ pub enum RepairMessage {
     Losses(LossRecord, LossDetails),
     LogWanted(Case),
     Log(Case, LogCopy),
+    LoggedOutcomesWanted(Case, Ids),
+    LoggedOutcomes(Case, Vec<(Key, Outcome)>),
 }
 
 impl RepairMessage {
@@ -133,6 +139,7 @@ pub enum RepairWork {
     },
     FindMissing(outcomes::FindMissing),
     Supply(outcomes::Supply),
+    FindLogged(FindLogged),
     StoreOutcomes(outcomes::Restore),
     Summarize(compare::Summarize),
     Compare(NodeId, Page),
@@ -145,6 +152,7 @@ pub enum RepairResult {
     Missing(Case, Vec<Positions>),
     Supplied(NodeId, Case, Supplied),
     OutcomesStored(Case, u64),
+    LoggedOutcomes(NodeId, Case, Vec<(Key, Outcome)>),
     Summarized(Page),
     Compared(NodeId, Differences),
 }
@@ -178,6 +186,7 @@ impl RepairWork {
             }
             Self::FindMissing(search) => search.run(remains)?,
             Self::Supply(supply) => supply.run(remains)?,
+            Self::FindLogged(search) => search.run(store, shard)?,
             Self::StoreOutcomes(restore) => restore.run(remains)?,
             Self::Summarize(summarize) => RepairResult::Summarized(summarize.run(remains)?),
             Self::Compare(from, page) => RepairResult::Compared(from, page.compare(remains)?),
@@ -268,6 +277,7 @@ pub struct Damage {
     base_rewritten_by: Option<u64>,
     is_narrowing: bool,
     is_accepted: bool,
+    pub stored_acceptance: StoredAcceptance,
     /// When an operator's word made it so, or the shard last awaited an election after that.
     accepted_at: Duration,
     comparison: Comparison,
@@ -372,27 +382,6 @@ impl Damage {
 }
 
 impl Replica {
-    /// An operator's word that what no replica has any more is to be given up. It holds for the present damage
-    /// only, and takes effect for each part of it once every other seat has answered.
-    ///
-    /// If there is anything to accept, it returns the first generation whose checkpoint can keep that.
-    pub fn accept_loss(&mut self, cx: &mut Context) -> Option<u64> {
-        self.give_up_lost_entries(cx);
-        let generation = self.losses.is_unaccepted().then(|| {
-            self.losses.accept();
-            self.want_checkpoint(cx)
-        });
-        if self.damage.exists() {
-            if !self.damage.is_accepted {
-                self.damage.accepted_at = cx.now();
-            }
-            (self.damage.is_accepted, self.damage.case) = (true, None);
-            self.damage.orphaned_holes.clear();
-            return generation.or(Some(0));
-        }
-        generation
-    }
-
     /// The word that accepts damage may also end the shard's wait for its logs. Peers then apply turns that they could
     /// not show before, and to give those up would let their items be won again. So nothing is given up meanwhile.
     fn awaits_peers_logs(&self, cx: &Context) -> bool {
@@ -619,15 +608,22 @@ impl<O: Object> Shard<O> {
     }
 
     pub fn tick_repair(&mut self, cx: &mut Context) {
+        self.replica.tick_acceptance(cx);
         // Until then a crash would lose the copies in memory, and the edits in the log that build on them.
         if self.replica.checkpoints.stored < self.replica.checkpoints.repaired_by {
             self.checkpoint(cx);
         }
         if !self.replica.damage.exists() {
-            let Damage { comparison, holes_changed, lag, lineages_begun, .. } =
+            let Damage { comparison, holes_changed, lag, lineages_begun, stored_acceptance, .. } =
                 std::mem::take(&mut self.replica.damage);
-            self.replica.damage =
-                Damage { comparison, holes_changed, lag, lineages_begun, ..Damage::default() };
+            self.replica.damage = Damage {
+                comparison,
+                holes_changed,
+                lag,
+                lineages_begun,
+                stored_acceptance,
+                ..Damage::default()
+            };
             return;
         }
         // The peers can name the objects of such a hole after all, so the search for names goes on.
@@ -740,6 +736,10 @@ impl<O: Object> Shard<O> {
                 RepairMessage::Log(case, self.replica.copy_log()),
             ),
             RepairMessage::Log(case, copy) => self.replica.on_log_copy(from, case, copy),
+            RepairMessage::LoggedOutcomesWanted(case, ids) => {
+                self.replica.run_repair(cx, RepairWork::FindLogged(FindLogged { to: from, case, ids }))
+            }
+            RepairMessage::LoggedOutcomes(case, found) => self.replica.on_logged_outcomes(from, case, found),
             RepairMessage::Compare(page) => self.replica.on_compare(cx, from, page),
             RepairMessage::OutcomesDiffer(positions) => self.replica.damage.outcome_search.doubt(positions),
         }
@@ -769,6 +769,12 @@ impl<O: Object> Shard<O> {
                 self.replica.send_repair(cx, to, Lane::Bulk, RepairMessage::Outcomes(case, supplied));
             }
             RepairResult::OutcomesStored(case, missing) => self.on_outcomes_stored(cx, case, missing),
+            RepairResult::LoggedOutcomes(to, case, found) if to == cx.settings.node => {
+                self.replica.on_logged_outcomes(to, case, found)
+            }
+            RepairResult::LoggedOutcomes(to, case, found) => {
+                self.replica.send_repair(cx, to, Lane::Bulk, RepairMessage::LoggedOutcomes(case, found));
+            }
             RepairResult::Summarized(page) => self.replica.send_summaries(cx, page),
             RepairResult::Compared(to, differences) => self.replica.report_differences(cx, to, differences),
         }

@@ -76,6 +76,8 @@ pub struct Provisional {
     /// Its row is whole, and it only looks for an edit that passed for lost. All replicas may do so at once, so each
     /// must go on speaking for its turns, and a restart must not make it forget that it can.
     is_intact: bool,
+    /// A copy that has not come to this turn is behind, whatever entries its replica has.
+    stranded_turn: u64,
     testimonies: [Option<Box<Testimony>>; Seat::MOST],
     retry: Retry,
     /// The edits in the row that it started from, as opposed to those that it has taken since.
@@ -381,7 +383,9 @@ impl<O: Object> Visit<'_, O> {
             self.discard();
         }
         let merged = testimonies.clone().filter(|(_, it)| self.covers(&it.digest.frontier));
-        let best = merged.clone().map(|(_, it)| it.coverage).max().unwrap_or(Coverage::Behind);
+        let is_stranded = self.slot.head.turn < self.replica.damage.objects[&self.slot.key].stranded_turn;
+        let best = merged.clone().map(|(_, it)| it.coverage).max();
+        let best = best.filter(|_| !is_stranded).unwrap_or(Coverage::Behind);
         let index = merged.clone().map(|(_, it)| it.index).fold(self.slot.head.index, u64::max);
         let heard: Seats = merged.map(|(seat, _)| seat).collect();
         // A provisional object can merge nothing from before its retirements, and would wait for those for ever.
@@ -547,8 +551,28 @@ impl<O: Object> Visit<'_, O> {
     fn give_up_lost_turns(&mut self) {
         if !self.has_peer_begun_lineage() {
             self.take_logged_turns();
-            self.begin_lineage();
+            let named = self.last_named_turn();
+            self.begin_lineage(named);
         }
+    }
+
+    /// The latest turn that a waiting change or entry builds on, or that a peer has.
+    fn last_named_turn(&mut self) -> u64 {
+        let own = self.provisional();
+        let changes = own.changes.iter().map(|it| Change::from_bytes(it).author.turn);
+        let entries = own.entries.iter().map(|(_, entry)| entry.turn);
+        let peers = own.testimonies.iter().flatten().map(|it| it.digest.frontier.turn);
+        changes.chain(entries).chain(peers).fold(own.stranded_turn, u64::max)
+    }
+
+    /// A new leader has this turn, and the one before it was in the entries whose loss an operator has accepted. No row is
+    /// damaged, but the object goes on as if all were: with its logged turns, in a new lineage.
+    pub fn give_up_turns_before(&mut self, stranded_turn: u64) {
+        let is_accepted = self.replica.damage.is_accepted || !self.replica.damage.exists();
+        self.doubt(false);
+        self.replica.damage.is_accepted = is_accepted;
+        let own = self.provisional();
+        (own.is_usable, own.stranded_turn) = (false, stranded_turn);
     }
 
     /// Replicas gather the logs at different times, so two could begin one lineage from different states. Of those that have
@@ -699,8 +723,7 @@ fn an_entry_that_has_waited_for_a_repair_gets_no_job() {
 }
 
 #[test]
-#[should_panic(expected = "would wait for turns that are lost")]
-fn known_issue_a_row_from_before_an_earlier_loss_does_not_begin_that_lineage_again() {
+fn a_row_from_before_an_earlier_loss_does_not_begin_that_lineage_again() {
     use crate::rig::{ME, Rig, edits, key};
     let mut rig = Rig::new(crate::Tenant::founder(ME));
     let author = Frontier { turn: (1 << 40) + 3, ..Frontier::default() };

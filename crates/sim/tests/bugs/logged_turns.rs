@@ -139,3 +139,96 @@ fn a_claim_that_is_only_held_is_kept() {
     "
     ));
 }
+
+/// No store has either turn of the list, and a hole takes the first from every log.
+#[test]
+fn a_claim_behind_a_lost_entry_of_its_own_list_is_kept() {
+    tell(&format!(
+        "
+        with log holes
+        bobby@west add eggs 1    -> ok
+        annie@west add milk 1    -> ok
+        wait 1000
+        checkpoint west central north south east
+        bobby@west claim eggs    -> won 1
+        wait 1500
+        annie@west claim milk    -> won 1
+        wait 1500
+        crash west central north south east
+        erase bobby west central north south east
+        heal
+        wait 20000
+        {ACCEPT}
+        eve@west claim milk      -> lost to annie
+        fay@south claim milk     -> lost to annie
+        annie@east again         -> id_expired
+        given-up annie bobby
+    "
+    ));
+}
+
+/// Only south has a whole row. It lacks `lost_turn`, which agrees on the milk and which no log has any more.
+fn behind_a_lost_turn(lost_turn: &str, rot: &str, after: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        bobby@west add zebra 1           -> ok
+        wait 1000
+        checkpoint west central north south east
+        cut south
+        wait 3000
+        annie@west add milk 2            -> ok
+        {lost_turn}
+        dan@west:1 claim tea session     -> absent
+        wait 1500
+        checkpoint west central north east
+        annie@west claim milk session    -> won 2
+        wait 1500
+        checkpoint west central north
+        wait 600
+        crash west central north east
+        rot-rows zebra west central north east
+        {rot}
+        heal
+        wait 2000
+        gus@east read                    -> behind
+        wait 30000
+        {after}
+        given-up dan
+    "
+    ));
+}
+
+const BOBBYS_CLAIM: &str = "bobby@west claim zebra session -> won 1";
+
+#[test]
+fn a_claim_behind_a_lost_turn_of_edits_keeps_its_stored_outcome() {
+    let adds = String::from_iter((0..60).map(|n| format!("bobby@west add item-{n} 1 -> ok\n")));
+    let after = format!("{ACCEPT}\n annie@south again -> won 2\n eve@east claim milk -> lost to annie");
+    behind_a_lost_turn(&format!("{adds} wait 3000"), "", &after);
+}
+
+#[test]
+fn a_claim_behind_a_lost_turn_is_held_and_never_runs_again_though_its_outcome_is_lost() {
+    let after = format!(
+        "{ACCEPT}\n annie@south again -> id_expired\n eve@east claim milk -> lost to annie\n given-up annie bobby"
+    );
+    behind_a_lost_turn(BOBBYS_CLAIM, "rot-rows annie west central north", &after);
+}
+
+#[test]
+fn an_acceptance_and_the_logged_claims_outlast_a_restart_before_the_repair() {
+    behind_a_lost_turn(
+        BOBBYS_CLAIM,
+        "",
+        "cut south
+         accept-loss west central north south east
+         wait 3000
+         crash west central north south east
+         heal
+         wait 40000
+         eve@east claim milk -> lost to annie
+         given-up annie bobby",
+    );
+}

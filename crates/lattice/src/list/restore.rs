@@ -1,0 +1,143 @@
+//! Taking a step again on a list that lacks an earlier one, after an accepted loss.
+//!
+//! To run it as usual could give a second winner: a claim of an item whose add is lost would come out `absent`, though its
+//! shopper was told `won`. So a known outcome overrules the list. Without one, the list holds every item that may be held.
+
+use super::{List, Operation, Outcome, Verdict};
+use crate::Malformed;
+use crate::table::Table;
+
+impl List {
+    /// `in_doubt` has the claims that may have won and may still stand, oldest first. Each of their items is held.
+    pub(super) fn restore(
+        &mut self,
+        turn: u64,
+        operation: &[u8],
+        outcome: Option<&[u8]>,
+        in_doubt: &mut Vec<Vec<u8>>,
+    ) -> Result<(), Malformed> {
+        let (decoded, outcome) = (Operation::decode(operation)?, outcome.map(Outcome::decode).transpose()?);
+        if let Some(round) = outcome.map(|it| it.round) {
+            if round > self.round {
+                self.open_round(round, in_doubt);
+            }
+            self.round = round;
+        }
+        match (decoded, outcome) {
+            (Operation::Claim { item, .. }, Some(outcome)) => {
+                in_doubt.retain(|it| claim_of(it).0 != item);
+                self.set_holder(item.as_bytes(), outcome.holder.map(str::as_bytes));
+            }
+            (Operation::Claim { .. }, None) => {
+                in_doubt.push(operation.to_vec());
+                self.hold_if_free(operation);
+            }
+            // Whatever its outcome, this shopper does not hold the item afterwards.
+            (Operation::Release { item, shopper }, outcome) => {
+                let was_holder = outcome.is_some_and(|it| it.verdict == Verdict::Released);
+                in_doubt.retain(|it| claim_of(it).0 != item || !was_holder && claim_of(it).1 != shopper);
+                if was_holder || self.claims.get(item.as_bytes()) == Some(shopper.as_bytes()) {
+                    let next = in_doubt.iter().map(|it| claim_of(it)).find(|(claimed, _)| *claimed == item);
+                    self.set_holder(item.as_bytes(), next.map(|(_, shopper)| shopper.as_bytes()));
+                }
+            }
+            (Operation::Checkout { round, .. }, Some(outcome)) if outcome.verdict == Verdict::Won => {
+                in_doubt.clear();
+                self.items.clear_agreed(turn);
+                self.open_round(round.wrapping_add(1), in_doubt);
+            }
+            // Either this checkout has ended the round, or a lost one had. The claims in doubt may follow that one.
+            (Operation::Checkout { round, .. }, None) if round == self.round => {
+                self.items.clear_agreed(turn);
+                self.open_round(round.wrapping_add(1), in_doubt);
+            }
+            // It may have won, so its round must not come again. It may have lost, so it ends no claim.
+            (Operation::Checkout { round, .. }, None) => self.round = self.round.max(round.wrapping_add(1)),
+            (Operation::Checkout { .. }, Some(_)) => {}
+        }
+        Ok(())
+    }
+
+    fn open_round(&mut self, round: u64, in_doubt: &[Vec<u8>]) {
+        (self.round, self.claims) = (round, Table::default());
+        in_doubt.iter().for_each(|claim| self.hold_if_free(claim));
+    }
+
+    fn hold_if_free(&mut self, claim: &[u8]) {
+        let (item, shopper) = claim_of(claim);
+        if self.claims.get(item.as_bytes()).is_none() {
+            self.set_holder(item.as_bytes(), Some(shopper.as_bytes()));
+        }
+    }
+}
+
+/// Its item and its shopper.
+fn claim_of(claim: &[u8]) -> (&str, &str) {
+    match Operation::decode(claim) {
+        Ok(Operation::Claim { item, shopper }) => (item, shopper),
+        _ => unreachable!("only claims are kept in doubt"),
+    }
+}
+
+/// Every history of five steps, with any one of them lost, and any of the later outcomes too.
+#[test]
+fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcomes_are_known() {
+    use crate::{Dot, EditName, Object, Origin, Point, Seen, Submission};
+
+    fn stock(list: &mut List) {
+        let (origin, seen, mut change) = (Origin(1 << 40), list.seen(Point::Merged).clone(), Vec::new());
+        let number = seen.get(origin) + 1;
+        let submission = Submission {
+            edit: &super::Edit::Add { item: "milk", quantity: 1 }.encode(),
+            name: EditName::new(Some(&[number as u8]), None),
+            only_seen: false,
+            token: &seen,
+            ahead: &Seen::default(),
+            named_edits: &Default::default(),
+            turn: 0,
+            covers_session: true,
+            lacks_object: false,
+            origin,
+        };
+        list.prepare(&submission, &mut change).unwrap();
+        list.apply(Dot { origin, number }, &seen, &change).unwrap();
+        let mut delta = Vec::new();
+        list.unagreed(&mut delta);
+        list.agree(&delta).unwrap();
+    }
+
+    let item = "milk";
+    let by = |shopper| [Operation::Claim { item, shopper }, Operation::Release { item, shopper }];
+    let checkouts = [0, 1].map(|round| Operation::Checkout { shopper: "cy", round });
+    let choices = [by("ann"), by("bob"), checkouts].concat();
+    for history in 0..7usize.pow(5) {
+        let (mut truth, mut steps, mut won_at) = (List::default(), Vec::new(), None);
+        stock(&mut truth);
+        for place in 0..5 {
+            let Some(operation) = choices.get(history / 7usize.pow(place) % 7) else {
+                stock(&mut truth);
+                continue;
+            };
+            let (before, mut outcome) = (truth.clone(), Vec::new());
+            truth.step(steps.len() as u64 + 1, &operation.encode(), &mut outcome).unwrap();
+            won_at = Outcome::decode(&outcome).unwrap().quantity.map(|_| steps.len()).or(won_at);
+            steps.push((before, operation.encode(), outcome));
+        }
+        let holder = truth.claims.get(b"milk");
+        for (gap, known) in (0..steps.len()).flat_map(|gap| (0..16 >> gap).map(move |known| (gap, known))) {
+            let (mut list, mut in_doubt) = (steps[gap].0.clone(), Vec::new());
+            let is_known = |at: usize| known >> (at - gap - 1) & 1 == 1;
+            for (at, (_, operation, outcome)) in steps.iter().enumerate().skip(gap + 1) {
+                let stored = is_known(at).then_some(&outcome[..]);
+                list.restore(at as u64 + 1, operation, stored, &mut in_doubt).unwrap();
+            }
+            let case = format!("history {history}, gap {gap}, outcomes {known:b}");
+            let later = steps[gap + 1..].iter().map(|(.., outcome)| Outcome::decode(outcome).unwrap());
+            assert!(later.filter(|it| it.receipt.is_some()).all(|it| it.round < list.round), "{case}");
+            if let Some(at) = won_at.filter(|at| *at > gap && holder.is_some()) {
+                let restored = list.claims.get(b"milk");
+                assert!(restored == holder || restored.is_some() && !is_known(at), "{case}");
+            }
+        }
+    }
+}

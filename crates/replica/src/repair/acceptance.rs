@@ -1,0 +1,153 @@
+//! An operator's acceptance of a loss, and keeping it through a restart.
+//!
+//! The repair that it allows may take long, as in a cut. So each checkpoint stores the acceptance with what it covers, for as
+//! long as it is at work. A start resumes it only for those very things: new damage needs a new acceptance.
+
+use serde::{Deserialize, Serialize};
+
+use crate::FilesId;
+use crate::host::context::Context;
+use crate::replica::Replica;
+
+/// What an acceptance has yet to give up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accepted {
+    /// A copy of the folder may be started long afterwards, beside other losses.
+    files: FilesId,
+    /// The ids of the store's holes, if the store is damaged.
+    holes: Option<Vec<u64>>,
+    /// Raft entries that no log has.
+    entries: bool,
+    /// What a majority of the disks has forgotten.
+    history: bool,
+}
+
+#[derive(Default)]
+pub struct StoredAcceptance {
+    /// As the latest checkpoint has it.
+    latest: Option<Accepted>,
+    /// It is from before this start, and has yet to take effect.
+    is_suspended: bool,
+}
+
+impl StoredAcceptance {
+    pub fn restored(latest: Option<Accepted>) -> Self {
+        Self { is_suspended: latest.is_some(), latest }
+    }
+
+    /// For damage to the log after that checkpoint, which nobody has accepted.
+    pub fn do_not_resume(&mut self) {
+        self.is_suspended = false;
+    }
+}
+
+impl Replica {
+    /// An operator's word that what no replica has any more is to be given up. It holds for the present damage
+    /// only, and takes effect for each part of it once every other seat has answered.
+    ///
+    /// If there is anything to accept, it returns the first generation whose checkpoint keeps that.
+    pub fn accept_loss(&mut self, cx: &mut Context) -> Option<u64> {
+        self.give_up_lost_entries(cx);
+        let has_lost_edits = self.losses.is_unaccepted();
+        if has_lost_edits {
+            self.losses.accept();
+        }
+        self.accept_damage(cx);
+        self.damage.stored_acceptance.is_suspended = false;
+        (has_lost_edits || self.is_giving_up(cx) && self.is_open()).then(|| {
+            self.checkpoints.repaired_by = self.want_checkpoint(cx);
+            self.checkpoints.repaired_by
+        })
+    }
+
+    fn accept_damage(&mut self, cx: &Context) {
+        if self.damage.exists() {
+            if !self.damage.is_accepted {
+                self.damage.accepted_at = cx.now();
+            }
+            (self.damage.is_accepted, self.damage.case) = (true, None);
+            self.damage.orphaned_holes.clear();
+        }
+    }
+
+    /// Whether an acceptance is still at work.
+    pub fn is_giving_up(&self, cx: &Context) -> bool {
+        self.accepted(cx).is_some()
+    }
+
+    fn accepted(&self, cx: &Context) -> Option<Accepted> {
+        let damage = &self.damage;
+        let holes = (damage.is_accepted && damage.exists()).then(|| damage.holes.keys().copied().collect());
+        let entries = self.fragments.is_accepted();
+        let history = self.standing.is_loss_accepted && !self.is_rejoined();
+        (holes.is_some() || entries || history).then_some(Accepted {
+            files: cx.settings.files,
+            holes,
+            entries,
+            history,
+        })
+    }
+
+    pub fn acceptance_to_store(&mut self, cx: &Context) -> Option<Accepted> {
+        if !self.damage.stored_acceptance.is_suspended {
+            self.damage.stored_acceptance.latest = self.accepted(cx);
+        }
+        self.damage.stored_acceptance.latest.clone()
+    }
+
+    /// Resumes a stored acceptance after a start, and takes one that has done its work out of the store.
+    pub(super) fn tick_acceptance(&mut self, cx: &mut Context) {
+        let Some(stored) = self.damage.stored_acceptance.latest.clone() else { return };
+        if self.checkpoints.replaying > 0 {
+            return;
+        }
+        if std::mem::take(&mut self.damage.stored_acceptance.is_suspended) {
+            let is_covered = |id| stored.holes.as_ref().is_some_and(|holes| holes.contains(id));
+            if stored.files == cx.settings.files && self.damage.holes.keys().all(is_covered) {
+                if stored.holes.is_some() {
+                    self.accept_damage(cx);
+                }
+                if stored.entries {
+                    self.fragments.accept_loss();
+                }
+                self.standing.is_loss_accepted |= stored.history;
+            }
+        }
+        if self.accepted(cx) != Some(stored) && cx.can_write() {
+            self.checkpoints.repaired_by = self.want_checkpoint(cx);
+        }
+    }
+}
+
+#[test]
+fn a_start_resumes_an_acceptance_only_for_the_same_holes_in_the_same_files() {
+    use crate::rig::{ME, Rig};
+    use crate::store::{Hole, Table};
+    let with_holes = |ids: &[u64]| {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        let hole =
+            |id: &u64| Hole { id: *id, table: Table::Objects, keys: vec![0]..vec![1], fingerprints: None };
+        rig.shard.note_holes(&mut rig.cx, ids.iter().map(hole).collect());
+        rig
+    };
+    let mut before = with_holes(&[1, 2]);
+    assert!(before.shard.replica.accept_loss(&mut before.cx).is_some());
+    let stored = before.shard.replica.acceptance_to_store(&before.cx);
+    for (holes, is_copy, has_gap, is_resumed) in [
+        (&[1, 2][..], false, false, true),
+        (&[2], false, false, true),
+        (&[2, 3], false, false, false),
+        (&[1, 2], true, false, false),
+        (&[1, 2], false, true, false),
+    ] {
+        let mut after = with_holes(holes);
+        after.cx.settings.files.0 += u64::from(is_copy);
+        after.replica().damage.stored_acceptance = StoredAcceptance::restored(stored.clone());
+        if has_gap {
+            after.replica().note_forgotten();
+        }
+        after.shard.replica.tick_acceptance(&mut after.cx);
+        assert_eq!(after.replica().damage.is_accepted(), is_resumed);
+        assert_eq!(after.shard.replica.acceptance_to_store(&after.cx).is_some(), is_resumed);
+    }
+}
