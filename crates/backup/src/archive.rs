@@ -24,7 +24,7 @@ use trellis_replica::store::Row;
 use crate::Progress;
 use crate::stream::{self, Contents, Destination};
 
-pub(crate) const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
 /// It has a number where later ones may have intervals of time, and is read as it is.
 const OLDEST_FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";

@@ -132,8 +132,14 @@ mod tests {
     /// The rows of a shard whose one outcome has not heard these seats, when it is restored from and to such regions.
     fn restored(unheard: &[u8], old_regions: &str, regions: &str) -> Vec<Row> {
         let (id, unheard) = (RequestId([1; 16]), unheard.iter().copied().map(Seat).collect());
-        let outcome =
-            Outcome { id, fingerprint: 0, position: 1, stamp: 0, unheard, bytes: Default::default() };
+        let outcome = Outcome {
+            id,
+            fingerprint: trellis_replica::Fingerprint::of(&[]),
+            position: 1,
+            stamp: 0,
+            unheard,
+            bytes: Default::default(),
+        };
         let kept = postcard::from_bytes(&postcard::to_stdvec(&(0u64, outcome)).unwrap()).unwrap();
         let mut writer = Writer::new(Vec::new()).unwrap();
         writer.write(&Item::Outcome(Key::new('l', "home"), kept)).unwrap();

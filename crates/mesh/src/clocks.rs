@@ -53,6 +53,8 @@ struct Bounds {
     /// both are the median.
     earliest: i64,
     latest: i64,
+    /// As `latest`, but the votes of regions that are not heard now cannot hold it back. Their clocks may have been put right.
+    unpassed: i64,
     passed: i64,
     passed_everywhere: Option<i64>,
     /// A slow link may be slow one way only, which makes a right clock look wrong by half its round trip.
@@ -74,7 +76,7 @@ impl ClockRule {
             system_micros,
             wall_micros: at(wall),
             passed_micros: at(bounds.passed),
-            unpassed_micros: at(bounds.latest),
+            unpassed_micros: at(bounds.unpassed),
             // A machine that was suspended reads the rule before the next vote. Its own clock may be corrected by then.
             passed_everywhere_micros: bounds.passed_everywhere.map_or(0, |passed| at(passed.min(own))),
         }
@@ -99,10 +101,12 @@ impl Clocks {
     /// Takes the clocks of the nodes in reach. A region votes by the median of its nodes, or else as before.
     pub fn count(&mut self, mut readings: Vec<(Region, Offset)>) {
         readings.sort_unstable();
+        let mut heard = Vec::new();
         for nodes in readings.chunk_by(|one, next| one.0 == next.0) {
             let (region, median) = nodes[(nodes.len() - 1) / 2];
             if let Some(vote) = self.votes.get_mut(usize::from(region.0)) {
                 *vote = Some(median);
+                heard.push(median.likely);
             }
         }
         let majority = self.votes.len() / 2 + 1;
@@ -119,7 +123,10 @@ impl Clocks {
         let doubts = known.iter().map(|vote| vote.likely - vote.at_least + signed(micros(CLOCK_ERROR)));
         let tolerance = doubts.fold(TOLERANCE_MICROS, i64::max);
         let passed_everywhere = (known.len() == self.votes.len()).then(|| known[0].at_least);
-        self.rule = ClockRule(Some(Bounds { earliest, latest, passed, passed_everywhere, tolerance }));
+        heard.sort_unstable();
+        let unpassed = heard.into_iter().take(majority).fold(latest, i64::max);
+        self.rule =
+            ClockRule(Some(Bounds { earliest, latest, unpassed, passed, passed_everywhere, tolerance }));
     }
 }
 

@@ -47,6 +47,7 @@ pub use host::time_share::ThreadTime;
 pub use host::usage::Usage;
 pub use id_times::IdTimes;
 pub use life::doubt::FilesId;
+pub use object::fingerprint::Fingerprint;
 pub use placement::{RunId, Seat, Seats, ShardId, Succession, Tenant};
 pub use repair::DamageStatus;
 pub use request::{

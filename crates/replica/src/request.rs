@@ -147,12 +147,11 @@ pub struct View {
 }
 
 /// The record of one ordered operation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outcome {
     pub id: RequestId,
     /// Of the operation, to tell a retry from a reused id.
-    #[serde(with = "postcard::fixint::le")]
-    pub fingerprint: u32,
+    pub fingerprint: crate::Fingerprint,
     pub position: u64,
     /// Unix microseconds, rising along the object. A hash of the key makes it unique.
     pub stamp: u64,

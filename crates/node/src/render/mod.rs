@@ -319,7 +319,14 @@ mod tests {
         let (id, unheard) = (RequestId([0xab; 16]), Seats::NONE.with(Seat(0)));
         let answer = Answer::Decided {
             token: Frontier::default(),
-            outcome: Outcome { id, fingerprint: 0, position: 7, stamp: 255, unheard, bytes: outcome.into() },
+            outcome: Outcome {
+                id,
+                fingerprint: trellis_replica::Fingerprint::of(&[]),
+                position: 7,
+                stamp: 255,
+                unheard,
+                bytes: outcome.into(),
+            },
             view: Some(View { position: 8, bytes: view.into() }),
         };
         let (key, action, tried) = (key.clone(), Action::Outcome { id }, Default::default());

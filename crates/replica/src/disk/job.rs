@@ -316,7 +316,14 @@ fn an_outcome_is_found_in_two_reads_behind_any_history() {
     let id = |millis: u64| RequestId((u128::from(millis) << 80).to_be_bytes());
     let rows_at = |position| {
         let (unheard, bytes) = Default::default();
-        let outcome = Outcome { id: id(position), fingerprint: 0, position, stamp: 0, unheard, bytes };
+        let outcome = Outcome {
+            id: id(position),
+            fingerprint: crate::Fingerprint::of(&[]),
+            position,
+            stamp: 0,
+            unheard,
+            bytes,
+        };
         outcome_rows(shard, &key, &Kept { newest_id: u64::MAX, outcome })
     };
     let rows: std::collections::BTreeMap<_, _> =

@@ -195,6 +195,18 @@ impl Expiry {
         self.horizon.max(self.trusted.saturating_sub(self.life)).as_millis() as u64
     }
 
+    /// The time for an operation's stamp, in Unix microseconds.
+    ///
+    /// Stamps rise along a list, so one that is too high keeps that list ahead of all others until its time comes. One that
+    /// is too low does no lasting harm. So a stamp follows no leap ahead that some region's clock disputes.
+    pub fn stamp(&self, clock: &Clock) -> u64 {
+        let [wall, slowest] = [clock.wall_micros, clock.passed_everywhere_micros].map(Duration::from_micros);
+        let undisputed = self.reference.max(slowest);
+        let has_leapt =
+            self.vouches() && !slowest.is_zero() && wall > undisputed && !self.agree(wall, undisputed);
+        if has_leapt { undisputed.as_micros() as u64 } else { clock.wall_micros }
+    }
+
     /// Whether the clocks are beyond doubt.
     pub fn is_trusted(&self) -> bool {
         !self.trusted.is_zero()

@@ -25,11 +25,6 @@ pub const EXPIRY_SLACK_MILLIS: u64 = 60_000;
 /// So many of the outcomes in memory are searched one by one.
 const UNINDEXED: usize = 32;
 
-/// Tells a retry from a reused id.
-pub fn fingerprint(operation: &[u8]) -> u32 {
-    xxhash_rust::xxh3::xxh3_64(operation) as u32
-}
-
 /// An id's time and its next sixteen bits.
 pub fn rank(id: RequestId) -> u64 {
     (u128::from_be_bytes(id.0) >> 64) as u64
@@ -222,7 +217,14 @@ fn an_id_from_the_future_leaves_every_outcome_in_memory_to_be_found_through_the_
     for (position, millis) in (1..).zip([3_600_000].into_iter().chain(1..1000)) {
         assert!(history.find_recent(id(millis)).is_none());
         let (unheard, bytes) = Default::default();
-        let outcome = Outcome { id: id(millis), fingerprint: 0, position, stamp: 0, unheard, bytes };
+        let outcome = Outcome {
+            id: id(millis),
+            fingerprint: crate::Fingerprint::of(&[]),
+            position,
+            stamp: 0,
+            unheard,
+            bytes,
+        };
         history.recent.push(Kept { newest_id: rank(id(3_600_000)), outcome });
         assert_eq!(history.find_recent(id(millis)).map(|it| it.position), Some(position));
     }

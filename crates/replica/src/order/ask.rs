@@ -15,7 +15,7 @@ use super::lookup::{Barrier, Judgement, Repeat};
 use super::offer::{Attempt, Bid, Offer, Report, Verdict, fast_quorum};
 use crate::life::lives::Digest;
 use crate::message::{Confirmed, Message};
-use crate::object::history::fingerprint;
+use crate::object::fingerprint::Fingerprint;
 use crate::object::history::{Kept, Recorded};
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -201,7 +201,7 @@ impl<O: Object> Visit<'_, O> {
                 // It is judged again when it can be offered. The clocks may be wrong only until then.
                 Judgement::TooOld if !self.replica.can_order(self.cx) => {}
                 judgement @ (Judgement::TooOld | Judgement::MayBeWithheld(_)) => {
-                    let repeat = Some(Repeat { fingerprint: fingerprint(step), brief: ask.brief });
+                    let repeat = Some(Repeat { fingerprints: Fingerprint::all_of(step), brief: ask.brief });
                     let barrier = Barrier::first(ask.id, &judgement, repeat);
                     *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
                 }
@@ -310,7 +310,7 @@ impl<O: Object> Visit<'_, O> {
                 attempt: Attempt(self.cx.rng.random()),
                 id: ask.id,
                 asker: me,
-                time: self.cx.clock.wall_micros,
+                time: self.cx.expiry.stamp(&self.cx.clock),
                 brief: ask.brief,
                 unheard: if gather { self.unspoken_for() } else { Seats::NONE },
                 step: ask.step.clone(),
@@ -474,7 +474,7 @@ fn answer(
 ) -> Answer {
     let token = ask.caller.token(agreed);
     match (&ask.step, outcome, view) {
-        (Some(step), Some(outcome), _) if fingerprint(step) != outcome.fingerprint => {
+        (Some(step), Some(outcome), _) if !outcome.fingerprint.matches(step) => {
             Answer::Refused(Refusal::IdReused)
         }
         // There was no room for the list. A repeat gets room, and the recorded outcome.

@@ -13,7 +13,8 @@ use trellis_lattice::{Cut, Key, Object, Point, Seen};
 
 use super::offer::{Attempt, Verdict};
 use crate::message::Message;
-use crate::object::history::{Kept, fingerprint};
+use crate::object::fingerprint::Fingerprint;
+use crate::object::history::Kept;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
 use crate::{IdTimes, Outcome, RequestId, Seat, Seats};
@@ -252,7 +253,7 @@ impl<O: Object> Visit<'_, O> {
         self.cx.expiry.note_outcome(operation.id.unix_millis());
         let outcome = Outcome {
             id: operation.id,
-            fingerprint: fingerprint(step),
+            fingerprint: Fingerprint::of(step),
             position: slot.head.position,
             stamp: slot.head.stamp,
             unheard: operation.unheard,

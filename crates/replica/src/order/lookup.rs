@@ -38,7 +38,7 @@ pub struct Barrier {
 /// What it takes to answer an ordered request from the record.
 #[derive(Clone, Copy)]
 pub struct Repeat {
-    pub fingerprint: u32,
+    pub fingerprints: [crate::Fingerprint; 2],
     pub brief: bool,
 }
 
@@ -171,7 +171,9 @@ impl<O: Object> Visit<'_, O> {
         let token = caller.token(self.slot.frontier(Point::Agreed));
         let answer = match repeat {
             None => Answer::Recorded { token, outcome },
-            Some(repeat) if repeat.fingerprint != outcome.fingerprint => Answer::Refused(Refusal::IdReused),
+            Some(repeat) if !repeat.fingerprints.contains(&outcome.fingerprint) => {
+                Answer::Refused(Refusal::IdReused)
+            }
             Some(repeat) => {
                 self.cx.counters.ordered_repeated += 1;
                 match (!repeat.brief).then(|| self.view_for(caller.view_bytes, Point::Agreed)) {
@@ -215,7 +217,14 @@ fn an_old_outcome_is_withheld_once_a_replica_that_may_lack_it_has_expired_its_id
     for (expires, withholds) in [(false, false), (true, false), (true, true)] {
         let mut rig = Rig::new(crate::Tenant::founder(ME));
         let (unheard, bytes) = Default::default();
-        let outcome = Outcome { id, fingerprint: 0, position: 1, stamp: 5_000_000, unheard, bytes };
+        let outcome = Outcome {
+            id,
+            fingerprint: crate::Fingerprint::of(&[]),
+            position: 1,
+            stamp: 5_000_000,
+            unheard,
+            bytes,
+        };
         rig.slot.history.recent.push(Kept { newest_id: rank(id), outcome });
         let mut entry = super::samples::offer(1).for_turn(1).entry(Seats::first(5), Seats::NONE);
         let (barrier, operation) =

@@ -531,7 +531,8 @@ mod tests {
     #[test]
     fn a_lost_outcome_that_the_cache_still_finds_is_written_again() {
         let (id, unheard, bytes) = (RequestId([0; 16]), Seats::NONE, Bytes::new());
-        let outcome = Outcome { id, fingerprint: 0, position: 1, stamp: 0, unheard, bytes };
+        let outcome =
+            Outcome { id, fingerprint: crate::Fingerprint::of(&[]), position: 1, stamp: 0, unheard, bytes };
         let outcomes = vec![(crate::rig::key(), Kept { newest_id: 0, outcome })];
         let (store, restore) =
             (Cached::default(), Restore { case: Case(0), outcomes, complete: 0..u64::MAX });

@@ -572,8 +572,7 @@ fn a_majority_whose_clocks_are_right_again_takes_right_ids() {
 
 /// No reading of a clock is relayed, so at west the three slow votes stand.
 #[test]
-#[should_panic(expected = "but it was: invalid")]
-fn known_issue_right_ids_are_refused_while_a_clock_that_was_put_right_is_reached_only_by_a_relay() {
+fn right_ids_are_taken_while_a_clock_that_was_put_right_is_reached_only_by_a_relay() {
     a_claim_after_most_clocks_were_slow("cut west from north");
 }
 
@@ -601,8 +600,7 @@ fn one_clock_that_is_ahead_leaves_no_trace_in_the_stamps() {
 
 /// See journal/bug-stamps-stay-in-the-future.md.
 #[test]
-#[should_panic(expected = "a stamp fell")]
-fn known_issue_a_lists_stamps_stay_ahead_after_most_clocks_are_put_right() {
+fn most_clocks_that_leap_ahead_leave_no_trace_in_the_stamps() {
     claims_on_two_lists_long_after_clocks_were_ahead("west central north");
 }
 
@@ -623,8 +621,7 @@ fn another_shoppers_claim_under_a_used_id_is_refused() {
 
 /// See journal/bug-reused-id-was-told-won.md.
 #[test]
-#[should_panic(expected = "but it was: won 1")]
-fn known_issue_a_reused_id_is_told_won_if_both_claims_have_one_fingerprint() {
+fn a_reused_id_is_refused_though_both_claims_have_one_short_fingerprint() {
     a_claim_under_another_shoppers_id("shopper-122215");
 }
 
