@@ -8,6 +8,7 @@
 
 mod archive;
 pub mod protocol;
+mod replicas;
 pub mod stream;
 mod take;
 

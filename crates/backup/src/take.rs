@@ -6,12 +6,12 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rayon::prelude::*;
-use trellis_api::Member;
+use trellis_api::{Map, Member};
 use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
 use trellis_security::{Access, Http};
@@ -20,6 +20,7 @@ use crate::archive::{Draft, FORMAT};
 use crate::protocol::{
     CATCH_UP_PATIENCE, COPY_PATH, CopyOrder, LACKS_HEADER, PATIENCE_HEADER, SURVEY_PATH, Survey,
 };
+use crate::replicas::Replicas;
 use crate::stream::Contents;
 use crate::{Manifest, Progress};
 
@@ -34,12 +35,12 @@ const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 const COPY_PATIENCE: Duration = Duration::from_secs(300);
 /// Enough to fetch an object from another region.
 const BRIEF_PATIENCE: Duration = Duration::from_millis(500);
-/// A node that has failed this many times in a row is asked only when no other has a copy.
-const FAILURES_TO_SHUN: u32 = 3;
 
 pub struct Source<'a> {
     pub members: &'a [Member],
     pub access: &'a Access,
+    /// The cluster's present map, from any of these gRPC addresses. Shards may move during a backup.
+    pub fetch_map: &'a (dyn Fn(&[String]) -> Option<Map> + Sync),
     /// Shards are copied from these nodes where possible. All are surveyed.
     pub is_preferred: &'a (dyn Fn(&Member) -> bool + Sync),
     /// A replica may lack objects or outcomes without knowing it. One that differs from the others is asked last.
@@ -50,7 +51,6 @@ pub struct Source<'a> {
 struct Surveyed<'a> {
     member: &'a Member,
     survey: Survey,
-    failures: AtomicU32,
 }
 
 struct Copied {
@@ -60,9 +60,9 @@ struct Copied {
 }
 
 struct Copier<'a> {
-    source: &'a Source<'a>,
     http: Http,
     nodes: Vec<Surveyed<'a>>,
+    replicas: Replicas<'a>,
     draft: Draft,
     surveyed_at: Instant,
     /// Some shard has had no whole copy, so the backup will not be whole.
@@ -78,7 +78,8 @@ pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manife
     let (shards, regions) = (first.shards, first.regions.clone());
     let http = Http::new(source.access, COPY_PATIENCE)?;
     let (draft, surveyed_at) = (Draft::create(folder)?, Instant::now());
-    let copier = Copier { source, http, nodes, draft, surveyed_at, falls_short: AtomicBool::new(false) };
+    let replicas = Replicas::new(source, &Vec::from_iter(nodes.iter().map(|it| it.member)));
+    let copier = Copier { http, nodes, replicas, draft, surveyed_at, falls_short: AtomicBool::new(false) };
     let copy = |shard| {
         let copied = copier.copy(ShardId(shard)).with_context(|| format!("cannot copy shard {shard}"));
         copied.inspect(|copied| progress(&copied.contents))
@@ -172,7 +173,7 @@ fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<St
     let (mut nodes, mut unheard, mut failure) = (Vec::new(), BTreeSet::new(), anyhow!("it has no members"));
     for (member, answer) in source.members.iter().zip(answers) {
         match answer {
-            Ok(survey) => nodes.push(Surveyed { member, survey, failures: AtomicU32::new(0) }),
+            Ok(survey) => nodes.push(Surveyed { member, survey }),
             Err(error) => {
                 unheard.insert(member.region.clone());
                 failure = error.context(member.name.clone());
@@ -204,21 +205,25 @@ impl Copier<'_> {
         });
         let mut order = CopyOrder { shard, reaches: reaches.collect(), may_lack: 0 };
         let (mut declined, mut failure) = (Vec::new(), anyhow!("none of its replicas answered the survey"));
-        for node in self.replicas(shard) {
-            if node.failures.load(Relaxed) >= FAILURES_TO_SHUN && !declined.is_empty() {
+        let seated = self.nodes.iter().filter(|node| node.survey.seated.binary_search(&shard).is_ok());
+        let (surveyed, mut asked) = (Vec::from_iter(seated.map(|node| node.member)), BTreeSet::new());
+        while let Some(node) = self.replicas.best(shard, &surveyed, &asked) {
+            asked.insert(node.http.clone());
+            if self.replicas.is_shunned(&node) && !declined.is_empty() {
                 continue;
             }
-            match self.ask(node, &order) {
+            match self.ask(&node, &order) {
                 Ok(Ok(copied)) => return Ok(copied),
                 Ok(Err(lacks)) => declined.push((lacks, node)),
                 Err(error) => failure = error,
             }
+            self.replicas.refresh();
         }
         declined.sort_by_key(|(lacks, _)| *lacks);
         self.falls_short.store(true, Relaxed);
         order.may_lack = usize::MAX;
         for (_, node) in declined {
-            match self.ask(node, &order) {
+            match self.ask(&node, &order) {
                 Ok(Ok(copied)) => return Ok(copied),
                 Ok(Err(_)) => {}
                 Err(error) => failure = error,
@@ -236,26 +241,10 @@ impl Copier<'_> {
         }
     }
 
-    /// Best first. Among equals each shard starts at another, which spreads the work.
-    fn replicas(&self, shard: ShardId) -> Vec<&Surveyed<'_>> {
-        let is_seated = |node: &&Surveyed| node.survey.seated.binary_search(&shard).is_ok();
-        let mut replicas: Vec<_> = self.nodes.iter().filter(is_seated).collect();
-        let first = shard.0 as usize % replicas.len().max(1);
-        replicas.rotate_left(first);
-        replicas.sort_by_cached_key(|node| {
-            (
-                (self.source.is_doubtful)(shard, node.member),
-                node.failures.load(Relaxed) >= FAILURES_TO_SHUN,
-                !(self.source.is_preferred)(node.member),
-            )
-        });
-        replicas
-    }
-
     /// The inner error is how many nodes' reaches it lacks, if that is more than the order allows.
-    fn ask(&self, node: &Surveyed, order: &CopyOrder) -> Result<Result<Copied, usize>> {
+    fn ask(&self, node: &Member, order: &CopyOrder) -> Result<Result<Copied, usize>> {
         let attempt = || {
-            let request = self.http.post(&node.member.http, COPY_PATH);
+            let request = self.http.post(&node.http, COPY_PATH);
             let answer = request
                 .header(PATIENCE_HEADER, self.patience().as_millis().to_string())
                 .config()
@@ -272,14 +261,12 @@ impl Copier<'_> {
             if lacks.len() > order.may_lack {
                 return Ok(Err(lacks.len()));
             }
-            let (sum, contents) = self.draft.write(order.shard, node.survey.shards, body.into_reader())?;
+            let (sum, contents) =
+                self.draft.write(order.shard, self.nodes[0].survey.shards, body.into_reader())?;
             anyhow::Ok(Ok(Copied { sum, contents, lacks }))
         };
-        let answer = attempt().with_context(|| format!("from {}", node.member.name));
-        match answer {
-            Ok(_) => node.failures.store(0, Relaxed),
-            Err(_) => _ = node.failures.fetch_add(1, Relaxed),
-        }
+        let answer = attempt().with_context(|| format!("from {}", node.name));
+        self.replicas.note_answer(node, answer.is_ok());
         answer
     }
 }

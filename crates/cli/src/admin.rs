@@ -9,10 +9,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trellis_client::api::{Map, Member};
 use trellis_node::{ClusterStatus, NodeStatus};
-use trellis_security::{Http, Refused};
+use trellis_security::{Access, Http, Refused};
 
 use crate::target::Target;
 
+const ASKED_AT_ONCE: usize = 64;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
 const GET_PATIENCE: Duration = Duration::from_secs(3);
 const POST_PATIENCE: Duration = Duration::from_secs(30);
@@ -40,13 +41,44 @@ pub struct Admin {
 impl Admin {
     pub fn connect(target: &Target) -> Result<Self> {
         let access = target.access()?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let map = runtime.block_on(trellis_client::fetch_map(&target.addresses()?, &access))?;
+        let map = fetch_map(&target.addresses()?, &access)?;
         let mut allowed: Vec<_> =
             (0..map.members.len()).filter(|&at| target.includes(&map.members[at])).collect();
         anyhow::ensure!(!allowed.is_empty(), "the cluster has no such node or region");
         allowed.sort_by_key(|&at| at != map.answered_by as usize);
         Ok(Self { map, allowed, http: Http::new(&access, GET_PATIENCE)? })
+    }
+
+    /// Takes each node that `--nodes` names at the address where it runs. While the map has no majority, it has the old one.
+    ///
+    /// Fails if two machines answer for one name. One of them runs on a copy of the folder, and nothing says which.
+    pub fn follow_named_nodes(&mut self, target: &Target) -> Result<()> {
+        let access = target.access()?;
+        let ask = |address: String| fetch_map(&[address], &access).ok();
+        let maps = in_parallel(target.addresses()?, ASKED_AT_ONCE, ask).into_iter().flatten();
+        let mut doubled = Vec::new();
+        for map in maps {
+            let Some(Member { name, .. }) = map.members.get(map.answered_by as usize) else { continue };
+            let Some(at) = self.map.members.iter().position(|it| it.name == *name) else { continue };
+            let listed = &self.map.members[at];
+            let moved = Member { http: map.answered_at, ..listed.clone() };
+            if moved.http == listed.http || self.status_in_this_cluster(&moved).is_err() {
+                continue;
+            }
+            // Both addresses may lead to one machine.
+            let is_same = || ask(listed.grpc.clone()).is_some_and(|it| it.answered_at == moved.http);
+            if self.status_in_this_cluster(listed).is_err() {
+                self.map.members[at] = moved;
+            } else if !is_same() {
+                doubled.push(format!("{name} answers both at {} and at {}", listed.http, moved.http));
+            }
+        }
+        anyhow::ensure!(
+            doubled.is_empty(),
+            "{}; stop the one that runs on a copy of the folder",
+            doubled.join(", and ")
+        );
+        Ok(())
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Member> {
@@ -106,6 +138,12 @@ impl Admin {
         let request = self.http.post(&member.http, path).config().timeout_connect(Some(CONNECT_PATIENCE));
         read(request.timeout_global(Some(POST_PATIENCE)).build().send_json(body))
     }
+}
+
+/// From the first of these gRPC addresses that answers.
+pub fn fetch_map(addresses: &[String], access: &Access) -> Result<Map> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    Ok(runtime.block_on(trellis_client::fetch_map(addresses, access))?)
 }
 
 fn read<T: DeserializeOwned>(

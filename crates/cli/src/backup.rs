@@ -10,7 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use trellis_backup::{Archive, Manifest, Progress, Source};
 use trellis_node::{Config, Restore, ServeArgs};
 
-use crate::admin::Admin;
+use crate::admin::{Admin, fetch_map};
 use crate::target::Target;
 
 const EXIT_CODES: &str = "\
@@ -51,11 +51,13 @@ pub fn backup(args: BackupArgs) -> Result<ExitCode> {
         verify(&archive)?;
         archive.manifest().clone()
     } else {
-        let admin = Admin::connect(&args.target)?;
+        let (mut admin, access) = (Admin::connect(&args.target)?, args.target.access()?);
+        admin.follow_named_nodes(&args.target)?;
         let (map, doubtful) = (&admin.map, crate::verify::doubtful_replicas(&admin));
         let source = Source {
             members: &map.members,
-            access: &args.target.access()?,
+            access: &access,
+            fetch_map: &|addresses| fetch_map(addresses, &access).ok().filter(|it| it.cluster == map.cluster),
             is_preferred: &|member| args.target.includes(member),
             is_doubtful: &|shard, member| doubtful.contains(&(shard, member.name.clone())),
             shards_at_once: args.parallel.into(),

@@ -43,6 +43,9 @@ struct Asked {
 /// Succeeds whenever the cluster could be asked, however it is doing, unless its replicas were to be compared.
 pub fn run(args: StatusArgs) -> Result<ExitCode> {
     let mut admin = Admin::connect(&args.target)?;
+    if let Err(error) = admin.follow_named_nodes(&args.target) {
+        eprintln!("warning: {error}");
+    }
     let cluster = admin.cluster().inspect(|cluster| admin.follow_swaps(cluster));
     let (in_map, awaited) = cluster.map(|cluster| (cluster.members, cluster.awaited)).unwrap_or_default();
     let nodes = ask_all(&admin, &in_map);

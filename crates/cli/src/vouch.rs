@@ -13,7 +13,7 @@ const WHAT_IT_DOES: &str = "\
 A node cannot tell its disk from an old copy. So after a start it counts towards a majority only once it has heard from
 three regions that count, or from all. This gives your word, to every node that is waiting for that, in place of the regions
 that cannot answer. It also ends a wait for a claim that two damaged or empty disks may have taken with them.
-With --node or --region it goes only to those.
+With --node or --region it goes only to those. Name in --nodes each node that has started at a new address.
 
 Give it only for a disk that is the very one that its node last ran on: no snapshot, no earlier copy, no repaired file
 system. A mistaken word can give an item a second winner. A disk that is known to be old, empty or damaged is left out, and
@@ -30,8 +30,9 @@ pub struct VouchArgs {
 }
 
 pub fn run(args: VouchArgs) -> Result<ExitCode> {
-    // It follows no node to another address. What runs there may be an old copy of the member's folder.
-    let admin = Admin::connect(&args.target)?;
+    // It follows a node only to an address that the operator names. What runs at another may be an old copy of its folder.
+    let mut admin = Admin::connect(&args.target)?;
+    admin.follow_named_nodes(&args.target)?;
     let ask = |member| (member, admin.status_in_this_cluster(member));
     let mut waiting = Vec::new();
     for (member, status) in admin::in_parallel(admin.members().collect(), ASKED_AT_ONCE, ask) {

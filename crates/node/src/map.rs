@@ -25,7 +25,7 @@ pub fn founded(map: &ClusterMap) -> trellis_api::Founded {
     }
 }
 
-pub fn for_clients(map: &ClusterMap, me: NodeId) -> trellis_api::Map {
+pub fn for_clients(map: &ClusterMap, me: NodeId, my_http: &str) -> trellis_api::Map {
     let nodes: Vec<NodeId> = map.members.keys().copied().collect();
     let index = |node: NodeId| nodes.binary_search(&node).ok().map(|index| index as u32);
     let shard = |tenants: &Vec<Tenant>| trellis_api::Shard {
@@ -37,5 +37,6 @@ pub fn for_clients(map: &ClusterMap, me: NodeId) -> trellis_api::Map {
         members: map.members.values().map(member).collect(),
         shards: map.shards.iter().map(shard).collect(),
         answered_by: index(me).unwrap_or(u32::MAX),
+        answered_at: my_http.into(),
     }
 }

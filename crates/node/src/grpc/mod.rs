@@ -103,7 +103,8 @@ async fn get_map(GrpcCaller(Caller { node, .. }): GrpcCaller) -> Response {
     let map = node.map.borrow().clone();
     // A client would follow the map of a stray folder into another cluster.
     let refusal = node.membership.why_closed().map(errors::closed);
-    answer(refusal.map_or_else(|| Ok(crate::map::for_clients(&map, node.id)), Err))
+    let me = node.membership.config().me();
+    answer(refusal.map_or_else(|| Ok(crate::map::for_clients(&map, node.id, &me.http)), Err))
 }
 
 async fn init(State(node): State<Arc<Node>>) -> Response {

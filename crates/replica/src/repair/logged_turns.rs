@@ -222,7 +222,7 @@ impl<O: Object> Visit<'_, O> {
                 self.restore(operation, outcomes.get(&operation.id), restoration);
             }
         }
-        restoration.inspect(|it| _ = self.slot.head.expired.join(&it.unanswerable));
+        restoration.inspect(|it| self.slot.head.expired.join(&it.unanswerable));
     }
 
     /// It never records an outcome that the caller may not have been told. A retry gets the stored one, or `IdExpired`.
@@ -247,7 +247,7 @@ impl<O: Object> Visit<'_, O> {
                     .recent
                     .push(Kept { newest_id: slot.head.used_ids.newest(), outcome: outcome.clone() });
             }
-            None => _ = restoration.unanswerable.join(&IdTimes::of(millis..millis + 1)),
+            None => restoration.unanswerable.join(&IdTimes::of(millis..millis + 1)),
         }
     }
 }
