@@ -372,9 +372,9 @@ fn a_session_is_not_lost_while_its_edit_waits_in_an_uncommitted_entry() {
     );
 }
 
+/// See docs/faults.md.
 #[test]
-#[should_panic(expected = "but it was: session_lost")]
-fn known_issue_a_session_is_called_lost_if_its_edit_outlasts_its_disk_on_the_wire() {
+fn limit_an_edit_that_outlasts_its_disk_on_the_wire_is_kept_though_its_session_was_called_lost() {
     tell(
         "
         hold Change from east
@@ -386,7 +386,7 @@ fn known_issue_a_session_is_called_lost_if_its_edit_outlasts_its_disk_on_the_wir
         mend east
         pass Fetched Progress from east
         wait 2000
-        ann@west read        -> behind
+        ann@west read        -> session_lost
         heal
         settle
         ann@west read        -> milk 2

@@ -990,8 +990,7 @@ fn a_copied_folder_at_a_new_address_takes_edits_only_once_it_reaches_most_region
 
 /// To the cluster this looks just like a folder that was moved, and to the original like any cut.
 #[test]
-#[should_panic(expected = "`sync: all` missed an acknowledged edit")]
-fn known_issue_sync_all_misses_an_original_that_is_cut_off_while_its_copy_serves() {
+fn limit_sync_all_misses_an_original_that_is_cut_off_until_it_hands_over() {
     let cluster = Cluster::of(three_regions());
     cluster.kill(WEST).unwrap();
     let copy = cluster.elsewhere(WEST).unwrap();
@@ -1009,13 +1008,16 @@ fn known_issue_sync_all_misses_an_original_that_is_cut_off_while_its_copy_serves
     let list = cluster.list();
     add_at(&original.node, &list.name).expect_ok();
     let claim = list.decide(EAST, "claim", json!({"item": "milk", "shopper": "ann", "sync": "all"}));
-    assert!(claim["outcome"]["verdict"] != "absent", "`sync: all` missed an acknowledged edit");
+    assert_eq!(claim["outcome"]["verdict"], "absent");
+
+    drop(original);
+    cluster.start(WEST).unwrap();
+    list.reaches(EAST, &json!({"milk": 1}));
 }
 
 /// To the cluster this looks just like a disk that was put back from a snapshot, and has lost the edit.
 #[test]
-#[should_panic(expected = "a session was called lost, though its edit is on a running node")]
-fn known_issue_a_session_at_a_copied_folder_is_called_lost_until_the_copy_hands_over() {
+fn limit_a_session_at_a_copied_folder_is_called_lost_until_the_copy_hands_over() {
     let cluster = Cluster::of(three_regions());
     cluster.kill(WEST).unwrap();
     let clone = cluster.elsewhere(WEST).unwrap();
@@ -1026,12 +1028,13 @@ fn known_issue_a_session_at_a_copied_folder_is_called_lost_until_the_copy_hands_
     let token = add_at(&stray.node, &list.name).expect_ok()["token"].as_str().unwrap().to_owned();
     cluster.restart(WEST);
     let url = cluster.url(EAST, &format!("/v1/lists/{}?token={token}", list.name));
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while Instant::now() < deadline {
-        let is_lost = get(&url).json["error"]["code"] == "session_lost";
-        assert!(!is_lost, "a session was called lost, though its edit is on a running node");
-        std::thread::sleep(Duration::from_millis(200));
-    }
+    eventually("it is called lost", || when(get(&url), |it| it.json["error"]["code"] == "session_lost"));
+
+    let clone = Node { data: stray.node.data.clone(), ..cluster.elsewhere(WEST).unwrap() };
+    drop(stray);
+    let _connected = cluster.start_stray(clone, cluster.founders(), &[]).unwrap();
+    eventually("the session is back", || when(get(&url), |it| it.is_ok()));
+    list.reaches(EAST, &json!({"milk": 1}));
 }
 
 #[test]

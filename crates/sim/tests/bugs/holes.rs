@@ -1073,8 +1073,7 @@ fn known_issue_edits_may_be_called_lost_if_rot_takes_the_log_and_another_row() {
 
 /// No disk records whether an answer has left, so south must take the edit for acknowledged.
 #[test]
-#[should_panic(expected = "but it was: behind")]
-fn known_issue_a_list_is_called_lost_if_rot_takes_its_only_edit_though_that_was_never_acknowledged() {
+fn limit_a_list_awaits_an_operator_if_rot_takes_its_only_edit_though_that_was_never_acknowledged() {
     tell(
         "
         cut south
@@ -1095,6 +1094,9 @@ fn known_issue_a_list_is_called_lost_if_rot_takes_its_only_edit_though_that_was_
         rot-rows zebra south
         heal
         wait 10000
+        bob@west read             -> behind
+        accept-loss west central north south east
+        wait 15000
         bob@west read             -> empty
     ",
     );

@@ -309,8 +309,7 @@ fn a_list_that_was_used_under_wrong_clocks_takes_claims_when_their_time_comes() 
 /// Ann makes many claims under clocks that are five minutes ahead, and their outcomes are dropped. Bob's id
 /// is from among hers. See journal/bug-no-claims-after-wrong-clocks.md.
 #[test]
-#[should_panic(expected = "but it was: id_expired")]
-fn known_issue_a_list_takes_claims_when_the_time_comes_in_which_it_was_busy_under_wrong_clocks() {
+fn limit_a_list_refuses_claims_for_the_time_in_which_it_was_busy_under_wrong_clocks() {
     let claims = "ann@west claim milk aged -300 -> absent \n wait 5000 \n".repeat(30);
     tell(&format!(
         "
@@ -319,6 +318,8 @@ fn known_issue_a_list_takes_claims_when_the_time_comes_in_which_it_was_busy_unde
         {claims}
         heal
         wait 165000
+        bob@east claim milk -> id_expired
+        wait 200000
         bob@east claim milk -> absent
     "
     ));
@@ -326,17 +327,19 @@ fn known_issue_a_list_takes_claims_when_the_time_comes_in_which_it_was_busy_unde
 
 #[test]
 fn many_ids_that_expired_ahead_of_their_time_hold_up_no_other() {
-    claim_after_ids_expired_that_were_ahead([0, 20, 100, 200, 300, 400, 500, 600, 700]);
+    claim_after_ids_expired_that_were_ahead([0, 20, 100, 200, 300, 400, 500, 600, 700], "");
 }
 
 /// See journal/bug-no-claims-after-wrong-clocks.md.
 #[test]
-#[should_panic(expected = "but it was: id_expired")]
-fn known_issue_more_ids_than_a_list_remembers_expire_ahead_of_their_time_and_hold_up_no_other() {
-    claim_after_ids_expired_that_were_ahead([0, 40].into_iter().chain((1..64).map(|step| step * 100)));
+fn limit_more_expired_ids_than_a_list_remembers_hold_it_up_between_the_closest_two() {
+    claim_after_ids_expired_that_were_ahead(
+        [0, 40].into_iter().chain((1..64).map(|step| step * 100)),
+        "bob@east claim milk -> id_expired \n wait 45000",
+    );
 }
 
-fn claim_after_ids_expired_that_were_ahead(seconds: impl IntoIterator<Item = u32>) {
+fn claim_after_ids_expired_that_were_ahead(seconds: impl IntoIterator<Item = u32>, first: &str) {
     let claims =
         seconds.into_iter().map(|seconds| format!("ann@west claim milk aged -{seconds} -> id_expired \n"));
     let claims: String = claims.collect();
@@ -346,6 +349,7 @@ fn claim_after_ids_expired_that_were_ahead(seconds: impl IntoIterator<Item = u32
         {claims}
         heal
         wait 2000
+        {first}
         bob@east claim milk -> absent
     "
     ));
@@ -602,6 +606,13 @@ fn one_clock_that_is_ahead_leaves_no_trace_in_the_stamps() {
 #[test]
 fn most_clocks_that_leap_ahead_leave_no_trace_in_the_stamps() {
     claims_on_two_lists_long_after_clocks_were_ahead("west central north");
+}
+
+/// See docs/faults.md.
+#[test]
+#[should_panic(expected = "a stamp fell")]
+fn limit_a_lists_stamps_stay_ahead_of_other_lists_after_all_clocks_were() {
+    claims_on_two_lists_long_after_clocks_were_ahead(EVERYONE);
 }
 
 fn a_claim_under_another_shoppers_id(shopper: &str) {

@@ -1277,10 +1277,8 @@ fn so_it_does_if_a_followers_hole_and_two_old_disks_take_it() {
 
 /// The hole is in the leader's log, and has taken all that told of the entry and its commit. The answers are the same as if
 /// there had been no claim, and one fault must not stop a shard.
-#[test]
-#[should_panic(expected = "two replicas agreed on different states")]
-fn known_issue_a_claim_gets_a_second_winner_if_the_leaders_hole_and_two_old_disks_take_it_together() {
-    tell(
+fn the_leaders_hole_meets_two_old_disks(claim: &str) {
+    tell(&format!(
         "
         with log holes
         bob@west add milk 1    -> ok
@@ -1288,15 +1286,27 @@ fn known_issue_a_claim_gets_a_second_winner_if_the_leaders_hole_and_two_old_disk
         copy central north
         cut south east
         wait 3000
-        annie@west claim milk session -> won 1
+        {claim}
         crash west central north
         erase * west
         rollback central north
         heal
         wait 15000
-        eve@east claim milk    -> no_majority
-    ",
-    );
+        eve@east claim milk    -> won 1
+    "
+    ));
+}
+
+#[test]
+fn a_shard_goes_on_if_the_leaders_hole_and_two_old_disks_have_taken_nothing() {
+    the_leaders_hole_meets_two_old_disks("");
+}
+
+/// See docs/faults.md.
+#[test]
+#[should_panic(expected = "two replicas agreed on different states")]
+fn limit_a_claim_gets_a_second_winner_if_the_leaders_hole_and_two_old_disks_take_it_together() {
+    the_leaders_hole_meets_two_old_disks("annie@west claim milk session -> won 1");
 }
 
 /// Central has its last entries behind one hole, and has lost a hold in another. Its heir gets the entries, and not the hold's name.

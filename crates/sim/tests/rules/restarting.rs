@@ -235,9 +235,8 @@ fn a_word_lowers_a_bar_that_has_outlived_the_only_log_that_met_it() {
 
 /// No three regions are down or rejoining at once. But north's disk might be an old one that had helped to commit the entry.
 #[test]
-#[should_panic(expected = "but it was: no_majority")]
-fn known_issue_three_regions_that_count_order_though_one_awaits_an_entry_that_has_died() {
-    a_bar_outlives_the_only_log_that_met_it("");
+fn limit_three_regions_wait_for_a_word_if_one_awaits_an_entry_that_has_died() {
+    a_bar_outlives_the_only_log_that_met_it("wait 3000 \n dan@south claim tea -> no_majority \n vouch north");
 }
 
 /// North gets the same answers as in the story above, but here the entry was committed with its help. So it cannot go on by itself there.
