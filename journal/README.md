@@ -23,6 +23,7 @@ Start with the first two.
 | [quiet-claims](quiet-claims.md) | What made the bytes of a claim vary, on a list with a long past |
 | [succession](succession.md) | Passing a seat's promises on in a move, and counting a replaced node until it has handed over |
 | [two-old-disks](two-old-disks.md) | Three signs that a disk is old, so that two of them cannot rejoin on each other's word |
+| [limits](limits.md) | Which known issues no store can fix, and the ways out that were weighed |
 | [stranded-sessions](stranded-sessions.md) | Asking for a version vector before a list; reads at a node that is refilling |
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
@@ -75,7 +76,6 @@ above says otherwise, these are the later word. [The README](../README.md#known-
 Each says what is left, and whether a fix for that was tried and failed, cannot exist, or has not been tried.
 
 - [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)
-- [A restart undid `accept-loss`](bug-accepted-loss-came-back.md)
 - [Four healthy regions never ordered](bug-bar-outlived-its-leader.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](bug-busy-lists-fill-memory.md)
 - [A collection moved the quantity of a long item](bug-collection-moved-a-long-item.md)
@@ -117,28 +117,21 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [An item is never summed after a `set` whose session saw a lost edit](bug-set-of-a-lost-session-is-never-summed.md)
 - [A writer that stopped sending ids was taken to have a gap](bug-writer-that-dropped-its-ids.md)
 - [The fresh token of a lookup was called too old](bug-fresh-token-of-a-lookup.md)
-- [A claim under another's id was told `won`](bug-reused-id-was-told-won.md)
-- [A list's stamps stayed in the future after the clocks were put right](bug-stamps-stay-in-the-future.md)
 - [A node that has only other shards relays nothing](bug-node-of-other-shards-relays-nothing.md)
-- [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [A replayed claim let the `remove` after it take a later add](bug-replay-widened-a-remove.md)
 - [An old disk behind a cut served seats that it had given up](bug-old-disk-served-seats-it-had-left.md)
-- [A lost turn without a claim makes `accept-loss` give up logged claims](bug-lost-turn-takes-logged-claims.md)
 - [A late decrease under a stored id took a later add](bug-late-decrease-under-a-stored-id.md)
 - [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
-- [Right ids are refused as too far ahead](bug-right-ids-refused-as-ahead.md)
 - [A fresh token from an old disk was called too old](bug-fresh-token-of-an-old-disk.md)
 - [An id that was a little fast made a late decrease seem prompt](bug-fast-id-hid-a-late-decrease.md)
 - [A session was called lost while a seat's next tenant had its edit](bug-last-copy-at-a-next-tenant.md)
 - [A sound disk refused a read after restarts](bug-sound-disk-refused-a-read.md)
 - [A machine that wakes from a suspension takes late copies](bug-woken-machine-takes-a-late-copy.md)
-- [`vouch` misses nodes that have moved while the map has no majority](bug-commands-miss-nodes-that-have-all-moved.md)
 - [A `set` that a library had held back took too little when it was repeated](bug-held-back-set-takes-too-little.md)
 - [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)
-- [A repair never ended, since it took an edit that it lacked for retired](bug-repair-took-a-lost-edit-for-retired.md)
 - [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
 - [Two harmed disks can stop a shard that has lost nothing](bug-two-harmed-disks-stop-a-shard.md)
 - [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
@@ -279,3 +272,12 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A waiting node closed connections without saying so](bug-waiting-node-closed-connections.md)
 - [A watch went silent when its shard left and came back](bug-watch-deaf-after-a-reversed-move.md)
 - [A winner's repeat was told `id_expired`](bug-winner-told-expired.md)
+- [A lost turn without a claim makes `accept-loss` give up logged claims](bug-lost-turn-takes-logged-claims.md)
+- [A claim under another's id was told `won`](bug-reused-id-was-told-won.md)
+- [A list's stamps stayed in the future after the clocks were put right](bug-stamps-stay-in-the-future.md)
+- [Right ids are refused as too far ahead](bug-right-ids-refused-as-ahead.md)
+- [A repair never ended, since it took an edit that it lacked for retired](bug-repair-took-a-lost-edit-for-retired.md)
+- [A restart undid `accept-loss`](bug-accepted-loss-came-back.md)
+- [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
+- [`vouch` misses nodes that have moved while the map has no majority](bug-commands-miss-nodes-that-have-all-moved.md)
+- [A backup failed while the cluster grew](bug-backup-failed-while-shards-moved.md)

@@ -30,8 +30,8 @@ The replicas see the same if the node's disk was put back from a snapshot, and t
 
 `tests/cases/members-06-copy-behind-a-cut` and
 `a_copied_folder_at_a_new_address_takes_edits_only_once_it_reaches_most_regions`.
-`known_issue_sync_all_misses_an_original_that_is_cut_off_while_its_copy_serves` and
-`known_issue_a_session_at_a_copied_folder_is_called_lost_until_the_copy_hands_over` show what is open.
+`limit_sync_all_misses_an_original_that_is_cut_off_until_it_hands_over` and
+`limit_a_session_at_a_copied_folder_is_called_lost_until_the_copy_hands_over` show what is open.
 `of_two_copies_of_a_folder_one_steps_aside_and_hands_over` needs a second folder that takes edits behind a cut, so it
 now makes one that shows no sign.
 

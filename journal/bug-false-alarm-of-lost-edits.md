@@ -29,7 +29,7 @@ A true loss [is still hidden if the base and the log are both lost](bug-loss-wit
 
 **An edit that was never acknowledged** is reported too, if its node died between the sync and the answer, and rot then takes its only copy. No disk records whether an answer has left, so no fix is possible.
 If it was its list's only edit, the list answers `behind` until `accept-loss`. The simulator found that with seed 31308 `--with operator,moves` on `e58ce6f`. Its operator accepts only losses of acknowledged edits, so that seed does not settle.
-`known_issue_a_list_is_called_lost_if_rot_takes_its_only_edit_though_that_was_never_acknowledged` shows it.
+`limit_a_list_is_called_lost_if_rot_takes_its_only_edit_though_that_was_never_acknowledged` shows it.
 
 ## Attempts at what is open
 

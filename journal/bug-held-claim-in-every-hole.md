@@ -35,7 +35,7 @@ A follower that cast no vote in that term shows nothing. A leader whose record o
 **What cannot be told:** two old disks beside a hole in the leader's log that takes the commit too, or one old disk beside two that can name nothing. The answers are then the same as after
 faults in a minority, from which a shard must go on. For an offer, two of the harmed witnesses must name it, or be empty or known to be old.
 Counting any log that cannot tell was tried, and stopped a shard over an offer that only its asker had held (1 of 500 seeds with `log-holes`).
-`known_issue_a_claim_gets_a_second_winner_if_the_leaders_hole_and_two_old_disks_take_it_together` shows what is left. Stopping for it would let one hole and a power cut
+`limit_a_claim_gets_a_second_winner_if_the_leaders_hole_and_two_old_disks_take_it_together` shows what is left. Stopping for it would let one hole and a power cut
 stop a shard, which `an_entry_that_only_one_damaged_log_had_bars_no_leader` forbids.
 
 ## Test

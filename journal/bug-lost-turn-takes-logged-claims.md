@@ -1,6 +1,6 @@
 # A lost turn without a claim makes `accept-loss` give up logged claims
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -13,13 +13,22 @@ The leader takes turns of its own, as after about 50 edits or a restart. The bes
 
 ## Fix
 
-None was built. The later entry carries only the edits that its own turn agreed, and builds on those of the missing turn. Nor does anything show that the missing turn had no claim or checkout.
-To run the entry anyway could record another outcome than its shopper was told. The guarantees allow a second winner after `accept-loss`; the pages that promised more are corrected.
+The later entry builds on the lost turn's edits, and nothing shows whether that turn had a claim or checkout.
+
+| Option | Result |
+|---|---|
+| Step over the gap, and run each operation again | `disks-15` passes. But if the item came in the lost turn, the claim comes out `absent`, and the item is won again (`disks-91`) |
+| An epoch for the shard | Not built: damaged replicas cannot commit one, and every comparison of turns would change |
+| Step over the gap, and restore each operation by its stored outcome | Chosen. Both cases pass |
+
+Outcomes are stored apart from rows, so every seat is asked for them (`repair/logged_outcomes.rs`). A known one overrules the list (`list/restore.rs`).
+Without one, a claim holds its item if that is free, and its id expires, so that nobody is told a second outcome.
+A new leader that finds an entry behind an accepted gap in the logs sends its list the same way (`order/recall.rs`).
 
 ## Test
 
-`tests/cases/disks-15-lost-turn-takes-logged-claims` is expected to fail.
+`disks-15` and `disks-91` in `tests/cases`, and the stories of `crates/sim/tests/bugs/logged_turns.rs`. A unit test tries every history of five steps, with any one lost and any of the later outcomes.
 
 ## Cost
 
-None.
+A claim that had lost, and whose outcome is gone too, may hold its item until a release or checkout. An outcome behind a lost position cannot be kept, so its repeat gets `id_expired`.

@@ -45,11 +45,11 @@ in which a list ran *n* ids under those clocks, and which differ in one id. That
 So the list would have to keep all *n* for good, and so would every list under right clocks, which look just the same.
 It keeps four intervals instead. A list that ran more ids refuses the new ones between them, typically for the minutes of one shopping trip.
 Clocks that were ahead by less than they lasted lead into that time at once.
-`known_issue_a_list_takes_claims_when_the_time_comes_in_which_it_was_busy_under_wrong_clocks` shows it.
+`limit_a_list_refuses_claims_for_the_time_in_which_it_was_busy_under_wrong_clocks` shows it.
 
 The same argument holds for the ids that got `id_expired`, which must never run. A list remembers 64 intervals of those, and then fills the narrowest gap.
 So more ids than that from fast devices, all expired under clocks that are ahead, can still hold their own list up for the time between two of them
-(`known_issue_more_ids_than_a_list_remembers_expire_ahead_of_their_time_and_hold_up_no_other`).
+(`limit_more_expired_ids_than_a_list_remembers_hold_it_up_between_the_closest_two`).
 
 While that time passes, replicas cannot compare the outcomes of its ids, and `trellis status --verify` refuses. Before and after it they do
 (`outcomes_are_compared_again_once_the_clocks_are_right`): a comparison covers the ids between two forgotten intervals. That changed a message, so the version between nodes is now 6.

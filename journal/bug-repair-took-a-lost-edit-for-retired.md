@@ -1,6 +1,6 @@
 # A repair never ended, since it took an edit that it lacked for retired
 
-Status: open. No fix has been tried.
+Status: fixed.
 
 ## How it showed
 
@@ -17,14 +17,14 @@ But `Visit::has` goes by the list alone for an origin that it names, and said th
 
 A list under repair refuses reads and claims at that replica, and the other replicas serve it.
 
-## What a fix might be
+## Fix
 
-`Visit::retired` could leave out the origins that the list names, as `Visit::has` does. Every merge goes by it, and a wrong answer there brings back removed items. That has not been shown to be safe.
+`Visit::retired` goes by the list alone for the origins that it names, as `Visit::has` does. Every merge uses it, and a wrong answer brings back removed items, so it does that only under repair.
 
 ## Test
 
-`known_issue_an_object_under_repair_takes_an_edit_that_its_source_had_lost` in `object/retired.rs` shows the two rules at odds. No story shows it on a cluster, and the seed draws another run since `e58ce6f`.
+`an_object_under_repair_takes_an_edit_that_its_source_had_lost` in `object/retired.rs` holds the two rules together. No story shows it on a cluster, and the seed draws another run since `e58ce6f`.
 
 ## Cost
 
-Nothing was changed, so none.
+None outside a repair.

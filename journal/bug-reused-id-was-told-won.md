@@ -1,6 +1,6 @@
 # A claim under another's id was told `won`
 
-Status: open. No fix is possible within the stored format of an outcome. The list stays right.
+Status: fixed.
 
 ## How it showed
 
@@ -13,16 +13,14 @@ An outcome keeps 32 bits of a hash of its operation (`fingerprint` in `replica/s
 
 ## Fix
 
-None. An attempt folded all 64 bits of the hash into the 32. The test below then passed, but only for its two names: any 32 bits are shared by some different operations, and as easily found.
-It would also make a true repeat differ from an outcome that was stored before the upgrade.
-
-A real fix keeps a long hash, or the operation itself, in each outcome. The field has a fixed width of four bytes in stores, backups and messages, so that takes a new format of each. It was not built.
-A client that draws a new id for each operation, as the libraries do, never meets this.
+An attempt folded all 64 bits of the hash into the 32. The test then passed, but only for its two names: any 32 bits collide as easily.
+To keep the whole operation would be exact, but as long as its names. An outcome now keeps 128 bits of SHA-256 (`object/fingerprint.rs`), since callers choose the names.
+One from before the upgrade keeps its bytes and is compared by the old hash, so its true repeat still matches.
 
 ## Test
 
-`known_issue_a_reused_id_is_told_won_if_both_claims_have_one_fingerprint` in `crates/sim/tests/bugs/ids.rs`.
+`a_reused_id_is_refused_though_both_claims_have_one_short_fingerprint` in `crates/sim/tests/bugs/ids.rs`.
 
 ## Cost
 
-None.
+13 bytes for each outcome, and one SHA-256 of each operation at each replica. The time was not measured.

@@ -1,6 +1,6 @@
 # Right ids are refused as too far ahead
 
-Status: the first cause below is fixed, and the second is open. Nothing is lost, but the claim gets `invalid`, which tells its sender not to try again.
+Status: fixed.
 
 ## How it showed
 
@@ -20,11 +20,11 @@ A replica judges the id whenever it can order, and takes its clock for a majorit
 A replica that would refuse an id, but lacks a majority's votes, now waits for them (`replica/src/order/ask.rs`). After 3 s it goes by its own clock, as before.
 So a node that hears no clocks for longer, as behind a relay, can still be wrong. Ids that were taken before are not affected. A bare majority's votes needed [one more fix](bug-bare-majority-believed-a-slow-clock.md).
 
-The second needs a rule for how old a vote may be, when it is used to refuse an id. None was tried.
+For the second, votes of regions that are not heard now cannot hold the limit below the clocks that are (`unpassed` in `mesh/src/clocks.rs`). That needs no rule for how old a vote may be.
 
 ## Test
 
-In `crates/sim/tests/bugs/ids.rs`, `one_slow_clock_gets_no_right_id_refused_just_after_a_leap` and `known_issue_right_ids_are_refused_while_a_clock_that_was_put_right_is_reached_only_by_a_relay`.
+In `crates/sim/tests/bugs/ids.rs`, `one_slow_clock_gets_no_right_id_refused_just_after_a_leap` and `right_ids_are_taken_while_a_clock_that_was_put_right_is_reached_only_by_a_relay`.
 Each has a twin without the leap or the relay, which passes.
 
 ## Cost

@@ -35,7 +35,7 @@ tells both runs, and shows that a later request finds the edit.
 `a_session_is_not_lost_by_answers_from_before_its_node_lost_its_disk` and `a_session_is_not_lost_while_its_edit_waits_behind_a_gap` in
 `crates/sim/tests/promises.rs`, and `a_session_is_not_called_lost_while_its_edit_waits_for_another_at_a_peer`.
 The third rule has `a_session_is_not_lost_while_a_job_merges_its_edits`.
-`known_issue_a_session_is_called_lost_if_its_edit_outlasts_its_disk_on_the_wire` shows what is left.
+`limit_an_edit_that_outlasts_its_disk_on_the_wire_is_kept_though_its_session_was_called_lost` shows what is left.
 
 ## Cost
 

@@ -53,4 +53,4 @@ The answer to a rejoining replica loses a field, in wire version 6.
 
 Such a founder or heir now passes for sound exactly as a restarted full member does. So if its disk is an old one that shows no sign, and two others are emptied,
 the shard can go on without a claim that only those three had. That takes harmed disks in a majority.
-`known_issue_a_claim_gets_a_second_winner_if_an_heirs_early_snapshot_meets_two_empty_disks` shows it. `57ba3db` waited there, as it did beside a sound heir that had restarted.
+`limit_a_claim_gets_a_second_winner_if_an_heirs_early_snapshot_meets_two_empty_disks` shows it. `57ba3db` waited there, as it did beside a sound heir that had restarted.

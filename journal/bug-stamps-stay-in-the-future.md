@@ -1,6 +1,6 @@
 # A list's stamps stayed in the future after the clocks were put right
 
-Status: open. One fix was tried, and made stamps fall along a list. Only the order of stamps across lists is wrong.
+Status: fixed, unless [all clocks are ahead](limits.md).
 
 ## How it showed
 
@@ -14,16 +14,15 @@ The audit cannot see this, since it does not compare stamps with real time after
 
 ## Fix
 
-None. An attempt let a stamp go back to the asker's time if the list's last was over an hour ahead of that. The two lists of the test were then in order, but the first list's stamps fell by a year.
+An attempt let a stamp go back to the asker's time if the list's last was over an hour ahead. The first list's stamps then fell by a year.
 
-No rule within one list can do better. Its stamp from the future has been told and never changes, so its later ones must be higher still.
-Nor can that stamp be prevented, since most clocks being ahead looks just like the others being behind. What is left is to move every other list a year ahead too, before its next outcome.
-Shards need share no node, so each claim would have to hear from all other shards, and would stop when one of those does. That was not built.
+We then held that the stamp cannot be prevented, since most clocks being ahead looks like the others being behind. That was wrong: a running node knows which of them leapt.
+And a stamp that is too low does no lasting harm. So a stamp follows no leap that some region disputes (`Expiry::stamp`). A leap of under a minute still shows, for as long.
 
 ## Test
 
-`known_issue_a_lists_stamps_stay_ahead_after_most_clocks_are_put_right` in `crates/sim/tests/bugs/ids.rs`.
+`most_clocks_that_leap_ahead_leave_no_trace_in_the_stamps` in `crates/sim/tests/bugs/ids.rs`.
 
 ## Cost
 
-None.
+If all clocks were slow and only most are put right, stamps can lag while the last one disputes it. They still rise along each list.

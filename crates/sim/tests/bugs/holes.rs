@@ -1072,9 +1072,8 @@ fn known_issue_edits_may_be_called_lost_if_rot_takes_the_log_and_another_row() {
 }
 
 /// No disk records whether an answer has left, so south must take the edit for acknowledged.
-#[test]
-fn limit_a_list_awaits_an_operator_if_rot_takes_its_only_edit_though_that_was_never_acknowledged() {
-    tell(
+fn rot_takes_the_only_edit_which_was_never_acknowledged(word: &str) {
+    tell(&format!(
         "
         cut south
         wait 3000
@@ -1094,11 +1093,23 @@ fn limit_a_list_awaits_an_operator_if_rot_takes_its_only_edit_though_that_was_ne
         rot-rows zebra south
         heal
         wait 10000
-        bob@west read             -> behind
-        accept-loss west central north south east
-        wait 15000
+        {word}
         bob@west read             -> empty
-    ",
+    "
+    ));
+}
+
+/// See docs/faults.md.
+#[test]
+#[should_panic(expected = "but it was: behind")]
+fn limit_a_list_is_called_lost_if_rot_takes_its_only_edit_though_that_was_never_acknowledged() {
+    rot_takes_the_only_edit_which_was_never_acknowledged("");
+}
+
+#[test]
+fn a_list_whose_only_edit_has_rotted_unacknowledged_serves_once_the_loss_is_accepted() {
+    rot_takes_the_only_edit_which_was_never_acknowledged(
+        "accept-loss west central north south east \n wait 15000",
     );
 }
 

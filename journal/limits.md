@@ -1,0 +1,31 @@
+# Which known issues are limits
+
+## The problem
+
+Fifteen known issues were said to have no fix, each by a pair of histories that look alike to whoever must answer. To call a bug a limit hides it for good,
+so each pair was reviewed for something that tells the two apart, or one answer that is right in both. The options below are reasoned, and none was built.
+
+## What was weighed
+
+| The issue | The best way out | Why not |
+|---|---|---|
+| A second winner after the leader's hole and two snapshots, or two empty disks and an heir's snapshot | Wait for `vouch` whenever the harmed and the restarted disks make a majority | That does end these two. But one bad log in a power cut then stops a shard, and three snapshots still fork it. Both twins are now stories, and must go on |
+| `sync: all` misses a copied folder | A word from the operator after every new address | An image at the same address shows no sign |
+| It misses a snapshot from before a move | Wait for every machine that ever had the seat, or take no edit after a start until a peer confirms the seat | The first never ends once a machine is scrapped. The second stops edits after any restart behind a cut |
+| `session_lost` for an edit on the wire, or in a copy | Fence the old run's edits, or wait longer | A fence makes the answer true by destroying an acknowledged edit's last copy. No wait outlasts every cut |
+| An unanswered edit is reported lost | Log that the answer has left | Before the answer, that record has the same gap. After it, a crash hides a true loss |
+| Three regions wait for an entry that has died | Believe the restarted disk | In the twin, which is a story, one old disk gives a second winner |
+| New ids are refused after all clocks were ahead | Keep exactly the ids that expired early, or a filter of them | Nothing shows at the time that they are early, so that is every id for good. A filter of fixed size fills up. Numbered requests would do, but are another API |
+| Stamps stay ahead after all clocks were | Let them fall back | They must rise along a list. The same was once said of *most* clocks, [wrongly](bug-stamps-stay-in-the-future.md) |
+
+Those ten issues, and what is left of the stamps', are now in [the fault model](../docs/faults.md). Five were not moved with them:
+
+- **A hole and an empty disk beside a restart.** The pair holds, but its twin harms three disks of five. So the wait is a choice of safety over time, which no promise forces.
+- **Two bad sectors in a small file.** The pair holds only for a sole copy. With a sound peer the node could go on.
+- **Three of old disks and retired edits.** They rest on what a row and a token can hold, which is the lattice's design.
+
+## The tests
+
+Where a history is legal, its test now goes on to the recovery: the edit merges, the word ends the wait, the list takes claims again.
+Four end in something that the checker rightly refuses: two second winners, a `behind` without a token, and a stamp that falls across lists.
+The checker got no excuse for those. Their tests demand that very complaint.
