@@ -14,7 +14,7 @@
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id |
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
 //! | `NAME@NODE claim ITEM under NAME` | a claim under the id of that session's last claim |
-//! | `given-up NAME…` | an accepted loss may have taken the outcome of each one's last claim, and of no other |
+//! | `given-up NAME…` | an accepted loss may have taken the outcome of each one's last claim, and of no other. The story then ends without a check of its history |
 //! | `stamps rise` | each outcome that the story was told has a higher stamp than the one before |
 //! | an `add`, then `numbered N` | names it by that number of its session, and by no id |
 //! | a request without `->` | is sent, and the story goes on without its answer |
@@ -146,6 +146,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
         sessions: BTreeMap::new(),
         unanswered: BTreeMap::new(),
         stamps: Vec::new(),
+        end: World::demand_a_good_end,
     };
     skews.into_iter().try_for_each(|line| teller.act(line))?;
     teller.world.boot()?;
@@ -161,7 +162,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     }
     teller.act("heal")?;
     teller.world.stop_sessions();
-    teller.world.demand_a_good_end()
+    (teller.end)(&mut teller.world)
 }
 
 struct Teller {
@@ -172,6 +173,7 @@ struct Teller {
     unanswered: BTreeMap<String, Ticket>,
     /// Of the outcomes, in the order in which they were told.
     stamps: Vec<String>,
+    end: fn(&mut World) -> Checked,
 }
 
 impl Teller {
@@ -387,6 +389,7 @@ impl Teller {
                 return Ok(());
             }
             ["given-up", names @ ..] => {
+                self.end = World::demand_a_good_end_after_a_loss;
                 for name in names {
                     let id = self.id_of_claim(name)?.replace('-', "");
                     let id = u128::from_str_radix(&id, 16).map_err(|_| nonsense(name))?.to_be_bytes();

@@ -101,8 +101,23 @@ impl World {
             let now = self.clients.keys.iter().position(|it| it == key).map(|at| &after[at]);
             demand!(now == Some(view), "a list with a whole copy was given up", "{key:?}: {view:?}\n{now:?}");
         }
+        self.demand_order_after_a_loss(shard, &replicas)
+    }
+
+    /// A history that spans such a loss breaks the promises by its nature. What is left must be alike everywhere, and last.
+    pub fn demand_a_good_end_after_a_loss(&mut self) -> Checked {
+        self.demand_settling()?;
+        let first = self.clients.keys[0].clone();
+        self.demand_order_after_a_loss(self.shard_of(&first), &self.replicas_of(&first))?;
+        let views = self.demand_convergence()?;
+        self.demand_survival_of_power_loss(&views)?;
+        self.demand_equal_outcomes()?;
+        self.demand_no_alarms()
+    }
+
+    fn demand_order_after_a_loss(&mut self, shard: ShardId, replicas: &[NodeId]) -> Checked {
         for key in self.keys_of(shard).iter().filter(|key| key.kind() == Some(list::KIND)).take(8) {
-            let node = self.dice.one_of(&replicas);
+            let node = self.dice.one_of(replicas);
             let undecided = self.claim_at(key, &[node], TIME_TO_DECIDE)?;
             demand!(undecided.is_empty(), "no order after a loss", "{key:?}\n{}", self.describe_nodes());
         }
