@@ -35,7 +35,7 @@ A review of the simulator's allowances found it. The story is `a_word_ends_the_w
 
 ## Test
 
-In `crates/sim/tests/bugs/logs.rs`, `a_shard_waits_for_a_word_if_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed` and the three stories after it.
+In `crates/sim/tests/bugs/logs.rs`, `limit_a_shard_waits_for_a_word_if_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed` and the three stories after it.
 In `moving.rs`, `an_heir_that_has_rejoined_takes_its_last_tenants_word` and `words_end_the_wait_…`. `crates/model/src/harm` checks that true words are enough after any two faults, unless an heir has inherited a bar.
 
 The simulator failed about one seed in 5,000 over this wait, which no store can avoid. Its operator now gives true words there after 13 s (`doubts_a_third_disk`), and the shard must settle within the same 30 s as before.

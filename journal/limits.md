@@ -15,12 +15,12 @@ so each pair was reviewed for something that tells the two apart, or one answer 
 | `session_lost` for an edit on the wire, or in a copy | Fence the old run's edits, or wait longer | A fence makes the answer true by destroying an acknowledged edit's last copy. No wait outlasts every cut |
 | An unanswered edit is reported lost | Log that the answer has left | Before the answer, that record has the same gap. After it, a crash hides a true loss |
 | Three regions wait for an entry that has died | Believe the restarted disk | In the twin, which is a story, one old disk gives a second winner |
+| So does a shard with a hole, an empty disk and a restart | The same | That forks the twin too. It harms three disks of five, so this wait is a choice of safety over time, which no promise forces |
 | New ids are refused after all clocks were ahead | Keep exactly the ids that expired early, or a filter of them | Nothing shows at the time that they are early, so that is every id for good. A filter of fixed size fills up. Numbered requests would do, but are another API |
 | Stamps stay ahead after all clocks were | Let them fall back | They must rise along a list. The same was once said of *most* clocks, [wrongly](bug-stamps-stay-in-the-future.md) |
 
-Those ten issues, and what is left of the stamps', are now in [the fault model](../docs/faults.md). Five were not moved with them:
+Those eleven issues, and what is left of the stamps', are now in [the fault model](../docs/faults.md). Four were not moved with them:
 
-- **A hole and an empty disk beside a restart.** The pair holds, but its twin harms three disks of five. So the wait is a choice of safety over time, which no promise forces.
 - **Two bad sectors in a small file.** The pair holds only for a sole copy. With a sound peer the node could go on.
 - **Three of old disks and retired edits.** They rest on what a row and a token can hold, which is the lattice's design.
 

@@ -1374,7 +1374,7 @@ fn a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed(restarted: &s
 }
 
 #[test]
-fn a_shard_waits_for_a_word_if_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed() {
+fn limit_a_shard_waits_for_a_word_if_a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed() {
     let then = "dan@east claim milk -> no_majority \n vouch north \n wait 5000";
     a_hole_and_an_empty_disk_meet_an_entry_that_was_never_committed("north", then);
 }
