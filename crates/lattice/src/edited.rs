@@ -15,6 +15,15 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
     fn view(&self, items: &Items, point: Point, out: &mut Vec<u8>);
     fn step(&mut self, items: &mut Items, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed>;
 
+    fn restore_step(
+        &mut self,
+        items: &mut Items,
+        operation: &[u8],
+        _outcome: Option<&[u8]>,
+        _in_doubt: &mut Vec<Vec<u8>>,
+    ) -> Result<(), Malformed> {
+        self.step(items, operation, &mut Vec::new())
+    }
     fn has_room_for(&self, _operation: &[u8]) -> bool {
         true
     }
@@ -156,6 +165,15 @@ impl<T: Ordered> Object for Edited<T> {
 
     fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
         self.ordered.step(&mut self.items, operation, outcome)
+    }
+
+    fn restore_step(
+        &mut self,
+        operation: &[u8],
+        outcome: Option<&[u8]>,
+        in_doubt: &mut Vec<Vec<u8>>,
+    ) -> Result<(), Malformed> {
+        self.ordered.restore_step(&mut self.items, operation, outcome, in_doubt)
     }
 
     fn garbage(&self) -> Garbage {

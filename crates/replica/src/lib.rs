@@ -46,6 +46,7 @@ pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
 pub use host::usage::Usage;
 pub use id_times::IdTimes;
 pub use life::doubt::FilesId;
+pub use object::fingerprint::Fingerprint;
 pub use placement::{RunId, Seat, Seats, ShardId, Succession, Tenant};
 pub use repair::DamageStatus;
 pub use request::{

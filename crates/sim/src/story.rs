@@ -14,6 +14,7 @@
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id, an edit with `only_seen` |
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
 //! | `NAME@NODE claim ITEM under NAME` | a claim under the id of that session's last claim |
+//! | `given-up NAME…` | an accepted loss may have taken the outcome of each one's last claim, and of no other. The story then ends without a check of its history |
 //! | `stamps rise` | each outcome that the story was told has a higher stamp than the one before |
 //! | a request without `->` | is sent, and the story goes on without its answer |
 //! | `NAME -> ANSWER`, `NAME -> waiting` | the answer to that request; none has come yet |
@@ -141,6 +142,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
         edits: BTreeMap::new(),
         unanswered: BTreeMap::new(),
         stamps: Vec::new(),
+        end: World::demand_a_good_end,
     };
     skews.into_iter().try_for_each(|line| teller.act(line))?;
     teller.world.boot()?;
@@ -156,7 +158,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     }
     teller.act("heal")?;
     teller.world.stop_sessions();
-    teller.world.demand_a_good_end()
+    (teller.end)(&mut teller.world)
 }
 
 struct Teller {
@@ -168,6 +170,7 @@ struct Teller {
     unanswered: BTreeMap<String, (NodeId, Ticket)>,
     /// Of the outcomes, in the order in which they were told.
     stamps: Vec<String>,
+    end: fn(&mut World) -> Checked,
 }
 
 impl Teller {
@@ -365,6 +368,15 @@ impl Teller {
                 let answer = self.world.await_answer(ticket)?;
                 let is_there = matches!(&answer, trellis_replica::Answer::Shown { view, .. } if view.position == position);
                 demand!(is_there, "the story went otherwise", "{answer:?}");
+                return Ok(());
+            }
+            ["given-up", names @ ..] => {
+                self.end = World::demand_a_good_end_after_a_loss;
+                for name in names {
+                    let id = self.id_of_claim(name)?.replace('-', "");
+                    let id = u128::from_str_radix(&id, 16).map_err(|_| nonsense(name))?.to_be_bytes();
+                    self.world.clients.decided.retain(|(_, decided)| decided.0 != id);
+                }
                 return Ok(());
             }
             ["stamps", "rise"] => {

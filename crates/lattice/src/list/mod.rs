@@ -5,6 +5,7 @@
 
 mod edit;
 mod operation;
+mod restore;
 mod view;
 
 pub use edit::Edit;
@@ -142,6 +143,16 @@ impl Ordered for Round {
             Operation::Checkout { round, .. } => self.checkout(items, round, outcome),
         }
         Ok(())
+    }
+
+    fn restore_step(
+        &mut self,
+        items: &mut items::Items,
+        operation: &[u8],
+        outcome: Option<&[u8]>,
+        in_doubt: &mut Vec<Vec<u8>>,
+    ) -> Result<(), Malformed> {
+        self.restore(items, operation, outcome, in_doubt)
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {

@@ -236,6 +236,7 @@ impl Founding {
                     gaps: Vec::new(),
                     first_disk_of: None,
                     may_lack_earlier_edits: false,
+                    accepted: None,
                 };
                 let base = Base { shard: self.shard, generation: 1, forgotten, state: Some(state) };
                 Ok(vec![base_row(self.shard, wire::encode(&base))])

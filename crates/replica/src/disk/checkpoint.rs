@@ -20,6 +20,7 @@ use crate::order::fragments::Link;
 use crate::order::offer::Offer;
 use crate::order::raft_log::{LogEnd, RaftLog};
 use crate::repair::StoredDamage;
+use crate::repair::acceptance::Accepted;
 use crate::repair::losses::{LossDetails, LossRecord};
 use crate::replica::Replica;
 use crate::shard::Shard;
@@ -87,6 +88,7 @@ pub struct State {
     pub first_disk_of: Option<u64>,
     #[serde(deserialize_with = "wire::unless_ended")]
     pub may_lack_earlier_edits: bool,
+    pub accepted: Option<Accepted>,
 }
 
 impl Base {
@@ -362,7 +364,8 @@ impl<O: Object> Shard<O> {
         checkpoints.writing = Some(Writing { first_batch: checkpoints.first_batch.take(), histories });
 
         // After holes in other logs, this one may have the last copy of an entry whose object has rotted here.
-        let keeps_entries = replica.sources.known.iter().any(|it| it.progress.lacks_entries_it_had());
+        let keeps_entries = replica.damage.exists()
+            || replica.sources.known.iter().any(|it| it.progress.lacks_entries_it_had());
         let state = State {
             tag: replica.checkpoints.latest_tag,
             have: replica.streams.have(),
@@ -387,6 +390,7 @@ impl<O: Object> Shard<O> {
             gaps: replica.checkpoints.salvage.gaps.clone(),
             first_disk_of: replica.standing.first_disk_of,
             may_lack_earlier_edits: replica.standing.may_lack_earlier_edits,
+            accepted: replica.acceptance_to_store(cx),
         };
         let base = Base {
             shard: id,
