@@ -94,17 +94,14 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [An edit that had been salvaged passed for lost after a second hole](bug-salvaged-edit-passed-for-lost.md)
 - [A loss goes unreported if rot takes the edit's row, the base and the log](bug-loss-without-a-trace.md)
 - [A link that had flapped gave way to a route that carried only heartbeats](bug-flapped-link-yields-to-a-blocked-way-round.md)
-- [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
 - [The Rust client sent calls to another cluster at a dead member's address](bug-client-wandered-into-another-cluster.md)
 - [Another cluster's folder acknowledged edits behind a cut](bug-foreign-folder-took-edits.md)
 - [A held claim that was in a hole on every disk got a second winner](bug-held-claim-in-every-hole.md)
 - [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
 - [Hot lists made other lists' claims time out](bug-hot-lists-on-starved-nodes.md)
 - [The first copy of a remove came last, and took later adds for good](bug-late-first-copy.md)
-- [The first copy of a decrease came last, and took a later add](bug-late-first-copy-of-a-decrease.md)
 - [A leader kept its shard while only its heartbeats got through](bug-leader-behind-blocked-lanes.md)
 - [No claim worked after wrong clocks were put right](bug-no-claims-after-wrong-clocks.md)
-- [A writer that counted from 1 again beside new ids lost an add](bug-numbers-outlived-their-ids.md)
 - [An old disk showed what a set had replaced](bug-old-disk-shows-what-a-set-replaced.md)
 - [One edit or claim can count a much-edited item anew](bug-one-edit-recounts-its-item.md)
 - [One node's fast clock made a library repeat an edit for too long](bug-one-fast-node-dated-an-id.md)
@@ -114,7 +111,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A remove in a hole makes its list as large as its shard is old](bug-remove-in-a-hole-names-every-origin.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
 - [The repeat of a `remove` brings back what its first copy took](bug-repeat-brings-back-what-was-removed.md)
-- [A second copy of an add can move a quantity near zero](bug-repeated-add-forgives-a-decrease.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
 - [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
 - [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
@@ -128,7 +124,6 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [An old disk behind a cut served seats that it had given up](bug-old-disk-served-seats-it-had-left.md)
 - [A late decrease under a stored id took a later add](bug-late-decrease-under-a-stored-id.md)
 - [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
-- [A fresh token from an old disk was called too old](bug-fresh-token-of-an-old-disk.md)
 - [An id that was a little fast made a late decrease seem prompt](bug-fast-id-hid-a-late-decrease.md)
 - [A session was called lost while a seat's next tenant had its edit](bug-last-copy-at-a-next-tenant.md)
 - [A sound disk refused a read after restarts](bug-sound-disk-refused-a-read.md)
@@ -151,6 +146,11 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 ### Fixed
 
+- [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
+- [The first copy of a decrease came last, and took a later add](bug-late-first-copy-of-a-decrease.md)
+- [A writer that counted from 1 again beside new ids lost an add](bug-numbers-outlived-their-ids.md)
+- [A second copy of an add can move a quantity near zero](bug-repeated-add-forgives-a-decrease.md)
+- [A fresh token from an old disk was called too old](bug-fresh-token-of-an-old-disk.md)
 - [One id that was no UUID broke a Python client for good](bug-bad-id-broke-a-python-client.md)
 - [Rust repeated a `remove` with the session's present token](bug-handover-lost-its-empty-token.md)
 - [A settled edit let the `remove` after it take a later add](bug-settled-edit-widened-a-remove.md)

@@ -1,6 +1,6 @@
 # A copy of an edit waited in a paused node, and counted again
 
-Status: fixed for a paused node, between nodes, and for a copy that says when it was sent. It is open for one that does not.
+Status: fixed by the new lattice. A list refuses an unknown id that is older than those it has forgotten, so no copy need say when it was sent. `edits-02` and `edits-10` hold it. The rest of this page is about the old lattice.
 
 ## How it showed
 

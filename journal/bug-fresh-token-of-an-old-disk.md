@@ -1,6 +1,6 @@
 # A fresh token from an old disk was called too old
 
-Status: open. One fix was tried, and gave wrong quantities. None can be exact while edits are summed.
+Status: fixed by the new lattice. `token_too_old` now depends on the number of edits that a token lacks, and the promise about its age is gone. `edits-32` holds the new one. The rest of this page is about the old lattice.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The first copy of a decrease came last, and took a later add
 
-Status: fixed for a copy that says when it was sent, as the libraries' do. It is open for one that does not.
+Status: fixed by the new lattice. Every copy of a decrease takes only what its token covers. `edits-16` and `libraries-13` hold it. The rest of this page is about the old lattice.
 
 ## How it showed
 

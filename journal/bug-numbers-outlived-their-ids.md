@@ -1,6 +1,6 @@
 # A writer that counted from 1 again beside new ids lost an add
 
-Status: open. A fix was built, and undone. A client must draw a new `writer` whenever it counts from 1, as the libraries do.
+Status: fixed by the new lattice. A number beside an id names nothing and orders nothing. `edits-31` holds it. The rest of this page is about the old lattice.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A second copy of an add can move a quantity near zero
 
-Status: open. No rule can cure it both ways. One that cures it one way was built, and set aside.
+Status: fixed by the new lattice. A decrease has its place from its token, and not from its replica. `edits-21` holds it. The rest of this page is about the old lattice.
 
 ## How it showed
 
