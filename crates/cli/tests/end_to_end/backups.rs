@@ -115,7 +115,10 @@ fn a_backup_under_load_holds_all_that_was_acknowledged_before_it() {
     // One of the two passes it on.
     for node in ["a-1", "a-2"] {
         let Won { list, item, claim } = &won[0];
-        List::new(&cluster, list.clone()).repeats_for_a_lost_session(node, item, claim, &claim.token());
+        let (list, lost) = (List::new(&cluster, list.clone()), claim.token());
+        list.repeats_for_a_lost_session(node, item, claim, &lost);
+        list.get_patiently(node, &format!("/outcomes/{}?token={lost}", new_id()))
+            .expect_error("session_lost");
     }
 }
 

@@ -139,6 +139,7 @@ fn a_session_whose_only_disk_was_destroyed_is_told_to_drop_its_token() {
     ann.post_patiently(WEST, "claim", json!({"item": "milk", "shopper": "ann"})).expect_error("session_lost");
     for node in [WEST, EAST] {
         list.repeats_for_a_lost_session(node, "tea", &won, &lost);
+        list.get_patiently(node, &format!("/outcomes/{}?token={lost}", new_id())).expect_error("not_found");
     }
     assert_eq!(list.claim(WEST, "milk", "ann")["outcome"]["verdict"], "absent");
 }

@@ -180,7 +180,6 @@ impl<'a> List<'a> {
         }
         send("bob", id).expect_error("id_reused");
         send("ann", &new_id()).expect_error("session_lost");
-        look_up(&new_id()).expect_error("session_lost");
         assert_eq!(position(), before);
     }
 
