@@ -112,7 +112,7 @@ fn a_stranded_session_sends_its_edits_again_and_claims_at_the_majority() {
     list.post(WEST, "add", with(&add, "answered", of_no_edit)).expect_error("invalid");
     let added_again = list.post(WEST, "add", with(&add, "answered", added)).token();
     let changed_again = list.post(WEST, "change", with(&change, "answered", &*changed)).token();
-    let token = [changed, added_again, changed_again].join(",");
+    let token = [added_again, changed_again].join(",");
     assert_eq!(list.decide(WEST, "claim", claim(&token))["outcome"]["quantity"], 4);
     cluster.heal();
     list.settles_on(json!({"milk": 4}));

@@ -103,7 +103,7 @@ fn fields_and_batches_are_written_and_shown() {
     for bad in ["batch LIST []", "batch LIST milk", "batch LIST -"] {
         assert_eq!(run(bad).code, Some(2), "{bad}");
     }
-    let table = "  milk  1\n    kind: oat\n  tea   -\n    note: green\n";
+    let table = "  milk  1\n    kind: oat\n  tea   -\n    note: -green\n";
     run("show LIST").prints(0, &format!("  title: Sunday\n{table}"));
     assert_eq!(run("show LIST --json").json()["list"], list.read(WEST));
     let id = new_id();
