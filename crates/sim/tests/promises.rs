@@ -50,7 +50,7 @@ fn a_late_edit_goes_to_the_next_round() {
 }
 
 #[test]
-fn an_increase_forgives_an_overdraft_only_until_the_changes_add_up() {
+fn a_decrease_that_saw_nothing_takes_nothing() {
     tell(
         "
         cut west
@@ -62,7 +62,7 @@ fn an_increase_forgives_an_overdraft_only_until_the_changes_add_up() {
         bob@west read           -> milk 7
         heal
         wait 4000
-        cat@east read           -> milk 9
+        cat@east read           -> milk 12
     ",
     );
 }
@@ -78,13 +78,13 @@ fn a_session_that_has_seen_the_item_elsewhere_does_not_start_it_afresh() {
         ann@west change milk 7  -> ok
         heal
         wait 4000
-        cat@east read           -> milk 9
+        cat@east read           -> milk 12
     ",
     );
 }
 
 #[test]
-fn two_increases_that_each_found_nothing_take_nothing_away() {
+fn a_decrease_that_saw_nothing_hides_no_add_that_it_meets() {
     tell(
         "
         mute west
@@ -93,13 +93,13 @@ fn two_increases_that_each_found_nothing_take_nothing_away() {
         bob@central add milk 2   -> ok
         cat@north change milk -3 -> ok
         wait 200
-        ann@west read            -> empty
-        bob@central read         -> empty
+        ann@west read            -> milk 3
+        bob@central read         -> milk 2
         ann@west add milk 1      -> ok
         bob@central add milk 1   -> ok
         heal
         wait 4000
-        cat@east read            -> milk 4
+        cat@east read            -> milk 7
     ",
     );
 }

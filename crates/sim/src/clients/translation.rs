@@ -14,10 +14,10 @@ use trellis_replica::{Action, Answer, Outcome, Refusal, RequestId, Seats, SyncLe
 
 use crate::shape::REGIONS;
 
-/// The list, the session and the action of a call. An edit with no id and no number gets `made_id`, as from a node.
-pub fn request_of(call: &Call, made_id: RequestId) -> (Key, Token, Action) {
+/// The list, the session and the action of a call. An edit with no id and no number gets a `new_id`, as from a node.
+pub fn request_of(call: &Call, new_id: impl FnOnce() -> RequestId) -> (Key, Token, Action) {
     if let Some(edit) = batch::of_call(call) {
-        let action = Action::Edit(edit_of(&edit, made_id));
+        let action = Action::Edit(edit_of(&edit, new_id));
         return (Key::new(list::KIND, &edit.list), parse_tokens(&edit.token), action);
     }
     let order = |id: &str, operation: Operation, sync, brief| {
@@ -48,11 +48,11 @@ pub fn request_of(call: &Call, made_id: RequestId) -> (Key, Token, Action) {
     (Key::new(list::KIND, list), parse_tokens(token), action)
 }
 
-fn edit_of(edit: &api::BatchRequest, made_id: RequestId) -> EditRequest {
+fn edit_of(edit: &api::BatchRequest, new_id: impl FnOnce() -> RequestId) -> EditRequest {
     let is_first_copy = edit.id.is_empty() && edit.number == 0;
     EditRequest {
         edit: Edit::encode_batch(&edit.edits.iter().map(part_of).collect::<Vec<_>>()),
-        id: if edit.id.is_empty() { is_first_copy.then_some(made_id) } else { Some(id_from(&edit.id)) },
+        id: if edit.id.is_empty() { is_first_copy.then(new_id) } else { Some(id_from(&edit.id)) },
         is_first_copy,
         writer: (!edit.writer.is_empty()).then(|| Writer::new(&edit.writer)),
         number: edit.number,

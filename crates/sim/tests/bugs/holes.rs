@@ -1261,7 +1261,7 @@ fn a_remove_in_an_old_shard(mishap: &str) {
         {mishap}
         mend north
         wait 3000
-        bob@north remove eggs  -> ok
+        bob@north remove eggs plain -> ok
         heal
         settle
         wait 90000

@@ -658,15 +658,12 @@ fn the_token_of_a_read_is_good_for_a_minute() {
     a_remove_half_a_minute_after("ann@west read -> milk 45, tea 1, ann has tea");
 }
 
-/// See journal/bug-fresh-token-of-a-lookup.md.
 #[test]
-#[should_panic(expected = "but it was: token_too_old")]
-fn known_issue_the_fresh_token_of_a_lookup_is_too_old() {
+fn so_is_the_token_of_a_lookup() {
     a_remove_half_a_minute_after("ann@west outcome ann -> ok");
 }
 
 #[test]
-#[should_panic(expected = "but it was: token_too_old")]
-fn known_issue_the_fresh_token_of_a_repeated_claim_is_too_old() {
+fn so_is_the_token_of_a_repeated_claim() {
     a_remove_half_a_minute_after("ann@west again -> won 1");
 }
