@@ -147,7 +147,7 @@ pub struct Route {
     #[serde(default, skip_serializing_if = "is_default")]
     pub through_library: bool,
     /// The clocks of all regions had been ahead since the founding, so no node could know that the id was young.
-    /// Of an edit: the id was old by the clock of its node, which was ahead.
+    /// Of an edit: its id, or one in its `after`, was old by its node's clock or by most regions', which had been ahead.
     #[serde(default, skip_serializing_if = "is_default")]
     pub misled_by_clocks: bool,
 }

@@ -101,8 +101,9 @@ impl<'a> Causes<'a> {
         }
         for earlier in accepted.after.iter().map(|id| self.named(id)) {
             let Some(&first) = earlier.first() else { continue };
-            let is_right =
-                earlier.iter().any(may_have_come) || self.is_aged(first, accepted, self.run.edit_memory_us);
+            let is_right = earlier.iter().any(may_have_come)
+                || accepted.route.misled_by_clocks
+                || self.is_aged(first, accepted, self.run.edit_memory_us);
             report.demand(Promise::WellFormed, is_right, || {
                 ("a node that lacked an edit in `after` did not say `behind`", [first, accepted])
             });

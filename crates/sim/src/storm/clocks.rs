@@ -9,6 +9,7 @@ use trellis_replica::RequestId;
 
 use crate::dice::ms;
 use crate::failure::{Checked, demand};
+use crate::shape::REGIONS;
 use crate::world::{self, Ailment, Trouble, World};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -25,6 +26,8 @@ pub struct Misled {
     newest_id: Option<u64>,
     /// The ids that got `id_expired` too early. Those of counters are in no history, so no checker sees that it is final.
     expired: BTreeSet<(Key, RequestId)>,
+    /// The furthest that a clock of each region has been ahead.
+    max_lead_micros: [u64; REGIONS.len()],
 }
 
 impl Misled {
@@ -72,6 +75,11 @@ impl World {
 
     /// After any change of a wall clock.
     pub fn review_clocks(&mut self) {
+        for node in self.shape.nodes() {
+            let lead = self.clock_of(node).system_micros.saturating_sub(self.unix_micros());
+            let max = &mut self.misled.max_lead_micros[self.shape.region_of(node)];
+            *max = lead.max(*max);
+        }
         let least = self.unix_micros() + self.shape.outcome_life.as_micros() as u64 / 2;
         let is_ahead =
             |region| self.shape.nodes_in(region).any(|node| self.clock_of(node).system_micros > least);
@@ -88,10 +96,15 @@ impl World {
         self.misled.covers(id) && self.unix_micros() / 1000 < expires_millis
     }
 
-    /// A restarted node that is cut off cannot tell a clock that is ahead from a long time spent down.
-    pub fn looks_old_at(&self, node: NodeId, edit: RequestId) -> bool {
-        let (clock, life) = (self.clock_of(node).system_micros, self.shape.limits().unverified_id_life());
-        clock > self.unix_micros() && edit.unix_millis() + (life.as_millis() as u64) < clock / 1000
+    /// A restarted node cannot tell clocks that are ahead from a long time spent down. It goes by the last that it has
+    /// heard of most regions' clocks, or else by its own.
+    pub fn may_look_old_at(&self, node: NodeId, edit: RequestId) -> bool {
+        let mut leads = self.misled.max_lead_micros;
+        let own = leads[self.shape.region_of(node)];
+        leads.sort_unstable();
+        let lead = own.max(leads[leads.len() - self.shape.majority()]);
+        let expires_millis = edit.unix_millis() + self.shape.limits().unverified_id_life().as_millis() as u64;
+        lead > 0 && expires_millis < (self.unix_micros() + lead) / 1000
     }
 
     pub fn note_id_sent(&mut self, id: RequestId) {
