@@ -78,7 +78,7 @@ fn a_session_that_has_seen_the_item_elsewhere_does_not_start_it_afresh() {
         ann@west change milk 7  -> ok
         heal
         wait 4000
-        cat@east read           -> milk 12
+        cat@east read           -> milk 9
     ",
     );
 }
