@@ -44,7 +44,7 @@
 //! | `black-out NODE` | a crashed node loses power, if it had not |
 //! | `ruin NODE`, `refusing NODE` | spoils all of a running node's store; a claim there must be refused within a second |
 //! | `rot NODE` | spoils what a crashed node has written to its store since `copy`, which leaves the older rows beneath a hole |
-//! | `erase TEXT NODE…` | in a story `with log holes`, wipes out the frames of crashed nodes' logs that have that text, or all for `*` |
+//! | `erase TEXT[,TEXT] NODE…` | in a story `with log holes`, wipes out the frames of crashed nodes' logs that have such a text, or all for `*` |
 //! | `sync-spare NODE` | makes the spare copy of its log's end outlast a loss of power |
 //! | `lose-spare NODE` | takes the spare copy of its log's end too |
 //! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |

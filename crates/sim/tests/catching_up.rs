@@ -288,13 +288,14 @@ fn a_long_history_does_not_take_a_round_trip_for_each_page() {
     ));
 }
 
-/// More changes, or more entries, come during every round than are kept.
+/// More changes, or more entries, come during every round than are kept. Each load lasts for two rounds, and not for
+/// three. The edited lists soon take a scan each.
 #[test]
 fn a_catch_up_ends_under_a_load_that_never_falls() {
     let edit =
         |n: usize| format!("e{n}@{}:{} add tea{} 1 -> ok\nwait 100", ["west", "north"][n % 2], n % 7, n % 3);
     let claim = |n: usize| format!("e{n}@west:{} release tea session -> not_held", n % 7);
-    for load in [lines(300, edit), lines(300, claim)] {
+    for load in [lines(400, edit), lines(300, claim)] {
         tell(&format!(
             "
             with 7 lists

@@ -209,7 +209,8 @@ impl World {
         for (name, length) in segments_of(&mut disk) {
             let mut bytes = vec![0; length as usize];
             disk.read(&name, 0, &mut bytes).expect("a story's disk has no bad sectors");
-            let places = (0..length).filter(|at| bytes[*at as usize..].starts_with(text.as_bytes()));
+            let places = (0..length)
+                .filter(|at| text.split(',').any(|it| bytes[*at as usize..].starts_with(it.as_bytes())));
             places.for_each(|at| disk.garble(&name, at..at + 1, |_, _| 0));
         }
         let lost = self.lost_by(node, &disk).filter(|lost| !lost.is_empty() || text.is_empty());

@@ -987,7 +987,7 @@ fn a_fetched_decrease_that_is_salvaged_takes_from_its_own_round() {
     for (meanwhile, left) in [
         ("", "eggs 4"),
         ("fay@east checkout 1\nwait 3000\nfay@east add eggs 3 -> ok", "eggs 3"),
-        ("fay@east change eggs -5 -> ok\nfay@east add eggs 3 -> ok", "eggs 2"),
+        ("fay@east change eggs -5 -> ok\nfay@east add eggs 3 -> ok", "eggs 3"),
     ] {
         tell(&format!(
             "
@@ -1010,8 +1010,8 @@ fn a_fetched_decrease_that_is_salvaged_takes_from_its_own_round() {
             {meanwhile}
             sync-spare west central
             crash west central
-            erase eggs west
-            erase apples west central
+            erase eggs,apples west
+            erase apples central
             heal
             settle
             rest
