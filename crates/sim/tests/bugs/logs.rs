@@ -1623,3 +1623,54 @@ fn accept_loss_ends_the_wait_for_an_offer_that_was_never_decided() {
     let then = "accept-loss west central north south east \n wait 15000";
     holes_meet_an_offer_that_was_never_decided("erase * north", then);
 }
+
+/// West's log ends in a hole that has taken no edit of its own. Only the spare copy of the last note could have shown that.
+#[test]
+fn limit_a_hole_at_the_end_of_a_log_counts_as_a_loss_until_it_is_accepted() {
+    tell(
+        "
+        with log holes
+        ann@east add milk 1       -> ok
+        wait 2000
+        sync-spare west
+        crash west
+        erase * west
+        lose-spare west
+        heal
+        settle
+        rest
+        backup falls short
+        accept-loss west central north south east
+        wait 3000
+        backup
+        crash west
+        heal
+        settle
+        rest
+        backup
+    ",
+    );
+}
+
+/// No later edit shows the gap, and the one peer that had the edit loses it too.
+#[test]
+fn a_loss_is_reported_if_holes_take_both_copies_of_a_shards_last_edit() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        cut west central
+        wait 3000
+        ann@west add apples 1     -> ok
+        wait 3000
+        bob@central:1 add eggs 6  -> ok
+        wait 1000
+        crash west central
+        erase apples west central
+        heal
+        settle
+        rest
+        backup falls short
+    ",
+    );
+}
