@@ -17,6 +17,7 @@ with 16 shards, 50 acknowledged edits vanished, `status` was clean and the backu
 
 An earlier incarnation's edit is named only until it is stored and every peer has it, or the note would grow with every restart.
 An edit that a checkpoint has named is skipped. It is in a row, and a lost base would otherwise raise a false alarm.
+The first version missed a hole that takes every record of a shard which has no checkpoint yet: no replica existed to be told of it. A story found that, and such a shard now counts as unproven too.
 
 ## Cost
 

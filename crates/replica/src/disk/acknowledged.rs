@@ -68,7 +68,7 @@ impl Replica {
     }
 
     /// Start-up, once the log is read: what the notes name and the disk lacks becomes a gap, for the peers to fill.
-    pub fn look_for_lost_last_edits(&mut self, cx: &Context, tenants: &[Tenant]) {
+    pub fn look_for_lost_last_edits(&mut self, cx: &Context, tenants: &[Tenant], may_be_all_hole: bool) {
         self.weigh_hole(None);
         let notes = std::mem::take(&mut self.checkpoints.salvage.notes);
         for dot in notes.last_edits.iter() {
@@ -82,7 +82,7 @@ impl Replica {
         }
         let me = cx.settings.node;
         let took_edits = tenants.iter().any(|it| it.node == me || it.predecessors.contains(&me));
-        if notes.is_note_due && took_edits {
+        if (notes.is_note_due || may_be_all_hole) && took_edits {
             // No peer can fill this one. The origin is new, so no earlier acceptance covers it.
             self.checkpoints.salvage.gaps.push(Dot { origin: self.origin, number: MAX_COUNT - 1 });
         }

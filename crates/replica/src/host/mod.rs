@@ -204,11 +204,14 @@ impl<O: Object> Host<O> {
         self.end_salvage();
         self.has_news = true;
         let me = self.cx.settings.node;
+        // A shard of which this start has found nothing may have had all its records in the hole.
+        let is_starting = self.noted_reached.0 == BatchId::default();
+        let may_be_all_hole = is_starting && self.cx.log_had_a_hole && self.shard(id).is_none();
         if tenants.iter().any(|tenant| tenant.node == me || tenant.successor == Some(me)) {
             self.create(id);
         }
         self.with(id, |shard, cx| {
-            shard.replica.look_for_lost_last_edits(cx, tenants);
+            shard.replica.look_for_lost_last_edits(cx, tenants, may_be_all_hole);
             shard.replica.narrow_gaps();
             shard.replica.place(cx, tenants)
         });
