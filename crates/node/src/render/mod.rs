@@ -284,8 +284,9 @@ mod tests {
         for (number, (item, &quantity)) in (1..).zip(items) {
             let (mut change, author) = (Vec::new(), object.seen(Point::Merged).clone());
             let edit = list::Edit::Add { item, quantity }.encode()[..].into();
+            let id = Some(RequestId(u128::from(number).to_be_bytes()));
             let submission = trellis_lattice::Submission {
-                request: &trellis_lattice::EditRequest { edit, number, ..Default::default() },
+                request: &trellis_lattice::EditRequest { edit, id, ..Default::default() },
                 token: &Token::default(),
                 ahead: &Seen::NONE,
                 lacks_object: false,
