@@ -1,6 +1,6 @@
 # A link that had flapped gave way to a route that carried only heartbeats
 
-Status: open. A fix was tried, and does not cure the story. Claims wait, and nothing is lost.
+Status: fixed
 
 ## How it showed
 
@@ -13,11 +13,13 @@ A steady route is preferred to an unsteady one, even if it is blocked (`choose` 
 
 ## Fix
 
-None. `5469f3f` preferred the route that is not blocked. The seed then passed, but only by drawing its later faults anew, and the story still failed for a reason that is not traced. So it was undone.
+Once a way has failed, the direct link is tried next, steady or not: see [trying every way](trying-every-way.md).
+
+Earlier, `5469f3f` preferred the route that is not blocked. The seed then passed, but only by drawing its later faults anew, and the story still failed for a reason that is not traced. So it was undone.
 
 ## Test
 
-`known_issue_a_link_that_has_flapped_is_used_if_the_way_round_carries_only_heartbeats` in `crates/sim/tests/bugs/ordering.rs`, beside the same story without the flaps.
+`a_link_that_has_flapped_is_used_if_the_way_round_carries_only_heartbeats` in `crates/sim/tests/bugs/ordering.rs`, beside the same story without the flaps.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A leader kept its shard while only its heartbeats got through
 
-Status: open in part
+Status: fixed
 
 ## How it showed
 
@@ -22,9 +22,7 @@ If the leader can still commit, another leader is no cure, since each may have a
 So that replica also tells the mesh, and for 30 s both ends send all their frames through a relay. Nobody's health changes, and without a
 steady relay the link stays in use.
 
-**What is still open.** The way round is chosen by heartbeats, and may be blocked too. No other is then tried, since neither end can
-tell which of up to four links fails. The replica's clients get `unknown` or `no_majority`, and must ask another node. So the simulator
-still ends such faults before it demands claims at every replica of a bare majority.
+The way round may be blocked too. Then [the next is tried](trying-every-way.md).
 
 ## Test
 
@@ -32,7 +30,7 @@ In `crates/sim/tests/bugs/ordering.rs`: `a_leader_whose_frames_are_lost_while_it
 `a_leader_whose_lanes_crawl_while_its_heartbeats_pass_is_replaced` and
 `a_follower_that_still_hears_a_leader_without_a_majority_votes_for_another`.
 The way round is tested by `a_replica_orders_though_only_heartbeats_pass_between_it_and_its_leader`, and in `crates/mesh/tests/network/relays.rs`.
-`known_issue_a_replica_orders_though_only_heartbeats_pass_by_its_way_round_too` shows what is open.
+`a_replica_orders_though_only_heartbeats_pass_by_its_way_round_too` needs a third way round.
 
 ## Cost
 

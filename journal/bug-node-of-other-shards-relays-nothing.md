@@ -1,6 +1,6 @@
 # A node that has only other shards relays nothing
 
-Status: open. One fix was tried, and was not kept. Nothing is lost, and all goes on at the heal.
+Status: fixed
 
 ## How it showed
 
@@ -14,16 +14,16 @@ Placement keeps that set small on purpose, so `central-1` was a stranger to `wes
 
 ## Fix
 
-None. An attempt made all members neighbours in a cluster of up to 16. The test below then passed, as did the map's tests and `promises.rs`.
+Spare relays: see [trying every way](trying-every-way.md).
+
+An earlier attempt made all members neighbours in a cluster of up to 16. The test below then passed, as did the map's tests and `promises.rs`.
 But two stories in `moving.rs` went otherwise, which was not traced: `two_old_disks_stop_no_shard_though_an_heir_gets_its_log_after_a_restart` failed, and so did the one of a sound heir that restarts beside a damaged peer, by no longer showing its fault.
 Neighbours also decide whose clocks are counted, who is reported as silent and whom a backup asks, so the change is not small. And it leaves larger clusters as they are.
 
-A better way may be to watch a few other nodes of a region for as long as its replica is out of reach. That was not built.
-
 ## Test
 
-`known_issue_an_edit_does_not_spread_by_way_of_a_node_that_has_only_other_shards` in `crates/sim/tests/bugs/spreading.rs`.
+`an_edit_spreads_by_way_of_a_node_that_has_only_other_shards` in `crates/sim/tests/bugs/spreading.rs`.
 
 ## Cost
 
-None.
+Heartbeats with about twenty more nodes in a large cluster, while a neighbour is out of reach.

@@ -9,6 +9,7 @@ use trellis_replica::ShardId;
 use crate::ClusterMap;
 
 const MOST_WATCHED_AT_HOME: usize = 16;
+const SPARES_PER_NODE: usize = 2;
 const BRANCHES: usize = 4;
 
 impl ClusterMap {
@@ -27,6 +28,21 @@ impl ClusterMap {
         }
         neighbours.remove(&node);
         neighbours
+    }
+
+    /// The strangers that `node` tries as relays while a neighbour is out of reach: those that follow it, or one of
+    /// its neighbours, in their region.
+    ///
+    /// All parties to a shard thus try the same nodes, as relaying needs. A fixed few would do that too, but the
+    /// whole cluster would call on them whenever a region is away.
+    pub fn spare_relays(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let mut known = self.neighbours(node);
+        known.insert(node);
+        let followers = |&it: &NodeId| {
+            let later = self.compatriots(it).filter(move |other| *other > it);
+            later.chain(self.compatriots(it)).take(SPARES_PER_NODE)
+        };
+        known.iter().flat_map(followers).filter(|spare| !known.contains(spare)).collect()
     }
 
     /// The members of the node's region, itself included, oldest first.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::blockages::Blockage;
 use crate::route::MOST_RELAYS;
 use crate::{NodeId, Region};
 
@@ -13,6 +14,7 @@ use crate::{NodeId, Region};
 pub const LONGEST_HEARTBEAT: usize = 16 << 10;
 /// Bounds the requests for routes in one heartbeat, and so the offers in the answer.
 pub(crate) const MOST_WANTED: usize = 256;
+pub(crate) const MAX_BLOCKAGES: usize = 64;
 pub(crate) const LONGEST_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,8 +76,8 @@ pub(crate) struct Heartbeat {
     pub ailing: bool,
     /// The sender has its own reason to watch the receiver, and is not merely answering.
     pub invites: bool,
-    /// The sender has found that only heartbeats cross this link. The way that fails may be the receiver's.
-    pub is_blocked: bool,
+    /// The sender's own reports, and those of others that are meant for the receiver.
+    pub blockages: Vec<Blockage>,
     pub echo: Option<Echo>,
     /// Nodes to which the sender's direct link is dead, doubtful or unsteady.
     pub wanted: Vec<NodeId>,
@@ -93,6 +95,7 @@ impl Heartbeat {
         }
         let heartbeat: Self = postcard::from_bytes(bytes).map_err(|_| Malformed)?;
         let within_bounds = heartbeat.wanted.len() <= MOST_WANTED
+            && heartbeat.blockages.len() <= MAX_BLOCKAGES
             && heartbeat.offers.len() <= MOST_WANTED
             && heartbeat.offers.iter().all(|offer| offer.relays.len() < MOST_RELAYS);
         within_bounds.then_some(heartbeat).ok_or(Malformed)

@@ -5,13 +5,14 @@
 //! questions:
 //!
 //! - Does the direct link work both ways, and how long does it take? (`link`)
-//! - If not, who can relay? (`route`)
+//! - If not, who can relay (`route`), and which ways carry only heartbeats? (`blockages`)
 //! - Is the node fit to be waited for? Each judges itself (`condition`), and its peers judge whether it
 //!   keeps dropping out (`stumbles`).
 //! - What time is it, by the regions' vote? (`clocks`)
 //!
 //! [`Mesh`] does no I/O and reads no clock, so the simulator runs the same code as the transport.
 
+mod blockages;
 mod clocks;
 mod condition;
 mod heartbeat;

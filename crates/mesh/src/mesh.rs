@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::blockages::{Blockage, Way};
 use crate::clocks::{Clocks, Offset};
 use crate::condition::Fitness;
-use crate::heartbeat::{Heartbeat, LONGEST_INTERVAL, MOST_WANTED, Pulse, micros};
+use crate::heartbeat::{Heartbeat, LONGEST_INTERVAL, MAX_BLOCKAGES, MOST_WANTED, Pulse, micros};
 use crate::neighbour::Neighbour;
 use crate::{Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Region, route};
 
@@ -18,8 +19,9 @@ const PAUSE: Duration = Duration::from_millis(80);
 const LEAP: Duration = Duration::from_secs(2);
 /// Offers keep coming for this long after a doubt, since one late heartbeat tends to bring more.
 const WANTED_FOR: Duration = Duration::from_secs(1);
-/// Nothing tests a link that frames go round, so after this time they try it again.
-const BLOCKED_FOR: Duration = Duration::from_secs(30);
+/// A neighbour that is out of reach for this long is not merely restarting, and no other neighbour has a way to it.
+const SPARES_AFTER: Duration = Duration::from_secs(3);
+const MAX_SPARES: usize = 32;
 const GUEST_FOR: Duration = Duration::from_secs(5);
 const MOST_GUESTS: usize = 128;
 const WATCHED_FOR: Duration = Duration::from_secs(30);
@@ -40,6 +42,9 @@ pub struct Settings {
 pub struct Mesh {
     settings: Settings,
     neighbours: BTreeMap<NodeId, Neighbour>,
+    spare_relays: Vec<NodeId>,
+    /// When every node that shares shards with this one last had a route.
+    all_reached_at: Duration,
     fitness: Fitness,
     clocks: Clocks,
     peers: Peers,
@@ -57,6 +62,8 @@ impl Mesh {
         let mut mesh = Self {
             settings,
             neighbours: BTreeMap::new(),
+            spare_relays: Vec::new(),
+            all_reached_at: now.uptime,
             fitness: Fitness::default(),
             clocks: Clocks::new(settings.regions),
             peers: Peers::default(),
@@ -84,6 +91,12 @@ impl Mesh {
         }
     }
 
+    /// Names other nodes to try as relays while a neighbour is out of reach. One helps only if that neighbour names it too.
+    pub fn set_spare_relays(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.spare_relays =
+            nodes.into_iter().filter(|node| *node != self.settings.node).take(MAX_SPARES).collect();
+    }
+
     /// Makes a node a neighbour for half a minute, unless too many are already watched.
     pub fn watch(&mut self, now: Now, node: NodeId) {
         self.notice_pause(now.uptime);
@@ -104,13 +117,12 @@ impl Mesh {
         self.idle = idle;
     }
 
-    /// Frames to or from `node` are lost or crawl, though heartbeats pass. For a while both ends take a way round
-    /// their link, if there is a steady one.
+    /// Frames to or from `node` are lost or crawl, though heartbeats pass. Both ends move on to another way, and
+    /// again for as long as this is called.
     pub fn note_blocked(&mut self, now: Now, node: NodeId) {
-        let is_direct = self.route(node).is_some_and(<[_]>::is_empty);
-        if let Some(neighbour) = self.neighbours.get_mut(&node).filter(|_| is_direct) {
-            neighbour.has_news |= now.uptime >= neighbour.blocked_until;
-            neighbour.blocked_until = now.uptime + BLOCKED_FOR;
+        let Some(way) = self.route(node).map(Way::through) else { return };
+        if self.admit(node).blockages.note(now.uptime, way) {
+            self.neighbours.values_mut().for_each(|neighbour| neighbour.has_news = true);
         }
     }
 
@@ -150,9 +162,9 @@ impl Mesh {
         sender.link.hear(now, &heartbeat, life, interval);
         sender.has_news |= before != (true, sender.link.is_up());
         sender.region = Some(heartbeat.region);
-        sender.says_blocked = heartbeat.is_blocked;
         sender.feel(heartbeat.pulse, heartbeat.ailing, now + sender.link.timeout());
         sender.ailing = heartbeat.ailing;
+        self.take_blockages(now, from, &heartbeat.blockages);
         self.take_routing(now, from, heartbeat);
         Ok(())
     }
@@ -166,6 +178,7 @@ impl Mesh {
         self.choose_routes(uptime);
         if is_round {
             self.watch_relays(now);
+            self.watch_spares(uptime);
         }
         if is_round || self.changed {
             self.count_clocks(now);
@@ -268,6 +281,25 @@ impl Mesh {
         }
     }
 
+    fn take_blockages(&mut self, now: Duration, from: NodeId, reports: &[Blockage]) {
+        for report in reports.iter().filter(|report| report.to == self.settings.node) {
+            if let Some(reporter) = self.neighbours.get_mut(&report.from) {
+                reporter.blockages.hear(now, *report);
+            }
+        }
+        self.admit(from).reports = reports.iter().filter(|report| report.from == from).copied().collect();
+    }
+
+    /// What `to` should hear: first of its own ways, and then what it may have to pass on.
+    fn blockages_for(&self, now: Duration, to: NodeId) -> Vec<Blockage> {
+        let (own, receiver) = (self.settings.node, &self.neighbours[&to]);
+        let wanted = receiver.wants.iter().filter_map(|node| self.neighbours.get(node));
+        let relayed = wanted.flat_map(|it| &it.reports).filter(|report| report.to == to).copied();
+        let unlinked = self.neighbours.iter().filter(|(id, it)| **id != to && !it.link.is_up());
+        let to_relay = unlinked.flat_map(|(id, it)| it.blockages.reports(now, own, *id));
+        receiver.blockages.reports(now, own, to).chain(relayed).chain(to_relay).take(MAX_BLOCKAGES).collect()
+    }
+
     fn take_routing(&mut self, now: Duration, from: NodeId, heartbeat: Heartbeat) {
         let sender = &self.neighbours[&from];
         let slack = sender.link.slack();
@@ -295,6 +327,7 @@ impl Mesh {
             let was_up = neighbour.link.is_up();
             neighbour.link.expire(now);
             neighbour.has_news |= was_up != neighbour.link.is_up();
+            neighbour.blockages.expire(now);
             if !neighbour.is_clear(now) || neighbour.link.is_doubted(now) {
                 news |= now >= neighbour.wanted_until;
                 neighbour.wanted_until = now + WANTED_FOR;
@@ -336,6 +369,16 @@ impl Mesh {
         strangers.into_iter().for_each(|node| self.watch(now, node));
     }
 
+    fn watch_spares(&mut self, now: Duration) {
+        if self.neighbours.values().all(|it| !it.chosen || it.route.is_some()) {
+            self.all_reached_at = now;
+        } else if now >= self.all_reached_at + SPARES_AFTER {
+            for node in self.spare_relays.clone() {
+                self.admit(node).spare_until = now + GUEST_FOR;
+            }
+        }
+    }
+
     /// Every change of `peers` wakes every host, so a round trip that merely wobbles is left as it was.
     fn publish(&mut self, node: NodeId, link: Link) -> bool {
         let known = self.peers.link(node);
@@ -373,7 +416,7 @@ impl Mesh {
             system_micros: now.system_micros,
             ailing: self.fitness.is_ailing(now.uptime),
             invites: false,
-            is_blocked: false,
+            blockages: Vec::new(),
             echo: None,
             wanted: wanted.map(|(id, _)| *id).take(MOST_WANTED).collect(),
             offers: Vec::new(),
@@ -381,7 +424,7 @@ impl Mesh {
         for id in receivers {
             let receiver = &self.neighbours[&id];
             heartbeat.invites = receiver.is_invited(now.uptime);
-            heartbeat.is_blocked = now.uptime < receiver.blocked_until;
+            heartbeat.blockages = self.blockages_for(now.uptime, id);
             heartbeat.echo = receiver.link.echo(now.uptime);
             heartbeat.offers.clear();
             if receiver.link.is_hearing(now.uptime) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::blockages::{Blockage, Blockages, Way};
 use crate::heartbeat::{Offer, Pulse};
 use crate::link::DirectLink;
 use crate::route::Route;
@@ -16,14 +17,16 @@ pub(crate) struct Neighbour {
     /// Shares shards with this node.
     pub chosen: bool,
     pub watched_until: Duration,
+    /// See [`Mesh::set_spare_relays`](crate::Mesh::set_spare_relays).
+    pub spare_until: Duration,
     /// Has asked for heartbeats.
     pub guest_until: Duration,
     pub region: Option<Region>,
     pub link: DirectLink,
     /// See [`Mesh::note_blocked`](crate::Mesh::note_blocked).
-    pub blocked_until: Duration,
-    /// Its last heartbeat said the same.
-    pub says_blocked: bool,
+    pub blockages: Blockages,
+    /// What its last heartbeat reported of its ways to other nodes.
+    pub reports: Vec<Blockage>,
     pub pulse: Option<Pulse>,
     /// Relays are believed until then: one timeout after `pulse` last advanced.
     pub alive_until: Duration,
@@ -44,11 +47,12 @@ impl Neighbour {
         Self {
             chosen: false,
             watched_until: Duration::ZERO,
+            spare_until: Duration::ZERO,
             guest_until: Duration::ZERO,
             region: None,
             link: DirectLink::new(now),
-            blocked_until: Duration::ZERO,
-            says_blocked: false,
+            blockages: Blockages::default(),
+            reports: Vec::new(),
             pulse: None,
             alive_until: Duration::ZERO,
             ailing: false,
@@ -62,17 +66,17 @@ impl Neighbour {
     }
 
     pub fn is_invited(&self, now: Duration) -> bool {
-        self.chosen || now < self.watched_until
+        self.chosen || now < self.watched_until.max(self.spare_until)
     }
 
     /// Whether either end has lately found that frames do not cross the direct link.
-    pub fn is_blocked(&self, now: Duration) -> bool {
-        now < self.blocked_until || self.says_blocked
+    pub fn is_blocked(&self) -> bool {
+        self.blockages.until(Way::DIRECT).is_some()
     }
 
     /// Whether the direct link needs no way round.
     pub fn is_clear(&self, now: Duration) -> bool {
-        self.link.is_steady(now) && !self.is_blocked(now)
+        self.link.is_steady(now) && !self.is_blocked()
     }
 
     /// Takes word of this neighbour, from itself or through a relay. Old word changes nothing.

@@ -10,12 +10,14 @@
 //! relays existed, while a node behind a dead link never does.
 //!
 //! Only a node's neighbours can be reached or relay. The replicas of a shard are all each other's neighbours,
-//! so whichever of them are connected at all find each other, unless the way round takes seconds.
+//! so whichever of them are connected at all find each other, unless the way round takes seconds. While one is out
+//! of reach, a few spare relays become neighbours too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::NodeId;
+use crate::blockages::Way;
 use crate::heartbeat::{Offer, micros};
 use crate::neighbour::Neighbour;
 
@@ -51,7 +53,7 @@ pub(crate) fn choose(
         relays: Vec::new(),
         round_trip: target.link.round_trip(),
         steady: target.link.is_steady(now),
-        is_blocked: target.is_blocked(now),
+        is_blocked: target.is_blocked(),
     });
     if target.is_clear(now) || now >= target.alive_until {
         return direct;
@@ -71,7 +73,7 @@ pub(crate) fn choose(
                 relays: [*id].iter().chain(&offer.relays).copied().collect(),
                 round_trip: relay.link.round_trip() + Duration::from_micros(offer.round_trip_micros.into()),
                 steady: offer.steady && relay.link.is_steady(now) && leads_back(&offer.relays),
-                is_blocked: relay.is_blocked(now) || offer.is_blocked,
+                is_blocked: relay.is_blocked() || offer.is_blocked,
             })
         });
     let relayed = relayed.filter(|route| route.round_trip <= SLOWEST_RELAYED);
@@ -83,8 +85,43 @@ pub(crate) fn choose(
         let in_use = target.route.as_ref().is_some_and(|used| used.relays == route.relays);
         let change = if in_use { Duration::ZERO } else { COST_OF_CHANGE };
         let cost = route.round_trip + route.relays.iter().map(relay_cost).sum() + change;
-        (!route.steady, route.is_blocked, cost)
+        (Rank::of(route, cost, target), cost)
     })
+}
+
+/// What counts before a route's cost. Less is better, and earlier fields weigh more.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Usual {
+        is_unsteady: bool,
+        is_blocked: bool,
+    },
+    /// Some way to the target has carried only heartbeats, so they no longer say which way is best.
+    Searching {
+        /// Frames between two other nodes have already failed on one of its links.
+        is_hopeless: bool,
+        blocked_until: Option<Duration>,
+        relays: usize,
+        is_unfit: bool,
+        /// Both ends must try the same way at the same time, and their measures of cost differ.
+        way: Way,
+    },
+}
+
+impl Rank {
+    fn of(route: &Route, cost: Duration, target: &Neighbour) -> Self {
+        if target.blockages.is_empty() {
+            return Self::Usual { is_unsteady: !route.steady, is_blocked: route.is_blocked };
+        }
+        let way = Way::through(&route.relays);
+        Self::Searching {
+            is_hopeless: way != Way::DIRECT && route.is_blocked,
+            blocked_until: target.blockages.until(way),
+            relays: route.relays.len(),
+            is_unfit: !route.steady || cost >= COST_OF_AILING_RELAY,
+            way,
+        }
+    }
 }
 
 /// What this node can offer `asker` as a route to `to`.

@@ -159,6 +159,7 @@ impl Node {
         self.transport.set_addresses(map.peer_addresses());
         self.transport.set_opens_all_lanes(!map.members.contains_key(&self.id));
         self.transport.set_neighbours(&Vec::from_iter(map.neighbours(self.id)));
+        self.transport.set_spare_relays(map.spare_relays(self.id));
         self.map.send_replace(Arc::new(map));
         self.inboxes.tell_all(|| Event::Look);
     }

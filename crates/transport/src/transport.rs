@@ -72,6 +72,11 @@ impl Transport {
         });
     }
 
+    /// See [`Mesh::set_spare_relays`](trellis_mesh::Mesh::set_spare_relays).
+    pub fn set_spare_relays(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.hub.with_mesh(|mesh, _| mesh.set_spare_relays(nodes));
+    }
+
     /// Exchanges heartbeats with any member for the next half minute, so that it shows in [`Peers`].
     /// At most 32 are watched at a time. It takes a lock: call it now and then, not for every frame.
     pub fn watch(&self, node: NodeId) {

@@ -16,6 +16,17 @@ fn a_founder_of_a_large_cluster_has_one_neighbour_in_each_other_region() {
 }
 
 #[test]
+fn the_replicas_of_a_shard_try_the_same_spare_relays_and_no_spare_is_tried_by_many() {
+    let map = Cluster::found(&REGIONS.repeat(200), 1024).map;
+    let spares: Vec<_> = map.members.keys().map(|&node| (node, map.spare_relays(node))).collect();
+    for (node, its_spares) in spares.iter().step_by(37) {
+        assert_eq!(its_spares.len(), 10);
+        assert!(map.neighbours(*node).into_iter().all(|other| map.spare_relays(other) == *its_spares));
+        assert_eq!(spares.iter().filter(|(_, others)| others.contains(node)).count(), 10);
+    }
+}
+
+#[test]
 fn a_map_reaches_a_thousand_nodes_in_a_few_hops_though_one_in_seven_is_dead() {
     let map = Cluster::found(&REGIONS.repeat(200), 1024).map;
     let is_alive = |node: &NodeId| !node.0.is_multiple_of(7);

@@ -182,3 +182,44 @@ fn a_node_whose_links_are_all_blocked_keeps_them_and_its_health() {
         world.throughout(5000, |world| world.all_well() && is_direct(world));
     }
 }
+
+#[test]
+fn both_ends_find_the_only_way_that_carries_frames() {
+    for (seed, relay, is_cut) in SEEDS.flat_map(|s| (1..4).flat_map(move |r| [(s, r, false), (s, r, true)])) {
+        let mut world = World::settled(seed, None);
+        if is_cut {
+            world.cut(0, 4);
+            world.run(1000);
+        }
+        let is_found =
+            |world: &World| [world.route(0, 4), world.route(4, 0)] == [Some(vec![relay]), Some(vec![relay])];
+        let start = world.millis;
+        while !is_found(&world) {
+            assert!(world.millis < start + 4000, "seed {seed} did not find {relay}");
+            note_blocked(&mut world, 0, 4);
+            if seed % 3 == 0 {
+                note_blocked(&mut world, 4, 0);
+            }
+            world.throughout(100, World::all_well);
+        }
+        world.throughout(20_000, is_found);
+    }
+}
+
+#[test]
+fn a_spare_relays_while_it_is_the_only_way_and_is_left_alone_afterwards() {
+    for seed in SEEDS {
+        let mut world = World::new(seed, 3, 3);
+        world.nodes[2].mesh.set_neighbours(&[]);
+        for node in 0..2 {
+            world.nodes[node].mesh.set_neighbours(&[id(1 - node)]);
+            world.nodes[node].mesh.set_spare_relays([id(2)]);
+        }
+        world.throughout(10_000, |world| world.health(0, 2) == Down);
+        world.cut(0, 1);
+        world.run(4500);
+        world.throughout(70_000, |world| world.route(0, 1) == Some(vec![2]) && world.health(1, 0) == Well);
+        world.heal();
+        world.within(40_000, |world| world.health(0, 2) == Down);
+    }
+}

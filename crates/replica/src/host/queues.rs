@@ -42,6 +42,8 @@ struct Gauge {
     bytes_since_probe: usize,
     /// It is to be probed, however little it has carried.
     is_doubted: bool,
+    /// A request or an election has found it blocked, so ways round are tried until a probe comes back.
+    needs_way_round: bool,
     last_probe: Duration,
     /// When the probes behind traffic were sent, from the oldest that may still come back to the newest.
     awaited: Option<RangeInclusive<Duration>>,
@@ -78,8 +80,9 @@ impl Queues {
 
     /// Has the order lane to this peer probed, though it may have had little traffic.
     pub fn doubt(&mut self, node: NodeId) {
-        self.gauges.entry((node, Lane::Order)).or_default().is_doubted = true;
-        if self.blocked.contains(&node) && !self.to_go_round.contains(&node) {
+        let gauge = self.gauges.entry((node, Lane::Order)).or_default();
+        gauge.is_doubted = true;
+        if self.blocked.contains(&node) && !std::mem::replace(&mut gauge.needs_way_round, true) {
             self.to_go_round.push(node);
         }
     }
@@ -102,6 +105,8 @@ impl Queues {
             gauge.jammed_since = is_jammed.then(|| gauge.jammed_since.unwrap_or(now));
             if lane == Lane::Order && gauge.delay(now, link.round_trip) > BLOCKED {
                 self.blocked.push(node);
+            } else {
+                gauge.needs_way_round = false;
             }
             let is_busy = gauge.bytes_since_probe >= enough || gauge.is_untried || gauge.is_doubted;
             // No request waits for the bulk lane's figure, and on a narrow link probes would take the pages' room.
@@ -117,6 +122,7 @@ impl Queues {
                 }
                 gauge.last_probe = now;
                 due.push((node, lane));
+                self.to_go_round.extend(gauge.needs_way_round.then_some(node));
             }
             true
         });

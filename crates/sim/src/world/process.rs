@@ -243,6 +243,7 @@ impl Process {
         neighbours.extend(as_guest.flat_map(|status| map.parties(status.shard)));
         self.neighbours = neighbours.into_iter().collect();
         self.mesh.set_neighbours(&self.neighbours);
+        self.mesh.set_spare_relays(map.spare_relays(self.id));
     }
 
     pub fn held_shards(&self) -> Vec<ShardStatus> {

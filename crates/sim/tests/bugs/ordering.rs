@@ -86,11 +86,22 @@ fn a_replica_orders_though_only_heartbeats_pass_between_it_and_its_leader() {
 }
 
 #[test]
-#[should_panic(expected = "the story went otherwise")]
-fn known_issue_a_replica_orders_though_only_heartbeats_pass_by_its_way_round_too() {
+fn a_replica_orders_though_only_heartbeats_pass_by_its_way_round_too() {
     tell(
         "
         drop order west central south from east
+        bob@east claim milk session  -> unknown | absent
+        wait 10000
+        bob@east again               -> absent
+    ",
+    );
+}
+
+#[test]
+fn the_search_for_a_way_round_goes_on_after_its_claim_has_ended() {
+    tell(
+        "
+        drop order west central north from east
         bob@east claim milk session  -> unknown | absent
         wait 10000
         bob@east again               -> absent
@@ -335,8 +346,7 @@ fn a_new_leader_agrees_on_the_churn_that_the_last_one_left() {
 
 /// East's link to its leader works, but has lately come and gone. So their frames take a steady way round, which carries only heartbeats.
 #[test]
-#[should_panic(expected = "bob@east claim milk session")]
-fn known_issue_a_link_that_has_flapped_is_used_if_the_way_round_carries_only_heartbeats() {
+fn a_link_that_has_flapped_is_used_if_the_way_round_carries_only_heartbeats() {
     with_no_way_round(&"cut east from west\n wait 1500\n reconnect\n wait 500\n".repeat(4));
 }
 

@@ -225,7 +225,6 @@ fn an_edit_spreads_by_way_of_a_third_replica() {
 
 /// See journal/bug-node-of-other-shards-relays-nothing.md.
 #[test]
-#[should_panic(expected = "but it was: empty")]
-fn known_issue_an_edit_does_not_spread_by_way_of_a_node_that_has_only_other_shards() {
+fn an_edit_spreads_by_way_of_a_node_that_has_only_other_shards() {
     an_edit_whose_only_way_is_through_central("crash central-2");
 }
