@@ -37,6 +37,7 @@ Start with the first two.
 | [accepting-a-loss](accepting-a-loss.md) | Going on when every copy is damaged, edits that turn up after all, and a scrub without bursts |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
+| [messages-in-any-order](messages-in-any-order.md) | What the protocol needs of a link that is no stream |
 | [trying-every-way](trying-every-way.md) | Finding a route when heartbeats mislead, or when no neighbour has one |
 | [cluster-identity](cluster-identity.md) | An id for each history, who may draw it, and how nodes find each other when addresses mean nothing |
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |

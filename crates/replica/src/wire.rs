@@ -116,6 +116,12 @@ pub fn message_name(piece: &[u8]) -> String {
     }
 }
 
+/// Whether a request waits for the message in a piece, and it may overtake any other. Reads only the message's tag.
+pub fn is_urgent(piece: &[u8]) -> bool {
+    let name = piece.get(HEADER).and_then(|tag| Message::VARIANTS.get(usize::from(*tag)));
+    matches!(name, Some(&("Offer" | "Report" | "Confirmed" | "Survey" | "Surveyed")))
+}
+
 /// Whether some message has this name. `Raft` counts too.
 pub fn is_message_name(name: &str) -> bool {
     Message::VARIANTS.contains(&name) || RaftMessage::names().any(|known| known == name)

@@ -18,6 +18,11 @@ impl Dice {
         Self(SmallRng::seed_from_u64(seed))
     }
 
+    /// Other dice, which leave the throws of these as they would have been.
+    pub fn aside(&self) -> Self {
+        Self::new(self.0.clone().random())
+    }
+
     pub fn number(&mut self) -> u64 {
         self.0.random()
     }

@@ -49,6 +49,9 @@ pub enum Feature {
     FailedSyncs,
     /// As the storm ends, the operator accepts whatever damage the nodes report, and waits for no repair.
     EarlyAcceptance,
+    /// Urgent messages keep no order, and each shard's edits only their own. Lost packets hold streams up, and any
+    /// message but an offer may come twice.
+    Datagrams,
 }
 
 impl Feature {
@@ -84,12 +87,18 @@ impl Feature {
             // `--with early-acceptance` after a change to repairs or to `accept-loss`. See
             // journal/bug-accepted-loss-gave-up-logged-claims.md, "Test".
             Self::EarlyAcceptance => 0.0,
+            Self::Datagrams => 0.3,
         }
     }
 
     /// Forcing one feature leaves the draw of the others as it was.
     pub(crate) fn draw(dice: &mut Dice, forced: &[Self]) -> Vec<Self> {
-        let is_on = |feature: &Self| (dice.fraction() < feature.share()) | forced.contains(feature);
+        let mut aside = dice.aside();
+        let is_on = |feature: &Self| {
+            // One more throw would give every seed that once found a bug another run.
+            let dice = if *feature == Self::Datagrams { &mut aside } else { &mut *dice };
+            (dice.fraction() < feature.share()) | forced.contains(feature)
+        };
         Self::value_variants().iter().copied().filter(is_on).collect()
     }
 }

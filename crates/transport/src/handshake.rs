@@ -28,7 +28,7 @@ pub(crate) type Opening = [u8; 4];
 
 const MAGIC: Opening = *b"TRLS";
 /// Of the handshake, the frames and the heartbeats. A later version must keep the greeting's length.
-pub(crate) const VERSION: u8 = 7;
+pub(crate) const VERSION: u8 = 8;
 const GREETING: usize = 42;
 const PROOF: usize = 32;
 const DIALLER: &[u8] = b"trellis peer dialler ";

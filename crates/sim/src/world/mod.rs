@@ -22,7 +22,7 @@ use inspection::{AgreedStates, Leaders};
 pub use machine::Forgetting;
 use machine::Machine;
 use map::Controller;
-use network::Packet;
+use network::{FLOWS, Packet};
 pub use process::Input;
 use process::Process;
 pub use store::{open as open_store, store_failed};
@@ -104,8 +104,8 @@ pub struct World {
     calm_since: Duration,
     pub newcomers: Vec<Newcomer>,
     machines: Vec<Machine>,
-    /// By link, then by connection: that of the heartbeats, and one for each lane.
-    last_arrivals: Vec<[Duration; 4]>,
+    /// By link, then by flow.
+    last_arrivals: Vec<[Duration; FLOWS]>,
     agreed_states: AgreedStates,
     leaders: Leaders,
     has_given_up_turns: bool,
@@ -177,7 +177,7 @@ impl World {
             misled: Default::default(),
             spread_until: Duration::ZERO,
             calm_since: Duration::ZERO,
-            last_arrivals: vec![[Duration::ZERO; 4]; MAX_NODES.pow(2)],
+            last_arrivals: vec![[Duration::ZERO; FLOWS]; MAX_NODES.pow(2)],
             agreed_states: AgreedStates::default(),
             leaders: Leaders::default(),
             has_given_up_turns: false,

@@ -1,8 +1,8 @@
-//! Packets between nodes. One may be lost, delayed or overtaken, but is never damaged or delivered twice.
+//! Packets between nodes. One may be lost, delayed, overtaken or repeated, but is never damaged.
 //!
 //! A frame follows the route that its sender's mesh chose, and meets the hazards of every hop.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trellis_check::history::Fault;
@@ -12,24 +12,101 @@ use super::process::Input;
 use super::troubles::MAX_NODES;
 use super::{Event, Hazard, Links, World};
 use crate::dice::ms;
+use crate::feature::Feature;
 use crate::shape::REGIONS;
 
 const SHORTEST_HOP: Duration = Duration::from_micros(100);
 /// A narrow lane drops frames beyond this, as a real one does when its buffer is full.
 const LONGEST_QUEUE: Duration = ms(10_000);
 
+/// Under [`Feature::Datagrams`], even a sound link repeats this share of its packets, and shuffles datagrams so far.
+const USUAL_DISORDER: (f64, Duration) = (0.05, ms(8));
+const EDIT_STREAMS: usize = 4;
+pub const FLOWS: usize = 2 + Lane::ALL.len() + EDIT_STREAMS;
+
+/// Packets of different flows do not wait for each other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Flow {
+    Heartbeats,
+    Urgent,
+    Lane(Lane),
+    Edits(usize),
+}
+
+impl Flow {
+    fn lane(self) -> Option<Lane> {
+        match self {
+            Self::Heartbeats => None,
+            Self::Urgent => Some(Lane::Order),
+            Self::Lane(lane) => Some(lane),
+            Self::Edits(_) => Some(Lane::Live),
+        }
+    }
+
+    fn index(self) -> usize {
+        match self {
+            Self::Heartbeats => 0,
+            Self::Urgent => 1,
+            Self::Lane(lane) => 2 + lane as usize,
+            Self::Edits(stream) => 2 + Lane::ALL.len() + stream,
+        }
+    }
+}
+
 pub struct Packet {
-    pub sender: NodeId,
-    pub sender_life: u64,
-    /// None for a heartbeat.
-    pub lane: Option<Lane>,
+    sender: NodeId,
+    sender_life: u64,
+    flow: Flow,
     /// The nodes that it has yet to reach, the last one first.
-    pub hops: Vec<NodeId>,
-    pub bytes: Vec<u8>,
+    hops: Vec<NodeId>,
+    bytes: Vec<u8>,
+}
+
+impl Packet {
+    /// The transport drops every copy. The protocol needs that only of offers: a witness that judged one twice could
+    /// say yes to the coordinator and no to the leader.
+    fn repeated(&self) -> Self {
+        let bytes = if self.flow == Flow::Heartbeats {
+            self.bytes.clone()
+        } else {
+            let pieces = trellis_replica::split(&self.bytes).flatten().map(|(_, piece)| piece);
+            pieces
+                .filter(|piece| trellis_replica::message_name(piece) != "Offer")
+                .flatten()
+                .copied()
+                .collect()
+        };
+        Self { hops: self.hops.clone(), bytes, ..*self }
+    }
 }
 
 impl World {
-    pub(super) fn transmit(&mut self, from: NodeId, mut packet: Packet) {
+    pub(super) fn send_heartbeat(&mut self, sender: NodeId, to: NodeId, bytes: Vec<u8>) {
+        self.launch(sender, vec![to], Flow::Heartbeats, bytes);
+    }
+
+    pub(super) fn send_frame(&mut self, sender: NodeId, hops: Vec<NodeId>, lane: Lane, frame: Vec<u8>) {
+        if !self.shape.has(Feature::Datagrams) {
+            return self.launch(sender, hops, Flow::Lane(lane), frame);
+        }
+        let mut parts = BTreeMap::<Flow, Vec<u8>>::new();
+        for (shard, piece) in trellis_replica::split(&frame).flatten() {
+            let flow = match lane {
+                Lane::Order if trellis_replica::is_urgent(piece) => Flow::Urgent,
+                Lane::Live => Flow::Edits(shard.0 as usize % EDIT_STREAMS),
+                _ => Flow::Lane(lane),
+            };
+            parts.entry(flow).or_default().extend_from_slice(piece);
+        }
+        parts.into_iter().for_each(|(flow, bytes)| self.launch(sender, hops.clone(), flow, bytes));
+    }
+
+    fn launch(&mut self, sender: NodeId, hops: Vec<NodeId>, flow: Flow, bytes: Vec<u8>) {
+        let sender_life = self.machine(sender).life;
+        self.transmit(sender, Packet { sender, sender_life, flow, hops, bytes });
+    }
+
+    fn transmit(&mut self, from: NodeId, mut packet: Packet) {
         // A peer that lies may name a node that there never was.
         let Some(to) = packet.hops.pop().filter(|to| usize::from(to.0) < self.machines.len()) else { return };
         if self.is_cut(from, to) {
@@ -38,23 +115,35 @@ impl World {
         let round_trip = ms(self.shape.round_trips_ms[self.shape.region_of(from)][self.shape.region_of(to)]);
         let mut arrival = self.now() + SHORTEST_HOP + round_trip / 2 + self.dice.up_to(self.shape.jitter);
         let (mut held_up, mut on_the_wire) = (Duration::ZERO, Duration::ZERO);
-        for hazard in self.troubles.hazards(from, to) {
+        let (mut repeat, (share, most)) = (None, USUAL_DISORDER);
+        let is_datagram = matches!(packet.flow, Flow::Heartbeats | Flow::Urgent);
+        let usual = [Some(Hazard::Repeat(share, most)), is_datagram.then_some(Hazard::Reorder(0.5, most))];
+        let usual = usual.into_iter().flatten().filter(|_| self.shape.has(Feature::Datagrams));
+        let is_in = |lane: Option<Lane>| packet.flow.lane().is_some_and(|own| own == lane.unwrap_or(own));
+        for hazard in usual.chain(self.troubles.hazards(from, to)) {
             match hazard {
+                Hazard::Repeat(chance, most) if self.dice.chance(chance) => {
+                    repeat = Some(self.dice.span(ms(1), most));
+                }
+                // A datagram is sent twice.
+                Hazard::LostPackets(chance) => {
+                    while self.dice.chance(if is_datagram { chance * chance } else { chance }) {
+                        match packet.flow {
+                            Flow::Heartbeats => return,
+                            Flow::Urgent => held_up += round_trip * 5 / 4,
+                            Flow::Lane(_) | Flow::Edits(_) => arrival += round_trip * 5 / 4,
+                        }
+                    }
+                }
                 Hazard::Loss(chance) if self.dice.chance(chance) => return,
                 Hazard::Reorder(chance, most) if self.dice.chance(chance) => {
                     held_up += self.dice.span(ms(1), most);
                 }
-                Hazard::Unseen(lane, chance, most)
-                    if packet.lane.is_some()
-                        && packet.lane == lane.or(packet.lane)
-                        && self.dice.chance(chance) =>
-                {
+                Hazard::Unseen(lane, chance, most) if is_in(lane) && self.dice.chance(chance) => {
                     let Some(most) = most else { return };
                     held_up += self.dice.span(ms(1), most);
                 }
-                Hazard::Narrow(lane, bytes_per_s)
-                    if packet.lane.is_some() && packet.lane == lane.or(packet.lane) =>
-                {
+                Hazard::Narrow(lane, bytes_per_s) if is_in(lane) => {
                     on_the_wire = on_the_wire
                         .max(Duration::from_micros(packet.bytes.len() as u64 * 1_000_000 / bytes_per_s));
                 }
@@ -62,13 +151,15 @@ impl World {
                 _ => {}
             }
         }
-        // Each lane is one connection, which keeps its order.
-        let lane = packet.lane.map_or(0, |lane| 1 + lane as usize);
-        let last = &mut self.last_arrivals[usize::from(from.0) * MAX_NODES + usize::from(to.0)][lane];
+        let last =
+            &mut self.last_arrivals[usize::from(from.0) * MAX_NODES + usize::from(to.0)][packet.flow.index()];
         if !on_the_wire.is_zero() && *last > arrival + LONGEST_QUEUE {
             return;
         }
         *last = arrival.max(*last) + on_the_wire;
+        if let Some(later) = repeat {
+            self.agenda.at(*last + held_up + later, Event::Arrival { from, to, packet: packet.repeated() });
+        }
         self.agenda.at(*last + held_up, Event::Arrival { from, to, packet });
     }
 
@@ -80,7 +171,7 @@ impl World {
             return;
         }
         if packet.hops.is_empty() {
-            let Packet { sender, lane, bytes, .. } = packet;
+            let (sender, lane, bytes) = (packet.sender, packet.flow.lane(), packet.bytes);
             let bytes = if lane.is_some() { self.interceptor.sift(sender, to, bytes) } else { bytes };
             self.give(
                 to,

@@ -64,6 +64,10 @@ pub enum Hazard {
     /// Cut for this long, whole for as long, and so on.
     Flap(Duration),
     Loss(f64),
+    /// Loss as the transport mends it: a frame comes a round trip later, and holds up its stream. A heartbeat is gone.
+    LostPackets(f64),
+    /// Some packets come again, at most so much later.
+    Repeat(f64, Duration),
     /// Some packets are held up, and later ones pass them.
     Reorder(f64, Duration),
     /// Frames of one lane, or of all, meet this while heartbeats pass, so the mesh suspects nothing.
@@ -71,7 +75,7 @@ pub enum Hazard {
     Unseen(Option<Lane>, f64, Option<Duration>),
     /// Every packet is held up, in order.
     Lag(Duration),
-    /// One lane, or each, carries only so many bytes a second. Heartbeats have a connection of their own.
+    /// One lane, or each, carries only so many bytes a second. Heartbeats go ahead.
     Narrow(Option<Lane>, u64),
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 use trellis_mesh::NodeId;
 use trellis_replica::{Job, JobKind, Output};
 
-use super::network::Packet;
 use super::process::Input;
 use super::store::store_failed;
 use super::{Ailment, Event, World};
@@ -110,8 +109,7 @@ impl World {
         let clock = self.clock_of(node);
         self.show_inbox(node);
         for (to, bytes) in self.process(node).take_inputs(clock)? {
-            let sender_life = self.machine(node).life;
-            self.transmit(node, Packet { sender: node, sender_life, lane: None, hops: vec![to], bytes });
+            self.send_heartbeat(node, to, bytes);
         }
         let mut output = Output::default();
         for host in 0..self.shape.hosts {
@@ -166,9 +164,8 @@ impl World {
             self.trace.message(now, || {
                 format!("n{} {arrow} n{} {}", node.0, to.0, trellis_replica::describe_frame(&bytes))
             });
-            let (sender_life, hops) = (self.machine(node).life, hops.unwrap_or_default());
             self.last_frame_at = now;
-            self.transmit(node, Packet { sender: node, sender_life, lane: Some(lane), hops, bytes });
+            self.send_frame(node, hops.unwrap_or_default(), lane, bytes);
         }
         for job in output.jobs.drain(..) {
             if job.kind() == JobKind::Bulk && self.scan_time(node).is_some() {
