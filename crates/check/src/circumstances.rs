@@ -218,6 +218,10 @@ impl Circumstances {
         })
     }
 
+    pub fn had_failed_disk(&self, attempt: &Attempt) -> bool {
+        self.disks_behind(attempt).any(|disk| !self.precedes(attempt.answered_us, disk.at_us))
+    }
+
     pub fn any_disk_failed_by(&self, us: u64) -> bool {
         self.disks.iter().any(|disk| !self.precedes(us, disk.at_us))
     }

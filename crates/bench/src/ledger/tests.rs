@@ -146,9 +146,9 @@ fn a_claim_must_see_an_edit_from_a_region_that_it_heard() {
 
 #[test]
 fn what_a_claim_saw_must_show_wherever_its_position_does() {
-    for (position, quantity, is_right) in [(0, 5, true), (1, 2, true), (1, 5, false)] {
+    for (position, quantity, is_right) in [(0, 1, true), (1, 2, true), (1, 1, false)] {
         let mut story = Story::new(0);
-        let milk = story.add(5);
+        let milk = story.add(1);
         story.edit(BOB, milk, 2, THERE);
         assert!(story.claims(CAT, milk, Verdict::Won, CAT, 1));
         let claims = &[(milk, CAT)][..position as usize];

@@ -150,6 +150,9 @@ pub struct Route {
     /// Of an edit: its id, or one in its `after`, was old by its node's clock or by most regions', which had been ahead.
     #[serde(default, skip_serializing_if = "is_default")]
     pub misled_by_clocks: bool,
+    /// The node's disk was an old one, from before the token was shortened. It could not tell all that the token covers.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub predates_token: bool,
 }
 
 /// One request to one node, and what came of it.

@@ -16,6 +16,11 @@ const MOST_ITEMS: usize = 50_000;
 /// Longer tokens than this, in all, may fairly be turned away for their size.
 const MODEST_TOKEN: usize = 4096;
 
+/// The digits of an id's millisecond. The rest is random, and orders nothing.
+fn time_in(id: &str) -> &str {
+    id.get(..13).unwrap_or(id)
+}
+
 /// What is known of a list that could justify an error.
 pub struct Causes<'a> {
     timeline: &'a Timeline<'a>,
@@ -58,9 +63,13 @@ impl<'a> Causes<'a> {
         let is_higher = |other: &Attempt| {
             let theirs =
                 other.numbered.as_ref().filter(|it| it.writer == ours.writer && !other.answer.is_refusal());
-            theirs.is_some_and(
-                |it| if edit.id.is_empty() { it.number > ours.number } else { other.id >= edit.id },
-            )
+            theirs.is_some_and(|it| {
+                if edit.id.is_empty() {
+                    it.number > ours.number
+                } else {
+                    time_in(&other.id) >= time_in(&edit.id)
+                }
+            })
         };
         self.is_aged(edit, edit, self.run.number_memory_us)
             || self.timeline.iter().any(|(_, other)| is_higher(other) && is_old(other))

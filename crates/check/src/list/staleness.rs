@@ -49,6 +49,8 @@ impl Refused<'_> {
 
     /// The token may cover another copy than the replica has. A library may send an older token than its session's.
     fn may_be_unseen(&self, edit: usize) -> bool {
-        !self.past.arrived[edit] || self.edits.all[edit].copies > 1 || self.attempt.route.through_library
+        let route = &self.attempt.route;
+        let is_unreadable = route.predates_token && self.run.had_failed_disk(self.attempt);
+        !self.past.arrived[edit] || self.edits.all[edit].copies > 1 || route.through_library || is_unreadable
     }
 }

@@ -157,6 +157,15 @@ fn a_resent_edit_keeps_all_else_that_its_session_had_seen() {
 }
 
 #[test]
+fn a_resent_edit_keeps_what_a_fresh_token_brought_only_if_it_has_been_read() {
+    let resend = "ann east add tea 2 #x token=none answered -> ok; ann north read -> tea=2";
+    judge(
+        "ann west add tea 2 #x -> ok\nbob west add milk 5 -> ok\nann west remove milk #r -> stale_token",
+        &[(resend, None), (&format!("ann west read -> milk=5 tea=2; {resend}"), Some(ReadsCoverToken))],
+    );
+}
+
+#[test]
 fn a_number_names_one_edit_for_thirty_days() {
     judge(
         "ann west add milk 5 n=1 -> ok",
