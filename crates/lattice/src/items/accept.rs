@@ -49,6 +49,7 @@ struct Terms<'a> {
     /// What its takers have seen by dots, and the highest place of that.
     saw: Seen,
     clock: u64,
+    awaits_unplaced: bool,
 }
 
 impl Terms<'_> {
@@ -81,11 +82,11 @@ impl Items {
         change: &mut Vec<u8>,
     ) -> Result<Accepted, Rejected> {
         self.warm_up();
-        let terms = self.terms(submission, parts)?;
+        let mut terms = self.terms(submission, parts)?;
         if let Some(base) = self.recognise(&terms, parts)? {
             return Ok(Accepted { base, saw_all: false, ..terms.accepted });
         }
-        self.check_order(submission)?;
+        terms.awaits_unplaced = self.check_order(submission)?;
         if let Age::Numbered(writer, _) = terms.age
             && self.settled().forgotten.other_writers(writer) >= MAX_WRITERS
             && parts.iter().any(|part| part.kind.can_stand())
@@ -126,7 +127,7 @@ impl Items {
         let batch = if parts.len() > 1 { (xxh3_64(&request.edit) as u32).max(1) } else { 0 };
         let name = Name { id, item: Name::ANY_ITEM, body: 0 };
         let accepted = Accepted { name, base, was_current: token.saw.covers(merged), saw_all };
-        let mut terms = Terms { submission, id, age, batch, accepted, saw, clock };
+        let mut terms = Terms { submission, id, age, batch, accepted, saw, clock, awaits_unplaced: false };
         terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
         Ok(terms)
     }
@@ -174,15 +175,19 @@ impl Items {
     }
 
     /// A decrease must be placed after the adds that it names, so those come first. One that would be refused here cannot.
-    fn check_order(&self, submission: &Submission) -> Result<(), Rejected> {
-        let EditRequest { after, writer, .. } = submission.request;
-        let is_lacking = |id: RequestId| {
-            !self.has_row_with(EditId::from(id))
-                && submission.token.names().all(|name| name.id != id.into())
-                && Some(id) != submission.request.id
-                && self.judge_unknown(submission, Age::of_id(id, *writer)) == Ok(false)
+    /// Says whether any is refused only here.
+    fn check_order(&self, submission: &Submission) -> Result<bool, Rejected> {
+        let EditRequest { after, writer, id: own, .. } = submission.request;
+        let is_lacking = |id: &&RequestId| {
+            let name = EditId::from(**id);
+            !self.has_row_with(name) && submission.token.names().all(|it| it.id != name) && Some(**id) != *own
         };
-        if after.iter().copied().any(is_lacking) { Err(Rejected::LacksEarlierEdit) } else { Ok(()) }
+        after.iter().filter(is_lacking).try_fold(false, |is_any, id| {
+            match self.judge_unknown(submission, Age::of_id(*id, *writer)) {
+                Ok(false) => Err(Rejected::LacksEarlierEdit),
+                judged => Ok(is_any || judged == Err(Rejected::UnverifiedId)),
+            }
+        })
     }
 
     fn write_change(&self, terms: &Terms, parts: &[Part], change: &mut Vec<u8>) -> Result<(), Rejected> {
@@ -326,8 +331,9 @@ fn place<'a>(
         }
         if let Some(bound) = bound.filter(|_| part.takes()) {
             row.binding = bound.plain.get();
+            (row.unplaced, row.awaits_unplaced) =
+                (bound.unplaced, terms.awaits_unplaced && bound.unplaced > 0);
             if part.kind == Kind::Decrease {
-                row.unplaced = bound.unplaced;
                 row.place = bound.clock.max(own_increase.unwrap_or(0)).min(MAX_PLACE);
                 row.binding =
                     bound.with_own.as_ref().filter(|_| own_increase.is_some()).unwrap_or(&bound.plain).get();

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::binding::Binding;
+use super::binding::{Binding, NewBinding};
 use super::count::{Context, Fate, place_of};
 use super::forgotten::{Forgotten, Memory};
 use super::pile::Pile;
@@ -14,7 +14,7 @@ use super::row::{Age, Kind, Row, Rows, unpack};
 use super::settled::{Left, Settled};
 use super::{Items, sum};
 use crate::migrated::Past;
-use crate::{Cut, Dot, Garbage, Malformed, Point, Seen};
+use crate::{Cut, Dot, EditId, Garbage, Malformed, Point, Seen};
 
 /// Up to this many rows are not worth a pass over the whole object.
 const FEW_ROWS: u32 = 32;
@@ -163,20 +163,25 @@ impl Pass<'_> {
         let mut standing_numbers = BTreeSet::new();
         for (mut row, fate) in rows {
             let is_old = is_old(&row, self.passed, self.cut);
-            let waits =
-                (row.kind.is_removal() || fate == Fate::Idle) && self.awaited(&row, agreed).next().is_some();
+            let waits = (row.kind.is_removal() || fate == Fate::Idle) && self.waits(&row, agreed);
             if is_old && waits {
                 let awaited: Seen = self.awaited(&row, agreed).collect();
                 self.left.awaited.join(&awaited);
             } else if is_old && fate == Fate::Spent {
                 continue;
             } else if is_old && row.kind.is_removal() {
-                row.binding = Binding::default();
+                (row.binding, row.unplaced) = (Binding::default(), 0);
             }
             (row.is_spent, row.age) = (fate == Fate::Spent, if is_old { Age::Old } else { row.age });
             standing_numbers.extend((!row.is_spent && pile.unagreed_rows() > 0).then_some(row.id));
-            let renamed = summed.rebind(pile.cx, &row, self.awaited(&row, agreed));
-            Row { binding: renamed.as_ref().map_or(row.binding, |it| it.get()), ..row }.write(out, origins);
+            let (came, lacking): (Vec<_>, Vec<_>) =
+                row.unplaced_names().partition(|id| self.has_come(pile, *id));
+            let placed =
+                row.binding.names().skip(std::mem::replace(&mut row.unplaced, lacking.len() as u16).into());
+            let names = lacking.into_iter().chain(came).chain(placed).filter(|id| *id != EditId::SUM);
+            let names = names.chain(summed.is_named_by(pile.cx, &row).then_some(EditId::SUM));
+            let binding = NewBinding::new(row.binding.saw(), names, self.awaited(&row, agreed));
+            Row { binding: binding.get(), ..row }.write(out, origins);
         }
         summed.merge_into(out, origins);
         for row in unpack(pile.beyond(agreed)) {
@@ -194,16 +199,17 @@ impl Pass<'_> {
         let (agreed, counted) = (&pile.cx.seen.agreed, pile.count(Point::Agreed));
         let mut rows: Vec<_> =
             pile.rows().filter(|row| agreed.has(row.dot)).map(|row| (row, counted.fate(&row))).collect();
-        // An old increase has all its copies, and may now be dropped or summed.
         for (row, _) in rows.iter_mut().filter(|(row, _)| row.unplaced > 0) {
-            let old = row
-                .unplaced_names()
-                .filter(|id| pile.rows_with(*id).any(|it| is_old(&it, self.passed, self.cut)));
-            let named = old.flat_map(|id| pile.rows_with(id)).filter(|it| agreed.has(it.dot));
-            row.place = place_of(row, &Vec::from_iter(named));
+            row.awaits_unplaced &= !row.unplaced_names().all(|id| self.has_come(pile, id));
+            if row.floats() {
+                let named = row
+                    .unplaced_names()
+                    .filter(|id| self.has_come(pile, *id))
+                    .flat_map(|id| pile.rows_with(id));
+                row.place = place_of(row, &Vec::from_iter(named.filter(|it| agreed.has(it.dot))));
+            }
         }
-        let is_over =
-            |row: &Row| is_old(row, self.passed, self.cut) && self.awaited(row, agreed).next().is_none();
+        let is_over = |row: &Row| is_old(row, self.passed, self.cut) && !self.waits(row, agreed);
         let edit = |row: &Row| (row.id, row.part, row.batch, row.amount);
         let over: BTreeSet<_> =
             rows.iter().filter(|it| it.1 == Fate::Idle && is_over(&it.0)).map(|it| edit(&it.0)).collect();
@@ -213,6 +219,15 @@ impl Pass<'_> {
             *fate = Fate::Spent;
         }
         rows
+    }
+
+    /// Whether the edit is old. It then has all its copies, and may be dropped or summed in this pass.
+    fn has_come(&self, pile: Pile, id: EditId) -> bool {
+        pile.rows_with(id).any(|row| is_old(&row, self.passed, self.cut))
+    }
+
+    fn waits(&self, row: &Row, agreed: &Seen) -> bool {
+        row.awaits_unplaced || self.awaited(row, agreed).next().is_some()
     }
 
     fn awaited(&self, row: &Row, agreed: &Seen) -> impl Iterator<Item = Dot> {

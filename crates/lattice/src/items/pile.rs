@@ -89,7 +89,7 @@ impl<'a> Pile<'a> {
             counted.fates.resize(counted.rows.len(), Fate::Spent);
             count::judge(self.cx, &counted.rows, &mut counted.fates);
             for at in 0..counted.rows.len() {
-                if counted.rows[at].unplaced > 0 {
+                if counted.rows[at].floats() {
                     counted.rows[at].place = count::place_of(&counted.rows[at], &counted.rows);
                 }
             }

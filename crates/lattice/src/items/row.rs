@@ -100,8 +100,10 @@ pub(super) struct Row<'a> {
     pub kind: Kind,
     /// What spent it may be forgotten. This never travels: every replica comes to it by itself.
     pub is_spent: bool,
-    /// How many of a decrease's first names are of edits whose places it did not know. See [`place_of`](super::count::place_of).
+    /// How many of its first names are of edits that neither its token nor its replica had. See [`place_of`](super::count::place_of).
     pub unplaced: u16,
+    /// Other replicas may take those edits at any later time, so it is kept until they have come.
+    pub awaits_unplaced: bool,
     pub age: Age,
     /// Where it goes in the replay of its item. It is a logical number, which no wall clock affects.
     pub place: u64,
@@ -130,6 +132,7 @@ impl<'a> Row<'a> {
             kind,
             is_spent: false,
             unplaced: 0,
+            awaits_unplaced: false,
             age: Age::Old,
             place: 0,
             amount,
@@ -147,6 +150,10 @@ impl<'a> Row<'a> {
             && (self.part, self.batch, self.kind, self.amount)
                 == (other.part, other.batch, other.kind, other.amount)
             && (self.field, self.text) == (other.field, other.text)
+    }
+
+    pub fn floats(&self) -> bool {
+        self.unplaced > 0 && self.kind == Kind::Decrease
     }
 
     pub fn unplaced_names(&self) -> impl Iterator<Item = EditId> + use<'a> {
@@ -200,7 +207,7 @@ impl<'a> Row<'a> {
         );
         out.put(&self.id.0.to_le_bytes());
         if self.unplaced > 0 {
-            out.put(&self.unplaced.to_le_bytes());
+            out.put_number(u64::from(self.unplaced) << 1 | u64::from(self.awaits_unplaced));
         }
         if has_part {
             out.put_byte(self.part);
@@ -225,7 +232,8 @@ impl<'a> Row<'a> {
         let mut row = Self::new(dot, Kind::ALL[usize::from(head & 7)], 0);
         (row.id, row.is_spent) = (EditId(reader.fixed()?), head & IS_SPENT != 0);
         if head & HAS_UNPLACED != 0 {
-            row.unplaced = u16::from_le_bytes(reader.array()?);
+            let number = reader.number()?;
+            (row.unplaced, row.awaits_unplaced) = ((number >> 1) as u16, number & 1 != 0);
         }
         if head & HAS_PART != 0 {
             (row.part, row.batch) = (reader.byte()?, u32::from_le_bytes(reader.array()?));
@@ -257,7 +265,7 @@ impl<'a> Row<'a> {
             }
             Kind::Remove | Kind::Count | Kind::Seal => true,
         };
-        if !is_sound || self.unplaced > 0 && self.kind != Kind::Decrease {
+        if !is_sound {
             Err(Malformed)
         } else if self.binding.is_empty() {
             Ok(())

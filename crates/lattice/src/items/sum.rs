@@ -140,17 +140,11 @@ impl Summed {
         self.increases = Some((firsts, ids));
     }
 
-    /// A row's binding from now on, unless it stays as it is. A decrease names the sum if it saw an increase in it.
-    pub fn rebind(&self, cx: Context, row: &Row, awaited: impl Iterator<Item = Dot>) -> Option<NewBinding> {
-        let (binding, awaited) = (row.binding, Vec::from_iter(awaited));
-        let named_sum = binding.names().any(|id| id == EditId::SUM);
-        let names_sum = self.increases.as_ref().map_or(named_sum, |(firsts, ids)| {
-            let by_dot = || firsts.iter().any(|(origin, first)| cx.reach(binding, *origin) >= *first);
-            row.kind == Kind::Decrease && (by_dot() || binding.names().any(|id| ids.contains(&id)))
-        });
-        let names = binding.names().filter(|id| *id != EditId::SUM).chain(names_sum.then_some(EditId::SUM));
-        (names_sum != named_sum || awaited.len() < binding.awaits().count())
-            .then(|| NewBinding::new(binding.saw(), names, awaited.into_iter()))
+    /// A decrease names the sum if it saw an increase in it.
+    pub fn is_named_by(&self, cx: Context, Row { kind, binding, .. }: &Row) -> bool {
+        let Some((firsts, ids)) = &self.increases else { return binding.names().any(|id| id == EditId::SUM) };
+        let by_dot = || firsts.iter().any(|(origin, first)| cx.reach(*binding, *origin) >= *first);
+        *kind == Kind::Decrease && (by_dot() || binding.names().any(|id| ids.contains(&id)))
     }
 
     /// Puts its rows among these, in the order of their dots.

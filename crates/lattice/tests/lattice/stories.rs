@@ -168,6 +168,7 @@ fn a_sessions_edits_count_in_its_order() {
     tell(&[("a9+5 a1x 1:0 @0,0", 0), ("a0+1? a1-3? a2+1 2:1", 1), ("a0=5? a1=3 1:3", 3)]);
     // The restarted replica cannot take the add, whose id is a minute old.
     tell(&[("3#B0o a0+5? %1 _ a1-2 1:0", 3), ("3#B0o a0+5? %1 _ a1-2 40#B1+1 * 0:43 ~", 43)]);
+    tell(&[("a9+5 %1 _ a1x ~ ~ @0,0", 0), ("a9+5 %1 _ a1x _ * @0,2 _", 0), ("a9+5 %1 _ a1-2 _ * @0,2 _", 3)]);
 }
 
 #[test]

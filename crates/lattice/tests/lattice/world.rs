@@ -137,6 +137,7 @@ pub struct Fact {
     /// What its replica had, with the retired dots.
     had: Seen,
     is_resent: bool,
+    was_unverified: bool,
 }
 
 #[derive(Default)]
@@ -320,7 +321,21 @@ impl World {
         let list = &self.replicas[0];
         demand!(self.facts.iter().all(|fact| list.have.has(fact.copy.dot)), "an edit never spread");
         let has_item = list.bytes().windows(4).any(|it| it == b"milk" || it == b"eggs");
-        demand!(!has_item && list.object.garbage() == Garbage::None, "an emptied list has garbage");
+        // A row waits for good for an edit that a restarted replica could not take, unless all that it lacked come after all.
+        let never_came = |fact: &Fact, id: &EditId| {
+            let is_of = |it: &Copy, item| it.id == *id && it.parts.iter().any(|part| part.0 == item);
+            self.had_disk_fault
+                || fact.copy.lacked.len() > 1
+                || fact.copy.parts.iter().any(|part| !self.facts.iter().any(|it| is_of(&it.copy, part.0)))
+        };
+        let may_wait = self
+            .facts
+            .iter()
+            .any(|it| it.was_unverified && it.copy.lacked.iter().any(|id| never_came(it, id)));
+        demand!(
+            (may_wait || !has_item) && list.object.garbage() == Garbage::None,
+            "an emptied list has garbage"
+        );
         demand!(list.frontier().seen.iter().all(|dot| !self.has_ended(dot)), "an ended origin stays");
         Ok(())
     }
@@ -346,12 +361,14 @@ impl World {
         let (index, then) = (self.requests(), self.sessions[session].clone());
         let earlier =
             then.unanswered.iter().filter(|it| manner != Manner::Plain && self.shares_item(**it, parts));
+        let writer = matches!(manner, Manner::Queued | Manner::Numbered).then_some(Writer(session as u64));
+        let earlier = earlier.filter(|it| self.requests[**it].request.writer == writer);
         let numbered = self.requests.iter().filter(|it| it.session == session && it.request.number > 0);
         let request = EditRequest {
             edit: encode(parts),
             id: (manner != Manner::Numbered).then(|| id(millis, index as u64)),
             is_first_copy: manner == Manner::Plain,
-            writer: matches!(manner, Manner::Queued | Manner::Numbered).then_some(Writer(session as u64)),
+            writer,
             number: if manner == Manner::Numbered { numbered.count() as u64 + 1 } else { 0 },
             only_seen: !matches!(manner, Manner::Plain | Manner::Prompt),
             after: earlier.filter_map(|it| self.requests[*it].request.id).collect(),
@@ -468,6 +485,7 @@ impl World {
                 sent: change,
                 had: before.have,
                 is_resent,
+                was_unverified: self.is_unverified[at],
             }));
             self.note("a second copy", !is_first);
             self.note("a resent copy", is_resent);

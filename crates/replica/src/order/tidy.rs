@@ -210,7 +210,10 @@ impl<O: Object> Visit<'_, O> {
         // A writer is dated by the latest and forgotten by the earliest, so that wrong clocks can only keep it for longer.
         let (earliest, wall) = (self.cx.expiry.lasting_horizon(), self.cx.clock.wall_micros / 1000);
         let day = |millis: u64| u32::try_from(millis / MILLIS_A_DAY).unwrap_or(u32::MAX);
-        let (passed, limits) = (self.cx.clock.passed_micros, &self.cx.settings.limits);
+        // A watermark from a majority's wrong clocks would refuse every right id until its time came.
+        let (clock, limits) = (&self.cx.clock, &self.cx.settings.limits);
+        let needs_all = self.replica.stability.given_up().is_empty();
+        let passed = if needs_all { clock.passed_everywhere_micros } else { clock.passed_micros };
         let stable = Cut {
             seen,
             turn: slot.turn_passed_at(passed_index),
@@ -425,7 +428,7 @@ mod tests {
         };
         let mut rig = member();
         rig.cx.settings.limits.collected_apart_bytes = 0;
-        add_milk(&mut rig, 100);
+        add_milk(&mut rig, 600);
         let cut = cut_in_time(&mut rig).unwrap();
         let (delta, _) = rig.visit().unagreed();
         rig.slot.object.agree(&delta).unwrap();

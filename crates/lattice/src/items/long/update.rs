@@ -297,7 +297,7 @@ impl<'t, 'a> Update<'t, 'a> {
             return;
         };
         let binding = row.binding;
-        if row.unplaced > 0 {
+        if row.floats() {
             let named =
                 Vec::from_iter(row.unplaced_names().flat_map(|id| self.tally.rows_with(self.source, id)));
             row.unplaced_names()
