@@ -4,7 +4,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use trellis_lattice::Malformed;
 use trellis_mesh::{Lane, NodeId};
-use trellis_transport::{Channel, Frame};
+use trellis_replica::{ShardId, is_urgent, split};
+use trellis_transport::{Channel, EDIT_STREAMS, Flow, Frame};
 
 use crate::admission::HouseholdId;
 use crate::call::Call;
@@ -19,6 +20,42 @@ pub const CALLS: Channel = Channel(1);
 pub const ANSWERS: Channel = Channel(2);
 /// About the cluster map. These never reach a worker.
 pub const MEMBERSHIP: Channel = Channel(3);
+
+/// Urgent messages share a frame while it fits one datagram, so that none waits for a packet that it is not in.
+const URGENT_FRAME_BYTES: usize = 1100;
+
+/// Cuts a host's frame into frames that need not wait for each other when a packet is lost.
+pub fn split_by_flow(lane: Lane, frame: Vec<u8>, mut send: impl FnMut(Flow, Vec<u8>)) {
+    match lane {
+        Lane::Bulk => send(lane.into(), frame),
+        Lane::Live => {
+            let stream_of = |shard: ShardId| shard.0 as usize % EDIT_STREAMS;
+            let mut lengths = [0; EDIT_STREAMS];
+            split(&frame).flatten().for_each(|(shard, piece)| lengths[stream_of(shard)] += piece.len());
+            let mut parts = lengths.map(Vec::with_capacity);
+            split(&frame)
+                .flatten()
+                .for_each(|(shard, piece)| parts[stream_of(shard)].extend_from_slice(piece));
+            let parts = parts.into_iter().enumerate().filter(|(_, part)| !part.is_empty());
+            parts.for_each(|(stream, part)| send(Flow::Edits(stream), part));
+        }
+        Lane::Order => {
+            let (mut urgent, mut rest) = (Vec::new(), Vec::new());
+            for (_, piece) in split(&frame).flatten() {
+                if !is_urgent(piece) {
+                    rest.extend_from_slice(piece);
+                    continue;
+                }
+                if !urgent.is_empty() && urgent.len() + piece.len() > URGENT_FRAME_BYTES {
+                    send(Flow::Urgent, std::mem::take(&mut urgent));
+                }
+                urgent.extend_from_slice(piece);
+            }
+            let parts = [(Flow::Urgent, urgent), (lane.into(), rest)];
+            parts.into_iter().filter(|(_, part)| !part.is_empty()).for_each(|(flow, part)| send(flow, part));
+        }
+    }
+}
 
 pub fn append_call(calls: &mut Vec<u8>, ticket: u64, household: HouseholdId, call: &Call) {
     postcard::to_io(&(ticket, household, call), calls).expect("a call can be written to memory");
@@ -53,7 +90,7 @@ pub fn deliver(node: &Node, frame: &Frame) -> Result<Option<Vec<u8>>, Malformed>
 /// Nodes may have different numbers of workers, so one frame may concern several here. Each skips the others' parts.
 fn deliver_to_hosts(inboxes: &Inboxes, from: NodeId, lane: Lane, frame: &Bytes) -> Result<(), Malformed> {
     let mut concerned = SmallVec::<[bool; 32]>::from_elem(false, inboxes.all().len());
-    for piece in trellis_replica::split(frame) {
+    for piece in split(frame) {
         concerned[piece?.0.host(inboxes.all().len())] = true;
     }
     for (inbox, _) in inboxes.all().iter().zip(concerned).filter(|(_, concerned)| *concerned) {

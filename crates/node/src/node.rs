@@ -121,7 +121,6 @@ impl Node {
             secret: secret.derive("peers", &config.cluster).to_vec(),
             tls: tls.as_ref().map(|tls| tls.for_peers.clone()),
             proxy: config.peer_proxy.clone(),
-            threads: config.threads.div_ceil(8),
         };
         let node = Arc::new(Self {
             id,
@@ -157,7 +156,6 @@ impl Node {
         self.membership.note_map(self.id, &map);
         self.transport.set_cluster(&history(&self.cluster, &map));
         self.transport.set_addresses(map.peer_addresses());
-        self.transport.set_opens_all_lanes(!map.members.contains_key(&self.id));
         self.transport.set_neighbours(&Vec::from_iter(map.neighbours(self.id)));
         self.transport.set_spare_relays(map.spare_relays(self.id));
         self.map.send_replace(Arc::new(map));

@@ -61,7 +61,7 @@ fn frames(tls: bool) {
     };
     let (without, with) = (cpu_of(|| turns(false)), cpu_of(|| turns(true)));
     let each = |thread: &str| (with[thread] - without[thread]) / (8 * TURNS) as f64;
-    let (caller, others) = (each("measure_transpo"), each("peer-frames"));
+    let (caller, others) = (each("measure_transpo"), each("peer-packets"));
     println!("tls {tls}: a 1,000-byte frame costs its caller {caller:.1} µs, other threads {others:.1} µs");
 }
 

@@ -22,8 +22,6 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// Dial every peer through this HTTP `CONNECT` proxy, given as `host:port`.
     pub proxy: Option<String>,
-    /// How many threads read the order and live lanes.
-    pub threads: usize,
 }
 
 /// Mutual TLS. The certificate must name the host in this node's peer address, for server and client use.
@@ -38,7 +36,7 @@ pub struct Tls {
 pub trait Shell: Send + Sync + 'static {
     fn receive(&self, frame: Frame);
 
-    /// A thread that reads order and live frames has run out of them. The one exception to the rule: sleeping here
+    /// The thread that reads packets has run out of them. The one exception to the rule: sleeping here
     /// for a millisecond or two lets it read more with each wake-up.
     fn before_waiting(&self) {}
 
@@ -57,6 +55,8 @@ pub trait Shell: Send + Sync + 'static {
 pub enum StartError {
     #[error("the {part} for TLS between nodes is unusable: {reason}")]
     Tls { part: &'static str, reason: String },
+    #[error("cannot listen for peers on {address} over UDP: {reason}")]
+    Udp { address: std::net::SocketAddr, reason: std::io::Error },
     #[error("cannot start the transport: {0}")]
     Io(#[from] std::io::Error),
 }

@@ -1,210 +1,188 @@
-//! One established connection: any thread may write to it, and one task reads it and finishes the writes.
+//! One established connection: any thread may send on it, and one task keeps its timers and reads its tunnel.
+//!
+//! Handing each frame to a writer thread would cost a wake-up, which is dearer than the write. So whoever has something
+//! for the session locks it and drives it. The lock is never held while the rest of the node is called.
 
-use std::io::{self, IoSlice, Write};
-use std::net::Shutdown;
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use bytes::BytesMut;
 use parking_lot::Mutex;
-use socket2::SockRef;
-use tokio::io::AsyncReadExt;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Notify;
+use trellis_mesh::{Lane, NodeId};
 
-use crate::frame::{Decoder, Envelope, Outgoing};
-use crate::line::Track;
-use crate::outbox::{Backlog, Outbox, Pushed};
-use crate::peer::Counters;
-use crate::tls::Session;
+use crate::Flow;
+use crate::backlog::Backlog;
+use crate::carrier::TunnelReader;
+use crate::frame::Outgoing;
+use crate::hub::Hub;
+use crate::quic::{Arrival, Session};
+use crate::udp::Path;
 
-/// A peer that takes nothing for this long is given up, whatever its heartbeats say.
-const STALLED_AFTER: Duration = Duration::from_secs(30);
-/// After reading this much at once, let the thread's other connections have a turn.
+/// After reading this much at once, let the thread's other tasks run.
 const FAIR_SHARE: usize = 16 << 10;
-
-/// What a handshake leaves behind.
-pub(crate) struct Established {
-    pub writer: OwnedWriteHalf,
-    pub session: Option<Session>,
-    pub peer_life: u64,
-    pub dialled_by_lower: bool,
-}
+const NEVER: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Connection {
-    writer: OwnedWriteHalf,
-    session: Option<Mutex<Session>>,
+    pub node: NodeId,
     pub peer_life: u64,
     /// The node with the lower number dialled it.
     pub dialled_by_lower: bool,
     pub opened: Instant,
-    pub outbox: Outbox,
-    counters: Arc<Counters>,
-    /// Sweeps since it last carried a byte.
-    idle_sweeps: AtomicU8,
-    /// Passes the turn to write to the task.
-    backed_up: Notify,
-    abandoned: Notify,
+    state: Mutex<State>,
+    /// Tells the task that `alarm` is earlier, or that there is an `ending`.
+    changed: Notify,
 }
 
-/// Frames that have been queued and are written when this is dropped, with one system call for each connection.
-/// Until then nobody else writes to those connections, so it must not be kept.
+struct State {
+    session: Session,
+    /// When the task next looks at the session.
+    alarm: Instant,
+    ending: Option<io::Result<()>>,
+}
+
+/// Frames that have been queued and leave when this is dropped, sharing packets and system calls.
 #[derive(Default)]
 pub struct Writes(Vec<Arc<Connection>>);
 
 impl Drop for Writes {
     fn drop(&mut self) {
-        for connection in &self.0 {
-            // The task meets any error again, and deals with it.
-            if !connection.write_some().unwrap_or(false) {
-                connection.backed_up.notify_one();
-            }
-        }
+        self.0.iter().for_each(|connection| connection.drive(Session::flush));
     }
 }
 
 impl Connection {
-    pub fn new(established: Established, waiting: Backlog, counters: Arc<Counters>) -> Self {
-        let Established { writer, session, peer_life, dialled_by_lower } = established;
-        Self {
-            writer,
-            session: session.map(Mutex::new),
-            peer_life,
-            dialled_by_lower,
-            opened: Instant::now(),
-            outbox: Outbox::new(waiting),
-            counters,
-            idle_sweeps: AtomicU8::new(0),
-            backed_up: Notify::new(),
-            abandoned: Notify::new(),
+    pub fn new(session: Session, node: NodeId, peer_life: u64, dialled_by_lower: bool) -> Self {
+        let opened = Instant::now();
+        let state = Mutex::new(State { session, alarm: opened, ending: None });
+        Self { node, peer_life, dialled_by_lower, opened, state, changed: Notify::new() }
+    }
+
+    /// Takes the frames that have waited for the dial. Call it before any `send`.
+    pub fn begin(&self, waiting: Backlog) {
+        self.state.lock().session.backlog = waiting;
+    }
+
+    pub fn send(self: Arc<Self>, flow: Flow, frame: Outgoing, writes: &mut Writes) -> bool {
+        let is_taken = self.state.lock().session.backlog.push(flow, frame);
+        if is_taken && !writes.0.iter().any(|other| Arc::ptr_eq(other, &self)) {
+            writes.0.push(self);
+        }
+        is_taken
+    }
+
+    pub fn send_heartbeat(&self, heartbeat: &[u8]) {
+        self.drive(|session, now| session.send_heartbeat(now, heartbeat));
+    }
+
+    /// Takes packets that came by `path`, or else through the tunnel.
+    pub fn receive(
+        self: &Arc<Self>,
+        hub: &Arc<Hub>,
+        path: Option<Path>,
+        packets: impl Iterator<Item = BytesMut>,
+    ) {
+        let (mut arrivals, mut writes) = (Vec::new(), Writes::default());
+        if let Err(error) = self.drive(|session, now| session.receive(now, path, packets, &mut arrivals)) {
+            self.end(Err(error));
+        }
+        for arrival in arrivals {
+            match arrival {
+                Arrival::Frame(flow, envelope) => hub.deliver(flow, envelope, &mut writes),
+                Arrival::Heartbeat(heartbeat) => hub.deliver_heartbeat(self.node, &heartbeat),
+                Arrival::Retired => hub.peer(self.node).line.retire(self),
+            }
         }
     }
 
-    pub fn send(self: Arc<Self>, frame: Outgoing, room: usize, writes: &mut Writes) -> bool {
-        match self.outbox.push(frame, room) {
-            Pushed::Refused => return false,
-            Pushed::Queued => {}
-            Pushed::YourTurn => writes.0.push(self),
-        }
-        true
-    }
-
-    /// Closes it, and has the kernel forget what it has not delivered.
+    /// Closes it, with whatever it has not delivered.
     pub fn abandon(&self) {
-        let _ = SockRef::from(self.writer.as_ref()).set_linger(Some(Duration::ZERO));
-        self.abandoned.notify_one();
+        self.end(Ok(()));
     }
 
     /// Tells the peer to stop using it. What the peer sends until it learns that is still read.
-    pub fn end_writes(&self) {
-        let socket = SockRef::from(self.writer.as_ref());
-        // However it ends from here on, the kernel must not go on offering old frames.
-        let _ = socket.set_linger(Some(Duration::ZERO));
-        let _ = socket.shutdown(Shutdown::Write);
-        self.idle_sweeps.store(0, Relaxed);
+    pub fn retire(&self) {
+        self.drive(Session::retire);
     }
 
-    /// Counts a sweep, and says how many have passed since it was last used.
+    /// Counts a sweep, and says how many have passed since it was last used. Abandons it if the peer has stopped answering.
     pub fn age(&self) -> u8 {
-        self.idle_sweeps.fetch_add(1, Relaxed)
+        self.drive(Session::sweep).unwrap_or_else(|| {
+            self.abandon();
+            0
+        })
+    }
+
+    /// Drops the frames of which nothing has been sent, and says how many.
+    pub fn drop_unsent(&self) -> usize {
+        self.state.lock().session.drop_unsent()
+    }
+
+    pub fn queued_bytes(&self, lane: Lane) -> usize {
+        self.state.lock().session.backlog.bytes(lane)
+    }
+
+    pub fn is_tunnelled(&self) -> bool {
+        self.state.lock().session.carrier().is_tunnelled()
     }
 
     /// Runs until it is abandoned, which is `Ok`, or fails, or the peer closes it.
-    pub async fn run(
-        &self,
-        reader: OwnedReadHalf,
-        track: Track,
-        deliver: impl Fn(Envelope),
-    ) -> io::Result<()> {
+    pub async fn run(self: &Arc<Self>, hub: &Arc<Hub>, mut tunnel: TunnelReader) -> io::Result<()> {
+        let reading = async {
+            loop {
+                // First, since packets may have come in with the end of the handshake.
+                self.receive(hub, None, std::iter::from_fn(|| tunnel.next_packet()));
+                if tunnel.fill().await? >= FAIR_SHARE {
+                    tokio::task::yield_now().await;
+                }
+            }
+        };
         tokio::select! {
             biased;
-            () = self.abandoned.notified() => Ok(()),
-            result = self.finish_writes() => result,
-            result = self.read(reader, track, deliver) => result,
+            result = reading => result,
+            result = self.keep_timers() => result,
         }
     }
 
-    /// One non-blocking write. `true` means that nothing is left, and the turn has been given up.
-    fn write_some(&self) -> io::Result<bool> {
-        let mut socket = Socket(self);
-        match &self.session {
-            None => self.outbox.write(|slices| socket.write_vectored(slices))?,
-            Some(session) => {
-                let mut session = session.lock();
-                self.outbox.write(|slices| session.encrypt(slices))?;
-                session.flush(&mut socket)?;
-            }
-        }
-        Ok(self.outbox.end_turn())
-    }
-
-    async fn finish_writes(&self) -> io::Result<()> {
+    async fn keep_timers(&self) -> io::Result<()> {
+        let mut sleep = std::pin::pin!(tokio::time::sleep(NEVER));
         loop {
-            match self.write_some() {
-                Ok(true) => self.backed_up.notified().await,
-                Ok(false) => tokio::task::yield_now().await,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    tokio::time::timeout(STALLED_AFTER, self.writer.writable()).await??;
+            let alarm = {
+                let (mut state, now) = (self.state.lock(), Instant::now());
+                if let Some(ending) = state.ending.take() {
+                    state.session.carrier().abandon();
+                    return ending;
                 }
-                Err(error) => return Err(error),
-            }
-        }
-    }
-
-    async fn read(
-        &self,
-        mut reader: OwnedReadHalf,
-        track: Track,
-        deliver: impl Fn(Envelope),
-    ) -> io::Result<()> {
-        let mut decoder = Decoder::new(track.longest_payload());
-        let mut encrypted = Vec::new();
-        loop {
-            // First, since frames may have come in with the end of the handshake.
-            if let Some(session) = &self.session {
-                session.lock().decrypt(&encrypted, &mut decoder)?;
-            }
-            while let Some(envelope) = decoder.next()? {
-                deliver(envelope);
-            }
-            let count = if self.session.is_some() {
-                encrypted.clear();
-                encrypted.reserve(track.longest_payload().min(4 * FAIR_SHARE));
-                reader.read_buf(&mut encrypted).await?
-            } else {
-                reader.read_buf(decoder.room()).await?
+                if state.session.next_wake().is_some_and(|due| due <= now) {
+                    state.session.wake(now);
+                }
+                state.alarm = state.session.next_wake().unwrap_or(now + NEVER);
+                state.alarm
             };
-            if count == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            self.counters.received_bytes.fetch_add(count as u64, Relaxed);
-            self.idle_sweeps.store(0, Relaxed);
-            if count >= FAIR_SHARE {
-                tokio::task::yield_now().await;
+            sleep.as_mut().reset(alarm.into());
+            tokio::select! {
+                biased;
+                () = self.changed.notified() => {}
+                () = &mut sleep => {}
             }
         }
     }
-}
 
-/// The socket's writing side, as a `Write` that never blocks and counts its bytes.
-struct Socket<'a>(&'a Connection);
-
-impl Write for Socket<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
+    fn end(&self, ending: io::Result<()>) {
+        self.state.lock().ending.get_or_insert(ending);
+        self.changed.notify_one();
     }
 
-    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        if slices.is_empty() {
-            return Ok(0);
+    fn drive<T>(&self, work: impl FnOnce(&mut Session, Instant) -> T) -> T {
+        let mut state = self.state.lock();
+        // Read under the lock, so that the session never sees time go back.
+        let result = work(&mut state.session, Instant::now());
+        if let Some(sooner) = state.session.next_wake().filter(|due| *due < state.alarm) {
+            state.alarm = sooner;
+            drop(state);
+            self.changed.notify_one();
         }
-        let count = self.0.writer.try_write_vectored(slices)?;
-        self.0.counters.sent_bytes.fetch_add(count as u64, Relaxed);
-        self.0.idle_sweeps.store(0, Relaxed);
-        Ok(count)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        result
     }
 }

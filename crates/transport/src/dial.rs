@@ -12,6 +12,8 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, timeout};
 
+use crate::names;
+
 const ATTEMPT_EVERY: Duration = Duration::from_millis(200);
 /// The first attempt lasts this long, for the sake of slow links and busy machines.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -20,18 +22,22 @@ const HASTE: Duration = Duration::from_millis(550);
 const LONGEST_PROXY_ANSWER: usize = 4096;
 
 pub(crate) async fn connect(name: &str, proxy: Option<&str>, address: &str) -> io::Result<TcpStream> {
-    timeout(PATIENCE, race(name, proxy, address)).await?
+    let doors = names::resolve(proxy.unwrap_or(address)).await?;
+    timeout(PATIENCE, race(name, proxy, address, doors)).await?
 }
 
-async fn race(name: &str, proxy: Option<&str>, address: &str) -> io::Result<TcpStream> {
+async fn race(
+    name: &str,
+    proxy: Option<&str>,
+    address: &str,
+    mut doors: Vec<SocketAddr>,
+) -> io::Result<TcpStream> {
     let request = format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\nFrom: {name}\r\n\r\n");
     let request = proxy.is_some().then_some(request);
-    let doors: Vec<_> = tokio::net::lookup_host(proxy.unwrap_or(address)).await?.collect();
     let mut attempts = JoinSet::new();
     attempts.spawn(timeout(PATIENCE, attempt(doors.clone(), request.clone())));
     let mut next = interval_at(Instant::now() + ATTEMPT_EVERY, ATTEMPT_EVERY);
     next.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let mut doors = doors;
     loop {
         tokio::select! {
             biased;

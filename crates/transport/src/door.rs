@@ -1,4 +1,4 @@
-//! Where connections come from: dialling, accepting, and handing each to the thread that will read it.
+//! Where connections come from: dialling, accepting, and handing each to the thread that reads packets.
 
 use std::collections::VecDeque;
 use std::io;
@@ -8,40 +8,30 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quinn_proto::Side;
 use rustix::process::{Resource, getrlimit};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
-use trellis_mesh::{Lane, NodeId};
+use trellis_mesh::NodeId;
 
-use crate::connection::{Connection, Established};
+use crate::carrier::{Carrier, TunnelReader};
+use crate::connection::Connection;
 use crate::failures::Failures;
-use crate::handshake::{Introduction, receive};
+use crate::handshake::{Introduction, Terms, receive};
 use crate::hub::Hub;
-use crate::line::Track;
 use crate::peer::{FAILURE_REMEMBERED, Peer};
-use crate::tls::{Binding, Session};
+use crate::quic::{Key, Quic, Session, Token};
+use crate::tls::{Binding, RecordReader};
 use crate::{dial, inquiry};
 
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(3);
 const REDIAL_AFTER: Duration = Duration::from_millis(150);
 const REDIAL_MISMATCH_AFTER: Duration = Duration::from_secs(1);
-/// The kernel gives a connection up when its bytes go unacknowledged for this long.
-#[cfg(target_os = "linux")]
-const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(5);
-
-/// A send buffer must hold a round trip's worth of bytes. Linux grows one by itself up to one limit, and
-/// sets one on request up to another; ask only if that gives more.
-static SEND_BUFFER: LazyLock<Option<usize>> = LazyLock::new(|| {
-    const WANTED: usize = 8 << 20;
-    let limits = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_wmem").ok()?;
-    let automatic: usize = limits.split_whitespace().last()?.parse().ok()?;
-    let probe = Socket::new(Domain::IPV4, Type::STREAM, None).ok()?;
-    probe.set_send_buffer_size(WANTED).ok()?;
-    (probe.send_buffer_size().ok()? > automatic).then_some(WANTED)
-});
+/// The tunnel is silent while packets take UDP, and a firewall that forgot it would reset it.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);
 
 /// Anyone can open a connection, so those that have proven nothing must leave the disk its file descriptors.
 pub(crate) static MAX_HANDSHAKES: LazyLock<usize> = LazyLock::new(|| {
@@ -86,7 +76,7 @@ pub(crate) async fn accept(hub: Arc<Hub>, listener: TcpListener) {
 }
 
 /// Dials once, and again for as long as new frames wait.
-pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>, track: Track) {
+pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>) {
     // No request is passed on to a node whose dial has lately failed, so none would find out that it is back.
     // Probes do, for as long as the failure is remembered. They must not prolong that, or they would never end.
     let (mut is_probe, mut probe_until) = (false, Instant::now());
@@ -95,7 +85,7 @@ pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>, track: Track) {
         let attempt = async {
             let address = address.as_deref().ok_or_else(|| io::Error::other("its address is unknown"))?;
             let socket = dial::connect(&hub.config.name, hub.config.proxy.as_deref(), address).await?;
-            establish(&hub, socket, Some(Wanted { address, node: peer.node, track })).await
+            establish(&hub, socket, Some(Wanted { address, node: peer.node })).await
         };
         if !is_probe {
             peer.dial_begins();
@@ -109,11 +99,10 @@ pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>, track: Track) {
                 tracing::warn!(node = peer.node.0, address, "cannot connect to a peer: {error}");
             }
         }
-        peer.line(track).drop_waiting();
+        peer.line.drop_waiting();
         sleep(if is_mismatch { REDIAL_MISMATCH_AFTER } else { REDIAL_AFTER }).await;
-        let is_idle_lane = track != Track::Heartbeats && peer.line(track).queued_bytes() == 0;
-        is_probe = is_idle_lane && Instant::now() < probe_until;
-        if !is_probe && peer.line(track).end_dial_if_unwanted() {
+        is_probe = !peer.line.has_waiting_frames() && Instant::now() < probe_until;
+        if !is_probe && peer.line.end_dial_if_unwanted() {
             return;
         }
     }
@@ -123,7 +112,6 @@ pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>, track: Track) {
 struct Wanted<'a> {
     address: &'a str,
     node: NodeId,
-    track: Track,
 }
 
 enum Visitor {
@@ -133,32 +121,42 @@ enum Visitor {
 
 async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<'_>>) -> io::Result<Visitor> {
     socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
     let handshake = async {
         let Some(credentials) = &hub.credentials else {
-            let peer = greet(hub, &mut socket, &Binding::default(), wanted).await?;
-            return io::Result::Ok((socket, None, peer));
+            return greet(hub, &mut socket, &Binding::default(), wanted).await;
         };
+        let (reader, writer) = socket.split();
+        let socket = tokio::io::join(RecordReader::new(reader), writer);
         let (mut stream, binding) = match wanted {
             Some(wanted) => credentials.connect(socket, wanted.address).await?,
             None => credentials.accept(socket).await?,
         };
-        let peer = greet(hub, &mut stream, &binding, wanted).await?;
-        let (socket, session) = Session::detach(stream);
-        Ok((socket, Some(session), peer))
+        greet(hub, &mut stream, &binding, wanted).await
     };
-    let (socket, session, peer) = timeout(HANDSHAKE_WITHIN, handshake).await??;
-    let Some(peer) = peer else { return Ok(Visitor::Inquirer) };
-    let dialled_by_lower = wanted.is_some() == (hub.config.node < peer.node);
-    tune(&socket, peer.track)?;
+    let Some((Introduction { node, life, terms }, key)) = timeout(HANDSHAKE_WITHIN, handshake).await?? else {
+        return Ok(Visitor::Inquirer);
+    };
+    let (peer, address) = (hub.peer(node), socket.peer_addr()?);
+    let (side, is_proxied) = match wanted {
+        Some(_) => (Side::Client, hub.config.proxy.is_some()),
+        None => (Side::Server, terms.is_proxied),
+    };
+    let port = hub.port.upgrade().filter(|_| !is_proxied);
     // A socket wakes the runtime that it was registered with.
-    let runtime = hub.runtimes.for_connection(peer.node, peer.track);
     let socket = socket.into_std()?;
     let (reader, writer) = {
-        let _context = runtime.enter();
+        let _context = hub.runtimes.packets.enter();
         TcpStream::from_std(socket)?.into_split()
     };
-    let Introduction { node, life, track } = peer;
-    let peer = hub.peer(node);
+    let (mut tunnel, mut carrier) =
+        (TunnelReader::new(reader), Carrier::new(writer, port, peer.counters.clone()));
+    if side.is_client() {
+        carrier.set_udp_path(address.into());
+    }
+    let handshake = Quic::connect(side, &key, terms.fingerprint, &mut tunnel, &mut carrier);
+    let quic = timeout(HANDSHAKE_WITHIN, handshake).await??;
+
     if peer.namesakes.lock().revealed_by(life) {
         let address = hub.addresses.lock().next(node);
         tracing::error!(
@@ -166,68 +164,58 @@ async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<
             "two processes run as one peer; the one that is not at this address will step aside"
         );
     }
-    let connection = peer.adopt(track, Established { writer, session, peer_life: life, dialled_by_lower });
-    if track == Track::Heartbeats {
-        hub.with_mesh(|mesh, _| mesh.connection_opened(node));
-    }
-    let (hub, tenure) = (hub.clone(), Tenure { peer, track, connection });
-    runtime.spawn(async move {
-        let ended = tenure.connection.run(reader, track, |envelope| hub.deliver(node, track, envelope)).await;
-        let peer = tenure.peer.clone();
+    let dialled_by_lower = side.is_client() == (hub.config.node < node);
+    let session = Session::new(quic, carrier, peer.counters.clone())?;
+    let connection = Arc::new(Connection::new(session, node, life, dialled_by_lower));
+    hub.by_token.lock().insert(key.token(), connection.clone());
+    peer.adopt(&connection);
+    hub.with_mesh(|mesh, _| mesh.connection_opened(node));
+    let tenure = Tenure { hub: hub.clone(), token: key.token(), connection };
+    hub.runtimes.packets.spawn(async move {
+        let hub = tenure.hub.clone();
+        let ended = tenure.connection.run(&hub, tunnel).await;
         drop(tenure);
         let Err(error) = ended else { return };
         if error.kind() == io::ErrorKind::InvalidData {
             tracing::warn!(node = node.0, "closed a connection to a peer: {error}");
-        } else if track == Track::Heartbeats && peer.line(track).opened().is_none() {
+        } else if peer.line.current().is_none() {
             hub.with_mesh(|mesh, now| mesh.connection_closed(now, node));
         }
     });
     Ok(Visitor::Member)
 }
 
-/// `None` if it was only an inquiry.
+/// Gives the key that this end has named. `None` if it was only an inquiry.
 async fn greet(
     hub: &Hub,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     binding: &Binding,
     wanted: Option<Wanted<'_>>,
-) -> io::Result<Option<Introduction>> {
-    if let Some(wanted) = wanted {
-        return hub.identity.introduce(stream, binding, (wanted.node, wanted.track)).await.map(Some);
+) -> io::Result<Option<(Introduction, Key)>> {
+    let opening = if wanted.is_none() { receive(stream).await? } else { Default::default() };
+    if opening == inquiry::MAGIC {
+        return inquiry::answer(stream, |question| hub.shell.answer(question)).await.map(|()| None);
     }
-    match receive(stream).await? {
-        inquiry::MAGIC => inquiry::answer(stream, |question| hub.shell.answer(question)).await.map(|()| None),
-        opening => hub.identity.admit(stream, binding, opening).await.map(Some),
-    }
-}
-
-fn tune(socket: &TcpStream, track: Track) -> io::Result<()> {
-    // BBR all but stops a connection for a round trip every ten seconds, to measure it. Either of these
-    // may be missing or forbidden, and then the system's choice stands.
-    #[cfg(target_os = "linux")]
-    if track != Track::Lane(Lane::Bulk) {
-        let _ = [&b"cubic"[..], b"reno"]
-            .iter()
-            .any(|name| SockRef::from(socket).set_tcp_congestion(name).is_ok());
-    }
-    let socket = SockRef::from(socket);
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
-    match (track, *SEND_BUFFER) {
-        (Track::Lane(Lane::Live | Lane::Bulk), Some(size)) => socket.set_send_buffer_size(size),
-        _ => Ok(()),
-    }
+    let key = Key::generate()?;
+    let terms =
+        Terms { fingerprint: key.fingerprint, is_proxied: wanted.is_some() && hub.config.proxy.is_some() };
+    let peer = match wanted {
+        Some(wanted) => hub.identity.introduce(stream, binding, wanted.node, terms).await?,
+        None => hub.identity.admit(stream, binding, opening, terms).await?,
+    };
+    Ok(Some((peer, key)))
 }
 
 /// Takes a connection out of its line, and so closes it, however its task ends.
 struct Tenure {
-    peer: Arc<Peer>,
-    track: Track,
+    hub: Arc<Hub>,
+    token: Token,
     connection: Arc<Connection>,
 }
 
 impl Drop for Tenure {
     fn drop(&mut self) {
-        self.peer.line(self.track).remove(&self.connection);
+        self.hub.by_token.lock().remove(&self.token);
+        self.hub.peer(self.connection.node).line.remove(&self.connection);
     }
 }

@@ -3,12 +3,12 @@
 //! ```text
 //! dialler  → greeting
 //! acceptor → greeting, proof      (only the greeting, if the two do not match)
-//! dialler  → proof, frames…
+//! dialler  → proof, QUIC packets…
 //! ```
 //!
-//! A proof is an HMAC of the prover's role, both greetings with their fresh nonces, and under TLS a value
-//! from that very session. So it cannot be replayed, reflected, or used for another node or lane. Without
-//! TLS, someone on the path can still read or take over a connection after its handshake.
+//! A greeting names a key that was made for this connection alone. A proof is an HMAC of the prover's role, both
+//! greetings, and under TLS a value from that very session. So it cannot be replayed, reflected, or used for another
+//! node, and it vouches for the keys with which the two ends then set up QUIC.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use trellis_mesh::NodeId;
 
 use crate::Config;
-use crate::line::Track;
+use crate::quic::Fingerprint;
 use crate::tls::Binding;
 
 /// The first bytes on a connection, which say what it is for.
@@ -38,7 +38,16 @@ const ACCEPTOR: &[u8] = b"trellis peer acceptor";
 pub(crate) struct Introduction {
     pub node: NodeId,
     pub life: u64,
-    pub track: Track,
+    pub terms: Terms,
+}
+
+/// What one end says about the QUIC connection that is to follow.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Terms {
+    /// Of a fresh key, so that it also serves as the handshake's nonce.
+    pub fingerprint: Fingerprint,
+    /// It dialled through a proxy, which packets must not go around.
+    pub is_proxied: bool,
 }
 
 pub(crate) struct Identity {
@@ -78,9 +87,10 @@ impl Identity {
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         binding: &Binding,
-        (to, track): (NodeId, Track),
+        to: NodeId,
+        terms: Terms,
     ) -> io::Result<Introduction> {
-        let ours = self.greeting(to, track)?;
+        let ours = self.greeting(to, terms);
         send(stream, &ours).await?;
         let theirs = receive::<GREETING>(stream).await?;
         let (peer, _) = self.read_greeting(&theirs)?;
@@ -90,7 +100,7 @@ impl Identity {
         let transcript = [&ours[..], &theirs, binding].concat();
         self.verify(ACCEPTOR, &transcript, &receive::<PROOF>(stream).await?)?;
         send(stream, self.prove(DIALLER, &transcript).as_ref()).await?;
-        Ok(Introduction { track, ..peer })
+        Ok(peer)
     }
 
     pub async fn admit(
@@ -98,33 +108,34 @@ impl Identity {
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         binding: &Binding,
         opening: Opening,
+        terms: Terms,
     ) -> io::Result<Introduction> {
         let theirs = receive::<GREETING>(&mut AsyncReadExt::chain(&opening[..], &mut *stream)).await?;
         let peer = match self.read_greeting(&theirs) {
             Ok((peer, to)) if to == self.node && peer.node != self.node => peer,
             wrong => {
                 // Our greeting lets the dialler tell its operator what is wrong.
-                send(stream, &self.greeting(self.node, Track::Heartbeats)?).await?;
+                send(stream, &self.greeting(self.node, Terms::default())).await?;
                 return Err(wrong.err().unwrap_or_else(|| mismatch("it wants another node")));
             }
         };
-        let ours = self.greeting(peer.node, peer.track)?;
+        let ours = self.greeting(peer.node, terms);
         let transcript = [&theirs[..], &ours, binding].concat();
         send(stream, &[&ours, self.prove(ACCEPTOR, &transcript).as_ref()].concat()).await?;
         self.verify(DIALLER, &transcript, &receive::<PROOF>(stream).await?)?;
         Ok(peer)
     }
 
-    fn greeting(&self, to: NodeId, track: Track) -> io::Result<Vec<u8>> {
+    fn greeting(&self, to: NodeId, terms: Terms) -> Vec<u8> {
         let mut greeting = MAGIC.to_vec();
         greeting.put_u8(VERSION);
         greeting.put_u64(self.cluster.load(Relaxed));
         greeting.put_u16_le(self.node.0);
         greeting.put_u16_le(to.0);
         greeting.put_u64_le(self.life);
-        greeting.put_u8(track.index() as u8);
-        greeting.put_slice(&random::<16>()?);
-        Ok(greeting)
+        greeting.put_u8(terms.is_proxied.into());
+        greeting.put_slice(&terms.fingerprint);
+        greeting
     }
 
     /// Who it says that it is, and whom it wants.
@@ -140,8 +151,9 @@ impl Identity {
             return Err(mismatch("it is of another cluster"));
         }
         let (node, to, life) = (NodeId(rest.get_u16_le()), NodeId(rest.get_u16_le()), rest.get_u64_le());
-        let track = *Track::ALL.get(usize::from(rest.get_u8())).ok_or_else(|| mismatch("no such lane"))?;
-        Ok((Introduction { node, life, track }, to))
+        let mut terms = Terms { is_proxied: rest.get_u8() != 0, ..Terms::default() };
+        rest.copy_to_slice(&mut terms.fingerprint);
+        Ok((Introduction { node, life, terms }, to))
     }
 
     fn prove(&self, role: &[u8], transcript: &[u8]) -> hmac::Tag {
@@ -182,14 +194,14 @@ mod tests {
         binding: &Binding,
     ) -> io::Result<Introduction> {
         let opening = receive(stream).await?;
-        acceptor.admit(stream, binding, opening).await
+        acceptor.admit(stream, binding, opening, Terms::default()).await
     }
 
     /// What node 0 says of dialling node 1 and finding `acceptor`, and whether that lets it in.
     async fn meet(acceptor: Identity, binding: Binding) -> (Result<u64, String>, bool) {
         let (mut one, mut other) = duplex(1024);
         let dial = async move {
-            identity(0, 0, b"secret").introduce(&mut one, &[0; 32], (NodeId(1), Track::Heartbeats)).await
+            identity(0, 0, b"secret").introduce(&mut one, &[0; 32], NodeId(1), Terms::default()).await
         };
         let (dialled, admitted) =
             tokio::join!(dial, async move { admit(&acceptor, &mut other, &binding).await });
@@ -210,7 +222,7 @@ mod tests {
     async fn a_stranger_cannot_send_the_acceptors_proof_back() {
         let (mut one, mut other) = duplex(1024);
         let stranger = async {
-            send(&mut one, &identity(0, 0, b"guess").greeting(NodeId(1), Track::Heartbeats)?).await?;
+            send(&mut one, &identity(0, 0, b"guess").greeting(NodeId(1), Terms::default())).await?;
             let answer = receive::<{ GREETING + PROOF }>(&mut one).await?;
             send(&mut one, &answer[GREETING..]).await
         };

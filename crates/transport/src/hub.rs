@@ -3,8 +3,8 @@
 //! Senders and readers of frames never lock the mesh. They use the copies that the pacemaker publishes.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Instant, SystemTime};
 
 use arc_swap::ArcSwap;
@@ -13,17 +13,18 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use trellis_mesh::{ClockRule, Lane, Mesh, NodeId, Now, Peers, Settings};
+use trellis_mesh::{ClockRule, Mesh, NodeId, Now, Peers, Settings};
 
 use crate::addresses::Addresses;
-use crate::connection::Writes;
+use crate::connection::{Connection, Writes};
 use crate::frame::Envelope;
 use crate::handshake::Identity;
-use crate::line::Track;
 use crate::peer::Peer;
+use crate::quic::Token;
 use crate::threads::Runtimes;
 use crate::tls::Credentials;
-use crate::{Channel, Config, Frame, MAX_FRAME, Shell, StartError, door};
+use crate::udp::Port;
+use crate::{Channel, Config, Flow, Frame, MAX_FRAME, Shell, StartError, door};
 
 pub(crate) struct Hub {
     pub config: Config,
@@ -31,16 +32,18 @@ pub(crate) struct Hub {
     pub credentials: Option<Credentials>,
     pub shell: Arc<dyn Shell>,
     pub runtimes: Runtimes,
+    /// Its reader owns it, so that it closes when the threads stop.
+    pub port: Weak<Port>,
     started: Instant,
 
     pub addresses: Mutex<Addresses>,
-    /// Others may have no way to dial this node, so it opens every lane itself.
-    pub opens_all_lanes: AtomicBool,
     pub refused_handshakes: AtomicU64,
     /// The nodes that share shards with this one. Frames for them are dropped while they are `Down`.
     pub chosen: ArcSwap<BTreeSet<NodeId>>,
     /// Every node that there has been traffic with.
     pub known: ArcSwap<HashMap<NodeId, Arc<Peer>>>,
+    /// Which connection a packet that came over UDP is for.
+    pub by_token: Mutex<HashMap<Token, Arc<Connection>>>,
 
     pub mesh: Mutex<Mesh>,
     /// Tells the pacemaker that the mesh has had input.
@@ -57,7 +60,12 @@ fn now_since(started: Instant) -> Now {
 }
 
 impl Hub {
-    pub fn new(config: Config, shell: Arc<dyn Shell>, runtimes: Runtimes) -> Result<Self, StartError> {
+    pub fn new(
+        config: Config,
+        shell: Arc<dyn Shell>,
+        runtimes: Runtimes,
+        port: &Arc<Port>,
+    ) -> Result<Self, StartError> {
         let identity = Identity::new(&config)?;
         let credentials = config.tls.as_ref().map(Credentials::load).transpose()?;
         let started = Instant::now();
@@ -69,12 +77,13 @@ impl Hub {
             credentials,
             shell,
             runtimes,
+            port: Arc::downgrade(port),
             started,
             addresses: Mutex::default(),
             refused_handshakes: AtomicU64::new(0),
-            opens_all_lanes: AtomicBool::new(false),
             chosen: ArcSwap::default(),
             known: ArcSwap::default(),
+            by_token: Mutex::default(),
             routes: ArcSwap::default(),
             peers: ArcSwap::from_pointee(mesh.peers().clone()),
             clock_rule: ArcSwap::from_pointee(mesh.clock_rule()),
@@ -113,14 +122,14 @@ impl Hub {
         self.known.load()[&node].clone()
     }
 
-    pub fn spawn_dial(self: &Arc<Self>, peer: &Arc<Peer>, track: Track) -> JoinHandle<()> {
-        self.runtimes.door.spawn(door::dial(self.clone(), peer.clone(), track))
+    pub fn spawn_dial(self: &Arc<Self>, peer: &Arc<Peer>) -> JoinHandle<()> {
+        self.runtimes.door.spawn(door::dial(self.clone(), peer.clone()))
     }
 
     pub fn send(
         self: &Arc<Self>,
         to: NodeId,
-        lane: Lane,
+        flow: Flow,
         channel: Channel,
         payload: Bytes,
         writes: &mut Writes,
@@ -148,32 +157,31 @@ impl Hub {
             Some((next, later)) => (*next, [later, &[to]].concat()),
             None => (to, Vec::new()),
         };
-        self.pass(&self.peer(next), lane, Envelope { origin, channel, onward, payload }, writes)
+        self.pass(&self.peer(next), flow, Envelope { origin, channel, onward, payload }, writes)
     }
 
-    /// Takes an envelope that came over the direct link from `from`.
-    pub fn deliver(self: &Arc<Self>, from: NodeId, track: Track, mut envelope: Envelope) {
-        let Track::Lane(lane) = track else {
-            if let Err(error) = self.with_mesh(|mesh, now| mesh.receive(now, from, &envelope.payload)) {
-                tracing::debug!(node = from.0, %error);
-            }
-            return;
-        };
+    pub fn deliver_heartbeat(&self, from: NodeId, heartbeat: &[u8]) {
+        if let Err(error) = self.with_mesh(|mesh, now| mesh.receive(now, from, heartbeat)) {
+            tracing::debug!(node = from.0, %error);
+        }
+    }
+
+    /// Takes an envelope that has arrived, for this node or to be relayed.
+    pub fn deliver(self: &Arc<Self>, flow: Flow, mut envelope: Envelope, writes: &mut Writes) {
         if envelope.onward.is_empty() {
             let Envelope { origin, channel, payload, .. } = envelope;
-            return self.shell.receive(Frame { from: origin, lane, channel, payload });
+            return self.shell.receive(Frame { from: origin, lane: flow.lane(), channel, payload });
         }
         let next = envelope.onward.remove(0);
         if self.routes.load().contains_key(&next) {
             let next = self.peer(next);
             next.counters.relayed_frames.fetch_add(1, Relaxed);
-            self.pass(&next, lane, envelope, &mut Writes::default());
+            self.pass(&next, flow, envelope, writes);
         }
     }
 
-    fn pass(self: &Arc<Self>, next: &Arc<Peer>, lane: Lane, envelope: Envelope, writes: &mut Writes) -> bool {
-        let track = Track::Lane(lane);
+    fn pass(self: &Arc<Self>, next: &Arc<Peer>, flow: Flow, envelope: Envelope, writes: &mut Writes) -> bool {
         next.counters.frames_since_sweep.fetch_add(1, Relaxed);
-        next.line(track).send(envelope.seal(), writes, || self.spawn_dial(next, track))
+        next.line.send(flow, envelope.seal(), writes, || self.spawn_dial(next))
     }
 }

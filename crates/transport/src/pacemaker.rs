@@ -1,9 +1,7 @@
 //! Drives the mesh, publishes what it concludes, and replaces connections by what it hears.
 //!
-//! TCP doubles its wait at each loss, so a connection that has been cut for a minute may stay dead for a
-//! minute after the heal. Silence is therefore the signal to dial afresh. The old connection for heartbeats
-//! is kept until a new one works, in case it comes back first. Those for frames are abandoned, since frames
-//! written to them after the heal would be stuck behind the wait.
+//! Silence is the signal to dial afresh: the peer may have moved, a firewall may have begun to drop UDP, or a tunnel
+//! may be waiting out TCP's back-off. The old connection is kept meanwhile, in case it comes back first.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,12 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use trellis_mesh::{Lane, NodeId};
+use trellis_mesh::NodeId;
 
-use crate::Channel;
-use crate::frame::Envelope;
 use crate::hub::Hub;
-use crate::line::Track;
 
 /// A little under the heartbeats' interval, so that chores share their wake-up.
 const CHORES_EVERY: Duration = Duration::from_millis(90);
@@ -25,14 +20,14 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const FEW_FRAMES: u64 = 20;
 const IDLE_AFTER_SWEEPS: u32 = 10;
 const REDIAL_WHEN_LATE: Duration = Duration::from_millis(400);
-const ABANDON_WHEN_LATE: Duration = Duration::from_millis(900);
+const DROP_FRAMES_WHEN_LATE: Duration = Duration::from_millis(900);
 /// A connection this young has just proved itself by its handshake.
 const FRESH: Duration = Duration::from_secs(1);
 
 pub(crate) struct Pacemaker {
     hub: Arc<Hub>,
     heartbeats: Vec<(NodeId, Vec<u8>)>,
-    /// Neighbours whose connections have been abandoned during their present silence.
+    /// Neighbours whose waiting frames have been dropped during their present silence.
     abandoned: BTreeSet<NodeId>,
     next_chores: Duration,
     next_sweep: Duration,
@@ -97,9 +92,9 @@ impl Pacemaker {
             (peers != **hub.peers.load()).then(|| Arc::new(peers))
         });
         for (to, heartbeat) in self.heartbeats.drain(..) {
-            let (origin, payload) = (hub.config.node, heartbeat.into());
-            let envelope = Envelope { origin, channel: Channel(0), onward: Vec::new(), payload };
-            hub.peer(to).line(Track::Heartbeats).send_if_connected(envelope.seal());
+            if let Some(connection) = hub.peer(to).line.current() {
+                connection.send_heartbeat(&heartbeat);
+            }
         }
         if let Some(peers) = peers {
             hub.peers.store(peers.clone());
@@ -123,33 +118,21 @@ impl Pacemaker {
         let before = self.hub.routes.swap(routes.clone());
         let chosen = self.hub.chosen.load();
         for lost in before.keys().filter(|node| !routes.contains_key(node) && chosen.contains(node)) {
-            self.hub.peer(*lost).lanes().iter().for_each(|line| line.drop_all());
+            self.hub.peer(*lost).line.drop_all();
         }
     }
 
     fn tend(&mut self, node: NodeId, lateness: Duration) {
         let (hub, peer) = (&self.hub, self.hub.peer(node));
-        if lateness < ABANDON_WHEN_LATE {
+        if lateness < DROP_FRAMES_WHEN_LATE {
             self.abandoned.remove(&node);
         } else if self.abandoned.insert(node) {
-            for line in peer.lanes() {
-                line.abandon(|connection| connection.opened.elapsed() >= FRESH);
-            }
+            peer.line.drop_unsent(|connection| connection.opened.elapsed() >= FRESH);
         }
-        let heartbeats = peer.line(Track::Heartbeats);
-        if !heartbeats.opened().is_some_and(|at| lateness < REDIAL_WHEN_LATE || at.elapsed() < FRESH) {
-            return heartbeats.start_dial(|| hub.spawn_dial(&peer, Track::Heartbeats));
-        }
-        heartbeats.cancel_dial();
-        // The first claim should not have to wait for a dial. One end's doing it is enough.
-        let opens_all = hub.opens_all_lanes.load(Relaxed);
-        for lane in [Lane::Order, Lane::Live, Lane::Bulk] {
-            let track = Track::Lane(lane);
-            if (opens_all || hub.config.node < node && lane != Lane::Bulk)
-                && peer.line(track).opened().is_none()
-            {
-                peer.line(track).start_dial(|| hub.spawn_dial(&peer, track));
-            }
+        if peer.line.current().is_some_and(|it| lateness < REDIAL_WHEN_LATE || it.opened.elapsed() < FRESH) {
+            peer.line.cancel_dial();
+        } else {
+            peer.line.start_dial(|| hub.spawn_dial(&peer));
         }
     }
 
@@ -157,7 +140,7 @@ impl Pacemaker {
         self.abandoned.retain(|node| neighbours.contains(node));
         let mut frames = 0;
         for (node, peer) in self.hub.known.load().iter() {
-            peer.lines().iter().for_each(|line| line.sweep(neighbours.contains(node)));
+            peer.line.sweep(neighbours.contains(node));
             frames += peer.counters.frames_since_sweep.swap(0, Relaxed);
         }
         self.quiet_sweeps = if frames > FEW_FRAMES { 0 } else { self.quiet_sweeps.saturating_add(1) };

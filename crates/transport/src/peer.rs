@@ -1,4 +1,4 @@
-//! One other node: its lines, its counters, and how dialling it has gone.
+//! One other node: its line, its counters, and how dialling it has gone.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use trellis_mesh::NodeId;
 
-use crate::connection::{Connection, Established};
-use crate::line::{Line, Track};
+use crate::connection::Connection;
+use crate::line::Line;
 use crate::namesakes::Namesakes;
 
 /// A dial that has taken this long counts as failing.
@@ -22,6 +22,11 @@ pub struct Traffic {
     pub node: NodeId,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// Those that are known by now to have arrived or to be lost.
+    pub sent_packets: u64,
+    pub lost_packets: u64,
+    /// Packets go over TCP, because of a proxy or because UDP does not get through.
+    pub is_tunnelled: bool,
     pub dropped_frames: u64,
     /// Passed on to it for others.
     pub relayed_frames: u64,
@@ -34,6 +39,8 @@ pub struct Traffic {
 pub(crate) struct Counters {
     pub sent_bytes: AtomicU64,
     pub received_bytes: AtomicU64,
+    pub sent_packets: AtomicU64,
+    pub lost_packets: AtomicU64,
     pub dropped_frames: AtomicU64,
     pub relayed_frames: AtomicU64,
     pub frames_since_sweep: AtomicU64,
@@ -43,7 +50,7 @@ pub(crate) struct Peer {
     pub node: NodeId,
     pub counters: Arc<Counters>,
     pub namesakes: Mutex<Namesakes>,
-    lines: [Line; 4],
+    pub line: Line,
     dials: Mutex<Dials>,
 }
 
@@ -57,30 +64,15 @@ struct Dials {
 impl Peer {
     pub fn new(node: NodeId) -> Self {
         let counters = Arc::<Counters>::default();
-        let lines = Track::ALL.map(|track| Line::new(track, counters.clone()));
-        Self { node, counters, namesakes: Mutex::default(), lines, dials: Mutex::default() }
+        let line = Line::new(counters.clone());
+        Self { node, counters, namesakes: Mutex::default(), line, dials: Mutex::default() }
     }
 
-    pub fn line(&self, track: Track) -> &Line {
-        &self.lines[track.index()]
-    }
-
-    pub fn lines(&self) -> &[Line] {
-        &self.lines
-    }
-
-    /// Every line but the one for heartbeats.
-    pub fn lanes(&self) -> &[Line] {
-        &self.lines[1..]
-    }
-
-    pub fn adopt(&self, track: Track, established: Established) -> Arc<Connection> {
+    pub fn adopt(&self, new: &Arc<Connection>) {
         *self.dials.lock() = Dials::default();
         // A machine that lost power never closed the connections of its last life.
-        for line in &self.lines {
-            line.abandon(|connection| connection.peer_life != established.peer_life);
-        }
-        self.line(track).adopt(established)
+        self.line.abandon(|connection| connection.peer_life != new.peer_life);
+        self.line.adopt(new);
     }
 
     pub fn dial_begins(&self) {
@@ -106,9 +98,12 @@ impl Peer {
             node: self.node,
             sent_bytes: self.counters.sent_bytes.load(Relaxed),
             received_bytes: self.counters.received_bytes.load(Relaxed),
+            sent_packets: self.counters.sent_packets.load(Relaxed),
+            lost_packets: self.counters.lost_packets.load(Relaxed),
+            is_tunnelled: self.line.current().is_some_and(|current| current.is_tunnelled()),
             dropped_frames: self.counters.dropped_frames.load(Relaxed),
             relayed_frames: self.counters.relayed_frames.load(Relaxed),
-            connections: self.lines.iter().map(Line::connections).sum(),
+            connections: self.line.connections(),
             relays,
         }
     }

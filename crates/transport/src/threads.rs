@@ -7,27 +7,12 @@ use std::thread::JoinHandle;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
-use trellis_mesh::{Lane, NodeId};
 
 use crate::Shell;
-use crate::line::Track;
 
 pub(crate) struct Runtimes {
-    pub heartbeats: Handle,
+    pub packets: Handle,
     pub door: Handle,
-    bulk: Handle,
-    urgent: Vec<Handle>,
-}
-
-impl Runtimes {
-    /// A peer's order and live frames tend to arrive together, so one wake-up serves both.
-    pub fn for_connection(&self, node: NodeId, track: Track) -> &Handle {
-        match track {
-            Track::Heartbeats => &self.heartbeats,
-            Track::Lane(Lane::Bulk) => &self.bulk,
-            Track::Lane(Lane::Order | Lane::Live) => &self.urgent[usize::from(node.0) % self.urgent.len()],
-        }
-    }
 }
 
 /// Stops them when dropped.
@@ -35,16 +20,12 @@ impl Runtimes {
 pub(crate) struct Threads(Mutex<Vec<(oneshot::Sender<()>, JoinHandle<()>)>>);
 
 impl Threads {
-    pub fn start(urgent: usize, shell: &Arc<dyn Shell>) -> io::Result<(Self, Runtimes)> {
+    pub fn start(shell: &Arc<dyn Shell>) -> io::Result<(Self, Runtimes)> {
         let threads = Self::default();
         let runtimes = Runtimes {
             // First to stop, so that no connection is adopted after its reader has gone.
             door: threads.spawn("peer-door", None)?,
-            heartbeats: threads.spawn("peer-heartbeats", None)?,
-            bulk: threads.spawn("peer-bulk", None)?,
-            urgent: (0..urgent.max(1))
-                .map(|_| threads.spawn("peer-frames", Some(shell.clone())))
-                .collect::<io::Result<_>>()?,
+            packets: threads.spawn("peer-packets", Some(shell.clone()))?,
         };
         Ok((threads, runtimes))
     }

@@ -1,18 +1,18 @@
-//! Mutual TLS 1.3. The handshake is asynchronous; after it the session is driven by hand, so that a sender
-//! can encrypt and write on its own thread.
+//! Mutual TLS 1.3, for the opening handshake and for inquiries.
 
 use std::fmt::Display;
-use std::io::{self, BufRead, IoSlice, Write};
+use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::frame::Decoder;
 use crate::{StartError, Tls};
 
 const BINDING_LABEL: &[u8] = b"EXPORTER-trellis-peer";
@@ -61,11 +61,11 @@ impl Credentials {
         Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
     }
 
-    pub async fn connect(
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
-        socket: TcpStream,
+        socket: S,
         address: &str,
-    ) -> io::Result<(TlsStream<TcpStream>, Binding)> {
+    ) -> io::Result<(TlsStream<S>, Binding)> {
         let host = address.rsplit_once(':').map_or(address, |(host, _port)| host).trim_matches(['[', ']']);
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         let stream = self.connector.connect(name, socket).await?;
@@ -73,59 +73,46 @@ impl Credentials {
         Ok((stream.into(), binding.map_err(io::Error::other)?))
     }
 
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(TlsStream<TcpStream>, Binding)> {
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<(TlsStream<S>, Binding)> {
         let stream = self.acceptor.accept(socket).await?;
         let binding = stream.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None);
         Ok((stream.into(), binding.map_err(io::Error::other)?))
     }
 }
 
-pub(crate) struct Session(Box<rustls::Connection>);
+/// Ends each read with a TLS record. TLS would otherwise read ahead, into the packets that follow the handshake.
+pub(crate) struct RecordReader<R> {
+    socket: R,
+    header: Vec<u8>,
+    body_left: usize,
+}
 
-impl Session {
-    pub fn detach(stream: TlsStream<TcpStream>) -> (TcpStream, Self) {
-        let (socket, session) = match stream {
-            TlsStream::Client(stream) => {
-                let (socket, session) = stream.into_inner();
-                (socket, session.into())
-            }
-            TlsStream::Server(stream) => {
-                let (socket, session) = stream.into_inner();
-                (socket, session.into())
-            }
-        };
-        (socket, Self(Box::new(session)))
+impl<R> RecordReader<R> {
+    const HEADER: usize = 5;
+
+    pub fn new(socket: R) -> Self {
+        Self { socket, header: Vec::new(), body_left: 0 }
     }
+}
 
-    /// Takes as many bytes as its bounded buffer has room for.
-    pub fn encrypt(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        self.0.writer().write_vectored(slices)
-    }
-
-    pub fn flush(&mut self, socket: &mut impl Write) -> io::Result<()> {
-        while self.0.wants_write() {
-            self.0.write_tls(socket)?;
+impl<R: AsyncRead + Unpin> AsyncRead for RecordReader<R> {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let wanted = if self.body_left > 0 { self.body_left } else { Self::HEADER - self.header.len() };
+        let mut part = ReadBuf::new(out.initialize_unfilled_to(wanted.min(out.remaining())));
+        ready!(Pin::new(&mut self.socket).poll_read(context, &mut part))?;
+        let count = part.filled().len();
+        match self.body_left {
+            0 => self.header.extend_from_slice(part.filled()),
+            _ => self.body_left -= count,
         }
-        Ok(())
-    }
-
-    pub fn decrypt(&mut self, mut encrypted: &[u8], decoder: &mut Decoder) -> io::Result<()> {
-        loop {
-            let mut plain = self.0.reader();
-            while let Ok(bytes @ [_, ..]) = plain.fill_buf() {
-                decoder.room().extend_from_slice(bytes);
-                let count = bytes.len();
-                plain.consume(count);
-            }
-            if encrypted.is_empty() {
-                return Ok(());
-            }
-            if self.0.read_tls(&mut encrypted)? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            self.0
-                .process_new_packets()
-                .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        if let [_, _, _, high, low] = self.header[..] {
+            self.body_left = u16::from_be_bytes([high, low]).into();
+            self.header.clear();
         }
+        out.advance(count);
+        Poll::Ready(Ok(()))
     }
 }

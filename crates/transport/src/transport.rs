@@ -8,10 +8,10 @@ use socket2::SockRef;
 use trellis_mesh::{Clock, Lane, NodeId, Peers};
 
 use crate::hub::Hub;
-use crate::line::Track;
 use crate::pacemaker::Pacemaker;
 use crate::threads::Threads;
-use crate::{Channel, Config, Shell, StartError, Traffic, Writes, door};
+use crate::udp::Port;
+use crate::{Channel, Config, Flow, Shell, StartError, Traffic, Writes, door};
 
 /// After a heal, everyone dials at once.
 const LISTEN_BACKLOG: i32 = 4096;
@@ -24,13 +24,17 @@ pub struct Transport {
 }
 
 impl Transport {
+    /// Also listens for UDP, at the address of `listener`.
     pub fn start(
         config: Config,
         listener: std::net::TcpListener,
         shell: Arc<dyn Shell>,
     ) -> Result<Self, StartError> {
-        let (threads, runtimes) = Threads::start(config.threads, &shell)?;
-        let hub = Arc::new(Hub::new(config, shell, runtimes)?);
+        let (threads, runtimes) = Threads::start(&shell)?;
+        let address = listener.local_addr()?;
+        let port =
+            Port::open(address, &runtimes.packets).map_err(|reason| StartError::Udp { address, reason })?;
+        let hub = Arc::new(Hub::new(config, shell, runtimes, &port)?);
         listener.set_nonblocking(true)?;
         SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         let listener = {
@@ -38,7 +42,8 @@ impl Transport {
             tokio::net::TcpListener::from_std(listener)?
         };
         hub.runtimes.door.spawn(door::accept(hub.clone(), listener));
-        hub.runtimes.heartbeats.spawn(Pacemaker::new(hub.clone()).run());
+        hub.runtimes.packets.spawn(port.read(hub.clone()));
+        hub.runtimes.packets.spawn(Pacemaker::new(hub.clone()).run());
         Ok(Self { hub, threads: Arc::new(threads) })
     }
 
@@ -52,11 +57,6 @@ impl Transport {
     /// Says where `node` has been found. If the book has another address, dials alternate between the two.
     pub fn note_address(&self, node: NodeId, address: &str) {
         self.hub.addresses.lock().note_found(node, address);
-    }
-
-    /// For a node that others may be unable to dial: it keeps every lane to its neighbours open from its own end.
-    pub fn set_opens_all_lanes(&self, opens: bool) {
-        self.hub.opens_all_lanes.store(opens, Relaxed);
     }
 
     /// Changes [`Config::cluster`] for later handshakes. Connections that are open stay so.
@@ -92,19 +92,19 @@ impl Transport {
     /// this node itself, too much waits already, or it is longer than [`MAX_FRAME`](crate::MAX_FRAME).
     /// `true` promises nothing. A member that is no neighbour is dialled, though it is `Down` in [`Peers`].
     pub fn send(&self, to: NodeId, lane: Lane, channel: Channel, payload: impl Into<Bytes>) -> bool {
-        self.queue(to, lane, channel, payload, &mut Writes::default())
+        self.queue(to, lane.into(), channel, payload, &mut Writes::default())
     }
 
     /// Like [`send`](Self::send), but the frame leaves with the other `writes`.
     pub fn queue(
         &self,
         to: NodeId,
-        lane: Lane,
+        flow: Flow,
         channel: Channel,
         payload: impl Into<Bytes>,
         writes: &mut Writes,
     ) -> bool {
-        self.hub.send(to, lane, channel, payload.into(), writes)
+        self.hub.send(to, flow, channel, payload.into(), writes)
     }
 
     /// Whether there is reason to think that frames will not reach `node`: it is a neighbour that is `Down`,
@@ -116,10 +116,10 @@ impl Transport {
                 || self.hub.known.load().get(&node).is_some_and(|peer| peer.is_failing()))
     }
 
-    /// How much waits for the first hop towards `to`, beyond what the kernel has taken.
+    /// How much waits for the first hop towards `to`, beyond what is in flight.
     pub fn queued_bytes(&self, to: NodeId, lane: Lane) -> usize {
         let next = self.hub.routes.load().get(&to).and_then(|relays| relays.first().copied()).unwrap_or(to);
-        self.hub.known.load().get(&next).map_or(0, |peer| peer.line(Track::Lane(lane)).queued_bytes())
+        self.hub.known.load().get(&next).map_or(0, |peer| peer.line.queued_bytes(lane))
     }
 
     pub fn peers(&self) -> Arc<Peers> {

@@ -319,7 +319,9 @@ impl Worker {
 
     fn queue_frames(&mut self, writes: &mut Writes) {
         for (to, lane, frame) in self.output.frames.drain(..) {
-            self.node.transport.queue(to, lane, frames::CORE, frame, writes);
+            frames::split_by_flow(lane, frame, |flow, part| {
+                self.node.transport.queue(to, flow, frames::CORE, part, writes);
+            });
         }
     }
 

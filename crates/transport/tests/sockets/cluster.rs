@@ -110,7 +110,6 @@ impl Cluster {
             secret: format!("the secret of {:?}", std::thread::current().id()).into(),
             tls: self.tls.clone(),
             proxy: self.network.as_ref().map(|network| network.address().to_string()),
-            threads: 1,
         };
         change(&mut config);
         if let Some(network) = &self.network {

@@ -83,11 +83,11 @@ fn a_node_answers_one_whose_address_it_lacks() {
     cluster.nodes[1].transport.set_addresses([]);
     reach(&cluster, 0, 1);
     reach(&cluster, 1, 0);
-    assert_eq!((cluster.health(0, 1), traffic(&cluster, 1, 0).connections), (Down, 3));
+    assert_eq!((cluster.health(0, 1), traffic(&cluster, 1, 0).connections), (Down, 1));
 }
 
 #[test]
-fn idle_connections_close_except_one_for_each_lane_of_a_neighbour() {
+fn idle_connections_close_except_one_for_each_neighbour() {
     let cluster = Cluster::new(3, NEAR, None);
     for (from, to) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
         for lane in LANES {
@@ -98,7 +98,7 @@ fn idle_connections_close_except_one_for_each_lane_of_a_neighbour() {
     cluster.nodes[0].transport.set_neighbours(&[id(1)]);
     wait_until(|| traffic(&cluster, 0, 2).connections + traffic(&cluster, 2, 0).connections == 0);
     reach(&cluster, 0, 1);
-    wait_until(|| traffic(&cluster, 0, 1).connections == 4);
+    wait_until(|| traffic(&cluster, 0, 1).connections == 1);
     reach(&cluster, 2, 0);
 }
 

@@ -1,0 +1,246 @@
+//! How much may be sent, by the queue that shows in the round trip.
+//!
+//! A window that shrinks at every loss cannot carry the edits over a long link, so scattered loss is ignored. Once in
+//! each round trip, the least delay of that round is compared with the link's base. If it is clearly longer, the window
+//! is cut to what the link has been delivering, and what the delay does then tells its cause:
+//!
+//! - It goes: the queue was this connection's own. The window grows again, gently at first.
+//! - It came in one step, and stays just as it is: the route is longer. That is the new base, and the cut is undone.
+//! - It stays otherwise: the queue is another flow's, which would take all that is yielded. While that lasts, the
+//!   window goes by loss, as TCP's does.
+
+use std::time::{Duration, Instant};
+
+use super::feedback::Fate;
+
+const PACKET: f64 = 1200.;
+const MIN_WINDOW: f64 = 6. * PACKET;
+const INITIAL_WINDOW: f64 = 64. * PACKET;
+pub(super) const MAX_WINDOW: usize = 32 << 20;
+/// How far beyond the window urgent frames may go, besides half of it.
+const URGENT_RESERVE: f64 = 16. * PACKET;
+/// Keeps one flush short, since it may be on a host's thread, and within a receiver's default socket buffer.
+const MAX_BURST: f64 = 100. * PACKET;
+
+// In seconds.
+const TARGET_QUEUE: f64 = 0.008;
+/// Beyond this, heartbeats are late. No flow is competed with for such a queue.
+const MAX_QUEUE: f64 = 0.2;
+/// Both ends may work on a beat, so acknowledgements take this long on the shortest link.
+const MIN_BASE: f64 = 0.005;
+const MIN_ROUND: f64 = 0.02;
+
+/// A queue too short to show as delay shows as this much loss.
+const HEAVY_LOSS: f64 = 0.12;
+const BASE_KEPT_FOR: Duration = Duration::from_secs(10);
+/// A queue that outlasts this many cuts is somebody else's.
+const MAX_CUTS: u32 = 4;
+/// For so many rounds after a cut, the link counts as full.
+const FULL_FOR_ROUNDS: u32 = 30;
+
+#[derive(Clone, Copy)]
+struct Round {
+    began: Instant,
+    first_sent: Option<Instant>,
+    min_delay: f64,
+    acked: f64,
+    lost: f64,
+    max_in_flight: f64,
+}
+
+impl Round {
+    fn new(began: Instant) -> Self {
+        Self { began, first_sent: None, min_delay: f64::MAX, acked: 0., lost: 0., max_in_flight: 0. }
+    }
+}
+
+/// A run of rounds that all show a queue.
+struct Episode {
+    /// The least delay of its first round, if that came in one step.
+    step: Option<f64>,
+    window_before: f64,
+    in_flight_before: f64,
+    quiet_rounds_before: u32,
+    cuts: u32,
+}
+
+pub(super) struct Congestion {
+    window: f64,
+    in_flight: f64,
+    /// The least delay of this period and of the last.
+    bases: [f64; 2],
+    period_began: Instant,
+    round: Round,
+    last_queue: f64,
+    /// What the latest rounds delivered, in bytes a second.
+    rates: [f64; 8],
+    cut_at: Instant,
+    quiet_rounds: u32,
+    episode: Option<Episode>,
+    /// The bytes that pacing allows, as of `paced_at`.
+    credit: f64,
+    paced_at: Instant,
+}
+
+impl Congestion {
+    pub fn new(now: Instant, round_trip: Duration) -> Self {
+        Self {
+            window: INITIAL_WINDOW,
+            in_flight: 0.,
+            bases: [round_trip.as_secs_f64(); 2],
+            period_began: now,
+            round: Round::new(now),
+            last_queue: 0.,
+            rates: [0.; 8],
+            cut_at: now,
+            quiet_rounds: u32::MAX,
+            episode: None,
+            credit: MAX_BURST,
+            paced_at: now,
+        }
+    }
+
+    /// Whether the link has lately had more to carry than it could.
+    pub fn is_full(&self) -> bool {
+        self.quiet_rounds < FULL_FOR_ROUNDS
+    }
+
+    pub fn awaits_acks(&self) -> bool {
+        self.in_flight > 0.
+    }
+
+    /// How many bytes of streams may leave now.
+    pub fn room(&mut self, now: Instant) -> usize {
+        let (rate, since) = (self.pacing_rate(), std::mem::replace(&mut self.paced_at, now));
+        // Edits come in a clump every 10 ms, which is spread out only if it would queue.
+        let burst =
+            if self.is_full() { (rate * 0.004).max(2. * PACKET) } else { (rate * 0.01).max(24. * PACKET) };
+        self.credit = (self.credit + rate * (now - since).as_secs_f64()).min(burst.min(MAX_BURST));
+        let room = self.credit.min(self.window - self.in_flight);
+        if room < PACKET { 0 } else { room as usize }
+    }
+
+    /// Urgent frames are not paced, and have room when streams have filled the window.
+    pub fn urgent_room(&self) -> usize {
+        (1.5 * self.window + URGENT_RESERVE - self.in_flight).min(MAX_BURST) as usize
+    }
+
+    /// When there will be `room`, unless that takes an acknowledgement.
+    pub fn next_room(&self) -> Option<Instant> {
+        let wait = Duration::from_secs_f64((PACKET - self.credit).max(0.) / self.pacing_rate());
+        (self.window - self.in_flight >= PACKET).then(|| self.paced_at + wait)
+    }
+
+    pub fn note_sent(&mut self, bytes: usize) {
+        self.in_flight += bytes as f64;
+        self.credit = (self.credit - bytes as f64).max(-self.window / 4.);
+        self.round.max_in_flight = self.round.max_in_flight.max(self.in_flight);
+    }
+
+    pub fn note(&mut self, now: Instant, fate: Fate) {
+        match fate {
+            Fate::Acked { sent, bytes } => {
+                self.round.min_delay = self.round.min_delay.min((now - sent).as_secs_f64());
+                self.round.acked += bytes as f64;
+                self.round.first_sent.get_or_insert(sent);
+            }
+            Fate::InFlight(bytes) => {
+                self.in_flight = bytes as f64;
+                // A lone packet's acknowledgement is put off, so a few small ones say nothing about the link.
+                let is_telling = self.round.acked >= MIN_WINDOW / 2.;
+                if is_telling && (now - self.round.began).as_secs_f64() > self.round.min_delay.max(MIN_ROUND)
+                {
+                    self.end_round(now);
+                }
+            }
+            Fate::Lost { bytes, .. } => {
+                self.round.lost += bytes as f64;
+                self.in_flight = (self.in_flight - bytes as f64).max(0.);
+            }
+        }
+    }
+
+    fn base(&self) -> f64 {
+        self.bases[0].min(self.bases[1]).max(MIN_BASE)
+    }
+
+    fn pacing_rate(&self) -> f64 {
+        self.window / self.base() * if self.is_full() { 1. } else { 1.25 }
+    }
+
+    fn end_round(&mut self, now: Instant) {
+        let round = std::mem::replace(&mut self.round, Round::new(now));
+        if now - self.period_began > BASE_KEPT_FOR {
+            (self.bases, self.period_began) = ([f64::MAX, self.bases[0]], now);
+        }
+        self.bases[0] = self.bases[0].min(round.min_delay);
+        self.rates.rotate_right(1);
+        self.rates[0] = round.acked / (now - round.began).as_secs_f64();
+        // What was sent before the last cut says nothing about the window that there is now.
+        if round.first_sent.is_some_and(|sent| sent + Duration::from_secs_f64(MIN_ROUND) < self.cut_at) {
+            return;
+        }
+        let queue = round.min_delay - self.base();
+        // With so little in flight, no cut could shorten a queue.
+        let is_slight = round.max_in_flight < MIN_WINDOW / 2.;
+        if is_slight {
+            self.grow(&round);
+        } else if round.lost > (HEAVY_LOSS * (round.lost + round.acked)).max(10. * PACKET) {
+            self.cut(now);
+        } else if queue > TARGET_QUEUE {
+            self.meet_queue(now, &round, queue);
+        } else {
+            self.grow(&round);
+        }
+        self.last_queue = queue;
+        self.window = self.window.clamp(MIN_WINDOW, MAX_WINDOW as f64);
+        tracing::trace!(self.window, base = self.base(), queue, round.acked, round.lost, round.max_in_flight);
+    }
+
+    /// Gently just after a cut, then ever faster; but never far beyond what is in use.
+    fn grow(&mut self, round: &Round) {
+        (self.episode, self.quiet_rounds) = (None, self.quiet_rounds.saturating_add(1));
+        let rounds = f64::from(self.quiet_rounds);
+        let gain = (1. + 0.003 * rounds + 0.05 * (rounds - 20.).max(0.)).min(2.);
+        self.window = self.window.max((self.window * gain).min(3. * round.max_in_flight));
+    }
+
+    fn cut(&mut self, now: Instant) {
+        let delivered = self.rates.into_iter().fold(0., f64::max) * self.base();
+        (self.window, self.cut_at, self.quiet_rounds) = ((0.94 * self.window).min(0.98 * delivered), now, 0);
+    }
+
+    fn meet_queue(&mut self, now: Instant, round: &Round, queue: f64) {
+        let Some(episode) = &mut self.episode else {
+            self.episode = Some(Episode {
+                step: (self.last_queue < queue / 4.).then_some(round.min_delay),
+                window_before: self.window,
+                in_flight_before: round.max_in_flight,
+                quiet_rounds_before: self.quiet_rounds,
+                cuts: 0,
+            });
+            // If the window is far from used up, one slow round is likelier a busy machine than a full link.
+            if round.max_in_flight > 0.75 * self.window {
+                self.cut(now);
+            }
+            return;
+        };
+        let has_cut = self.quiet_rounds == 0 && self.window < episode.window_before;
+        let is_level =
+            episode.step.is_some_and(|step| (round.min_delay - step).abs() < (queue / 10.).min(0.004));
+        if has_cut && is_level {
+            (self.window, self.quiet_rounds) = (episode.window_before, episode.quiet_rounds_before);
+            (self.bases, self.episode) = ([round.min_delay; 2], None);
+        } else if queue > MAX_QUEUE || episode.cuts < MAX_CUTS {
+            episode.cuts = if queue > MAX_QUEUE { 0 } else { episode.cuts + 1 };
+            self.cut(now);
+        } else if episode.cuts == MAX_CUTS {
+            episode.cuts += 1;
+            self.window = self.window.max(0.7 * episode.window_before.min(episode.in_flight_before));
+        } else if round.lost > 0. {
+            (self.window, self.cut_at) = (0.7 * self.window, now);
+        } else if round.max_in_flight > 0.75 * self.window {
+            self.window += 2. * PACKET;
+        }
+    }
+}
