@@ -12,6 +12,7 @@ import urllib.request
 from pathlib import Path
 
 BUILT = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[2] / "target")).resolve() / "debug"
+FIRST_PORT = int(os.environ.get("PORT", "10100"))  # Of 200. The Fetch standard forbids port 10080.
 # Far longer than anything takes, even on a slow and busy machine.
 PATIENCE = 60
 # From this age of a cut, what cannot be served is refused rather than left in doubt.
@@ -36,7 +37,7 @@ class Demo:
         for _ in range(5):
             self._folder = tempfile.TemporaryDirectory(prefix="trellis-conformance-")
             self._manifest = Path(self._folder.name) / "cluster.json"
-            port = str(random.randrange(FIRST_PORT, FIRST_PORT + 1900, 20))
+            port = str(random.randrange(FIRST_PORT, FIRST_PORT + 200, 20))
             command = self._command("--port", port, "--set", "shards=32")
             self._process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
             eventually("the demo starts", lambda: self._manifest.exists() or self._process.poll() is not None)

@@ -12,6 +12,8 @@ import { chromium } from "playwright-core";
 
 const TARGET = process.env.CARGO_TARGET_DIR ?? fileURLToPath(new URL("../../../../target", import.meta.url));
 const BINARY = resolve(TARGET, "debug/trellis");
+/** Of 200. The Fetch standard forbids port 10080. */
+const FIRST_PORT = Number(process.env.PORT ?? 10_100);
 /** Far longer than anything takes, even on a slow and busy machine. */
 export const PATIENCE_MS = 60_000;
 
@@ -19,8 +21,7 @@ export async function startDemo() {
   for (let attempt = 0; attempt < 5; attempt += 1) {
     const dir = mkdtempSync(join(tmpdir(), "trellis-console-"));
     const manifest = join(dir, "cluster.json");
-    // The Fetch standard forbids port 10080.
-    const port = String(10_100 + 20 * Math.floor(95 * Math.random()));
+    const port = String(FIRST_PORT + 20 * Math.floor(10 * Math.random()));
     const flags = ["--dir", dir, "--port", port, "--set", "shards=64"];
     const demo = spawn(BINARY, ["demo", ...flags], { stdio: ["ignore", "ignore", "inherit"] });
     const ended = once(demo, "close").then(() => rmSync(dir, { recursive: true }));
