@@ -12,12 +12,11 @@ import urllib.request
 from pathlib import Path
 
 BUILT = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parents[2] / "target")).resolve() / "debug"
-FIRST_PORT = int(os.environ.get("PORT", "10100"))  # Of 200. The Fetch standard forbids port 10080.
 # Far longer than anything takes, even on a slow and busy machine.
 PATIENCE = 60
 # From this age of a cut, what cannot be served is refused rather than left in doubt.
 CUT_IS_KNOWN = 3
-# The Fetch standard forbids port 10080.
+# The first of 200. The Fetch standard forbids port 10080.
 FIRST_PORT = int(os.environ.get("PORT", "10100"))
 REGIONS = ["west", "central", "north", "south", "east"]
 

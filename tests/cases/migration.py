@@ -1,6 +1,7 @@
 """Adds to a rig: nodes of the last build of format 3, and `trellis-migrate`."""
 import hashlib
 from pathlib import Path
+
 from rig import *
 
 OLD_TRELLIS, MIGRATE = builds.format_3(), builds.migrate()
