@@ -27,7 +27,7 @@ fn main() {
     keep("grpc_request", Requests { requests }.encode_to_vec());
     keep("json_request", story::json());
     keep("credential", "{\"alg\":\"HS256\"}\n{\"rights\":\"read\",\"prefix\":\"a\",\"exp\":1,\"iat\":0}");
-    keep("transport_frame", [&[7][..], &[0; 8], &[2, 0, 0, 0, 1, 0, 0, 1, 3, 0], b"hi"].concat());
+    keep("transport_frame", [&[7][..], &[2, 0, 0, 0, 1, 0, 0, 1, 3, 0], b"hi"].concat());
     let calls = story::calls();
     keep(
         "passed_on_call",

@@ -1,4 +1,4 @@
-//! A peer's stream, arriving in pieces of the size that its first byte gives.
+//! A peer's stream, arriving in pieces of the size that its first byte gives. The same pieces also arrive as datagrams.
 
 #![no_main]
 
@@ -6,12 +6,21 @@
 #[path = "../../crates/transport/src/frame.rs"]
 mod frame;
 
+#[allow(dead_code, reason = "only the assembler is used")]
+#[path = "../../crates/transport/src/quic/assembly.rs"]
+mod assembly;
+
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    xxhash_rust::go_blind();
     let Some((&piece, stream)) = input.split_first() else { return };
-    let mut decoder = frame::Decoder::new(frame::MAX_FRAME);
+    let mut assembler = assembly::Assembler::default();
     for piece in stream.chunks(usize::from(piece) + 1) {
-        decoder.room().extend_from_slice(piece);
+        if let Some((_, message)) = assembler.take(piece.to_vec().into()) {
+            let _ = frame::Envelope::open(message);
+        }
+    }
+    let mut decoder = frame::Decoder::default();
+    for piece in stream.chunks(usize::from(piece) + 1) {
+        decoder.push(piece);
         loop {
             match decoder.next() {
                 Ok(Some(_)) => {}

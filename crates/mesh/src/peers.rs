@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u16);
 
-/// Traffic of one urgency. Each lane has its own connection, so bulk never queues ahead of a claim.
+/// Traffic of one urgency. Each lane has its own streams, so bulk never queues ahead of a claim.
 ///
 /// A frame may be lost, delayed or overtaken, but is never damaged or delivered twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -244,3 +244,6 @@ impl Congestion {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,6 +1,7 @@
 //! The transport over real sockets. These check what happens; `examples/measure_transport.rs` says how fast.
 
 mod cluster;
+mod paths;
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
@@ -100,6 +101,18 @@ fn idle_connections_close_except_one_for_each_neighbour() {
     reach(&cluster, 0, 1);
     wait_until(|| traffic(&cluster, 0, 1).connections == 1);
     reach(&cluster, 2, 0);
+}
+
+#[test]
+fn a_frame_that_is_on_its_way_when_its_connection_is_closed_as_idle_arrives() {
+    let cluster = Cluster::new(2, Some(Duration::from_millis(600)), None);
+    cluster.nodes[0].transport.send(id(1), Lane::Order, Channel(0), "first");
+    cluster.take(1, 1);
+    let has_closed = |node: usize| traffic(&cluster, node, 1 - node).connections == 0;
+    wait_until(|| has_closed(0) || has_closed(1));
+    let closer = usize::from(!has_closed(0));
+    cluster.nodes[1 - closer].transport.send(id(closer), Lane::Order, Channel(0), "last");
+    assert_eq!(cluster.take(closer, 1)[0].payload, "last");
 }
 
 #[test]

@@ -1,0 +1,128 @@
+//! The controller on a model of one link, in steps of a millisecond.
+
+use std::collections::VecDeque;
+
+use super::*;
+
+const BYTES: usize = PACKET as usize;
+
+/// Rates are in packets a millisecond, and times in milliseconds.
+#[derive(Clone, Copy)]
+struct Link {
+    demand: f64,
+    capacity: f64,
+    round_trip: f64,
+    max_queue: f64,
+    loses_one_in: u64,
+}
+
+const WIDE: Link =
+    Link { demand: 2., capacity: 100., round_trip: 150., max_queue: 100., loses_one_in: u64::MAX };
+
+struct Model {
+    congestion: Congestion,
+    start: Instant,
+    now: u64,
+    waiting: f64,
+    sent: u64,
+    link_free_at: f64,
+    /// When each packet's fate is known, when it was sent, and whether it arrived.
+    in_flight: VecDeque<(f64, Instant, bool)>,
+}
+
+#[derive(Debug, Default)]
+struct Seen {
+    rate: f64,
+    mean_queue: f64,
+    /// The longest that demand waited for room.
+    max_wait: f64,
+}
+
+impl Model {
+    /// After five seconds on `link`.
+    fn on(link: Link) -> Self {
+        let start = Instant::now();
+        let congestion = Congestion::new(start, Duration::from_secs_f64(link.round_trip / 1e3));
+        let mut model = Self {
+            congestion,
+            start,
+            now: 0,
+            waiting: 0.,
+            sent: 0,
+            link_free_at: 0.,
+            in_flight: VecDeque::new(),
+        };
+        model.run(link, 5);
+        model
+    }
+
+    fn run(&mut self, link: Link, seconds: u64) -> Seen {
+        let (mut seen, steps) = (Seen::default(), seconds * 1000);
+        for _ in 0..steps {
+            self.now += 1;
+            let (now, instant) = (self.now as f64, self.start + Duration::from_millis(self.now));
+            while let Some(&(_, sent, arrived)) = self.in_flight.front().filter(|(due, ..)| *due <= now) {
+                self.in_flight.pop_front();
+                let fate = if arrived {
+                    Fate::Acked { sent, bytes: BYTES }
+                } else {
+                    Fate::Lost { sent, bytes: BYTES }
+                };
+                self.congestion.note(instant, fate);
+                self.congestion.note(instant, Fate::InFlight(self.in_flight.len() * BYTES));
+                seen.rate += f64::from(arrived) / steps as f64;
+            }
+            self.waiting += link.demand;
+            while self.waiting >= 1. && self.congestion.room(instant) > 0 {
+                self.congestion.note_sent(BYTES);
+                (self.waiting, self.sent) = (self.waiting - 1., self.sent + 1);
+                let fits = self.link_free_at - now < link.max_queue;
+                self.link_free_at = self.link_free_at.max(now) + f64::from(fits) / link.capacity;
+                let arrives = fits && !self.sent.is_multiple_of(link.loses_one_in);
+                self.in_flight.push_back((self.link_free_at + link.round_trip, instant, arrives));
+            }
+            seen.mean_queue += (self.link_free_at - now).max(0.) / steps as f64;
+            seen.max_wait = seen.max_wait.max(self.waiting / link.demand);
+        }
+        seen
+    }
+}
+
+#[test]
+fn scattered_loss_holds_nothing_back() {
+    let seen = Model::on(WIDE).run(Link { loses_one_in: 20, ..WIDE }, 30);
+    assert!(seen.max_wait < 2., "{seen:?}");
+}
+
+#[test]
+fn a_longer_route_is_not_taken_for_a_queue() {
+    let (mut model, longer) = (Model::on(WIDE), Link { round_trip: 190., ..WIDE });
+    let (at_first, later) = (model.run(longer, 2), model.run(longer, 30));
+    assert!(at_first.max_wait < 150. && later.max_wait < 2., "{at_first:?} {later:?}");
+}
+
+#[test]
+fn a_capped_link_is_kept_nearly_full_with_a_short_queue_and_is_used_again_once_the_cap_lifts() {
+    for (round_trip, max_queue) in [(150., 25.), (150., 100.), (60., 100.), (150., 5000.), (1., 100.)] {
+        let wide = Link { round_trip, max_queue, ..WIDE };
+        let (mut model, capped) = (Model::on(wide), Link { capacity: 1.2, ..wide });
+        model.run(capped, 5);
+        let seen = model.run(capped, 60);
+        assert!(
+            seen.rate > 0.85 * capped.capacity && seen.mean_queue < 8.,
+            "{round_trip} {max_queue} {seen:?}"
+        );
+        model.run(wide, 10);
+        assert!(model.waiting < 1., "{round_trip} {max_queue}: {} wait", model.waiting);
+    }
+}
+
+#[test]
+fn a_queue_that_another_flow_keeps_does_not_take_the_whole_link() {
+    let (mut model, mut rate) = (Model::on(WIDE), 0.);
+    for second in 0..30 {
+        let queue = 6. + 5. * f64::from(second % 10 + second.min(2));
+        rate += model.run(Link { round_trip: WIDE.round_trip + queue, ..WIDE }, 1).rate / 30.;
+    }
+    assert!(rate > WIDE.demand / 2., "{rate}");
+}
