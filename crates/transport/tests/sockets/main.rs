@@ -36,9 +36,9 @@ fn reach(cluster: &Cluster, from: usize, to: usize) {
 
 #[test]
 fn frames_from_many_threads_arrive_whole_once_and_in_order() {
-    for tls in [None, Some(certificate())] {
-        let is_plain = tls.is_none();
-        let cluster = Cluster::new(2, None, tls);
+    let ways = [None, Some(Duration::ZERO)].map(|proxy| [(proxy, None), (proxy, Some(certificate()))]);
+    for (proxy, tls) in ways.into_iter().flatten() {
+        let cluster = Cluster::new(2, proxy, tls);
         let payload = |n: usize| vec![n as u8; if n % 500 == 7 { 700_000 } else { n % 300 }];
         std::thread::scope(|scope| {
             for thread in 0..6 {
@@ -58,11 +58,13 @@ fn frames_from_many_threads_arrive_whole_once_and_in_order() {
             next[thread] += 1;
         }
         assert_eq!(next, [5000; 6]);
-        // What TLS reads along with the end of its handshake is not counted.
-        let uncounted = if is_plain { 0 } else { 64 << 10 };
-        let received = traffic(&cluster, 1, 0).received_bytes;
-        assert!(received > 6 * 10 * 700_000);
-        wait_until(|| (received..=received + uncounted).contains(&traffic(&cluster, 0, 1).sent_bytes));
+        assert!(traffic(&cluster, 1, 0).received_bytes > 6 * 10 * 700_000);
+        wait_until(|| {
+            let (received, sender) = (traffic(&cluster, 1, 0).received_bytes, traffic(&cluster, 0, 1));
+            // A tunnel drops nothing. Over UDP, the probes that come before the peer is ready do not count as lost.
+            let lost = if proxy.is_some() { 0 } else { 1500 * (sender.lost_packets + 16) };
+            (received..=received + lost).contains(&sender.sent_bytes)
+        });
     }
 }
 
