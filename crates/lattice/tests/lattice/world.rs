@@ -325,7 +325,7 @@ impl World {
         let never_came = |fact: &Fact, id: &EditId| {
             let is_of = |it: &Copy, item| it.id == *id && it.parts.iter().any(|part| part.0 == item);
             self.had_disk_fault
-                || fact.copy.lacked.len() > 1
+                || self.requests[fact.request].request.after.len() > 1
                 || fact.copy.parts.iter().any(|part| !self.facts.iter().any(|it| is_of(&it.copy, part.0)))
         };
         let may_wait = self

@@ -355,7 +355,7 @@ mod tests {
     }
 
     fn edit(rig: &mut Rig, edit: Edit, seen: Seen) {
-        let id = RequestId([rig.cx.counters.edits as u8; 16]);
+        let id = RequestId(u128::from(rig.cx.counters.edits).to_be_bytes());
         let session = Frontier { turn: 0, seen };
         let task = Task::request(Ticket(0), session.into(), Action::edit(id, edit.encode()), rig.cx.now());
         rig.visit().run(task);
