@@ -360,8 +360,7 @@ impl<O: Object> Shard<O> {
             damage: replica.damage_status(),
             has_forgotten: replica.standing.disk.forgot.is_some()
                 || replica.is_outrun()
-                // A true word for this disk may end that wait, and none is taken for one that has forgotten.
-                || replica.awaits_acceptance(cx) && !replica.awaits_word(),
+                || replica.awaits_only_acceptance(cx),
             has_lost_entries: replica.fragments.end() > replica.group.log().end(),
             awaits_acceptance: replica.awaits_acceptance(cx),
             is_in_doubt: replica.standing.disk.provenance.is_in_doubt(cx.settings.files),
