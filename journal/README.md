@@ -144,6 +144,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - One `behind` where `session_lost` was due, which [the audit](../docs/audit.md#where-it-stands) saw once.
 - [The testers' leads](leads.md), which nobody has had time to run.
 - [The seeds that have failed and are not yet stories](../docs/testing.md#the-simulators-last-long-run).
+- [The first seeds on the new lattice](first-seeds-on-the-new-lattice.md)
 - The limits that the guarantees and the older files here admit, but that no test shows yet.
 
 ### Fixed

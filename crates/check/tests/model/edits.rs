@@ -73,9 +73,11 @@ pub struct Edits {
     leaning: u64,
     copies: Vec<Copy>,
     /// Each copy's request and first part.
-    by_name: HashMap<(Text, Option<Numbered>), Vec<(Call, usize)>>,
+    by_name: HashMap<Name, Vec<(Call, usize)>>,
     by_item: HashMap<Option<Text>, Vec<usize>>,
 }
+
+type Name = (Text, Option<Numbered>);
 
 impl Edits {
     pub fn new(mistake: Option<Mistake>, leaning: u64) -> Self {

@@ -24,9 +24,9 @@ pub enum Input {
     Heartbeat(NodeId, Vec<u8>),
     ConnectionClosed(NodeId),
     Frame(NodeId, Vec<u8>),
-    Request(Request),
+    Request(Box<Request>),
     Synced { host: usize, batch: BatchId },
-    Finished { host: usize, done: Done },
+    Finished { host: usize, done: Box<Done> },
     Map(Rc<ClusterMap>),
     Vouch,
     AcceptLoss,
@@ -160,9 +160,9 @@ impl Process {
                         .map_err(unreadable("frame"))?;
                 }
             }
-            Input::Request(request) => self.stir(request.shard.host(self.hosts.len())).request(request),
+            Input::Request(request) => self.stir(request.shard.host(self.hosts.len())).request(*request),
             Input::Synced { host, batch } => self.stir(host).synced(batch),
-            Input::Finished { host, done } => self.stir(host).finished(done),
+            Input::Finished { host, done } => self.stir(host).finished(*done),
             Input::Map(map) => self.place(&map),
             Input::AcceptLoss => self.tell_all(|host| drop(host.accept_loss())),
             Input::Vouch => self.tell_all(Host::vouch),

@@ -231,7 +231,7 @@ impl World {
         if tidies && store.tidy().map_err(store_failed)?.is_some() {
             self.trace.counts.add("store: shards_rewritten", 1);
         }
-        self.plan(node, wait, Step::Input(Input::Finished { host, done }));
+        self.plan(node, wait, Step::Input(Input::Finished { host, done: done.into() }));
         Ok(())
     }
 
