@@ -96,3 +96,17 @@ serving, but a hard limit of 256 MiB on the process would have killed it.
 items that are removed now and then, at about two and a half times its size. But nothing is folded for a replica that was given up, so
 other items still grow, and that replica's edits may count twice. A true bound needs archives that stay in the store, with their
 fingerprints and the index of names, and an edit that can wait for them. That was not built.
+
+## On the new lattice
+
+These are all the runs of `memory-02` so far, on the store of `b098edd` in the `quick` profile. The five nodes and their load shared four cores
+of an overloaded machine with other cases, five at a time during the full run's heal and collection.
+
+| Run | Edits | Failed | Most memory |
+|---|---|---|---|
+| As CI runs it: a cut of 70 s, with removes | 167,669 | none | 79 of 256 MiB |
+| `FULL=1 MIX=changes` | 1,485,508 | one neighbour's claim got `unknown` | 738 of 1,024 MiB |
+
+So the full run **missed its target**. Nothing failed in the cut or the merge, and the replicas were alike when first compared, 95 s after the heal.
+The claim failed about 110 s after the heal, during the collection, when memory also peaked and neighbours waited up to 3.1 s.
+The backlog was gone by 128 s. The failure is not traced: the collection or the lack of CPU may have caused it.
