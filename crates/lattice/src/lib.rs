@@ -21,7 +21,7 @@ mod version;
 mod wire;
 
 pub use any::AnyObject;
-pub use items::{changes_of_delta, id_of_change, shadow_of_change};
+pub use items::{changes_of_delta, id_of_change, seen_of_delta, shadow_of_change};
 pub use key::Key;
 pub use object::{Accepted, Cut, Garbage, Malformed, Object, Point, Rejected, Submission};
 pub use prefetch::{Purpose, prefetch};

@@ -15,6 +15,7 @@
 //! [`Replica`](replica::Replica) is one shard's protocol state, and a [`Slot`](object::slot::Slot) is one
 //! object. A [`Visit`](object::visit::Visit) borrows all three, to do one task.
 
+mod claims;
 mod disk;
 mod host;
 mod id_times;

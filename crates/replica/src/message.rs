@@ -9,14 +9,14 @@ use trellis_lattice::{Dot, Key, Origin, Seen};
 use trellis_mesh::Lane;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Frontier;
+use crate::claims::offer::{Offer, Poll, Report, Verdict};
 use crate::host::paging::{Paging, Topic};
 use crate::life::lives::{Digest, Life};
 use crate::life::rejoin::Rejoined;
 use crate::life::succession::Promises;
 use crate::order::fragments::Link;
 use crate::order::group::RaftMessage;
-use crate::order::offer::{Attempt, Offer, Report, Verdict};
+use crate::order::raft_log::LogEnd;
 use crate::repair::RepairMessage;
 use crate::spread::baseline::BaselineId;
 use crate::spread::fetch::{Caveats, Fetch, Fetched};
@@ -24,6 +24,7 @@ use crate::spread::listing::{Query, Reply};
 use crate::spread::progress::Progress;
 use crate::spread::stream::Change;
 use crate::spread::survey::Question;
+use crate::{Frontier, Seats};
 
 #[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr, strum::VariantNames)]
 pub enum Message<'a> {
@@ -48,31 +49,17 @@ pub enum Message<'a> {
     Surveyed(Key, Question, Frontier),
 
     Offer(Box<Offer>),
+    Poll(Key, Poll),
     Report(Key, Report),
-    /// Every witness held this offer, so it is decided. Raft will say so a little later.
-    /// The number is the turn after which they had all been heard for the offers that it builds on.
-    Confirmed(Key, Confirmed, u64),
+    /// From a follower to a coordinator: it has the log of this term's leader on its disk, up to this index.
+    Acked(Digest, LogEnd),
+    /// This tentative entry is committed, and runs its operation without these witnesses.
+    Confirmed(LogEnd, Seats),
+    /// To the leader: the sender has long been waiting for the fate of the tentative entry at this index.
+    Undecided(u64),
     Verdict(Key, Box<Verdict>),
-    /// The sender has held an offer for this turn for a long time.
-    Stale(Key, u64),
-    /// Raft has recorded all that was decided up to this turn, in this term or before.
-    Released {
-        key: Key,
-        term: u64,
-        turn: u64,
-    },
 
     Raft(Digest, RaftMessage),
-    /// A new leader asks what is held.
-    Recall {
-        term: u64,
-        lives: Digest,
-    },
-    Recalled {
-        term: u64,
-        lives: Digest,
-        holds: Vec<Offer>,
-    },
 
     /// Asks for all the Raft entries that a peer has after this index, in its log or behind a hole.
     AskLinks(u64),
@@ -100,13 +87,6 @@ pub enum Message<'a> {
     Paging(Paging),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Confirmed {
-    pub term: u64,
-    pub turn: u64,
-    pub attempt: Attempt,
-}
-
 impl Message<'_> {
     /// For the kinds that may be long, and that differ a little each time that they are sent again.
     pub fn topic(&self, has_long_object: bool) -> Option<Topic> {
@@ -115,11 +95,9 @@ impl Message<'_> {
             Self::Fetched { fetched, .. } => Some(Topic::Other(xxh3_64(fetched.key.as_bytes()))),
             Self::Verdict(_, verdict) => Some(Topic::Other(xxh3_64(&verdict.id.0))),
             Self::Raft(_, message) => Some(message.topic()),
-            Self::Recalled { .. }
-            | Self::Links(_)
-            | Self::Rejoined(_)
-            | Self::Listed(..)
-            | Self::Progress(..) => Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes()))),
+            Self::Links(_) | Self::Rejoined(_) | Self::Listed(..) | Self::Progress(..) => {
+                Some(Topic::Other(xxh3_64(<&str>::from(self).as_bytes())))
+            }
             Self::Repair(message) if matches!(**message, RepairMessage::Log(..)) => {
                 Some(Topic::Other(xxh3_64(b"Log")))
             }
@@ -134,7 +112,7 @@ impl Message<'_> {
             | Self::Survey(key, _)
             | Self::Surveyed(key, ..)
             | Self::Report(key, _)
-            | Self::Confirmed(key, ..)
+            | Self::Poll(key, _)
             | Self::Fetch(Fetch { key, .. }) => Some(key),
             Self::Offer(offer) => Some(&offer.key),
             _ => None,

@@ -7,6 +7,8 @@ use smallvec::SmallVec;
 use trellis_lattice::{Key, Origin};
 use trellis_mesh::{Health, Lane, Link, NodeId};
 
+use crate::claims::takeover::Leadership;
+use crate::claims::undecided::Undecided;
 use crate::disk::checkpoint::Checkpoints;
 use crate::disk::record::Record;
 use crate::host::context::Context;
@@ -18,8 +20,6 @@ use crate::object::task::Task;
 use crate::order::election::Election;
 use crate::order::fragments::Fragments;
 use crate::order::group::Group;
-use crate::order::holds::Holds;
-use crate::order::recall::Office;
 use crate::order::stability::Stability;
 use crate::order::tidy::Untidy;
 use crate::repair::Damage;
@@ -67,8 +67,8 @@ pub struct Replica {
     pub group: Group,
     pub fragments: Fragments,
     pub election: Election,
-    pub office: Office,
-    pub holds: Holds,
+    pub leadership: Leadership,
+    pub undecided: Undecided,
     pub stability: Stability,
     pub untidy: Untidy,
     /// Objects with origins to retire. A restart forgets them until their next edit or entry.
@@ -115,8 +115,8 @@ impl Replica {
             group: Group::new(cx.settings.regions, &cx.settings.limits),
             fragments: Fragments::default(),
             election: Election::default(),
-            office: Office::default(),
-            holds: Holds::new(cx),
+            leadership: Leadership::default(),
+            undecided: Undecided::default(),
             stability: Stability::new(
                 cx.settings.limits.edit_id_life + cx.settings.limits.max_clock_step(),
                 id,
@@ -140,7 +140,7 @@ impl Replica {
         }
     }
 
-    /// Its life goes on, so its votes and holds still count. Answers to its earlier fetches do not.
+    /// Its life goes on, so its votes still count. Answers to its earlier fetches do not.
     pub fn draw_new_origin(&mut self, cx: &mut Context) {
         (self.origin, self.sent) = (new_origin(cx), Sent::default());
     }
@@ -158,6 +158,15 @@ impl Replica {
     /// Sends to other seats, on the lane for ordering.
     pub fn tell(&self, cx: &mut Context, seats: Seats, message: &Message) {
         self.send_all(cx, seats.iter().map(|seat| self.tenancy.node(seat)), Lane::Order, message);
+    }
+
+    /// The same without waiting for the log. It is only for a message that promises nothing, and has no unsynced edit.
+    pub fn tell_at_once(&self, cx: &mut Context, seats: Seats, message: &Message) {
+        for node in seats.and(self.tenancy.others()).iter().map(|seat| self.tenancy.node(seat)) {
+            if cx.reaches(node) {
+                cx.outbox.send_at_once(node, self.id, message);
+            }
+        }
     }
 
     pub fn tell_one(&self, cx: &mut Context, seat: Seat, message: &Message) {

@@ -127,22 +127,19 @@ impl<O: Object> Shard<O> {
             (Message::Raft(lives, message), _) => replica.on_raft(cx, from, lives, message),
             (Message::AskLinks(after), Some(_)) => replica.on_ask_links(cx, from, after),
             (Message::Links(links), Some(seat)) => replica.on_links(cx, seat, links),
-            (Message::Recall { term, lives }, _) => replica.on_recall(cx, from, term, lives),
-            (Message::Recalled { term, lives, holds }, _) => {
-                replica.on_recalled(cx, from, term, lives, holds)
-            }
+            (Message::Acked(lives, through), _) => replica.on_acked(cx, from, lives, through),
+            (Message::Confirmed(at, late), _) => replica.on_confirmed(cx, at, late),
+            (Message::Undecided(index), Some(seat)) => replica.on_undecided(cx, seat, index),
 
-            (Message::Offer(offer), Some(_)) if offer.is_well_formed(replica.tenancy.seats()) => {
+            (Message::Offer(offer), Some(seat)) if offer.is_well_formed(seat, replica.tenancy.seats()) => {
                 self.run(cx, &offer.key.clone(), Task::Offer(offer));
             }
-            (Message::Offer(_), Some(_)) => cx.counters.messages_rejected += 1,
-            (Message::Report(key, report), Some(seat)) => self.run(cx, &key, Task::Report(seat, report)),
-            (Message::Confirmed(key, confirmed, heard_after), _) => {
-                self.run(cx, &key, Task::Confirmed(confirmed, heard_after))
+            (Message::Poll(key, poll), Some(_)) if replica.tenancy.seats().covers(poll.speakers) => {
+                self.run(cx, &key, Task::Poll(poll));
             }
+            (Message::Offer(_) | Message::Poll(..), Some(_)) => cx.counters.messages_rejected += 1,
+            (Message::Report(key, report), Some(seat)) => self.run(cx, &key, Task::Report(seat, report)),
             (Message::Verdict(key, verdict), _) => self.run(cx, &key, Task::Verdict(verdict)),
-            (Message::Stale(key, turn), Some(seat)) => self.run(cx, &key, Task::Stale(seat, turn)),
-            (Message::Released { key, term, turn }, _) => replica.holds.release_through(&key, term, turn),
             (
                 Message::Fetch(_)
                 | Message::Fetched { .. }
@@ -156,7 +153,8 @@ impl<O: Object> Shard<O> {
                 | Message::Links(_)
                 | Message::Offer(_)
                 | Message::Report(..)
-                | Message::Stale(..),
+                | Message::Poll(..)
+                | Message::Undecided(_),
                 _,
             ) => {}
         }
@@ -298,11 +296,10 @@ impl<O: Object> Shard<O> {
             self.cache.expire_parked(cx);
             self.replica.tick_progress(cx, arrived);
             self.replica.tick_catch_up(cx, may_pull);
-            self.replica.tick_holds(cx);
+            self.replica.tick_undecided(cx);
             self.tick_repair(cx);
             self.tick_checkpoint(cx);
             self.tick_departure(cx);
-            self.replica.group.propose_deferred();
             self.next_chores = cx.now()
                 + match () {
                     _ if !awake && !changed => DOZING_CHORES_EVERY,
@@ -373,14 +370,14 @@ impl<O: Object> Shard<O> {
             remembered_share: remembered_bytes as f64 / cx.settings.limits.remembered_bytes.max(1) as f64,
             given_up: replica.stability.given_up(),
             collection_waits_for: replica.absent_seats(cx),
-            pending: replica.holds.len() + replica.strays.len() + self.cache.pending(),
+            pending: replica.undecided.len() + replica.strays.len() + self.cache.pending(),
         }
     }
 }
 
 impl Replica {
     fn is_at_ease(&self, cx: &Context) -> bool {
-        let is_changing = self.is_moving() || self.election.is_handing_over() || self.is_taking_office();
+        let is_changing = self.is_moving() || self.election.is_handing_over() || self.is_taking_over();
         let is_behind = self.is_catching_up() || self.streams.has_gap() || self.damage.exists();
         self.is_settled() && self.can_order(cx) && !is_changing && !is_behind && !cx.disk_full
     }
@@ -395,7 +392,7 @@ impl Replica {
             || self.tidying() > 0
             || self.awaits_cut()
             || self.is_catching_up()
-            || self.holds.len() + self.strays.len() > 0
+            || self.undecided.len() + self.strays.len() > 0
             || self.has_news(cx)
             || self.has_leader_chores(cx)
     }

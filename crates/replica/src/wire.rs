@@ -145,7 +145,6 @@ pub enum Fact {
         term: u64,
         index: u64,
     },
-    Hold(u64),
     /// That a Raft log had come so far.
     Reached,
 }
@@ -156,7 +155,6 @@ pub fn facts_of_batch(batch: &[u8]) -> Vec<(ShardId, Fact)> {
         match decode::<(u64, Record)>(body(piece)).map(|(_, record)| record) {
             Ok(Record::Change(change)) => facts.push((shard, Fact::Edit(change.dot))),
             Ok(Record::Reached(_)) => facts.push((shard, Fact::Reached)),
-            Ok(Record::Hold(offer)) => facts.push((shard, Fact::Hold(offer.attempt().0))),
             Ok(Record::Entries { after, entries }) => {
                 let entries = entries.into_iter().zip(after.index + 1..);
                 facts.extend(entries.map(|((term, _), index)| (shard, Fact::Entry { term, index })));

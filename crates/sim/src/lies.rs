@@ -12,16 +12,15 @@ use crate::trace::{Counts, Detail};
 use crate::world::{Ailment, Input, Step, Trouble, World};
 
 /// Those of ordering and rejoining.
-const MESSAGES: [&str; 12] = [
+const MESSAGES: [&str; 11] = [
     "Offer",
     "Report",
     "Confirmed",
     "Verdict",
-    "Stale",
-    "Released",
+    "Poll",
+    "Acked",
     "Raft",
-    "Recall",
-    "Recalled",
+    "Undecided",
     "Rejoin",
     "Rejoined",
     "Lives",

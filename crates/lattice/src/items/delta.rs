@@ -59,6 +59,11 @@ pub fn id_of_change(change: &[u8]) -> Option<EditId> {
     Some(Row::read_content(Row::NEXT_DOT, content, Origins::default()).ok()?.id)
 }
 
+/// All that an object has seen once it has joined the delta. Empty if that is malformed.
+pub fn seen_of_delta(delta: &[u8]) -> Seen {
+    Points::read(&mut Reader(delta)).map(|span| span.merged).unwrap_or_default()
+}
+
 impl Items {
     /// An empty change is only seen.
     #[inline]

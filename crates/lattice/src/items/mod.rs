@@ -32,7 +32,7 @@ mod tree;
 
 pub(crate) use accept::{Part, Parts};
 use count::Context;
-pub use delta::id_of_change;
+pub use delta::{id_of_change, seen_of_delta};
 use index::Index;
 use piles::Piles;
 use retired::Retired;

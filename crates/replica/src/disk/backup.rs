@@ -35,9 +35,8 @@ pub struct Reach {
     /// Objects with edits that are beyond `have`.
     strays: Vec<(Key, Seen)>,
     /// A client may have been told of a turn that no replica knows to be decided: its coordinator has since restarted
-    /// or lost its disk. So all that is logged or held counts, until it is applied or a later term has ended it.
+    /// or lost its disk. So all that is logged counts, until it is applied or a later term has ended it.
     log: LogEnd,
-    held: Vec<Held>,
     /// Acknowledged edits are known to be lost, and no operator has accepted that. So no copy has all that it should.
     knows_of_loss: bool,
 }
@@ -49,18 +48,10 @@ impl Reach {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Held {
-    key: Key,
-    term: u64,
-    turn: u64,
-}
-
 impl<O: Object> Shard<O> {
     /// None while it is still reading back what it acknowledged in an earlier life.
     pub fn reach(&self) -> Option<Reach> {
         let replica = &self.replica;
-        let held = replica.holds.to_vec().into_iter();
         let has_log = replica.standing.disk.forgot.is_none() && replica.fragments.is_empty();
         let is_whole = has_log && replica.checkpoints.replaying == 0 && !replica.checkpoints.is_salvaging();
         // `have` may be lost with the edits that only this replica had, but the log still names their objects.
@@ -72,7 +63,6 @@ impl<O: Object> Shard<O> {
             index: replica.copied().max(replica.group.dispatched),
             strays: replica.strays.to_vec().into_iter().chain(unspread).collect(),
             log: replica.group.log().end(),
-            held: held.map(|offer| Held { term: offer.term, turn: offer.turn(), key: offer.key }).collect(),
             knows_of_loss: replica.losses.is_unaccepted() || replica.checkpoints.salvage.has_gaps(),
         })
     }
@@ -87,11 +77,8 @@ impl<O: Object> Shard<O> {
             && replica.streams.have().covers(&reach.have)
             && replica.copied() >= reach.index
             && group.applied_end() >= reach.log;
-        let ended_before = if group.applied() >= group.dispatched { group.log().era } else { 0 };
-        let held = reach.held.iter().filter(|held| held.term >= ended_before);
-        let held = held.map(|held| (&held.key, Frontier { turn: held.turn, seen: Seen::default() }));
         let strays = reach.strays.iter().map(|(key, seen)| (key, Frontier { turn: 0, seen: seen.clone() }));
-        for (key, frontier) in held.chain(strays) {
+        for (key, frontier) in strays {
             let mut has_it = false;
             self.visit(cx, key, |visit| has_it = visit.covers(&frontier));
             if !has_it {
@@ -193,7 +180,7 @@ impl Founding {
             Item::Object(key, head, encoded) => {
                 let object = O::decode(&key, encoded)?;
                 self.have.join(object.seen(Point::Merged));
-                let head = Head { tip: None, index: self.index, indexed_turn: head.turn, ..head };
+                let head = Head { index: self.index, indexed_turn: head.turn, ..head };
                 let mut value = Vec::new();
                 encode_row_front(&head, object.seen(Point::Merged), None, &mut value);
                 value.extend_from_slice(encoded);
@@ -222,7 +209,6 @@ impl Founding {
                     present: 0,
                     tag: 0,
                     raft,
-                    holds: Vec::new(),
                     damage: Default::default(),
                     unsalvaged: Vec::new(),
                     fragments: Vec::new(),

@@ -17,7 +17,6 @@ use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
 use crate::object::cache::Evicted;
 use crate::order::fragments::Link;
-use crate::order::offer::Offer;
 use crate::order::raft_log::{LogEnd, RaftLog};
 use crate::repair::StoredDamage;
 use crate::repair::acceptance::Accepted;
@@ -62,7 +61,6 @@ pub struct State {
     pub disk: DiskState,
     pub present: u64,
     pub raft: RaftLog,
-    pub holds: Vec<Offer>,
     pub damage: StoredDamage,
     pub losses: LossRecord,
     /// The edits that wait to be salvaged.
@@ -376,7 +374,6 @@ impl<O: Object> Shard<O> {
             disk: replica.standing.disk,
             present: cx.expiry.present(),
             raft: replica.group.log().after(if keeps_entries { 0 } else { replica.group.applied() }),
-            holds: replica.holds_to_store(),
             damage: replica.damage.to_stored(),
             losses: replica.losses.record().clone(),
             unsalvaged: replica.checkpoints.salvage.to_vec(),
@@ -404,7 +401,6 @@ impl<O: Object> Shard<O> {
         replica.log_bookmark_again(cx);
         replica.log_unspread_edits(cx);
         replica.log_unspread_again(cx);
-        replica.log_lost_holds_again(cx);
         replica.log_former_have_again(cx);
     }
 

@@ -10,7 +10,6 @@ pub mod backup;
 pub mod checkpoint;
 pub mod digest;
 pub mod job;
-pub mod lost_holds;
 pub mod record;
 pub mod recover;
 pub mod salvage;

@@ -6,11 +6,9 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Origin, Seen};
 
 use super::acknowledged::Acknowledged;
-use super::lost_holds::HoldName;
+use crate::Seats;
 use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
-use crate::message::Confirmed;
-use crate::order::offer::Offer;
 use crate::order::raft_log::{Hard, LogEnd, Logged};
 use crate::repair::unspread_edits::Edited;
 use crate::spread::fetch::Fetched;
@@ -27,13 +25,8 @@ pub enum Record<'a> {
     Baseline(Seen),
     CaughtUp(Mark),
 
-    Hold(Offer),
-    /// The object went from the turn `after` to the confirmed one, by the offers held.
-    Confirmed {
-        key: Key,
-        confirmed: Confirmed,
-        after: u64,
-    },
+    /// This tentative entry runs its operation, without these witnesses.
+    Confirmed(LogEnd, Seats),
 
     /// They replace whatever followed that entry.
     Entries {
@@ -60,8 +53,6 @@ pub enum Record<'a> {
     Bookmark(Option<Bookmark>),
     /// The objects that no peer is known to have, each with its first edit.
     Unspread(Vec<(Key, Dot)>),
-    /// Follows [`Self::Reached`] if anything is held, and is for the same start.
-    Holding(Vec<HoldName>),
     /// Covers the first edits of more such objects than [`Self::Unspread`] has room for.
     Unnamed(Seen),
     /// The shard's `have` at some time before its base was lost.

@@ -72,13 +72,10 @@ impl Replica {
         self.losses.merge(state.losses, state.loss_details);
         state.untidy.iter().for_each(|key| self.untidy.insert(key));
         self.stability.note_passed_edits(state.passed_edits);
-        for offer in state.holds.into_iter().filter(|offer| offer.bid.is_some()) {
-            self.holds.insert(offer, true, cx.now());
-        }
         state.raft.seats = cx.settings.regions as u64;
         self.group.dispatched = state.raft.start.index;
         *self.group.log_mut() = state.raft;
-        self.dispatch_committed();
+        self.dispatch_committed(cx.now());
         Ok(())
     }
 
@@ -165,31 +162,19 @@ impl<O: Object> Shard<O> {
                 replica.checkpoints.restored.cover(&mark);
                 replica.caught_up(&mark);
             }
-            Record::Hold(offer) if offer.bid.is_none() => return Err(Malformed),
-            Record::Hold(offer) => _ = replica.holds.insert(offer, true, cx.now()),
-            Record::Confirmed { key, confirmed, after } => {
-                for entry in replica
-                    .confirmed_entries(&key, confirmed, after, confirmed.turn)
-                    .into_iter()
-                    .flatten()
-                    .rev()
-                {
-                    replica.replay_on(key.clone(), Replay::Entry(Box::new(entry)));
-                }
-            }
+            Record::Confirmed(at, late) => _ = replica.note_confirmed(at, late),
             Record::Entries { after, entries } => {
                 replica.group.log_mut().append(after.index.saturating_add(1), entries)?
             }
             Record::Hard(hard) if hard.commit > replica.group.log().end().index => return Err(Malformed),
             Record::Hard(hard) => {
                 replica.group.log_mut().hard = hard;
-                replica.dispatch_committed();
+                replica.dispatch_committed(cx.now());
             }
             Record::Snapshot { start, era } => replica.skip_to(start, era),
             Record::Lives(lives) => replica.lives.restore(&lives),
             Record::Present(millis) => cx.expiry.corroborate(millis, false),
             Record::Reached(_)
-            | Record::Holding(_)
             | Record::Acknowledged(_)
             | Record::Unspread(_)
             | Record::Unnamed(_)
@@ -209,7 +194,6 @@ impl<O: Object> Visit<'_, O> {
         match replay {
             Replay::Change(encoded) => self.on_replayed_change(&Change::from_bytes(&encoded)),
             Replay::Fetched(fetched) => drop(self.merge_fetched(&fetched, None)),
-            Replay::Entry(entry) => self.replay_confirmed(&entry),
         }
         self.replica.checkpoints.replaying -= 1;
     }

@@ -1,7 +1,7 @@
 //! What lies behind a hole in the log.
 //!
 //! What comes before the hole is simply an old disk. What follows cannot be replayed, since it builds on what is lost. But
-//! other logs may have holes too, so nothing that is whole is thrown away. Holds are kept, and Raft's entries become
+//! other logs may have holes too, so nothing that is whole is thrown away. Raft's entries become
 //! [`fragments`](crate::order::fragments). Changes, and objects that were fetched, wait here.
 //!
 //! Once the replica has caught up, each change that no peer has is merged after all. If it builds on one that is lacking,
@@ -24,7 +24,6 @@ use trellis_lattice::{
 };
 
 use super::acknowledged::NotesAfterHoles;
-use super::lost_holds::HoldName;
 use super::record::Record;
 use super::recover::Chain;
 use crate::host::context::Context;
@@ -98,7 +97,6 @@ pub struct Salvage {
     unbegun: Vec<Key>,
     /// Where in the Raft log each term began, as far as the salvaged records show.
     terms: Vec<LogEnd>,
-    pub(super) lost_holds: Vec<HoldName>,
     /// As the last salvaged record of them has it.
     lives: Vec<Life>,
     /// This node's latest edits that the store or the log is known to have, whether or not their streams count them.
@@ -170,7 +168,7 @@ impl Replica {
         self.checkpoints.salvage.notes.on_hole();
     }
 
-    /// Lets a later start tell what a hole before this point has taken of the edits, the Raft log and the holds, if anything.
+    /// Lets a later start tell what a hole before this point has taken of the edits and the Raft log, if anything.
     pub fn write_reached(&self, cx: &mut Context) {
         if !self.is_open() {
             return;
@@ -184,9 +182,6 @@ impl Replica {
         if knows_its_log {
             let end = self.group.log().end().max(self.fragments.end());
             cx.outbox.write(self.id, self.checkpoints.generation, &Record::Reached(end));
-            if let Some(names) = self.hold_names() {
-                cx.outbox.write(self.id, self.checkpoints.generation, &names);
-            }
         }
     }
 
@@ -194,14 +189,11 @@ impl Replica {
     pub(super) fn unless_landmark<'r>(&mut self, generation: u64, record: Record<'r>) -> Option<Record<'r>> {
         match record {
             Record::Reached(end) => {
-                // Entries that follow a hole tell how far the log had come too, but not what was held.
                 self.standing.disk.is_open_ended &= !self.has_met_a_hole();
-                self.checkpoints.salvage.lost_holds.clear();
                 self.checkpoints.salvage.notes.on_note();
                 self.note_reached(end);
             }
             Record::Acknowledged(note) => self.read_acknowledged(generation, note),
-            Record::Holding(names) => self.note_holding(generation, names),
             Record::FormerHave(have) => self.damage.note_former_have(&have),
             Record::UnspreadEdits(named) if generation >= self.checkpoints.stored => {
                 self.unspread_edits.restore(named);
@@ -284,7 +276,7 @@ impl Replica {
     /// Takes what it can from a record that cannot be replayed.
     ///
     /// With several damaged disks, the others may not know of an operation that was decided, and would give its turn
-    /// away again. So holds and entries are kept, and no log that lacks a known commit gets a vote.
+    /// away again. So entries are kept, and no log that lacks a known commit gets a vote.
     pub fn salvage_record(&mut self, cx: &Context, generation: u64, record: Record) {
         let Some(record) = self.unless_landmark(generation, record) else { return };
         if generation < self.checkpoints.stored || self.tenancy.is_gone() {
@@ -303,7 +295,6 @@ impl Replica {
                 self.checkpoints.logged_runs.complete(&mut fetched);
                 self.remains_of(&fetched.key.clone()).fetched.push(*fetched);
             }
-            Record::Hold(offer) if offer.bid.is_some() => _ = self.holds.insert(offer, true, cx.now()),
             Record::Entries { after, entries } => {
                 let terms = &mut self.checkpoints.salvage.terms;
                 terms.retain(|began| began.index < after.index);

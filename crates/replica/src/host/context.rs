@@ -8,11 +8,13 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use trellis_mesh::{Clock, Health, Lane, NodeId, Peers};
 
+use super::alarms::Alarms;
 use super::expiry::Expiry;
 use super::long_objects::LongObjects;
 use super::outbox::Outbox;
 use super::paging::download::Downloads;
 use super::queues::JAMMED;
+use crate::claims::lateness::Lateness;
 use crate::object::grown_views::GrownViews;
 use crate::object::long_reads::LongReads;
 use crate::object::long_view::LongView;
@@ -44,6 +46,8 @@ pub struct Context {
     /// At this start. A shard that seems new may then have lost all its records.
     pub log_had_a_hole: bool,
     pub expiry: Expiry,
+    pub alarms: Alarms,
+    pub lateness: Lateness,
     pub outbox: Outbox,
     pub downloads: Downloads,
     pub counters: Counters,
@@ -86,6 +90,8 @@ impl Context {
             departed: Default::default(),
             log_had_a_hole: false,
             expiry: Expiry::new(settings.outcome_life, clock.uptime),
+            alarms: Alarms::default(),
+            lateness: Lateness::default(),
             outbox: Outbox::new(&settings.limits, rng.random()),
             downloads: Downloads::new(&settings.limits),
             counters: Counters::default(),

@@ -4,6 +4,7 @@
 //! on the [`Output`]. Inputs do the work that concerns only them. Whatever gains from batching (Raft,
 //! looking at waiting requests again, sealing the log batch) is done once, in `flush`.
 
+mod alarms;
 mod backup;
 pub mod context;
 mod expiry;
@@ -185,7 +186,7 @@ impl<O: Object> Host<O> {
         for (_, piece) in wire::split(batch).flatten() {
             if matches!(
                 wire::decode(wire::body(piece)),
-                Ok((0u64.., Record::Reached(_) | Record::Holding(_) | Record::Acknowledged(_)))
+                Ok((0u64.., Record::Reached(_) | Record::Acknowledged(_)))
             ) {
                 self.salvage(piece);
             }
@@ -489,6 +490,9 @@ impl<O: Object> Host<O> {
         if self.cx.now() >= self.next_tick {
             self.tick(out);
         }
+        while let Some((id, key)) = self.cx.alarms.take_due(self.cx.now()) {
+            self.stir(id, Stirred::Objects, |shard, cx| shard.visit(cx, &key, |_| ()));
+        }
         self.pull();
         self.shrink_cache();
         self.flush_shards();
@@ -549,7 +553,7 @@ impl<O: Object> Host<O> {
 
     /// The uptime by which to flush again, if nothing arrives.
     pub fn next_wake(&self) -> Duration {
-        self.cx.outbox.live_due().map_or(self.next_tick, |due| due.min(self.next_tick))
+        self.cx.outbox.live_due().unwrap_or(Duration::MAX).min(self.next_tick).min(self.cx.alarms.next())
     }
 
     pub fn unsynced_bytes(&self) -> usize {

@@ -1,7 +1,7 @@
 //! The gate between a host and the world.
 //!
 //! Frames and store writes made in one turn of the loop leave only when every log batch up to that turn
-//! is on disk. So no vote, hold, acknowledgement or edit can be told before it is durable, and the
+//! is on disk. So no vote, acknowledgement or edit can be told before it is durable, and the
 //! protocol's code never has to think about it.
 
 use std::collections::VecDeque;
@@ -74,6 +74,16 @@ pub struct Outbox {
     piece: Vec<u8>,
 }
 
+/// Adds pieces to the last frame for that node and lane, unless it would be more than `full`.
+fn append(frames: &mut Vec<(NodeId, Lane, Vec<u8>)>, node: NodeId, lane: Lane, pieces: &[u8], full: usize) {
+    let at = frames.iter().rposition(|frame| (frame.0, frame.1) == (node, lane));
+    let at = at.filter(|at| frames[*at].2.len() + pieces.len() <= full).unwrap_or_else(|| {
+        frames.push((node, lane, Vec::with_capacity(4096)));
+        frames.len() - 1
+    });
+    frames[at].2.extend_from_slice(pieces);
+}
+
 impl Outbox {
     /// `seed` must be fresh at every start.
     pub fn new(limits: &Limits, seed: u64) -> Self {
@@ -140,6 +150,16 @@ impl Outbox {
         self.piece = piece;
     }
 
+    /// Sends a short message on the order lane at the end of this turn, ahead of whatever waits for the disk.
+    pub fn send_at_once(&mut self, node: NodeId, shard: ShardId, message: &Message) {
+        self.piece.clear();
+        wire::append_piece(&mut self.piece, shard, message);
+        if self.piece.len() > self.limits.message_bytes {
+            return self.send([node].into_iter(), Lane::Order, shard, message);
+        }
+        append(&mut self.ready.frames, node, Lane::Order, &self.piece, self.limits.frame_bytes);
+    }
+
     /// Messages that are encoded already.
     pub fn send_pieces(&mut self, node: NodeId, lane: Lane, pieces: &[u8]) {
         if pieces.len() <= self.limits.message_bytes {
@@ -170,13 +190,7 @@ impl Outbox {
         // A frame is delivered whole or not at all, so on a narrow link a full one would look like silence.
         let full = if lane == Lane::Bulk { self.limits.page_bytes } else { self.limits.frame_bytes };
         let gated = if lane == Lane::Live { &mut self.live } else { &mut self.open };
-        let frames = &mut gated.frames;
-        let at = frames.iter().rposition(|frame| (frame.0, frame.1) == (node, lane));
-        let at = at.filter(|at| frames[*at].2.len() + pieces.len() <= full).unwrap_or_else(|| {
-            frames.push((node, lane, Vec::with_capacity(4096)));
-            frames.len() - 1
-        });
-        frames[at].2.extend_from_slice(pieces);
+        append(&mut gated.frames, node, lane, pieces, full);
         gated.bytes += pieces.len();
     }
 
@@ -298,6 +312,11 @@ impl Outbox {
             out.answers.extend(gated.answers.into_iter().map(|(ticket, answer, _)| (ticket, answer)));
             out.jobs.extend(gated.jobs);
         }
+        self.ready
+            .frames
+            .iter()
+            .for_each(|(node, lane, frame)| self.queues.note_frame(*node, *lane, frame.len()));
+        out.frames.append(&mut self.ready.frames);
         out.answers.append(&mut self.ready.answers);
         out.jobs.append(&mut self.ready.jobs);
         out.changed.append(&mut self.ready.changed);

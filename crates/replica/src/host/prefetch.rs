@@ -48,8 +48,8 @@ impl Input {
     pub fn of_message(message: &Message) -> Self {
         match message {
             Message::Change(_) => Self::Change,
-            Message::Offer(_) | Message::Report(..) | Message::Confirmed(..) => Self::Order,
-            Message::Raft(..) => Self::Raft,
+            Message::Offer(_) | Message::Poll(..) | Message::Report(..) => Self::Order,
+            Message::Raft(..) | Message::Acked(..) | Message::Confirmed(..) => Self::Raft,
             Message::Progress(..) => Self::Progress,
             _ => Self::Other,
         }
@@ -86,11 +86,9 @@ pub fn prefetch_inputs<'a, O: Object>(inputs: impl Iterator<Item = Needs<'a, O>>
         }
     }
     prefetch_for(batch.iter().filter_map(|it| Some((&it.shard.cache.slots, it.key?, it.input.purpose()))));
-    for Needs { shard: Shard { replica, .. }, key, input } in &batch {
-        match (input, key) {
-            (Input::Order, Some(key)) => prefetch(replica.holds.on(key)),
-            (Input::Raft | Input::Other, _) => replica.group.prefetch(),
-            _ => {}
+    for Needs { shard: Shard { replica, .. }, input, .. } in &batch {
+        if matches!(input, Input::Raft | Input::Other) {
+            replica.group.prefetch();
         }
     }
 }
@@ -150,8 +148,8 @@ impl<O> Shard<O> {
                 prefetch(&replica.lives);
                 prefetch(&replica.standing);
                 prefetch(&replica.group);
-                prefetch(&replica.office);
-                prefetch(&replica.holds);
+                prefetch(&replica.leadership);
+                prefetch(&replica.undecided);
             }
         }
         prefetch(&replica.watched);

@@ -48,7 +48,7 @@ pub struct Limits {
     /// Unagreed edits at which the leader settles an object, so that no claim has to carry more.
     pub unagreed_edits: usize,
     /// The largest delta that a bid carries to every witness. A larger one goes by the leader.
-    pub bid_bytes: usize,
+    pub offered_bytes: usize,
     /// Objects that a checkpoint encodes in one turn, at first.
     pub checkpoint_slice: usize,
     /// Origins of ended lives that an object keeps before it retires them.
@@ -119,7 +119,7 @@ impl Default for Limits {
             raft_entries: 2048,
             unagreed_edits: 48,
             dead_origins: 3,
-            bid_bytes: 32 << 10,
+            offered_bytes: 32 << 10,
             checkpoint_slice: 256,
             spelled_origins: 8,
             frame_bytes: 256 << 10,
@@ -176,7 +176,7 @@ impl Limits {
             dead_origins: 0,
             collects_little: true,
             backlog_edits: 8,
-            bid_bytes: 300,
+            offered_bytes: 300,
             checkpoint_slice: 1,
             spelled_origins: 5,
             frame_bytes: 1000,

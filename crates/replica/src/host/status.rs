@@ -76,15 +76,15 @@ counters! {
     scans_cancelled,
     /// Ordered operations answered after one round trip.
     ordered_fast,
-    /// Offers made on top of another that was not yet decided.
-    ordered_chained,
-    /// Ordered operations that went by the leader because a witness had an edit that the asker lacked.
+    /// Ordered operations whose tentative entry was withdrawn, because a witness had an edit that it lacked.
     slow_unseen_edit,
-    /// Ordered operations that went by the leader because another was competing for the turn.
+    /// Ordered operations for which the leader gathered the reports, because other regions were using the object.
     slow_contended,
-    /// Ordered operations that went by the leader because too few replicas were well.
-    slow_few_witnesses,
-    /// Ordered operations that went by the leader because they carried too much.
+    /// Ordered operations that were confirmed, and then waited for an earlier one on the same object.
+    slow_behind_another,
+    /// Ordered operations that waited before their offer: for a leader, their session's edits or the store.
+    slow_held_up,
+    /// Ordered operations whose coordinator had more edits than an offer carries.
     slow_large,
     /// Ordered operations offered again after a silence or a change of leader.
     slow_offered_again,
@@ -104,12 +104,10 @@ counters! {
     backlog_jobs,
     /// Origins of ended lives that were proposed for retirement, once for each object.
     retired_origins,
-    /// Turns used up to end a hold that nobody came back for.
-    turns_burnt,
-    /// Held offers that a new leader recovered.
-    offers_recovered,
-    /// Holds that a restarted replica took over from its peers.
-    holds_adopted,
+    /// Entries proposed to confirm tentative ones, whose coordinators had gone silent.
+    entries_settled,
+    /// Entries that a new leader proposed again after an accepted loss.
+    entries_recovered,
     /// Votes that a seat's new tenant took over from the old one.
     votes_inherited,
     /// Elections begun.
@@ -235,7 +233,7 @@ pub struct ShardStatus {
     pub remembered_share: f64,
     /// Those of them for which it has stopped remembering.
     pub given_up: Seats,
-    /// Holds, parked tasks and objects on which something waits. Zero when all is quiet.
+    /// Undecided entries, parked tasks and objects on which something waits. Zero when all is quiet.
     pub pending: usize,
 }
 

@@ -1,6 +1,6 @@
 //! Which life each seat is in.
 //!
-//! A vote, an acknowledgement or a hold may still be in flight when its sender comes back with a disk that
+//! A vote or an acknowledgement may still be in flight when its sender comes back with a disk that
 //! has forgotten it. So each carries a digest of all the lives that its sender knows, and counts only where
 //! that is the receiver's too. Any quorum includes a peer that the new life has rejoined through, so whoever
 //! completes a tally has either heard of the new life, and dropped the old one's part, or was early enough
@@ -74,13 +74,6 @@ impl Life {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest(#[serde(with = "postcard::fixint::le")] u64);
 
-/// Rises whenever a replica learns of a life. Digests only tell lives apart, and this tells which came later.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Rank {
-    since: u64,
-    count: u64,
-}
-
 pub struct Lives {
     all: Vec<Life>,
     digest: Digest,
@@ -110,11 +103,6 @@ impl Lives {
 
     pub fn digest(&self) -> Digest {
         self.digest
-    }
-
-    pub fn rank(&self) -> Rank {
-        let sum = |part: fn(&Life) -> u64| self.all.iter().map(part).fold(0, u64::saturating_add);
-        Rank { since: sum(|life| life.since), count: sum(|life| life.count) }
     }
 
     pub fn set(&mut self, seat: Seat, life: Life) {
@@ -183,7 +171,8 @@ impl Replica {
             return self.begin_life(cx, Some(seat));
         }
         self.standing.forget(seat);
-        self.office.forget_answers();
+        self.group.forget_acks();
+        self.standing.acked_before = (self.group.log().end(), cx.now());
         if self.tenancy.seat.is_none() {
             return;
         }
@@ -213,18 +202,6 @@ mod tests {
         let unheard_again = Life { branch: unheard.branch, ..life(6, 7) };
         for (earlier, later) in [(rejoined, unheard), (rejoined, unheard_again), (unheard, unheard_again)] {
             assert_eq!((earlier.join(later), later.join(earlier)), (later, later));
-        }
-    }
-
-    #[test]
-    fn every_life_that_is_learnt_raises_the_rank() {
-        let twin = Life { origin: Origin(2), ..life(5, 1) };
-        for later in [life(6, 0), life(5, 2), twin, Life::first(1, 1, Origin(0))] {
-            let mut lives = Lives::new(5);
-            lives.set(Seat(3), life(5, 1));
-            let before = lives.rank();
-            lives.set(Seat(3), later.join(life(5, 1)));
-            assert!(lives.rank() > before, "{later:?}");
         }
     }
 

@@ -6,7 +6,6 @@
 //! [`succession`] keeps one from costing the shard its majority. Where too few peers can answer, an operator may
 //! [`vouch`] for a disk, unless it is [known](doubt) to be an old one.
 
-pub mod adoption;
 pub mod doubt;
 pub mod earlier_edits;
 pub mod lives;

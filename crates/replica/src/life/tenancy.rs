@@ -16,7 +16,6 @@ use super::succession::Promises;
 use crate::disk::checkpoint::Base;
 use crate::disk::job::{Job, Work};
 use crate::host::context::Context;
-use crate::order::recall::Office;
 use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 use crate::spread::progress::Progress;
@@ -178,9 +177,7 @@ impl Replica {
         // What the disk did in an earlier tenancy says nothing of this one, also if that ended while the node was down.
         match seat {
             None => {
-                // Its holds are released below, so the disk keeps all its promises only if those were set aside.
-                let keeps_holds = !is_new || self.left_holds().is_some();
-                let founded_in = self.standing.disk.intact_tenancy().filter(|_| keeps_holds);
+                let founded_in = self.standing.disk.intact_tenancy();
                 let provenance =
                     self.standing.disk.tenancy_of_log().map_or(Provenance::New, Provenance::Left);
                 let DiskState { is_open_ended, last_rejoined, .. } = self.standing.disk;
@@ -212,7 +209,6 @@ impl Replica {
         }
         if is_new {
             if seat.is_none() {
-                self.holds.release_before(u64::MAX);
                 self.sources.has_copy = false;
             }
             self.tick_progress(cx, self.tenancy.seats());
@@ -231,8 +227,7 @@ impl Replica {
         self.tenancy.seat = seat;
         self.group.restart(seat.unwrap_or(Seat(0)));
         self.standing.anew();
-        self.office = Office::default();
-        self.holds.inherit_all();
+        self.leadership = Default::default();
     }
 
     /// Whether an earlier tenant is in reach and may still have edits that it acknowledged for this region.
@@ -450,24 +445,6 @@ mod tests {
         let mut rig = Rig::new(Tenant::founder(ME));
         rig.place(passed(ME, NEIGHBOUR, SINCE));
         assert!(rig.replica().tenancy.left_promises.is_some());
-    }
-
-    /// On a word for this disk, its heir would otherwise deny an offer that was decided.
-    #[test]
-    fn a_disk_that_speaks_for_the_seat_it_has_left_stores_its_holds() {
-        let (mut rig, held) = (Rig::new(Tenant::founder(ME)), crate::order::samples::offer(1));
-        rig.replica().standing.disk.founded_in = Some(0);
-        rig.replica().holds.insert(held.clone(), false, Duration::ZERO);
-        rig.place(passed(ME, NEIGHBOUR, SINCE));
-        rig.wait(1);
-        rig.shard.checkpoint(&mut rig.cx);
-        let base = rig.output().jobs.into_iter().find_map(|job| match job.work {
-            Work::Checkpoint { mut rows, .. } => wire::decode::<Base>(&rows.pop()?.value?).ok(),
-            _ => None,
-        });
-        let state = base.unwrap().state.unwrap();
-        assert_eq!(state.disk.intact_tenancy(), Some(0));
-        assert_eq!(Vec::from_iter(state.holds.iter().map(|it| it.attempt())), [held.attempt()]);
     }
 
     #[test]

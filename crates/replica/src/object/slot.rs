@@ -12,13 +12,13 @@ use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
 use super::retired::Unspoken;
 use super::used_ids::UsedIds;
+use crate::claims::contention::Contention;
+use crate::claims::coordinator::Ask;
+use crate::claims::leader::LeaderState;
 use crate::host::context::Context;
 use crate::host::long_objects::{LONG_OBJECT_BYTES, Size};
 use crate::object::task::Caller;
-use crate::order::ask::Ask;
 use crate::order::entry::EarlyEntries;
-use crate::order::lead::Desk;
-use crate::order::offer::Attempt;
 use crate::spread::backlog::BacklogJobs;
 use crate::spread::edit::Edit;
 use crate::spread::fetch::Fetching;
@@ -33,13 +33,11 @@ use crate::{BatchId, Frontier, IdTimes, RequestId, ShardId, wire};
 pub struct Head {
     pub turn: u64,
     pub position: u64,
-    /// The offer that took the last turn, if it was taken just as offered.
-    pub tip: Option<Attempt>,
     pub stamp: u64,
     pub used_ids: UsedIds,
     /// The Raft index of its last entry, as far as is known. Catching up goes by it.
     pub index: u64,
-    /// A turn whose entry is at that index or before it. Turns taken in one round trip run ahead of the log.
+    /// A turn whose entry is at that index or before it. Turns that were fetched run ahead of the log.
     pub indexed_turn: u64,
     /// No step is taken under an id from these times.
     pub expired: IdTimes,
@@ -121,8 +119,7 @@ pub struct Slot<O> {
     pub busy: Option<Box<Busy>>,
     /// It shows an edit that is on this disk only once this batch is.
     pub written_in: BatchId,
-    /// Every turn after this one is known to have heard this replica, if it gathered.
-    pub heard_after: u64,
+    pub contention: Contention,
     /// When it was last fetched from the peers, so that an old or empty disk no longer shows in it.
     pub verified: Option<Tenths>,
     /// Visited since eviction last looked at it.
@@ -161,7 +158,7 @@ pub struct Busy {
     pub edits: Vec<(Caller, Edit)>,
     pub readers: Vec<Reader>,
     pub asks: VecDeque<Ask>,
-    pub desk: Option<Desk>,
+    pub leader: Option<LeaderState>,
     pub early: EarlyEntries,
     pub fetching: Fetching,
     pub backlog: BacklogJobs,
@@ -186,7 +183,7 @@ impl Busy {
             || !self.edits.is_empty()
             || !self.readers.is_empty()
             || !self.asks.is_empty()
-            || self.desk.is_some()
+            || self.leader.is_some()
             || !self.early.is_empty()
     }
 }
@@ -226,7 +223,7 @@ impl<O: Object> Slot<O> {
             last_repeat: None,
             key,
             history: History::stored(&head),
-            heard_after: head.turn,
+            contention: Contention::default(),
             head,
             object,
             trail: Trail::default(),

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use trellis_lattice::Dot;
 use trellis_mesh::NodeId;
 
+use crate::claims::coordinator::Tentative;
+use crate::claims::offer::{Offer, Poll, Report, Verdict};
 use crate::host::context::REQUEST_LIFE;
-use crate::message::Confirmed;
 use crate::order::entry::Entry;
-use crate::order::offer::{Offer, Report, Verdict};
 use crate::repair::object::Testimony;
 use crate::repair::{Case, Coverage};
 use crate::spread::fetch::{Caveats, Fetch, Fetched};
@@ -42,14 +42,15 @@ pub enum Task {
     Seek(Frontier),
 
     Offer(Box<Offer>),
+    Poll(Poll),
     Report(Seat, Report),
-    Confirmed(Confirmed, u64),
+    /// This replica's operation is committed in a tentative entry.
+    Decide(Tentative),
     Verdict(Box<Verdict>),
-    Stale(Seat, u64),
     /// Raft has committed this entry at this index.
     Apply(u64, Box<Entry>),
-    /// In this term, propose again what may have been decided in an earlier one.
-    Recover(u64, Vec<Offer>),
+    /// In this term, propose again the entries that an accepted loss has stranded.
+    Recover(u64, Vec<Entry>),
     /// Proposes an entry that collects the object, if that would drop anything.
     Collect,
     Retire,
@@ -78,7 +79,6 @@ pub enum Task {
 pub enum Replay {
     Change(Bytes),
     Fetched(Box<Fetched>),
-    Entry(Box<Entry>),
 }
 
 /// Who waits for an answer.

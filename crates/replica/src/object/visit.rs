@@ -29,7 +29,11 @@ impl<O: Object> Visit<'_, O> {
         }
         if matches!(
             task,
-            Task::Request(..) | Task::Offer(_) | Task::Serve(..) | Task::Testify(_, Some(_), ..)
+            Task::Request(..)
+                | Task::Offer(_)
+                | Task::Poll(_)
+                | Task::Serve(..)
+                | Task::Testify(_, Some(_), ..)
         ) {
             self.begin_salvage();
         }
@@ -49,13 +53,13 @@ impl<O: Object> Visit<'_, O> {
             Task::Seek(frontier) if self.covers(&frontier) => {}
             Task::Seek(_) => _ = self.hear_from(self.replica.peers_in_reach(self.cx), self.cx.now()),
 
-            Task::Offer(offer) => self.witness(*offer),
+            Task::Offer(offer) => self.on_offer(offer),
+            Task::Poll(poll) => self.on_poll(&poll),
             Task::Report(seat, report) => self.on_report(seat, &report),
-            Task::Confirmed(confirmed, heard_after) => self.on_confirmed(confirmed, heard_after),
+            Task::Decide(entry) => self.on_tentative(entry),
             Task::Verdict(verdict) => self.on_verdict(*verdict),
-            Task::Stale(seat, turn) => self.on_stale(seat, turn),
             Task::Apply(index, entry) => self.on_committed(index, entry),
-            Task::Recover(term, offers) => self.recover(term, offers),
+            Task::Recover(term, entries) => self.recover(term, entries),
             Task::Collect => self.start_collecting(),
             Task::Retire => self.start_retiring(),
             Task::Found(id, through, outcome) => self.on_found(id, through, outcome),
@@ -103,7 +107,7 @@ impl<O: Object> Visit<'_, O> {
             self.advance_edits();
             self.advance_readers();
             self.advance_asks();
-            self.advance_desk();
+            self.advance_leader();
             self.send_fetches();
             let now = self.cx.now();
             self.slot.busy().lookups.expire(now);
@@ -126,8 +130,7 @@ impl<O: Object> Visit<'_, O> {
             return Duration::ZERO;
         }
         let asks = busy.asks.iter().map(|ask| ask.next_look(self.replica.group.term()));
-        let desk = busy.desk.as_ref().map(|desk| desk.next_look(self.replica.can_propose()));
-        asks.chain(desk).min().unwrap_or(Duration::MAX)
+        asks.chain(busy.leader.as_ref().map(|it| it.next_look())).min().unwrap_or(Duration::MAX)
     }
 
     /// Keeps the cache's books after a visit.

@@ -120,7 +120,7 @@ mod tests {
         (0..edits).for_each(|id| add(&mut rig, id));
         let cut = Cut { seen: rig.slot.seen().clone(), unsummed: Some(32), ..Cut::default() };
         let (delta, cut, operations) = (rig.visit().unagreed().0, Some(Box::new(cut)), Default::default());
-        let entry = Entry { key: key(), turn: 1, tip: None, delta, cut, retires: None, operations };
+        let entry = Entry { delta, cut, operations, ..Entry::new(key(), 1) };
         rig.visit().on_committed(1, Box::new(entry.clone()));
         rig.visit().advance();
         assert_eq!(rig.cx.counters.collections, 0, "the collection has held up the host's thread");

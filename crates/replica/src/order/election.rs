@@ -57,8 +57,8 @@ pub struct Election {
     timed_commit: Option<((u64, u64), Duration)>,
     last_proposal: Duration,
     first_fit_since: Option<Duration>,
-    /// When bids were stopped for a handover, and when Raft was asked to make it.
-    handover: Option<(Duration, Option<Duration>)>,
+    /// When Raft was asked to hand over.
+    handover: Option<Duration>,
 }
 
 impl Election {
@@ -307,7 +307,7 @@ impl Replica {
     pub fn has_leader_chores(&self, cx: &Context) -> bool {
         let me = self.tenancy.seat;
         self.group.leading_term().is_some()
-            && (self.is_taking_office()
+            && (self.is_taking_over()
                 || self.election.is_handing_over()
                 || self.candidates(cx).first().copied() != me
                 || self.peers_in_reach(cx).iter().any(|seat| self.lag(seat).is_some()))
@@ -335,7 +335,7 @@ impl Replica {
         let best =
             self.candidates(cx).into_iter().find(near).filter(|best| *best != me && self.is_open_leader());
         let Some(best) =
-            best.filter(|_| self.election.handover.is_none_or(|(since, _)| now < since + 2 * HANDOVER_LIMIT))
+            best.filter(|_| self.election.handover.is_none_or(|since| now <= since + HANDOVER_LIMIT))
         else {
             self.group.raft_mut().abort_leader_transfer();
             (self.election.handover, self.election.first_fit_since) = (None, None);
@@ -348,25 +348,9 @@ impl Replica {
             if self.is_fit(cx, me) && now < idle_at.min(steady_at + REBALANCE_WITHIN.mul_f32(lot)) {
                 return;
             }
-            self.election.handover = Some((now, None));
-        }
-        // Offers that are held are best seen through first, but recovery would also find them.
-        let gather = (2 * self.round_trip(cx, self.tenancy.seats()) + SLACK).min(HANDOVER_LIMIT);
-        let drain = if self.is_fit(cx, me) { gather } else { Duration::ZERO };
-        if let Some((since, asked @ None)) = &mut self.election.handover
-            && (self.holds.len() == 0 || now >= *since + drain)
-        {
-            *asked = Some(now);
+            self.election.handover = Some(now);
             cx.counters.handovers += 1;
-            self.group.propose_deferred();
             self.group.node_mut().transfer_leader(raft_id(best));
-        } else if self
-            .election
-            .handover
-            .is_some_and(|(_, asked)| asked.is_some_and(|at| now > at + HANDOVER_LIMIT))
-        {
-            self.group.raft_mut().abort_leader_transfer();
-            (self.election.handover, self.election.first_fit_since) = (None, None);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! One turn of one object, and taking it.
 //!
 //! An entry names its turn, so taking it twice does nothing. That is what lets an object run ahead of the
-//! Raft log, by a confirmed offer or by a fetch, and lets checkpoints ignore the log's position.
+//! Raft log, by a fetch, and lets checkpoints ignore the log's position.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,32 +11,56 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trellis_lattice::{Cut, Key, Object, Point, Seen};
 
-use super::offer::{Attempt, Verdict};
+use crate::claims::offer::{Attempt, Verdict};
 use crate::message::Message;
 use crate::object::fingerprint::Fingerprint;
 use crate::object::history::Kept;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
-use crate::{IdTimes, Outcome, RequestId, Seat, Seats};
+use crate::{IdTimes, Outcome, RequestId, Seat, Seats, wire};
 
 const SEEK_TURN_EVERY: Duration = Duration::from_secs(1);
 
 /// The content of a Raft entry.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
-    Take(Box<Entry>),
-    /// This term's leader has recovered all that earlier terms held.
+    /// With the seats that coordinate its operations, which a follower can read without decoding the rest.
+    Take(Seats, Box<Entry>),
+    /// This term's leader has taken over. It settles all before it.
     Open,
+    /// The tentative entries up to this index run their operations, unless they have been withdrawn before this.
+    Settle(u64),
+}
+
+impl Command {
+    pub fn take(entry: Entry) -> Self {
+        Self::Take(entry.operations.iter().map(|it| it.asker).collect(), Box::new(entry))
+    }
+
+    pub fn coordinators(encoded: &[u8]) -> Seats {
+        wire::decode_front::<(u32, Seats)>(encoded)
+            .ok()
+            .filter(|it| it.0.0 == 0)
+            .map_or(Seats::NONE, |it| it.0.1)
+    }
+
+    pub fn entry(encoded: &[u8]) -> Option<Entry> {
+        if let Ok(Self::Take(_, entry)) = wire::decode(encoded) { Some(*entry) } else { None }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub key: Key,
     pub turn: u64,
-    /// The offer that this is, unchanged.
-    pub tip: Option<Attempt>,
-    /// `merged − agreed` of whoever made it.
+    /// The witnesses whose reports the leader has not waited for. With any, it is [tentative](crate::claims::undecided).
+    pub awaits: Seats,
+    /// The turn of the tentative entry whose operation runs in this one instead.
+    pub withdraws: Option<u64>,
+    /// The leader's `merged − agreed`.
     pub delta: Bytes,
+    /// Deltas of what coordinators had beyond that.
+    pub offered_edits: Vec<Bytes>,
     /// Up to where the object is collected. It holds only together with that delta.
     pub cut: Option<Box<Cut>>,
     /// Dots to retire, if the next retirement's dot is among them.
@@ -52,7 +76,7 @@ pub struct Operation {
     /// The asker's clock. Time enters the order in no other way.
     pub time: u64,
     pub brief: bool,
-    /// In an offer, the seats whose last tenants may have edits that no witness speaks for.
+    /// The seats whose edits it may not have seen.
     pub unheard: Seats,
     /// None for an ordered read.
     pub step: Option<Bytes>,
@@ -118,6 +142,30 @@ pub struct Tidied {
 }
 
 impl Entry {
+    pub fn new(key: Key, turn: u64) -> Self {
+        let (awaits, withdraws, delta, offered_edits, cut, retires, operations) = Default::default();
+        Self { key, turn, awaits, withdraws, delta, offered_edits, cut, retires, operations }
+    }
+
+    pub fn is_tentative(&self) -> bool {
+        !self.awaits.is_empty()
+    }
+
+    pub fn withdraws(&self, earlier: &Self) -> bool {
+        self.withdraws == Some(earlier.turn) && earlier.is_tentative() && self.key == earlier.key
+    }
+
+    /// Makes it final, without these of its witnesses.
+    pub fn confirm(&mut self, late: Seats) {
+        let late = late.and(std::mem::take(&mut self.awaits));
+        self.operations.iter_mut().for_each(|it| it.unheard = it.unheard.or(late));
+    }
+
+    /// Makes it final, without its operation.
+    pub fn withdraw(&mut self) {
+        (self.awaits, self.operations) = Default::default();
+    }
+
     fn skips_from(&self, turn: u64) -> bool {
         self.turn.saturating_sub(turn) > 1
     }
@@ -126,6 +174,7 @@ impl Entry {
     pub fn agree_and_tidy(&self, object: &mut impl Object) -> Tidied {
         // Bytes that are malformed are so at every replica, and change nothing at any.
         let is_agreed = object.agree(&self.delta).is_ok();
+        self.offered_edits.iter().filter(|_| is_agreed).for_each(|delta| _ = object.agree(delta));
         let cut = self.cut.as_ref().filter(|_| is_agreed);
         cut.inspect(|cut| object.collect(self.turn, cut));
         let retirements = object.seen(Point::Merged).retirements();
@@ -188,17 +237,6 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    /// The turn before it may have come from a peer, in bytes that do not replay as they were taken. A stop would then
-    /// repeat at every start. The entry is left out instead: its offer is still held, and Raft brings it again.
-    pub fn replay_confirmed(&mut self, entry: &Entry) {
-        self.take_early_entries();
-        if entry.skips_from(self.slot.head.turn) {
-            self.cx.counters.entries_out_of_turn += 1;
-        } else {
-            self.take_entry(entry);
-        }
-    }
-
     pub fn apply(&mut self, index: u64, entry: &Entry) {
         self.take_entry(entry);
         self.slot.changed |= index > self.slot.head.index;
@@ -221,18 +259,21 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn finish_entry(&mut self, entry: &Entry, tidied: Tidied) {
-        (self.slot.head.turn, self.slot.head.tip, self.slot.changed) = (entry.turn, entry.tip, true);
-        if self.cx.settings.regions == 1 {
-            // With peers, an entry is on their disks before it is taken. Alone, it is not yet on any.
-            self.slot.written_in = self.cx.outbox.newest();
-        }
+        (self.slot.head.turn, self.slot.changed) = (entry.turn, true);
+        // This replica's own copy may be one of those that have committed the entry, and not be on its disk yet.
+        let logged_in = if self.cx.settings.regions == 1 {
+            self.cx.outbox.newest()
+        } else {
+            self.replica.group.counted_in
+        };
+        self.slot.written_in = self.slot.written_in.max(logged_in);
         self.cx.counters.collections += u64::from(tidied.has_collected);
         if let Some(dots) = entry.retires.as_ref().filter(|_| tidied.has_retired) {
             self.slot.remember(self.replica, dots, &[]);
         }
         for operation in &entry.operations {
-            if self.replica.tenancy.seat.is_none_or(|me| operation.unheard.has(me)) {
-                self.slot.heard_after = entry.turn;
+            if self.replica.tenancy.seat != Some(operation.asker) {
+                self.slot.contention.note(self.cx.now());
             }
             let step = operation.admit(&mut self.slot.head);
             let outcome = step.map(|step| self.step(operation, step));
@@ -271,7 +312,7 @@ impl<O: Object> Visit<'_, O> {
             unheard: operation.unheard,
             // The asker's room is no room here. Without a view, it waits until it has the step itself.
             view: if operation.brief { None } else { self.view_for(0, Point::Agreed) },
-            exact,
+            exact: exact.then_some(operation.attempt),
             agreed: self.slot.frontier(Point::Agreed),
             clock: self.slot.object.clock(),
         };
@@ -282,14 +323,4 @@ impl<O: Object> Visit<'_, O> {
             self.replica.tell_one(self.cx, operation.asker, &message);
         }
     }
-}
-
-#[test]
-fn a_confirmed_entry_in_the_log_that_skips_a_turn_does_not_stop_the_start() {
-    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
-    for turn in [1, 3] {
-        let entry = super::samples::offer(turn).for_turn(turn).entry(Seats::first(5), Seats::NONE);
-        rig.visit().replay_confirmed(&entry);
-    }
-    assert_eq!((rig.slot.head.turn, rig.cx.counters.entries_out_of_turn), (1, 1));
 }

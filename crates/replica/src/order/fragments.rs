@@ -27,7 +27,7 @@ use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
 use crate::replica::Replica;
-use crate::{MAX_COUNT, Seat, Seats, wire};
+use crate::{MAX_COUNT, Seat, Seats};
 
 /// Also how long an election may take before the peers are first asked.
 const ASK_EVERY: Duration = Duration::from_millis(750);
@@ -64,10 +64,7 @@ impl Link {
     }
 
     fn entry(&self) -> Option<Entry> {
-        match wire::decode(&self.command) {
-            Ok(Command::Take(entry)) => Some(*entry),
-            _ => None,
-        }
+        Command::entry(&self.command)
     }
 
     fn previous(&self) -> LogEnd {
@@ -209,11 +206,6 @@ impl Fragments {
             }
         }
         links.into_iter().rev().filter_map(Link::entry).collect()
-    }
-
-    /// The entries in the log and behind its holes, in no order.
-    pub fn entries_beside(&self, log: &RaftLog) -> impl Iterator<Item = Entry> {
-        Link::of_log(log, 0).chain(self.links.values().cloned()).filter_map(|link| link.entry())
     }
 
     /// Drops the links that the log has committed, and those that a later leader has recovered or done without.
@@ -437,9 +429,11 @@ mod tests {
     fn an_entry_stands_only_if_a_committed_one_or_the_latest_leads_back_to_it() {
         let chain = |after: LogEnd, terms: &[u64]| {
             let take = |(term, index): (&u64, u64)| {
-                let offer = crate::order::samples::offer(1).for_turn(10 * term + index);
-                let entry = offer.entry(Seats::first(5), Seats::NONE);
-                (*term, wire::encode(&Command::Take(Box::new(entry))).into())
+                (
+                    *term,
+                    crate::wire::encode(&Command::take(crate::claims::samples::entry(10 * term + index)))
+                        .into(),
+                )
             };
             Vec::from_iter(Link::chain(after, Vec::from_iter(terms.iter().zip(after.index + 1..).map(take))))
         };

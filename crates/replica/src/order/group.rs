@@ -14,18 +14,18 @@ use trellis_mesh::{Lane, NodeId};
 
 use super::congestion::Congestion;
 use super::early_appends::EarlyAppends;
-use super::entry::Command;
+use super::entry::{Command, Entry};
 use super::log_allowance::LogAllowance;
 use super::raft_log::{Hard, LogEnd, Logged, RaftLog, raft_entry};
+use crate::claims::acks::Acks;
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::host::paging::Topic;
 use crate::life::lives::Digest;
 use crate::message::Message;
-use crate::object::task::Task;
 use crate::replica::Replica;
 use crate::spread::resend;
-use crate::{Limits, MAX_COUNT, Seat, ShardId, wire};
+use crate::{BatchId, Limits, MAX_COUNT, Seat, Seats, ShardId, wire};
 
 /// The kinds of message that cross the wire. Proposals and the library's local messages never do.
 const KINDS: [MessageType; 10] = [
@@ -41,7 +41,6 @@ const KINDS: [MessageType; 10] = [
     MessageType::MsgTimeoutNow,
 ];
 
-const MOST_DEFERRED: usize = 16;
 /// At least so many times the usual entries are kept for a seat that is about to need them.
 const KEPT_FOR_CATCH_UP: u64 = 8;
 
@@ -119,21 +118,12 @@ fn seat_of(raft_id: u64) -> Option<Seat> {
     Some(Seat(raft_id.checked_sub(1)? as u8))
 }
 
-/// How soon Raft is to record a command.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
-    /// Every replica holds it and will hear that it is decided. Raft only ends the holds, so it can go with others.
-    Deferred,
-    /// It is decided, but some replica was no witness.
-    Prompt,
-    /// Some client will learn of it only from Raft.
-    Awaited,
-}
-
 pub struct Group {
     node: RawNode<RaftLog>,
-    /// Commands that come next in this term's log. If the term ends, they are lost like entries that never left.
-    deferred: (u64, Vec<eraftpb::Entry>),
+    acks: Acks,
+    /// The batch of the node's log that has the last entry, and the one that a direct commit has last counted on.
+    appended_in: BatchId,
+    pub counted_in: BatchId,
     /// Committed entries up to here have been handed to their objects.
     pub dispatched: u64,
     /// Up to here they came from this node's own log at the start, so an earlier run may have shown what they did.
@@ -160,7 +150,9 @@ impl Group {
         Self {
             node: start(log, Seat(0), 0, append_bytes),
             append_bytes,
-            deferred: (0, Vec::new()),
+            acks: Acks::default(),
+            appended_in: BatchId::default(),
+            counted_in: BatchId::default(),
             dispatched: 0,
             replayed: 0,
             unapplied: BTreeSet::new(),
@@ -177,6 +169,7 @@ impl Group {
     /// Starts Raft afresh on the log as it stands, as a follower.
     pub fn restart(&mut self, seat: Seat) {
         self.node = start(std::mem::take(self.log_mut()), seat, self.dispatched, self.append_bytes);
+        self.acks.forget();
         self.awaited.clear();
         self.awaited_snapshot = None;
     }
@@ -201,13 +194,20 @@ impl Group {
         self.node.mut_store()
     }
 
-    pub fn propose_deferred(&mut self) {
-        let (term, entries) = std::mem::take(&mut self.deferred);
-        if !entries.is_empty() && self.leading_term() == Some(term) {
-            let (msg_type, from) = (MessageType::MsgPropose, self.raft().id);
-            let message = eraftpb::Message { msg_type, from, entries: entries.into(), ..Default::default() };
-            self.raft_mut().step(message).expect("only a leader in office proposes");
-        }
+    /// Called on learning of an incarnation.
+    pub fn forget_acks(&mut self) {
+        self.acks.forget();
+    }
+
+    pub fn next_index(&self) -> u64 {
+        self.raft().raft_log.last_index() + 1
+    }
+
+    /// Those in the log that the objects may lack, committed or not.
+    pub fn unapplied_entries(&self) -> impl Iterator<Item = Entry> {
+        (self.applied() + 1..)
+            .map_while(|index| self.log().get(index))
+            .filter_map(|(_, it)| Command::entry(it))
     }
 
     pub fn prefetch(&self) {
@@ -223,6 +223,18 @@ impl Group {
 
     pub fn leader(&self) -> Option<Seat> {
         seat_of(self.raft().leader_id)
+    }
+
+    /// The leader, or else the candidate that has this replica's vote in a term that has yet to have one.
+    pub fn likely_leader(&self) -> Option<Seat> {
+        let raft = self.raft();
+        let is_standing = if raft.vote == raft.id {
+            raft.state == StateRole::Candidate
+        } else {
+            raft.state == StateRole::Follower
+        };
+        self.leader()
+            .or_else(|| seat_of(raft.vote).filter(|_| is_standing && raft.raft_log.last_term() < raft.term))
     }
 
     pub fn leading_term(&self) -> Option<u64> {
@@ -295,23 +307,58 @@ fn is_early(
 }
 
 impl Replica {
-    pub fn propose(&mut self, cx: &mut Context, command: &Command, urgency: Urgency) {
+    /// Gives the index of its entry.
+    pub fn propose(&mut self, cx: &mut Context, command: &Command) -> u64 {
         assert!(self.group.leading_term().is_some(), "invariant: only a leader proposes");
-        let (term, data) = (self.group.term(), wire::encode(command).into());
-        if self.group.deferred.0 != term {
-            self.group.deferred = (term, Vec::new());
-        }
-        self.group.deferred.1.push(eraftpb::Entry { data, ..Default::default() });
+        let (index, committed) = (self.group.next_index(), self.group.raft().raft_log.committed);
+        self.group
+            .node
+            .propose(Vec::new(), wire::encode(command))
+            .expect("no leader proposes during a handover");
         self.election.note_proposal(cx.now());
-        if urgency != Urgency::Deferred || self.group.deferred.1.len() >= MOST_DEFERRED {
-            self.group.propose_deferred();
-        }
-        if urgency == Urgency::Awaited {
-            let log = &self.group.raft().raft_log;
-            let (index, committed) = (log.last_index(), log.committed);
+        self.group.congestion.note_proposal(self.group.term(), index, committed, cx.now());
+        // The confirmation of a tentative entry tells of its commit too.
+        if !matches!(command, Command::Take(_, entry) if entry.is_tentative()) {
             self.group.awaited.push_back(index);
-            self.group.congestion.note_proposal(term, index, committed, cx.now());
         }
+        index
+    }
+
+    /// A follower has told this coordinator what it has told the leader.
+    pub fn on_acked(&mut self, cx: &mut Context, from: NodeId, lives: Digest, through: LogEnd) {
+        if let Some(seat) = self.current_seat(cx, from, lives).filter(|_| through.term <= self.group.term()) {
+            self.group.acks.note(seat, through);
+            self.count_acks(cx);
+        }
+    }
+
+    /// An entry of this term has come from the leader's disk. That leader is forgotten if its seat has a new incarnation.
+    fn count_acks(&mut self, cx: &mut Context) {
+        self.drive_raft(cx);
+        let (Some(me), Some(leader), end) = (self.tenancy.seat, self.group.leader(), self.group.log().end())
+        else {
+            return;
+        };
+        if end.term == self.group.term() && leader != me {
+            [me, leader].into_iter().for_each(|seat| self.group.acks.note(seat, end));
+            let quorum = self.group.acks.quorum(self.majority()).min(end);
+            if self.commit_directly(quorum) {
+                self.group.counted_in = self.group.appended_in;
+            }
+        }
+    }
+
+    /// Commits up to an entry that a majority has, if this log has it. Says whether that is further than before.
+    pub fn commit_directly(&mut self, at: LogEnd) -> bool {
+        self.may_promise() && at.term > 0 && self.group.raft_mut().raft_log.maybe_commit(at.index, at.term)
+    }
+
+    /// Whether the leader's next entry is likely to reach this log at once.
+    pub fn keeps_up_with_log(&self) -> bool {
+        let leaders = self.group.leader().and_then(|seat| self.sources.get(self.tenancy.node(seat)));
+        self.has_its_log_back()
+            && self.group.awaited_snapshot.is_none()
+            && leaders.is_none_or(|it| it.progress.copied <= self.group.log().end().index)
     }
 
     /// Whether this is the leader, and that seat's log is too far behind to tell it of a commit soon.
@@ -405,8 +452,15 @@ impl Replica {
             }
             _ => {}
         }
+        let is_own = |entry: &eraftpb::Entry| {
+            self.tenancy.seat.is_some_and(|me| Command::coordinators(&entry.data).has(me))
+        };
+        let coordinates = message.entries.iter().any(is_own);
         // It fails only for a message that no peer sends.
         let _ = self.group.node.step(message);
+        if coordinates {
+            self.count_acks(cx);
+        }
     }
 
     pub fn forget_met_snapshot(&mut self) {
@@ -420,7 +474,7 @@ impl Replica {
             while self.group.node.has_ready() {
                 self.take_ready(cx);
             }
-            self.advance_office(cx);
+            self.advance_takeover(cx);
             if !self.group.node.has_ready() {
                 return;
             }
@@ -437,12 +491,16 @@ impl Replica {
             self.write(cx, &Record::Snapshot { start, era });
             self.skip_to(start, era);
         }
+        let coordinators =
+            ready.entries().iter().fold(Seats::NONE, |all, it| all.or(Command::coordinators(&it.data)));
         if let Some(first) = ready.entries().first().map(|entry| entry.index) {
             assert!(first > self.group.log().hard.commit, "invariant: no committed entry is replaced");
             let entries: Vec<Logged> =
                 ready.take_entries().into_iter().map(|entry| (entry.term, entry.data)).collect();
             self.group.log_mut().append(first, entries.iter().cloned()).expect("Raft appends without gaps");
             self.write(cx, &Record::Entries { after: self.group.log().before(first), entries });
+            self.group.appended_in = cx.outbox.newest();
+            self.acknowledge_to(cx, coordinators);
         }
         let messages = [ready.take_messages(), ready.take_persisted_messages()];
         let mut rest = self.group.node.advance(ready);
@@ -458,7 +516,7 @@ impl Replica {
                 "invariant: term, vote and commit never go back: {before:?}, {hard:?}"
             );
             self.write(cx, &Record::Hard(hard));
-            self.dispatch_committed();
+            self.dispatch_committed(cx.now());
         }
         self.group.node.advance_apply();
         let committed = self.group.awaited.partition_point(|index| *index <= hard.commit);
@@ -469,10 +527,22 @@ impl Replica {
         }
     }
 
+    /// A log that ends in some term matches that term's leader's to its end. But it speaks for that term only until it has
+    /// moved on to another, in which it may have voted for a shorter log.
+    fn acknowledge_to(&mut self, cx: &mut Context, coordinators: Seats) {
+        let end = self.group.log().end();
+        if let Some(leader) =
+            self.group.leader().filter(|it| Some(*it) != self.tenancy.seat && end.term == self.group.term())
+        {
+            let others = coordinators.and(self.tenancy.others()).without(leader);
+            self.tell(cx, others, &Message::Acked(self.lives.digest(), end));
+        }
+    }
+
     pub fn skip_to(&mut self, start: LogEnd, era: u64) {
         self.group.log_mut().skip_to(start, era);
         self.group.dispatched = start.index;
-        self.holds.release_before(self.group.log().era);
+        self.undecided.drain().for_each(|index| _ = self.group.unapplied.remove(&index));
     }
 
     fn send_raft(&mut self, cx: &mut Context, mut message: eraftpb::Message) {
@@ -512,31 +582,6 @@ impl Replica {
             cx.outbox.send([self.tenancy.node(to)].into_iter(), Lane::Order, self.id, &message);
         } else {
             self.tell_one(cx, to, &message);
-        }
-    }
-
-    /// Hands the newly committed entries to their objects, and lets go of the holds that they end.
-    pub fn dispatch_committed(&mut self) {
-        while self.group.dispatched < self.group.log().hard.commit {
-            let index = self.group.dispatched + 1;
-            let Some((term, command)) = self.group.log().get(index) else { break };
-            match (*term, wire::decode(command)) {
-                (_, Ok(Command::Take(entry))) => {
-                    self.holds.release(&entry.key, entry.turn, entry.operations.iter().map(|it| it.attempt));
-                    self.group.unapplied.insert(index);
-                    self.tasks.push_back((entry.key.clone(), Task::Apply(index, entry)));
-                }
-                (term, Ok(Command::Open)) => {
-                    self.group.log_mut().era = self.group.log().era.max(term);
-                    self.holds.release_before(term);
-                }
-                // The empty entry with which Raft begins a term.
-                (_, Err(_)) => {}
-            }
-            self.group.dispatched = index;
-            if !self.is_open() {
-                self.group.replayed = index;
-            }
         }
     }
 

@@ -212,7 +212,6 @@ fn an_id_is_not_called_new_if_the_source_of_this_copy_may_have_dropped_its_outco
 
 #[test]
 fn an_old_outcome_is_withheld_once_a_replica_that_may_lack_it_has_expired_its_id() {
-    use crate::Seats;
     use crate::object::history::{Kept, rank};
     use crate::rig::{ME, Rig};
 
@@ -229,7 +228,7 @@ fn an_old_outcome_is_withheld_once_a_replica_that_may_lack_it_has_expired_its_id
             bytes,
         };
         rig.slot.history.recent.push(Kept { newest_id: rank(id), outcome });
-        let mut entry = super::samples::offer(1).for_turn(1).entry(Seats::first(5), Seats::NONE);
+        let mut entry = crate::claims::samples::entry(1);
         let (barrier, operation) =
             (Barrier { id, expires, withholds, repeat: None, token_refusal: None }, &mut entry.operations[0]);
         (operation.id, operation.step) = (barrier.own_id(RequestId([7; 16])), None);

@@ -8,6 +8,11 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 use trellis_lattice::Malformed;
 
+use crate::Seats;
+
+/// A confirmation may overtake its entry, but not by more than a leader has in flight.
+const MAX_CONFIRMED_AHEAD: u64 = 1024;
+
 /// Ordered as Raft compares logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogEnd {
@@ -41,6 +46,8 @@ pub struct RaftLog {
     /// The entry before the first that is kept. All up to it are in the objects.
     pub start: LogEnd,
     entries: VecDeque<Logged>,
+    /// The tentative entries that are known to be confirmed, each with its late witnesses, in the order of their indexes.
+    confirmed: VecDeque<(LogEnd, Seats)>,
     #[serde(skip)]
     pub seats: u64,
 }
@@ -69,6 +76,24 @@ impl RaftLog {
         self.entries.get(index.checked_sub(self.start.index + 1)? as usize)
     }
 
+    /// Says whether it is new, and kept.
+    pub fn confirm(&mut self, at: LogEnd, late: Seats) -> bool {
+        let place = self.confirmed.binary_search_by_key(&at.index, |it| it.0.index).err();
+        let place = place.filter(|_| at.index <= self.end().index + MAX_CONFIRMED_AHEAD);
+        place.inspect(|place| self.confirmed.insert(*place, (at, late))).is_some()
+    }
+
+    pub fn confirmation(&self, at: LogEnd) -> Option<Seats> {
+        let (known, late) =
+            self.confirmed[self.confirmed.binary_search_by_key(&at.index, |it| it.0.index).ok()?];
+        (known == at).then_some(late)
+    }
+
+    fn trim_confirmations(&mut self) {
+        self.confirmed.drain(..self.confirmed.partition_point(|it| it.0.index <= self.start.index));
+        self.confirmed.shrink_to(self.confirmed.len() * 4 + 16);
+    }
+
     /// The entry before `first`, which must be in the log or at its start.
     pub fn before(&self, first: u64) -> LogEnd {
         LogEnd { term: self.term(first - 1).expect("it has that entry"), index: first - 1 }
@@ -89,6 +114,7 @@ impl RaftLog {
             self.entries.drain(..(through - self.start.index) as usize);
             self.entries.shrink_to(self.entries.len() * 4 + 16);
             self.start = LogEnd { term, index: through };
+            self.trim_confirmations();
         }
     }
 
@@ -103,6 +129,7 @@ impl RaftLog {
     pub fn skip_to(&mut self, start: LogEnd, era: u64) {
         self.entries.clear();
         (self.start, self.era) = (start, self.era.max(era));
+        self.trim_confirmations();
         self.hard.commit = self.hard.commit.max(start.index);
         self.hard.term = self.hard.term.max(start.term);
     }

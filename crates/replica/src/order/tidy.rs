@@ -85,15 +85,15 @@ impl Replica {
 
     pub fn tick_tidying(&mut self, cx: &Context) {
         // A follower's wish for a sweep stays until it leads.
-        self.untidy.wants_sweep |= self.advance_stability(cx) || !self.takes_bids();
-        if !self.takes_bids() {
+        self.untidy.wants_sweep |= self.advance_stability(cx) || !self.is_established_leader();
+        if !self.is_established_leader() {
             self.untidy.sweep = None;
             return;
         }
         let due = self.untidy.sweep(cx.now(), cx.settings.limits.edit_id_life / SWEEPS_PER_LIFE);
         self.tasks.extend(due.into_iter().map(|key| (key, Task::Collect)));
 
-        // A witness that is behind a retirement would report the retired dots as news, and slow down every claim.
+        // A seat that is behind a retirement would have to copy the whole object.
         let is_behind = |seat| self.will_miss_commit(seat) && self.lag(seat).is_some();
         let seats = self.tenancy.seats();
         if self.voters(cx, Health::Well) != seats || !self.all_seats_are_filled(cx) {
@@ -165,14 +165,13 @@ impl Replica {
 impl<O: Object> Visit<'_, O> {
     /// Called whenever `merged` has grown.
     pub fn consider_tidying(&mut self) {
-        // The edits that a long churn leaves over would make its next claim the dearest of all. An object whose last
-        // entry was a claim is in no such churn, and the next claim might meet the leader's entry and be slowed by it.
+        // The edits that a long churn leaves over would make its next claim the dearest of all.
         let (unagreed, limit) = (self.slot.object.unagreed_edits(), self.cx.settings.limits.unagreed_edits);
-        let is_churning = || self.slot.head.tip.is_none() && self.slot.object.garbage() == Garbage::Much;
+        let is_churning = || self.slot.object.garbage() == Garbage::Much;
         if (unagreed > limit || unagreed > limit / 3 && is_churning())
-            && let Some(desk) = self.desk()
+            && let Some(leader) = self.leader_state()
         {
-            desk.wants_entry = true;
+            leader.wants_entry = true;
         }
         self.note_untidiness();
     }
@@ -255,14 +254,14 @@ impl<O: Object> Visit<'_, O> {
         self.consider_tidying();
         if self.needs_own_entry()
             && self.cut().is_some()
-            && let Some(desk) = self.desk()
+            && let Some(leader) = self.leader_state()
         {
-            desk.wants_entry = true;
+            leader.wants_entry = true;
         }
     }
 
-    /// A claim that meets an entry of the leader's own takes the slow path. An object that had an entry lately will
-    /// soon have another, on which the cut can ride. If not, a later sweep comes back to it.
+    /// An object that had an entry lately will soon have another, on which the cut can ride.
+    /// If not, a later sweep comes back to it.
     fn needs_own_entry(&self) -> bool {
         let object = &self.slot.object;
         object.garbage() == Garbage::Much && !self.replica.stability.is_recent(self.slot.head.index)
@@ -284,14 +283,13 @@ impl<O: Object> Visit<'_, O> {
         self.note_untidiness();
         let agreed = self.slot.object.seen(Point::Agreed).clone();
         let retiring = Retiring::new(self.cx.now(), self.slot.head.turn, agreed);
-        if let Some(desk) = self.desk() {
-            desk.before_retiring.get_or_insert(retiring);
+        if let Some(leader) = self.leader_state() {
+            leader.before_retiring.get_or_insert(retiring);
         }
     }
 
     pub fn note_for_retiring(&mut self, seat: Seat, asked: Duration, turn: u64, seen: &Seen) {
-        if let Some(retiring) = self.slot.busy().desk.as_mut().and_then(|desk| desk.before_retiring.as_mut())
-        {
+        if let Some(retiring) = self.slot.busy().leader.as_mut().and_then(|it| it.before_retiring.as_mut()) {
             retiring.note_answer(self.cx.now(), seat, asked, turn, seen);
         }
     }
@@ -413,11 +411,11 @@ mod tests {
 
     #[test]
     fn a_large_list_is_not_collected_again_while_its_collection_is_on_its_way() {
-        let (mut rig, mut desk) = (member(), crate::order::lead::Desk::default());
+        let (mut rig, mut leader) = (member(), crate::claims::leader::LeaderState::default());
         rig.cx.settings.limits.collected_apart_bytes = 0;
-        assert!(cut_in_time(&mut rig).is_some() && rig.visit().unagreed_at(&desk).1.is_some());
-        desk.collecting = 1;
-        assert_eq!(rig.visit().unagreed_at(&desk).1, None);
+        assert!(cut_in_time(&mut rig).is_some() && rig.visit().unagreed_at(&leader).1.is_some());
+        leader.collecting = 1;
+        assert_eq!(rig.visit().unagreed_at(&leader).1, None);
     }
 
     #[test]

@@ -49,8 +49,8 @@ impl<O: Object> Visit<'_, O> {
     pub(super) fn begin_lineage(&mut self, named: u64) {
         let head = &mut self.slot.head;
         head.turn = head.turn.max(lineage_of(named) * TURNS_PER_LINEAGE);
-        (head.turn, head.tip, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, None, head.position);
-        (self.slot.heard_after, self.slot.changed) = (head.turn, true);
+        (head.turn, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, head.position);
+        self.slot.changed = true;
         let (first_turn, at) = (head.turn, self.cx.now());
         let begun = Begun { first_turn, at, stored_by: self.replica.want_checkpoint(self.cx) };
         self.replica.damage.lineages_begun.insert(self.slot.key.clone(), begun);

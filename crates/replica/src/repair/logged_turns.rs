@@ -4,7 +4,7 @@
 //! last entries: there may be no leader, the links may be slow, or an earlier entry of another object may be in no log.
 //! To wait for Raft could take for ever, and to go on without those entries would let their items be won again.
 //!
-//! So before anything is given up, every seat sends its log and holds. The object takes what is its own, and only then begins
+//! So before anything is given up, every seat sends its log. The object takes what is its own, and only then begins
 //! its new [lineage](super::lineage).
 //!
 //! Up to the first turn that no log has, each gives what it gave before. A later one ran on a state that is lost, and could come
@@ -21,45 +21,35 @@ use super::object::Provisional;
 use super::{Case, RepairMessage, RepairWork, Retry};
 use crate::disk::job::object_key;
 use crate::host::context::Context;
-use crate::life::adoption::{Adopter, Answer};
 use crate::object::history::Kept;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::order::entry::{Entry, Operation};
 use crate::order::fragments::{Link, entries_that_stand};
-use crate::order::offer::Offer;
 use crate::order::raft_log::LogEnd;
-use crate::order::recall::in_order;
 use crate::replica::Replica;
 use crate::store::Table;
 use crate::{IdTimes, Outcome, RequestId, Seat, Seats};
 
-/// All that one replica has of the shard's Raft log, and the offers that it holds.
+/// All that one replica has of the shard's Raft log.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LogCopy {
     committed: LogEnd,
     links: Vec<Link>,
-    era: u64,
-    holds: Vec<Offer>,
-    /// It knows what its seat has promised.
-    counts: bool,
 }
 
 #[derive(Default)]
 pub struct LoggedTurns {
     copies: BTreeMap<Seat, LogCopy>,
     retry: Retry,
-    /// None until every seat has answered.
-    objects: Option<BTreeMap<Key, Turns>>,
+    /// Each object's entries, in the order of the log. None until every seat has answered.
+    objects: Option<BTreeMap<Key, Vec<Entry>>>,
     /// Of the damaged objects' operations among them.
     ids: Ids,
     /// The nodes that have yet to look for those in their stores.
     unsearched: BTreeSet<NodeId>,
     outcomes: BTreeMap<Key, BTreeMap<RequestId, Outcome>>,
 }
-
-/// One object's entries in the order of the log, and its held offers.
-type Turns = (Vec<Entry>, Vec<Offer>);
 
 impl LoggedTurns {
     pub(super) fn are_known(&self) -> bool {
@@ -71,14 +61,12 @@ impl Replica {
     pub(super) fn copy_log(&self) -> LogCopy {
         let log = self.group.log();
         let links = Link::of_log(log, 0).chain(self.fragments.to_vec()).collect();
-        let (holds, counts) = (self.holds.to_vec(), self.may_promise());
-        LogCopy { committed: log.committed(), links, era: log.era, holds, counts }
+        LogCopy { committed: log.committed(), links }
     }
 
     pub(super) fn on_log_copy(&mut self, from: NodeId, case: Case, copy: LogCopy) {
-        let is_possible = copy.holds.iter().all(|offer| offer.can_be_held(self.tenancy.seats()));
         let is_wanted = self.damage.is_current(case) && self.damage.logged_turns.objects.is_none();
-        if let Some(seat) = self.tenancy.seat_of(from).filter(|_| is_wanted && is_possible) {
+        if let Some(seat) = self.tenancy.seat_of(from).filter(|_| is_wanted) {
             self.damage.logged_turns.copies.insert(seat, copy);
         }
     }
@@ -122,37 +110,20 @@ impl Replica {
         }
     }
 
-    /// Those of the last term that has any, unless a later one has opened: its leader has then recovered them.
-    fn offers_that_stand(&self, copies: &BTreeMap<Seat, LogCopy>) -> Vec<Offer> {
-        let answers =
-            copies.iter().map(|(seat, it)| Answer { seat: *seat, counts: it.counts, holds: &it.holds });
-        let answers = Vec::from_iter(answers);
-        // No seat's holds weigh more than another's, so every replica picks the same.
-        let nobody =
-            Adopter { seat: Seat(0), seats: self.tenancy.seats().len(), holds: &[], is_vouched_for: false };
-        let terms = copies.values().flat_map(|it| it.holds.iter().map(|offer| offer.term).chain([it.era]));
-        let last_term = terms.max();
-        let best = nobody.best_for_each_turn(&answers).into_iter().map(|(offer, _)| offer);
-        best.filter(|offer| Some(offer.term) == last_term).cloned().collect()
-    }
-
     fn sort_logged_turns(&mut self, cx: &Context) {
         let mut copies = std::mem::take(&mut self.damage.logged_turns.copies);
         copies.extend(self.tenancy.seat.map(|me| (me, self.copy_log())));
-        let mut objects = BTreeMap::<Key, Turns>::new();
-        for offer in self.offers_that_stand(&copies) {
-            objects.entry(offer.key.clone()).or_default().1.push(offer);
-        }
+        let mut objects = BTreeMap::<Key, Vec<Entry>>::new();
         let committed = Vec::from_iter(copies.values().map(|copy| copy.committed));
         for entry in entries_that_stand(copies.into_values().flat_map(|copy| copy.links), &committed) {
-            objects.entry(entry.key.clone()).or_default().0.push(entry);
+            objects.entry(entry.key.clone()).or_default().push(entry);
         }
         // A leader that was elected without the lost entries has a log that leads back to none of those behind them.
         for entry in self.fragments.stranded() {
-            objects.entry(entry.key.clone()).or_default().0.push(entry);
+            objects.entry(entry.key.clone()).or_default().push(entry);
         }
         let mut ids = Ids::new();
-        for (key, (entries, offers)) in &objects {
+        for (key, entries) in &objects {
             let row = object_key(self.id, key.as_bytes());
             let is_in_hole = self.damage.holes_of(Table::Objects).any(|hole| hole.matches(&row));
             // No row may be left to name such an object, and it would then pass for one that never was.
@@ -162,9 +133,7 @@ impl Replica {
             }
             if is_in_hole || self.damage.is_provisional(key) {
                 let logged = entries.iter().flat_map(|it| &it.operations);
-                for operation in
-                    logged.chain(offers.iter().map(|it| &it.operation)).filter(|it| it.step.is_some())
-                {
+                for operation in logged.filter(|it| it.step.is_some()) {
                     ids.entry(key.clone()).or_default().insert(operation.id);
                 }
             }
@@ -190,23 +159,22 @@ impl<O: Object> Visit<'_, O> {
     /// Only just before a new lineage. Some of them may never be committed, so no copy that follows Raft may have them.
     pub(super) fn take_logged_turns(&mut self) {
         let (logged, key) = (&self.replica.damage.logged_turns, &self.slot.key);
-        let (entries, offers) =
-            logged.objects.as_ref().and_then(|all| all.get(key)).cloned().unwrap_or_default();
+        let mut entries = logged.objects.as_ref().and_then(|all| all.get(key)).cloned().unwrap_or_default();
         let outcomes = logged.outcomes.get(key).cloned().unwrap_or_default();
-        let (mut ids, mut refuted_turn, mut restoration) = (BTreeSet::new(), None, None::<Restoration>);
-        for (mut entry, parent) in in_order(entries, &offers, self.replica.tenancy.seats()) {
+        entries.sort_by_key(|entry| entry.turn);
+        let withdrawn: BTreeSet<_> = entries.iter().filter_map(|entry| entry.withdraws).collect();
+        let (mut ids, mut restoration) = (BTreeSet::new(), None::<Restoration>);
+        for mut entry in entries {
+            if withdrawn.contains(&entry.turn) {
+                entry.withdraw()
+            } else {
+                entry.confirm(entry.awaits)
+            }
             let head = &self.slot.head;
             if entry.turn <= head.turn {
                 continue;
             }
             let is_next = entry.turn == head.turn + 1;
-            // An offer is decided only together with the one that it follows.
-            if parent.is_some()
-                && if is_next { head.tip != parent } else { refuted_turn == Some(entry.turn - 1) }
-            {
-                refuted_turn = Some(entry.turn);
-                continue;
-            }
             // If a turn's first entry is lost, the one that repeats it may have an operation that ran in a later turn.
             let count = entry.operations.len();
             entry.operations.retain(|it| it.step.is_none() || ids.insert(it.id));
@@ -216,7 +184,7 @@ impl<O: Object> Visit<'_, O> {
             }
             // A delta that builds on lost edits changes nothing. The cut and the retirement hold only with those edits.
             _ = self.slot.object.agree(&entry.delta);
-            (self.slot.head.turn, self.slot.head.tip) = (entry.turn, entry.tip);
+            self.slot.head.turn = entry.turn;
             let restoration = restoration.get_or_insert_default();
             for operation in &entry.operations {
                 self.restore(operation, outcomes.get(&operation.id), restoration);

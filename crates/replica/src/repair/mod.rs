@@ -686,7 +686,10 @@ impl<O: Object> Shard<O> {
         if mark.index < group.dispatched {
             let others = self.cache.lists.busy.iter().filter(|other| *other != key);
             let others = others.filter_map(|other| self.cache.get(other)?.busy.as_ref());
-            let theirs: BTreeSet<u64> = others.flat_map(|busy| busy.early.indexes()).collect();
+            let theirs: BTreeSet<u64> = others
+                .flat_map(|busy| busy.early.indexes())
+                .chain(self.replica.undecided.beside(key))
+                .collect();
             let first_lacked = group.unapplied.difference(&theirs).next();
             mark.index = mark.index.max(first_lacked.map_or(group.dispatched, |index| index - 1));
         }

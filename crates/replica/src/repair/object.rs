@@ -217,18 +217,19 @@ impl<O: Object> Visit<'_, O> {
             Task::Request(caller, _) if self.provisional().waiting.len() >= most => {
                 self.refuse(&caller, Refusal::Overloaded);
             }
-            Task::Offer(_) | Task::Report(..) | Task::Confirmed(..)
+            Task::Offer(_) | Task::Report(..) | Task::Poll(_) | Task::Decide(_)
                 if self.provisional().waiting.len() >= most => {}
             Task::Request(..)
             | Task::Offer(_)
             | Task::Report(..)
-            | Task::Confirmed(..)
+            | Task::Poll(_)
+            | Task::Decide(_)
             | Task::Recover(..) => {
                 self.provisional().waiting.push((now, task));
                 self.release_waiting();
             }
             // Each comes again if it is still wanted.
-            Task::Stale(..) | Task::Collect | Task::Retire | Task::Survey(..) => {}
+            Task::Collect | Task::Retire | Task::Survey(..) => {}
             // These only merge, or say how little the object has.
             Task::Change(_)
             | Task::Touch
@@ -468,7 +469,7 @@ impl<O: Object> Visit<'_, O> {
         self.cx.counters.differences_repaired += 1;
         let slot = &mut *self.slot;
         (slot.object, slot.head, slot.unspoken) = (O::empty(&slot.key), Head::default(), None);
-        (slot.history, slot.heard_after, slot.changed) = (History::stored(&slot.head), 0, true);
+        (slot.history, slot.changed) = (History::stored(&slot.head), true);
         let own = self.provisional();
         (own.is_disputed, own.is_usable, own.is_intact) = (false, false, false);
     }
@@ -695,9 +696,9 @@ impl<O: Object> Visit<'_, O> {
                 Task::Request(caller, _) if is_in_vain || self.cx.now() >= caller.deadline() => {
                     self.refuse(&caller, Refusal::Damaged)
                 }
-                Task::Offer(_) | Task::Report(..) | Task::Confirmed(..) if is_in_vain => {}
+                Task::Offer(_) | Task::Report(..) | Task::Poll(_) | Task::Decide(_) if is_in_vain => {}
                 // A new leader's recovery waits too, and so does its term, even if the object seems lost. Opening the term
-                // would end the holds, and a copy that turned up later would lack their turns with nothing to show it.
+                // would drop the stranded entries, and a copy that turned up later would lack their turns with nothing to show it.
                 _ => self.provisional().waiting.push((since, task)),
             }
         }
@@ -711,7 +712,7 @@ fn an_entry_that_has_waited_for_a_repair_gets_no_job() {
     let mut rig = Rig::new(crate::Tenant::founder(ME));
     rig.cx.settings.limits.collected_apart_bytes = 0;
     let (delta, cut, operations) = (rig.visit().unagreed().0, Some(Box::default()), Default::default());
-    let entry = Entry { key: key(), turn: 1, tip: None, delta, cut, retires: None, operations };
+    let entry = Entry { delta, cut, operations, ..Entry::new(key(), 1) };
     rig.visit().doubt(false);
     rig.visit().run(Task::Apply(1, Box::new(entry)));
     assert_eq!(rig.slot.head.turn, 0);

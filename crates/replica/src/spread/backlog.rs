@@ -294,7 +294,7 @@ mod tests {
     fn next_entry(rig: &mut Rig) -> Entry {
         let (turn, delta, operations) =
             (rig.slot.head.turn + 1, rig.visit().unagreed().0, Default::default());
-        Entry { key: key(), turn, tip: None, delta, cut: None, retires: None, operations }
+        Entry { delta, operations, ..Entry::new(key(), turn) }
     }
 
     fn settle(rig: &mut Rig) {

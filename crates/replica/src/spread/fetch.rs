@@ -521,7 +521,6 @@ impl<O: Object> Visit<'_, O> {
         self.cx.expiry.learn(forgotten);
         slot.head.adopt(head, forgotten, self.cx.expiry.forgotten());
         self.cx.expiry.note_outcome(head.used_ids.newest() >> 16);
-        slot.heard_after = head.turn;
         self.note_untidiness();
     }
 }

@@ -15,12 +15,12 @@ use trellis_lattice::{Dot, Object, Origin};
 use trellis_mesh::{Lane, NodeId};
 
 use super::fetch::{ASK_AGAIN, PACE};
+use crate::Refusal;
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::order::entry::Command;
+use crate::order::entry::Entry;
 use crate::replica::node_of;
-use crate::{Refusal, wire};
 
 /// One that is forgotten is found out again.
 const MOST_ENDED: usize = 16;
@@ -151,9 +151,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// The origins of edits that have reached this replica, and may yet be merged. A change that waits for earlier ones is
-    /// given up after some seconds. A held offer has the edits of its asker, and waits until a leader decides on it.
+    /// given up after some seconds. An offer that waits at the leader may have its coordinator's edits.
     pub fn waiting_origins(&self) -> Vec<Origin> {
-        let offered = self.replica.holds.on(&self.slot.key).iter().flat_map(|hold| hold.offer.seen.iter());
+        let offered = self.slot.busy.iter().flat_map(|busy| &busy.leader).flat_map(|it| it.offered_edits());
         let mut origins = self.replica.streams.waiting_origins();
         origins.extend(offered.filter(|dot| dot.is_edit() && !self.has(*dot)).map(|dot| dot.origin));
         origins.sort_unstable();
@@ -161,17 +161,20 @@ impl<O: Object> Visit<'_, O> {
         origins
     }
 
-    /// Whether edits of any origin may yet come from a job, or from an entry that an earlier leader left in the log.
-    /// The entries of a leader that has recovered are made from its own object, for which it answers itself.
+    /// Whether edits of any origin may yet come from a job, or from an entry in the log. A leader that has recovered
+    /// answers itself for the edits that it puts in entries, but not for those that came with an offer.
     pub fn has_pending_edits(&self) -> bool {
-        let group = &self.replica.group;
-        let is_left_over = |index| {
-            let command = group.log().get(index).map(|(_, command)| wire::decode(command));
-            matches!(command, Some(Ok(Command::Take(it))) if it.key == self.slot.key && it.turn > self.slot.head.turn)
-        };
+        let is_leaders_own = self.has_recovered() && self.replica.can_order(self.cx);
         self.may_have_edits_in_a_job()
-            || !(self.has_recovered() && self.replica.can_order(self.cx))
-                && (group.applied() + 1..=group.log().end().index).any(is_left_over)
+            || self.logged_entries().any(|it| !is_leaders_own || !it.offered_edits.is_empty())
+    }
+
+    /// The entries in the log that the object has yet to take.
+    fn logged_entries(&self) -> impl Iterator<Item = Entry> {
+        self.replica
+            .group
+            .unapplied_entries()
+            .filter(|it| it.key == self.slot.key && it.turn > self.slot.head.turn)
     }
 
     /// Whether the objects have all that earlier terms decided.
@@ -185,7 +188,7 @@ impl<O: Object> Visit<'_, O> {
         self.cx.departed.get(&node).is_some_and(|since| *since < time) && !self.replica.tenancy.names(node)
     }
 
-    /// Whether nothing here explains why no peer has supplied this turn. It may still be among the holds or in the logs of
+    /// Whether nothing here explains why no peer has supplied this turn. It may still be in the logs of
     /// others, so only [a barrier](crate::order::lookup::Barrier::for_token) can tell that it is gone.
     pub fn may_be_given_up(&self, turn: u64) -> bool {
         let replica = &*self.replica;
@@ -197,11 +200,11 @@ impl<O: Object> Visit<'_, O> {
             && replica.peers_in_reach(self.cx) == replica.tenancy.others()
     }
 
-    /// Whether this turn may be in no replica's object yet, only among their holds or in their logs. It would bring
+    /// Whether this turn may be in no replica's object yet, only in their logs. It would bring
     /// the edits that its session had seen.
     fn may_yet_take(&self, turn: u64) -> bool {
         turn > self.slot.head.turn
-            && (!self.has_recovered() || !self.replica.holds.on(&self.slot.key).is_empty())
+            && (!self.has_recovered() || self.logged_entries().any(|it| it.turn >= turn))
     }
 
     /// Going by the operator, and by the lives in which the seats have answered since the request arrived.

@@ -312,6 +312,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn on_change(&mut self, change: &Change) {
         if self.can_merge(&change.author) {
             self.cx.counters.changes_merged += 1;
+            self.slot.contention.note(self.cx.now());
             self.log_from_peer(&Record::Change(change.clone()));
             self.merge_change(change);
             remove_rare(&mut self.replica.streams.unmerged, &change.dot);

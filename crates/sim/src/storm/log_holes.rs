@@ -292,7 +292,7 @@ impl World {
             match fact {
                 Fact::Edit(dot) => self.excuse_edit(shard, dot),
                 Fact::Entry { .. } => self.log_holes.has_lost_an_entry = true,
-                Fact::Hold(_) | Fact::Reached => {}
+                Fact::Reached => {}
             }
         }
     }

@@ -1,0 +1,398 @@
+//! The coordinator: the replica that took an ordered request, from its arrival to its answer.
+//!
+//! Every refusal happens before the first offer. After it the request may take effect whatever becomes
+//! of this replica, so the only error left is `Unknown`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use trellis_lattice::{Dot, Object, Point, Seen};
+use trellis_mesh::Lane;
+
+pub use super::gather::Tentative;
+use super::gather::{Decision, Gather};
+use super::offer::{Attempt, Offer, Poll, Verdict};
+use crate::message::Message;
+use crate::object::history::Kept;
+use crate::object::task::Caller;
+use crate::object::visit::Visit;
+use crate::order::entry::Operation;
+use crate::order::lookup::Barrier;
+use crate::{Answer, Frontier, Outcome, Refusal, RequestId, Seat, Seats, SyncLevel, Token, View};
+
+/// How long after a request its step may be expected from Raft.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// An offer is taken for lost after this and three round trips.
+const OFFER_AGAIN: Duration = Duration::from_millis(400);
+/// A request that is still undecided after this long makes the coordinator probe the lane to its leader.
+const DOUBT_LEADER_AFTER: Duration = Duration::from_millis(700);
+/// Beyond this many on one object, the leader's batches cost less than a tentative entry for each.
+const MAX_TENTATIVE: usize = 16;
+/// An offer that leaves so long after its request came counts as held up.
+const HELD_UP_AFTER: Duration = Duration::from_millis(20);
+
+pub struct Ask {
+    pub(super) caller: Caller,
+    /// An ordered read has one too, drawn at random.
+    pub(super) id: RequestId,
+    pub(super) step: Option<Bytes>,
+    pub(super) barrier: Option<Barrier>,
+    pub(super) sync: SyncLevel,
+    pub(super) brief: bool,
+    pub(super) offers: u32,
+    offered: Option<Box<Offered>>,
+}
+
+/// The latest offer of an ask.
+struct Offered {
+    offer: Offer,
+    leader: Seat,
+    at: Duration,
+    gather: Gather,
+    /// The cutoff for which the host has been asked to wake.
+    alarm: Duration,
+    /// They count as heard only if all are. See [`earlier_edits`](crate::life::earlier_edits).
+    lacking_earlier_edits: Seats,
+    /// When its first entry was confirmed, if that was with every witness.
+    confirmed: Option<Duration>,
+}
+
+impl Ask {
+    pub(super) fn for_barrier(caller: Caller, barrier: Barrier, random: RequestId) -> Self {
+        let (id, sync, barrier) = (barrier.own_id(random), SyncLevel::Session, Some(barrier));
+        Self { caller, id, step: None, barrier, sync, brief: true, offers: 0, offered: None }
+    }
+
+    /// Whether a refusal would be a lie.
+    pub(super) fn may_take_effect(&self) -> bool {
+        self.offers > 0 && self.barrier.is_none()
+    }
+
+    pub fn next_look(&self, term: u64) -> Duration {
+        let underway = self.offered.as_ref().filter(|offered| offered.offer.term == term);
+        underway.map_or(Duration::ZERO, |offered| self.caller.deadline().min(offered.at + OFFER_AGAIN))
+    }
+}
+
+#[allow(clippy::large_enum_variant, reason = "it is never stored")]
+pub(super) enum Next {
+    Wait,
+    Answer(Answer),
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub fn ask(&mut self, caller: Caller, order: Option<(RequestId, Bytes)>, sync: SyncLevel, brief: bool) {
+        if self.slot.busy().asks.len() >= self.cx.settings.limits.waiters {
+            return self.refuse(&caller, Refusal::Overloaded);
+        }
+        let (id, step) =
+            order.map_or_else(|| (RequestId(self.cx.rng.random()), None), |(id, step)| (id, Some(step)));
+        self.slot.busy().asks.push_back(Ask {
+            caller,
+            id,
+            step,
+            barrier: None,
+            sync,
+            brief,
+            offers: 0,
+            offered: None,
+        });
+    }
+
+    pub fn ask_barrier(&mut self, caller: Caller, barrier: Barrier) {
+        if self.slot.busy().asks.len() >= self.cx.settings.limits.waiters {
+            return self.refuse(&caller, Refusal::Overloaded);
+        }
+        let ask = Ask::for_barrier(caller, barrier, RequestId(self.cx.rng.random()));
+        self.slot.busy().asks.push_back(ask);
+    }
+
+    pub fn advance_asks(&mut self) {
+        if self.slot.busy().asks.is_empty() {
+            return;
+        }
+        let mut asks = std::mem::take(&mut self.slot.busy().asks);
+        let is_contended = asks.len() > MAX_TENTATIVE || self.slot.contention.exists(self.cx.now());
+        let leader = self.replica.group.leader().into_iter().collect();
+        let timeout = OFFER_AGAIN
+            + 3 * self.replica.round_trip(self.cx, self.replica.tenancy.seats())
+            + 3 * self.replica.queueing(self.cx, leader, Lane::Order);
+        let (term, now) = (self.replica.group.term(), self.cx.now());
+        if asks.iter().any(|ask| ask.offered.is_some() && now > ask.caller.arrived + DOUBT_LEADER_AFTER) {
+            self.replica.doubt_leader(self.cx);
+        }
+        asks.retain_mut(|ask| {
+            let underway =
+                ask.offered.as_ref().is_some_and(|it| it.offer.term == term && now < it.at + timeout);
+            let next = self.obstacle(ask, underway).unwrap_or_else(|| {
+                self.offer(ask, is_contended);
+                Next::Wait
+            });
+            match next {
+                Next::Wait => {
+                    ask.offered.iter_mut().for_each(|offered| self.decide(offered));
+                    return true;
+                }
+                Next::Answer(Answer::Refused(refusal))
+                    if ask.may_take_effect() && refusal != Refusal::IdReused =>
+                {
+                    self.answer(&ask.caller, Answer::Unknown);
+                }
+                Next::Answer(Answer::Refused(refusal)) if refusal != Refusal::NotHere => {
+                    self.refuse(&ask.caller, ask.barrier.and_then(|it| it.token_refusal).unwrap_or(refusal));
+                }
+                Next::Answer(answer) => self.answer(&ask.caller, answer),
+            }
+            false
+        });
+        self.slot.busy().asks = asks;
+    }
+
+    /// The seats that may have acknowledged edits which no report will name.
+    fn unspoken_for(&self, witnesses: Seats) -> Seats {
+        let own = self.replica.tenancy.seat.filter(|_| self.awaits_salvage());
+        let unspoken = self.replica.undrained().or(own.into_iter().collect());
+        let hears_all = witnesses.minus(unspoken).covers(self.replica.tenancy.seats());
+        if hears_all { unspoken } else { unspoken.or(self.replica.lacking_earlier_edits()) }
+    }
+
+    /// Answers from the record.
+    pub(super) fn repeat(&mut self, ask: &Ask, outcome: Outcome) -> Answer {
+        self.cx.counters.ordered_repeated += 1;
+        if ask.offers > 0 && !ask.brief {
+            // A fetch carried the object past this ask's own step, and the list right after it is gone.
+            return Answer::Unknown;
+        }
+        let view = self.view_of_ask(ask);
+        let unheard = outcome.unheard;
+        let token = self.token_of_repeat(&ask.caller, view.is_some());
+        answer(ask, Some(outcome), unheard, view, token)
+    }
+
+    fn offer(&mut self, ask: &mut Ask, is_contended: bool) {
+        let me = self.replica.tenancy.seat.expect("checked with the obstacles");
+        let leader = self.replica.group.likely_leader().expect("checked with the obstacles");
+        let (gathers, now) = (ask.sync == SyncLevel::Reachable, self.cx.now());
+        let speakers = self.prompt_seats().with(me).with(leader);
+        let if_gathering = |seats| if gathers { seats } else { Seats::NONE };
+        let witnesses = if_gathering(speakers.without(me).without(leader));
+        // A replica whose log lags would not see its tentative entry in time.
+        let leader_gathers = !witnesses.is_empty() && (is_contended || !self.replica.keeps_up_with_log());
+        let offer = Offer {
+            key: self.slot.key.clone(),
+            operation: Operation {
+                attempt: Attempt(self.cx.rng.random()),
+                id: ask.id,
+                asker: me,
+                time: self.cx.expiry.stamp(&self.cx.clock),
+                brief: ask.brief,
+                unheard: if_gathering(
+                    self.replica.tenancy.seats().minus(speakers).or(self.unspoken_for(speakers)),
+                ),
+                step: ask.step.clone(),
+                expires: ask.barrier.map(Barrier::expired_times).unwrap_or_default(),
+            },
+            term: self.replica.group.term(),
+            frontier: self.slot.frontier(Point::Merged),
+            edits: if leader == me { None } else { self.edits_for(leader) },
+            witnesses,
+            hears_leader: gathers,
+            leader_gathers,
+            withdraws: None,
+        };
+        let poll = Poll {
+            attempt: offer.operation.attempt,
+            seen: self.slot.seen().clone(),
+            speakers,
+            lives: self.replica.lives.digest(),
+            report_to: if leader_gathers { leader } else { me },
+            sent: (!leader_gathers).then_some(now.as_millis() as u16),
+        };
+        self.replica.tell_at_once(self.cx, witnesses, &Message::Poll(self.slot.key.clone(), poll));
+        self.send_offer(leader, offer.clone());
+
+        let counters = &mut self.cx.counters;
+        counters.slow_offered_again += u64::from(ask.offers > 0);
+        counters.slow_held_up += u64::from(ask.offers == 0 && now > ask.caller.arrived + HELD_UP_AFTER);
+        counters.slow_contended += u64::from(leader_gathers);
+        let due = now
+            + self.replica.round_trip(self.cx, witnesses)
+            + self.replica.queueing(self.cx, witnesses, Lane::Order);
+        ask.offers += 1;
+        ask.offered = Some(Box::new(Offered {
+            offer,
+            leader,
+            at: now,
+            gather: Gather::new(due, self.cx.lateness.grace()),
+            alarm: Duration::ZERO,
+            lacking_earlier_edits: if_gathering(self.replica.lacking_earlier_edits()),
+            confirmed: None,
+        }));
+    }
+
+    /// The edits that the leader may lack. Their streams may lag by far more than a claim should wait.
+    fn edits_for(&mut self, leader: Seat) -> Option<(Seen, Bytes)> {
+        let (limits, object) = (&self.cx.settings.limits, &self.slot.object);
+        let known = self.replica.sources.get(self.replica.tenancy.node(leader));
+        let known = known.map(|it| self.slot.seen().meet(&it.progress.have)).unwrap_or_default();
+        let is_known = |dot: Dot| known.has(dot) || !dot.is_edit();
+        if self.slot.seen().iter().all(is_known) || object.unagreed_edits() >= limits.backlog_edits {
+            return None;
+        }
+        let (max_bytes, delta) =
+            (limits.offered_bytes, self.cx.bytes(|out| object.unagreed_beyond(&known, out)));
+        self.cx.counters.slow_large += u64::from(delta.len() > max_bytes);
+        (delta.len() <= max_bytes).then_some((known, delta))
+    }
+
+    fn send_offer(&mut self, leader: Seat, offer: Offer) {
+        if leader == offer.operation.asker {
+            self.on_offer(Box::new(offer));
+        } else if self.cx.outbox.is_synced(self.slot.written_in) {
+            self.replica.tell_at_once(self.cx, Seats::NONE.with(leader), &Message::Offer(Box::new(offer)));
+        } else {
+            self.replica.tell_one(self.cx, leader, &Message::Offer(Box::new(offer)));
+        }
+    }
+
+    pub(super) fn gather_of(&mut self, attempt: Attempt) -> Option<&mut Gather> {
+        let mut offers = self.slot.busy.as_mut()?.asks.iter_mut().filter_map(|ask| ask.offered.as_mut());
+        offers.find(|it| it.offer.operation.attempt == attempt).map(|it| &mut it.gather)
+    }
+
+    pub fn on_tentative(&mut self, entry: Tentative) {
+        if let Some(gather) = self.gather_of(entry.attempt) {
+            gather.on_committed(entry);
+        }
+    }
+
+    /// Whether `agreed`, which is this object's or a later one, has the edit.
+    fn includes(&self, agreed: &Seen, dot: Dot) -> bool {
+        agreed.has(dot) || !self.slot.seen().has(dot) && self.can_show(dot)
+    }
+
+    fn decide(&mut self, offered: &mut Offered) {
+        let (now, agreed) = (self.cx.now(), self.slot.object.seen(Point::Agreed));
+        match offered.gather.decide(now, |dot| self.includes(agreed, dot)) {
+            Some(Decision::Confirm { at, late }) => {
+                self.cx.counters.gathers_cut_short += u64::from(!late.is_empty());
+                offered.confirmed = (late.is_empty() && offered.offer.withdraws.is_none()).then_some(now);
+                self.replica.on_confirmed(self.cx, at, late);
+                self.replica.tell(self.cx, self.replica.tenancy.others(), &Message::Confirmed(at, late));
+            }
+            Some(Decision::Withdraw { turn, unseen, awaits }) => {
+                self.cx.counters.slow_unseen_edit += u64::from(offered.offer.withdraws.is_none());
+                (offered.offer.withdraws, offered.offer.witnesses) = (Some((turn, unseen)), awaits);
+                self.send_offer(offered.leader, offered.offer.clone());
+            }
+            None => {
+                if let Some(cutoff) = offered.gather.cutoff().filter(|cutoff| *cutoff != offered.alarm) {
+                    offered.alarm = cutoff;
+                    self.cx.alarms.set(cutoff, self.replica.id, self.slot.key.clone());
+                }
+            }
+        }
+    }
+
+    /// Whether one of these steps is owed to a client here, and Raft should be about to bring it. Adopting a
+    /// peer's object would skip it, and with it the list that the answer must show.
+    pub fn expects_step_among(&self, outcomes: &[Kept]) -> bool {
+        let ahead =
+            &outcomes[outcomes.partition_point(|kept| kept.outcome.position <= self.slot.head.position)..];
+        self.slot.busy.iter().flat_map(|busy| &busy.asks).any(|ask| {
+            let expects = ask.offers > 0 && !ask.brief && self.cx.since(ask.caller.arrived) < COMMIT_TIMEOUT;
+            expects && ahead.iter().any(|kept| kept.outcome.id == ask.id)
+        })
+    }
+
+    /// An operation has just been taken here. Answers whoever asked for it.
+    pub fn on_taken(&mut self, operation: &Operation, outcome: Option<Outcome>) {
+        while let Some(ask) = self.take_ask(|ask| ask.id == operation.id) {
+            if let Some(confirmed) = ask.offered.as_ref().and_then(|it| it.confirmed) {
+                self.cx.counters.ordered_fast += u64::from(confirmed == self.cx.now());
+                self.cx.counters.slow_behind_another += u64::from(confirmed != self.cx.now());
+            }
+            let view = self.view_of_ask(&ask);
+            let agreed = self.slot.frontier(Point::Agreed);
+            let token = self.token_that_has_seen(&ask.caller, &agreed, 0);
+            self.conclude(
+                ask,
+                outcome.clone(),
+                (Some(operation.attempt), operation.unheard),
+                view,
+                &agreed,
+                token,
+            );
+        }
+    }
+
+    pub fn on_verdict(&mut self, verdict: Verdict) {
+        // A later list will do only if the step was certainly not this ask's own. Raft will bring that one.
+        let usable =
+            |ask: &Ask| ask.brief || verdict.view.is_some() && (verdict.exact.is_some() || ask.offers <= 1);
+        while let Some(ask) = self.take_ask(|ask| ask.id == verdict.id && usable(ask)) {
+            let view = verdict.view.clone().filter(|_| !ask.brief);
+            let token = match verdict.exact.is_some() || view.is_some() {
+                true => self.token_that_has_seen(&ask.caller, &verdict.agreed, verdict.clock),
+                false => self.token_that_needs(&ask.caller, &verdict.agreed, verdict.clock),
+            };
+            self.conclude(
+                ask,
+                verdict.outcome.clone(),
+                (verdict.exact, verdict.unheard),
+                view,
+                &verdict.agreed,
+                token,
+            );
+        }
+    }
+
+    fn conclude(
+        &mut self,
+        ask: Ask,
+        outcome: Option<Outcome>,
+        (attempt, unheard): (Option<Attempt>, Seats),
+        view: Option<View>,
+        agreed: &Frontier,
+        token: Token,
+    ) {
+        // The leader may have settled the entry without the reports that have come here.
+        let heard = |it: &Offered| {
+            it.gather.heard(|dot| self.includes(&agreed.seen, dot)).minus(it.offer.operation.unheard)
+        };
+        let own = ask.offered.as_deref().filter(|it| Some(it.offer.operation.attempt) == attempt);
+        let unheard = unheard.minus(own.map_or(Seats::NONE, heard));
+        let offered = ask.offered.as_ref().filter(|_| !unheard.is_empty());
+        let unheard = offered.map_or(unheard, |it| unheard.or(it.lacking_earlier_edits));
+        match ask.barrier {
+            Some(barrier) => self.on_barrier_passed(ask.caller, barrier, agreed),
+            None => self.answer(&ask.caller, answer(&ask, outcome, unheard, view, token)),
+        }
+    }
+
+    fn view_of_ask(&mut self, ask: &Ask) -> Option<View> {
+        if ask.brief { None } else { self.view_for(ask.caller.view_bytes, Point::Agreed) }
+    }
+
+    fn take_ask(&mut self, wanted: impl Fn(&Ask) -> bool) -> Option<Ask> {
+        let asks = &mut self.slot.busy.as_mut()?.asks;
+        asks.remove(asks.iter().position(wanted)?)
+    }
+}
+
+fn answer(ask: &Ask, outcome: Option<Outcome>, unheard: Seats, view: Option<View>, token: Token) -> Answer {
+    match (&ask.step, outcome, view) {
+        (Some(step), Some(outcome), _) if !outcome.fingerprint.matches(step) => {
+            Answer::Refused(Refusal::IdReused)
+        }
+        // There was no room for the list. A repeat gets room, and the recorded outcome.
+        (Some(_), Some(_), None) if !ask.brief => Answer::Unknown,
+        (None, None, None) => Answer::Refused(Refusal::Overloaded),
+        (Some(_), Some(outcome), view) => {
+            Answer::Decided { token, outcome: Outcome { unheard, ..outcome }, view }
+        }
+        (None, None, Some(view)) => Answer::Shown { token, view, unverified: false, unheard },
+        _ => Answer::Unknown,
+    }
+}

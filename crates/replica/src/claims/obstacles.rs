@@ -1,0 +1,175 @@
+//! What keeps an ordered request from being offered: every refusal, and every wait before the offer.
+
+use std::time::Duration;
+
+use rand::Rng;
+use trellis_lattice::Object;
+use trellis_mesh::Health;
+
+use super::coordinator::{Ask, Next};
+use crate::object::fingerprint::Fingerprint;
+use crate::object::history::Recorded;
+use crate::object::visit::Visit;
+use crate::order::lookup::{Barrier, Judgement, Repeat};
+use crate::{Answer, Refusal, RequestId, Seats, SyncLevel};
+
+/// How long to wait for peers that are in reach to finish rejoining.
+const REJOIN_TIMEOUT: Duration = Duration::from_millis(800);
+/// How long to wait for a majority to find its leader.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long `sync: all` waits for the last edits of a node that has just given up its seat.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl<O: Object> Visit<'_, O> {
+    /// What keeps the ask from being offered now, if anything.
+    pub(super) fn obstacle(&mut self, ask: &mut Ask, underway: bool) -> Option<Next> {
+        let refuse = |refusal| Some(Next::Answer(Answer::Refused(refusal)));
+        if self.replica.tenancy.seat.is_none() {
+            return refuse(Refusal::NotHere);
+        }
+        // Those who count may be a majority and still elect nobody, while one of them bars every log in reach.
+        let too_late = if self.replica.can_order(self.cx) || self.replica.is_electing_slowly(self.cx) {
+            Refusal::TimedOut
+        } else {
+            Refusal::NoMajority
+        };
+        if self.cx.now() >= ask.caller.deadline() {
+            return refuse(too_late);
+        }
+        if underway {
+            return Some(Next::Wait);
+        }
+        if let Some(step) = &ask.step {
+            match self.judge_id(ask.id) {
+                Judgement::Recorded(Recorded::Yes(outcome)) => {
+                    return Some(Next::Answer(self.repeat(ask, outcome)));
+                }
+                Judgement::MayBeWithheld(outcome) if ask.may_take_effect() => {
+                    return Some(Next::Answer(self.repeat(ask, outcome)));
+                }
+                Judgement::Recorded(Recorded::NotKnownYet) => {
+                    // The store may have lost the outcome, and a minority may wait for its repair in vain.
+                    let reached = self.replica.seats_at_least(self.cx, Health::Ailing).len();
+                    let is_minority = reached < self.replica.majority() && !self.cx.is_greeting();
+                    let is_late = is_minority && self.cx.since(ask.caller.arrived) >= REJOIN_TIMEOUT;
+                    return if is_late { refuse(Refusal::NoMajority) } else { Some(Next::Wait) };
+                }
+                // The clock is a majority's only while one is in reach, and once their clocks have been heard.
+                Judgement::Recorded(Recorded::No)
+                    if self.is_too_far_ahead(ask.id) && self.replica.can_order(self.cx) =>
+                {
+                    let is_voted = self.cx.clock.unpassed_micros > 0;
+                    let waits = !is_voted && self.cx.since(ask.caller.arrived) < ELECTION_TIMEOUT;
+                    return if waits { Some(Next::Wait) } else { refuse(Refusal::IdAhead) };
+                }
+                Judgement::Recorded(Recorded::No) => {}
+                Judgement::TooOld if ask.may_take_effect() => return Some(Next::Answer(Answer::Unknown)),
+                // It is judged again when it can be offered. The clocks may be wrong only until then.
+                Judgement::TooOld if !self.replica.can_order(self.cx) => {}
+                judgement @ (Judgement::TooOld | Judgement::MayBeWithheld(_)) => {
+                    let repeat = Some(Repeat { fingerprints: Fingerprint::all_of(step), brief: ask.brief });
+                    let barrier = Barrier::first(ask.id, &judgement, repeat);
+                    *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
+                }
+            }
+        }
+        if let Err(refusal) = self.check_room() {
+            return refuse(refusal);
+        }
+        if ask.offers == 0 && ask.step.as_ref().is_some_and(|step| !self.slot.object.has_room_for(step)) {
+            return refuse(Refusal::TooLarge);
+        }
+        let waited = self.cx.since(ask.caller.arrived);
+        let wait_until = |timeout| if waited < timeout { Some(Next::Wait) } else { refuse(too_late) };
+        if !self.replica.has_majority(self.cx) {
+            let reached = self.replica.seats_at_least(self.cx, Health::Ailing).len();
+            let (in_reach, can_rejoin) =
+                (reached >= self.replica.majority(), reached > self.replica.majority());
+            return wait_until(match () {
+                _ if self.cx.is_greeting() && can_rejoin || ask.offers > 0 && in_reach => ELECTION_TIMEOUT,
+                _ if self.cx.is_greeting() || in_reach => REJOIN_TIMEOUT,
+                _ => Duration::ZERO,
+            });
+        }
+        if ask.barrier.is_none() && !self.covers_session(&ask.caller.token.frontier) {
+            let Some(refusal) = self.seek_session(&ask.caller, Refusal::SessionUnreachable) else {
+                return Some(Next::Wait);
+            };
+            if ask.offers > 0
+                || refusal == Refusal::SessionLost
+                || !self.may_be_given_up(ask.caller.token.frontier.turn)
+            {
+                return refuse(refusal);
+            }
+            let barrier = Barrier::for_token(refusal);
+            *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
+        }
+        if ask.sync == SyncLevel::All && ask.offers == 0 {
+            let others = self.replica.tenancy.others();
+            if self.replica.peers_in_reach(self.cx) != others && !self.cx.is_greeting() {
+                return refuse(Refusal::NotAllHeard);
+            }
+            match self.hear_all_in_reach(&ask.caller) {
+                None => return Some(Next::Wait),
+                Some(heard) if !heard.covers(others) || self.is_being_salvaged(others) => {
+                    return refuse(Refusal::NotAllHeard);
+                }
+                Some(_) if self.replica.undrained().is_empty() && self.has_heard_tenants(others, ask) => {}
+                Some(_) => {
+                    let may_drain = self.replica.tenancy.predecessors().all(|node| self.cx.reaches(node));
+                    let waits = may_drain && waited < DRAIN_TIMEOUT;
+                    return if waits { Some(Next::Wait) } else { refuse(Refusal::NotAllHeard) };
+                }
+            }
+        }
+        let leader = self.replica.group.likely_leader().map(|seat| self.replica.tenancy.node(seat));
+        if leader.is_some_and(|node| self.cx.reaches(node)) && !self.has_unstored_lineage() {
+            None
+        } else {
+            wait_until(ELECTION_TIMEOUT)
+        }
+    }
+
+    /// Here, or at one of these seats, which have just answered a fetch.
+    fn is_being_salvaged(&mut self, answered: Seats) -> bool {
+        let lives = self.slot.busy().fetching.whole_lives;
+        self.awaits_salvage() || answered.iter().any(|seat| lives[seat.index()].is_none())
+    }
+
+    /// A predecessor that the map has just let go handed its edits to seats that may have answered before that.
+    fn has_heard_tenants(&mut self, others: Seats, ask: &Ask) -> bool {
+        self.hear_from(others, ask.caller.arrived.max(self.replica.tenancy.changed_at)).covers(others)
+    }
+}
+
+#[test]
+fn a_list_that_is_full_of_claims_refuses_a_new_one_and_no_other_step() {
+    use trellis_lattice::list::{self, Edit, MAX_CLAIM_BYTES, MAX_NAME};
+
+    use crate::object::task::Task;
+    use crate::rig::{ME, Rig};
+    use crate::{Action, Tenant, Ticket};
+
+    const CLAIMS: usize = MAX_CLAIM_BYTES / (2 * MAX_NAME);
+    let name = |number: usize| format!("{number:0MAX_NAME$}");
+    let id = |number: usize| RequestId((number as u128).to_be_bytes());
+    let claim = |number| list::Operation::Claim { item: &name(number), shopper: &name(0) }.encode();
+    let request = |action| Task::request(Ticket(0), Default::default(), action, Duration::ZERO);
+    let mut rig = Rig::new(Tenant::founder(ME));
+    for number in 0..CLAIMS {
+        let add = Edit::Add { item: &name(number), quantity: 1 }.encode();
+        rig.visit().run(request(Action::edit(id(number), add)));
+    }
+    let (delta, _) = rig.visit().unagreed();
+    rig.slot.object.agree(&delta).unwrap();
+    (0..CLAIMS).for_each(|number| rig.slot.object.step(&claim(number), &mut Vec::new()).unwrap());
+
+    let mut refuses = |number| {
+        let (operation, sync) = (claim(number).into(), SyncLevel::Session);
+        rig.visit().run(request(Action::Order { id: id(number), operation, sync, brief: true }));
+        rig.visit().advance_asks();
+        rig.output().answers.iter().any(|(_, answer)| *answer == Answer::Refused(Refusal::TooLarge))
+    };
+    assert!(!refuses(0));
+    assert!(refuses(CLAIMS));
+}

@@ -1,0 +1,117 @@
+//! From Raft's commit to the objects: joins [`Undecided`](super::undecided::Undecided) to the log and to the peers.
+
+use std::time::Duration;
+
+use trellis_lattice::seen_of_delta;
+
+use super::gather::Tentative;
+use super::lateness::MAX_GRACE;
+use super::undecided::{Release, Undecided};
+use crate::disk::record::Record;
+use crate::host::context::Context;
+use crate::message::Message;
+use crate::object::task::Task;
+use crate::order::entry::{Command, Entry};
+use crate::order::raft_log::LogEnd;
+use crate::replica::Replica;
+use crate::{Seat, Seats, wire};
+
+impl Replica {
+    fn undecided(&mut self) -> (&mut Undecided, impl Release) {
+        let apply =
+            |index, entry: Box<Entry>| self.tasks.push_back((entry.key.clone(), Task::Apply(index, entry)));
+        (&mut self.undecided, apply)
+    }
+
+    /// Hands the newly committed entries to their objects, as far as they are decided.
+    pub fn dispatch_committed(&mut self, now: Duration) {
+        while self.group.dispatched < self.group.log().hard.commit {
+            let index = self.group.dispatched + 1;
+            let Some((term, command)) = self.group.log().get(index) else { break };
+            match (*term, wire::decode(command)) {
+                (term, Ok(Command::Take(_, entry))) => self.dispatch(LogEnd { term, index }, entry, now),
+                (_, Ok(Command::Settle(through))) => self.take_as_confirmed(through),
+                (term, Ok(Command::Open)) => {
+                    self.group.log_mut().era = self.group.log().era.max(term);
+                    self.take_as_confirmed(index);
+                }
+                // The empty entry with which Raft begins a term.
+                (_, Err(_)) => {}
+            }
+            self.group.dispatched = index;
+            if !self.is_open() {
+                self.group.replayed = index;
+            }
+        }
+    }
+
+    fn dispatch(&mut self, at: LogEnd, mut entry: Box<Entry>, now: Duration) {
+        self.group.unapplied.insert(at.index);
+        if let Some(late) = self.group.log().confirmation(at) {
+            entry.confirm(late);
+        } else if let [operation] = &entry.operations[..]
+            && entry.is_tentative()
+            && Some(operation.asker) == self.tenancy.seat
+        {
+            let (attempt, seen) = (operation.attempt, seen_of_delta(&entry.delta));
+            let tentative = Tentative { attempt, at, turn: entry.turn, seen, awaits: entry.awaits };
+            self.tasks.push_back((entry.key.clone(), Task::Decide(tentative)));
+        }
+        let (undecided, release) = self.undecided();
+        undecided.push(at.index, entry, now, release);
+    }
+
+    fn take_as_confirmed(&mut self, through: u64) {
+        let (undecided, release) = self.undecided();
+        undecided.settle(through, release);
+    }
+
+    /// The entry `at` is committed, and its coordinator has confirmed it. This replica may not have it yet.
+    pub fn on_confirmed(&mut self, cx: &mut Context, at: LogEnd, late: Seats) {
+        // Edits that are logged from now on may build on that turn, so a restart must come to it without any peer.
+        if self.note_confirmed(at, late) {
+            self.write(cx, &Record::Confirmed(at, late));
+        }
+        self.commit_directly(at);
+    }
+
+    /// Says whether that is news.
+    pub fn note_confirmed(&mut self, at: LogEnd, late: Seats) -> bool {
+        let is_news = at.index > self.group.applied() && self.group.log_mut().confirm(at, late);
+        if is_news && self.group.log().get(at.index).is_some_and(|(term, _)| *term == at.term) {
+            let (undecided, release) = self.undecided();
+            undecided.confirm(at.index, late, release);
+        }
+        is_news
+    }
+
+    /// Sees to it that no entry waits for ever for a coordinator that has died, or for a confirmation that was lost.
+    pub fn tick_undecided(&mut self, cx: &mut Context) {
+        let Some(leader) = self.group.leader().filter(|_| self.undecided.len() > 0) else { return };
+        let timeout = 2 * self.round_trip(cx, self.tenancy.seats()) + MAX_GRACE;
+        let is_overdue = |(_, entry, since): &(u64, &Entry, Duration)| {
+            cx.since(*since) > timeout || entry.operations.iter().any(|it| !self.reaches_seat(cx, it.asker))
+        };
+        for index in
+            Vec::from_iter(self.undecided.tentative().filter(is_overdue).map(|it| it.0)).into_iter().rev()
+        {
+            match Some(leader) == self.tenancy.seat {
+                true => self.settle_through(cx, index),
+                false => self.tell_one(cx, leader, &Message::Undecided(index)),
+            }
+        }
+    }
+
+    fn reaches_seat(&self, cx: &Context, seat: Seat) -> bool {
+        self.tenancy.seats().has(seat) && cx.reaches(self.tenancy.node(seat))
+    }
+
+    pub fn on_undecided(&mut self, cx: &mut Context, from: Seat, index: u64) {
+        let log = self.group.log();
+        let at = log.get(index).map(|(term, _)| LogEnd { term: *term, index });
+        match at.and_then(|at| Some(Message::Confirmed(at, log.confirmation(at)?))) {
+            Some(confirmed) => self.tell_one(cx, from, &confirmed),
+            None => self.settle_through(cx, index.min(log.end().index)),
+        }
+    }
+}

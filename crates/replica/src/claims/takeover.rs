@@ -1,0 +1,145 @@
+//! What a leader keeps for its whole shard in one term.
+//!
+//! Every decided operation is in the Raft log, so a new leader has nothing to ask anybody. Its `Open` entry settles the
+//! tentative entries of earlier terms, whose withdrawals it could not judge. Only after an accepted loss does it first
+//! propose again the entries that were *stranded* behind the lost ones.
+
+use std::collections::BTreeMap;
+
+use trellis_lattice::{Key, Object};
+
+use crate::host::context::Context;
+use crate::object::task::Task;
+use crate::object::visit::Visit;
+use crate::order::entry::{Command, Entry};
+use crate::repair::lineage::lineage_of;
+use crate::replica::Replica;
+
+#[derive(Default)]
+pub struct Leadership {
+    term: u64,
+    phase: Phase,
+    /// The last turn that earlier terms have given out, for each object that may not have taken it yet.
+    inherited: BTreeMap<Key, u64>,
+    /// No entry up to this index may be withdrawn any more.
+    settled: u64,
+}
+
+#[derive(Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Elected,
+    /// So many objects with stranded entries have yet to be read in.
+    Recovering(usize),
+    Open,
+}
+
+impl Leadership {
+    pub fn may_withdraw(&self, index: u64) -> bool {
+        index > self.settled
+    }
+
+    pub fn inherited_turn(&self, key: &Key) -> u64 {
+        self.inherited.get(key).copied().unwrap_or(0)
+    }
+}
+
+impl Replica {
+    pub fn is_open_leader(&self) -> bool {
+        self.group.leading_term() == Some(self.leadership.term) && self.leadership.phase == Phase::Open
+    }
+
+    pub fn is_taking_over(&self) -> bool {
+        self.group.leading_term().is_some() && !self.is_open_leader()
+    }
+
+    pub fn can_propose(&self) -> bool {
+        self.is_open_leader() && !self.group.is_transferring()
+    }
+
+    /// Whether it leads, and its objects have all that earlier terms decided.
+    pub fn is_established_leader(&self) -> bool {
+        self.can_propose() && self.group.log().era == self.leadership.term && self.group.has_applied_in_term()
+    }
+
+    pub fn advance_takeover(&mut self, cx: &mut Context) {
+        let Some(term) = self.group.leading_term() else { return self.leadership = Leadership::default() };
+        if self.leadership.term != term {
+            let mut inherited = BTreeMap::new();
+            for Entry { key, turn, .. } in self.group.unapplied_entries() {
+                inherited.entry(key).and_modify(|last| *last = turn.max(*last)).or_insert(turn);
+            }
+            let phase = if self.fragments.is_accepted() { Phase::Elected } else { Phase::Recovering(0) };
+            self.leadership = Leadership { term, phase, inherited, settled: 0 };
+        }
+        if self.leadership.phase == Phase::Elected && self.group.has_committed_in_term() {
+            let mut by_object = BTreeMap::<Key, Vec<Entry>>::new();
+            for entry in self.fragments.stranded() {
+                by_object.entry(entry.key.clone()).or_default().push(entry);
+            }
+            self.leadership.phase = Phase::Recovering(by_object.len());
+            self.tasks
+                .extend(by_object.into_iter().map(|(key, entries)| (key, Task::Recover(term, entries))));
+        }
+        if self.leadership.phase == Phase::Recovering(0) && !self.is_storing_a_lineage() {
+            cx.counters.terms_led += 1;
+            (self.leadership.settled, self.leadership.phase) =
+                (self.propose(cx, &Command::Open), Phase::Open);
+        }
+        if !self.leadership.inherited.is_empty() && self.group.has_applied_in_term() {
+            self.leadership.inherited.clear();
+        }
+    }
+
+    /// Confirms the tentative entries up to this index through the log, unless that is under way.
+    pub fn settle_through(&mut self, cx: &mut Context, index: u64) {
+        if self.can_propose() && index > self.leadership.settled {
+            cx.counters.entries_settled += 1;
+            self.leadership.settled = index;
+            self.propose(cx, &Command::Settle(index));
+        }
+    }
+}
+
+/// The first of these rising turns that follows neither `reached` nor another of them.
+fn first_after_a_gap(mut reached: u64, mut turns: impl Iterator<Item = u64>) -> Option<u64> {
+    turns.find(|&turn| {
+        let skips = turn > reached + 1;
+        reached = reached.max(turn);
+        skips
+    })
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub fn recover(&mut self, term: u64, mut stranded: Vec<Entry>) {
+        if self.replica.group.leading_term() != Some(term) || self.replica.leadership.term != term {
+            return;
+        }
+        self.take_early_entries_at_once();
+        stranded.sort_by_key(|entry| entry.turn);
+        if let Some(turn) = first_after_a_gap(self.last_turn(), stranded.iter().map(|it| it.turn)) {
+            // Raft cannot carry it, and to drop it would let its item be won again. This waits for the repair.
+            self.give_up_turns_before(turn);
+            return self.run(Task::Recover(term, stranded));
+        }
+        for mut entry in stranded {
+            // Replicas fetch a new lineage whole. One that has yet to would take this entry for a sign of a lost turn.
+            if lineage_of(entry.turn) < lineage_of(self.slot.head.turn) {
+                continue;
+            }
+            // A turn that this replica has taken may have come to it by a fetch, and be in no other's log.
+            let is_taken = entry.turn <= self.slot.head.turn;
+            if !is_taken && entry.withdraws.is_some_and(|turn| turn <= self.slot.head.turn) {
+                // The withdrawal was never committed, so the operation has run.
+                entry.withdraw();
+            }
+            if is_taken || entry.turn == self.last_turn() + 1 {
+                self.cx.counters.entries_recovered += 1;
+                self.propose_again(entry);
+            }
+        }
+        if let Phase::Recovering(left) = &mut self.replica.leadership.phase {
+            *left -= 1;
+        }
+    }
+}
