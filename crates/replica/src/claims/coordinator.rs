@@ -160,8 +160,8 @@ impl<O: Object> Visit<'_, O> {
     /// Answers from the record.
     pub(super) fn repeat(&mut self, ask: &Ask, outcome: Outcome) -> Answer {
         self.cx.counters.ordered_repeated += 1;
-        if ask.offers > 0 && !ask.brief {
-            // A fetch carried the object past this ask's own step, and the list right after it is gone.
+        if ask.offers > 0 {
+            // A fetch carried the object past this ask's own step, and the list and the token right after it are gone.
             return Answer::Unknown;
         }
         let view = self.view_of_ask(ask);
@@ -301,7 +301,7 @@ impl<O: Object> Visit<'_, O> {
         let ahead =
             &outcomes[outcomes.partition_point(|kept| kept.outcome.position <= self.slot.head.position)..];
         self.slot.busy.iter().flat_map(|busy| &busy.asks).any(|ask| {
-            let expects = ask.offers > 0 && !ask.brief && self.cx.since(ask.caller.arrived) < COMMIT_TIMEOUT;
+            let expects = ask.offers > 0 && self.cx.since(ask.caller.arrived) < COMMIT_TIMEOUT;
             expects && ahead.iter().any(|kept| kept.outcome.id == ask.id)
         })
     }

@@ -146,7 +146,9 @@ impl<O: Object> Visit<'_, O> {
     pub fn advance_leader(&mut self) {
         let (group, turn) = (&self.replica.group, self.slot.head.turn);
         let Some(mut state) = self.slot.busy().leader.take() else { return };
-        if state.term != group.term() || group.likely_leader() != self.replica.tenancy.seat {
+        if state.term != group.term()
+            || group.likely_leader().is_none_or(|it| Some(it) != self.replica.tenancy.seat)
+        {
             return;
         }
         while state.in_flight.pop_front_if(|it| it.turn <= turn).is_some() {}

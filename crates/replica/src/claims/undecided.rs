@@ -36,6 +36,10 @@ impl Undecided {
         self.0.len()
     }
 
+    pub fn first_index(&self) -> Option<u64> {
+        self.0.front().map(|it| it.index)
+    }
+
     /// Takes the next committed entry.
     pub fn push(&mut self, index: u64, entry: Box<Entry>, now: Duration, mut release: impl Release) {
         if !entry.is_tentative() && self.0.iter().all(|it| it.entry.key != entry.key) {

@@ -485,7 +485,8 @@ impl Replica {
     /// as long as this holds cannot make a true loss wait for ever.
     fn is_owed_entries(&self, cx: &Context, wanted: &Mark) -> bool {
         // An entry that Raft has delivered may wait for a lost turn, and so for this very answer.
-        let (delivered, log) = (self.copied().max(self.group.dispatched), self.group.log());
+        let decided = self.undecided.first_index().map_or(self.group.dispatched, |index| index - 1);
+        let (delivered, log) = (self.copied().max(decided), self.group.log());
         if delivered >= wanted.index {
             return false;
         }
