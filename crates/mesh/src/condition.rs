@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::leading::Stalls;
 use crate::stumbles::Stumbles;
 
 const SLOW_SYNC: Duration = Duration::from_millis(100);
@@ -37,6 +38,7 @@ pub(crate) struct Fitness {
     unable: bool,
     ailing_until: Duration,
     stumbles: Stumbles,
+    pub stalls: Stalls,
 }
 
 impl Fitness {
@@ -49,6 +51,7 @@ impl Fitness {
             }
         }
         let waited = condition.sync_in_progress.max(condition.stuck);
+        self.stalls.note(now, waited);
         // Work that spans a pause of the whole process looks stalled, and that pause is already counted.
         let stalled = waited.min(self.stumbles.since_last(now)) >= STALL;
         if stalled {
@@ -64,6 +67,7 @@ impl Fitness {
 
     pub fn note_pause(&mut self, now: Duration, length: Duration) {
         self.stumbles.note(now, length);
+        self.stalls.note(now, length);
     }
 
     pub fn is_ailing(&self, now: Duration) -> bool {

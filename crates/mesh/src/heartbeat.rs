@@ -1,4 +1,4 @@
-//! The one message of the mesh. It is about 50 bytes while all links work.
+//! The one message of the mesh. It is about 70 bytes while all links work.
 //!
 //! Each heartbeat states everything that its receiver needs, so any may be lost.
 
@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::blockages::Blockage;
+use crate::leading::RoundTrips;
 use crate::route::MOST_RELAYS;
 use crate::{NodeId, Region};
 
@@ -74,6 +75,9 @@ pub(crate) struct Heartbeat {
     /// The sender's own clock, uncorrected, so that no correction feeds on another.
     pub system_micros: u64,
     pub ailing: bool,
+    pub round_trips: RoundTrips,
+    /// See [`Peers::cost_of_leading`](crate::Peers::cost_of_leading).
+    pub cost_of_leading_millis: u16,
     /// The sender has its own reason to watch the receiver, and is not merely answering.
     pub invites: bool,
     /// The sender's own reports, and those of others that are meant for the receiver.

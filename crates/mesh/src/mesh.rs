@@ -7,6 +7,7 @@ use crate::blockages::{Blockage, Way};
 use crate::clocks::{Clocks, Offset};
 use crate::condition::Fitness;
 use crate::heartbeat::{Heartbeat, LONGEST_INTERVAL, MAX_BLOCKAGES, MOST_WANTED, Pulse, micros};
+use crate::leading::{RoundTrips, commit_millis};
 use crate::neighbour::Neighbour;
 use crate::{Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Region, route};
 
@@ -46,6 +47,7 @@ pub struct Mesh {
     /// When every node that shares shards with this one last had a route.
     all_reached_at: Duration,
     fitness: Fitness,
+    round_trips: RoundTrips,
     clocks: Clocks,
     peers: Peers,
     changed: bool,
@@ -65,6 +67,7 @@ impl Mesh {
             spare_relays: Vec::new(),
             all_reached_at: now.uptime,
             fitness: Fitness::default(),
+            round_trips: Vec::new(),
             clocks: Clocks::new(settings.regions),
             peers: Peers::default(),
             changed: true,
@@ -164,6 +167,8 @@ impl Mesh {
         sender.region = Some(heartbeat.region);
         sender.feel(heartbeat.pulse, heartbeat.ailing, now + sender.link.timeout());
         sender.ailing = heartbeat.ailing;
+        sender.round_trips.clone_from(&heartbeat.round_trips);
+        self.changed |= self.peers.set_cost_of_leading(from, heartbeat.cost_of_leading_millis);
         self.take_blockages(now, from, &heartbeat.blockages);
         self.take_routing(now, from, heartbeat);
         Ok(())
@@ -177,6 +182,7 @@ impl Mesh {
         self.judge(uptime);
         self.choose_routes(uptime);
         if is_round {
+            self.work_out_cost_of_leading(uptime);
             self.watch_relays(now);
             self.watch_spares(uptime);
         }
@@ -391,6 +397,29 @@ impl Mesh {
         differs
     }
 
+    /// It goes by the nearest node of each region.
+    fn work_out_cost_of_leading(&mut self, now: Duration) {
+        const WOBBLE_MILLIS: u128 = 2;
+        let (own, mut rows) = (usize::from(self.settings.region.0), vec![None; self.settings.regions]);
+        self.round_trips = (0..rows.len()).map(|region| (region == own).then_some(0)).collect();
+        for neighbour in self.neighbours.values() {
+            let (Some(Region(region)), Some(route)) = (neighbour.region, &neighbour.route) else { continue };
+            let millis = u16::try_from(route.round_trip.as_millis()).unwrap_or(u16::MAX);
+            if let Some(known) =
+                self.round_trips.get_mut(usize::from(region)).filter(|it| it.is_none_or(|it| millis < it))
+            {
+                (*known, rows[usize::from(region)]) = (Some(millis), Some(&neighbour.round_trips));
+            }
+        }
+        rows[own] = Some(&self.round_trips);
+        let millis =
+            commit_millis(own, &rows).unwrap_or(0).saturating_add(self.fitness.stalls.penalty_millis(now));
+        if self.peers.cost_of_leading(self.settings.node).as_millis().abs_diff(millis.into()) > WOBBLE_MILLIS
+        {
+            self.changed |= self.peers.set_cost_of_leading(self.settings.node, millis);
+        }
+    }
+
     fn count_clocks(&mut self, now: Now) {
         let own = (self.settings.region, Offset::of(now.system_micros, now.uptime, Duration::ZERO));
         let others = self.neighbours.values().filter_map(|other| other.region.zip(other.link.clock()));
@@ -415,6 +444,8 @@ impl Mesh {
             sent_micros: micros(now.uptime),
             system_micros: now.system_micros,
             ailing: self.fitness.is_ailing(now.uptime),
+            round_trips: self.round_trips.clone(),
+            cost_of_leading_millis: self.peers.cost_of_leading(self.settings.node).as_millis() as u16,
             invites: false,
             blockages: Vec::new(),
             echo: None,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::blockages::{Blockage, Blockages, Way};
 use crate::heartbeat::{Offer, Pulse};
+use crate::leading::RoundTrips;
 use crate::link::DirectLink;
 use crate::route::Route;
 use crate::{Health, Link, NodeId, Region};
@@ -22,6 +23,7 @@ pub(crate) struct Neighbour {
     /// Has asked for heartbeats.
     pub guest_until: Duration,
     pub region: Option<Region>,
+    pub round_trips: RoundTrips,
     pub link: DirectLink,
     /// See [`Mesh::note_blocked`](crate::Mesh::note_blocked).
     pub blockages: Blockages,
@@ -50,6 +52,7 @@ impl Neighbour {
             spare_until: Duration::ZERO,
             guest_until: Duration::ZERO,
             region: None,
+            round_trips: Vec::new(),
             link: DirectLink::new(now),
             blockages: Blockages::default(),
             reports: Vec::new(),

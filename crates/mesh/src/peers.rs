@@ -47,11 +47,16 @@ impl Link {
 
 /// How each node looks from this one, itself included.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Peers(Vec<Link>);
+pub struct Peers(Vec<(Link, Duration)>);
 
 impl Peers {
     pub fn link(&self, node: NodeId) -> Link {
-        self.0.get(usize::from(node.0)).copied().unwrap_or_default()
+        self.0.get(usize::from(node.0)).map_or_else(Link::default, |it| it.0)
+    }
+
+    /// How long the slowest claims take if this node leads, as it says itself. It is much more if the node keeps stalling.
+    pub fn cost_of_leading(&self, node: NodeId) -> Duration {
+        self.0.get(usize::from(node.0)).map_or(Duration::ZERO, |it| it.1)
     }
 
     /// The nodes that are in reach now, and were not `before`.
@@ -63,11 +68,21 @@ impl Peers {
     }
 
     pub fn set(&mut self, node: NodeId, link: Link) {
+        self.entry(node).0 = link;
+    }
+
+    /// Says whether that is a change.
+    pub(crate) fn set_cost_of_leading(&mut self, node: NodeId, millis: u16) -> bool {
+        let cost = Duration::from_millis(millis.into());
+        std::mem::replace(&mut self.entry(node).1, cost) != cost
+    }
+
+    fn entry(&mut self, node: NodeId) -> &mut (Link, Duration) {
         let at = usize::from(node.0);
         if self.0.len() <= at {
-            self.0.resize(at + 1, Link::default());
+            self.0.resize(at + 1, Default::default());
         }
-        self.0[at] = link;
+        &mut self.0[at]
     }
 }
 

@@ -1,6 +1,6 @@
 //! Everything that one replica says to another. Any message may be lost or overtaken.
 //!
-//! An [`Offer`] must not be delivered twice: the witness could answer both yes and no, and two claims would win.
+//! An [`Offer`] must not be delivered twice: the leader would take the second for a client's retry, and answer with a later list.
 
 use std::time::Duration;
 

@@ -119,7 +119,10 @@ pub fn message_name(piece: &[u8]) -> String {
 /// Whether a request waits for the message in a piece, and it may overtake any other. Reads only the message's tag.
 pub fn is_urgent(piece: &[u8]) -> bool {
     let name = piece.get(HEADER).and_then(|tag| Message::VARIANTS.get(usize::from(*tag)));
-    matches!(name, Some(&("Offer" | "Report" | "Confirmed" | "Survey" | "Surveyed")))
+    /// A longer append is catching a follower up.
+    const MAX_RAFT_BYTES: usize = 4 << 10;
+    matches!(name, Some(&("Offer" | "Poll" | "Report" | "Acked" | "Confirmed" | "Survey" | "Surveyed")))
+        || name == Some(&"Raft") && piece.len() <= MAX_RAFT_BYTES
 }
 
 /// Whether some message has this name. `Raft` counts too.

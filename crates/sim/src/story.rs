@@ -58,7 +58,7 @@
 //! | `with skew SECONDS NODE…` | opens a story whose cluster is founded under such clocks |
 //! | `with N lists` | opens a story in which `NAME@NODE:1` is a session on the second list, and so on |
 //! | `with N shards\|a log queue of BYTES\|a store queue of TASKS\|ids for MS` | opens a story |
-//! | `with tiny limits\|small pages\|no cache\|a full cache\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
+//! | `with placed leaders\|tiny limits\|small pages\|no cache\|a full cache\|two nodes a region\|N regions\|checkpoints every MS\|outcomes for MS` | opens a story |
 //!
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
 //! all of `demands`. One that fails prints its events, and with `TRACE=messages` every message too (or `none`).
@@ -111,8 +111,10 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     let (opening, plot): (Vec<_>, Vec<_>) =
         lines.filter(|it| !it.is_empty()).partition(|it| it.starts_with("with "));
     let (mut shape, mut is_founded, mut skews) = (Shape::plain(), true, Vec::new());
+    shape.leader_tolerance = Duration::MAX;
     for line in opening {
         match line.split_whitespace().collect::<Vec<_>>()[1..] {
+            ["placed", "leaders"] => shape.leader_tolerance = Shape::plain().leader_tolerance,
             ["tiny", "limits"] => shape.tiny_limits = true,
             ["small", "pages"] => shape.features.push(Feature::SmallPages),
             ["log", "holes"] => {
@@ -148,7 +150,8 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     teller.world.boot()?;
     if is_founded {
         teller.world.demand_settling()?;
-        teller.await_leader(|node| node == NodeId(0), ms(30_000))?;
+        let is_placed = teller.world.shape.leader_tolerance < Duration::MAX;
+        teller.await_leader(|node| is_placed || node == NodeId(0), ms(30_000))?;
         teller.world.run_for(ms(2000))?;
     }
     teller.world.start_sessions();

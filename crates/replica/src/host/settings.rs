@@ -47,8 +47,10 @@ pub struct Limits {
     pub raft_entries: usize,
     /// Unagreed edits at which the leader settles an object, so that no claim has to carry more.
     pub unagreed_edits: usize,
-    /// The largest delta that a bid carries to every witness. A larger one goes by the leader.
+    /// The largest delta that an offer carries. The leader fetches a larger one.
     pub offered_bytes: usize,
+    /// Shards are led from the seats whose cost of leading is within this of the least.
+    pub leader_tolerance: Duration,
     /// Objects that a checkpoint encodes in one turn, at first.
     pub checkpoint_slice: usize,
     /// Origins of ended lives that an object keeps before it retires them.
@@ -120,6 +122,7 @@ impl Default for Limits {
             unagreed_edits: 48,
             dead_origins: 3,
             offered_bytes: 32 << 10,
+            leader_tolerance: Duration::from_millis(6),
             checkpoint_slice: 256,
             spelled_origins: 8,
             frame_bytes: 256 << 10,

@@ -1,10 +1,10 @@
-//! Raft appends that have overtaken a longer one.
+//! Raft appends that have overtaken an earlier one.
 //!
-//! A long append travels in [pages](crate::host::paging), and the short ones that its leader sends next arrive before
-//! it. Raft would reject those, and the leader would start over from the long one. Every long entry would then cost
-//! several round trips, and a shard that makes them faster than that would never commit again.
+//! Short appends travel as datagrams, longer ones on a stream, and the longest in [pages](crate::host::paging). Raft would
+//! reject those that come early, and the leader would start over. That costs several round trips, and a shard that
+//! makes long entries faster than that would never commit again.
 //!
-//! So a follower keeps them until the pages have come. To Raft that is only a delay in the network.
+//! So a follower keeps them for a round trip, or until the pages have come. To Raft that is only a delay in the network.
 
 use std::collections::BTreeMap;
 
@@ -13,8 +13,8 @@ use super::raft_log::LogEnd;
 /// Twice what a leader has in flight. More are dropped, as the network might have dropped them.
 const MAX_KEPT: usize = 1024;
 
-/// Each is filed under its leader's term, and the index of the entry before its own.
-pub struct EarlyAppends<T>(BTreeMap<LogEnd, T>);
+/// Each is filed under its leader's term, the index of the entry before its own, and its number of entries.
+pub struct EarlyAppends<T>(BTreeMap<(LogEnd, usize), T>);
 
 impl<T> Default for EarlyAppends<T> {
     fn default() -> Self {
@@ -23,16 +23,16 @@ impl<T> Default for EarlyAppends<T> {
 }
 
 impl<T> EarlyAppends<T> {
-    pub fn keep(&mut self, place: LogEnd, append: T) {
+    pub fn keep(&mut self, place: (LogEnd, usize), append: T) {
         if self.0.len() < MAX_KEPT {
-            self.0.insert(place, append);
+            self.0.entry(place).or_insert(append);
         }
     }
 
     /// The first that need wait no longer. Those of an ended term never do, and keep no later one waiting.
     pub fn take_next(&mut self, term: u64, must_wait: impl Fn(&T) -> bool) -> Option<T> {
         let first = self.0.first_entry()?;
-        (first.key().term < term || !must_wait(first.get())).then(|| first.remove())
+        (first.key().0.term < term || !must_wait(first.get())).then(|| first.remove())
     }
 }
 
@@ -40,7 +40,7 @@ impl<T> EarlyAppends<T> {
 fn appends_come_out_in_the_order_of_the_log_and_none_passes_one_that_waits() {
     let mut early = EarlyAppends::default();
     for (term, index) in [(2, 9), (2, 5), (1, 7), (2, 7)] {
-        early.keep(LogEnd { term, index }, index);
+        early.keep((LogEnd { term, index }, 1), index);
     }
     let mut take =
         |waiting| std::iter::from_fn(|| early.take_next(2, |it| *it == waiting)).collect::<Vec<_>>();

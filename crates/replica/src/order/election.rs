@@ -1,15 +1,16 @@
 //! Who leads. Raft's own timers are never run, so an idle group costs nothing.
 //!
 //! The mesh says when a leader is gone, and probes of the order lane say when only its heartbeats get through.
-//! The others then stand in a fixed order, which starts at a different seat for each shard, so votes seldom split
-//! and leaders spread evenly. A leader prods only followers that lag, and hands over when it ails or when the seat
-//! that comes first is back.
+//! The others then stand in a fixed order, so votes seldom split. The seats that are best placed come first, and which
+//! of them is the very first differs from shard to shard. A leader prods only followers that lag, and hands over when it
+//! ails or when another seat comes first.
 
 use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::MessageType;
 use rand::Rng;
+use smallvec::SmallVec;
 use trellis_mesh::Health;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -37,6 +38,10 @@ const STEADY: Duration = Duration::from_secs(3);
 /// A handover delays the claims that meet it, and a region that returns is owed a fifth of the shards. Spread over
 /// this time, that is one claim in a thousand.
 const REBALANCE_WITHIN: Duration = Duration::from_secs(150);
+/// The same for a leader that is badly placed, and so delays every claim.
+const MOVE_WITHIN: Duration = Duration::from_secs(12);
+/// A follower that lacks only a commit has nearly always had it from a coordinator.
+const PROD_FOR_COMMIT_AFTER: Duration = Duration::from_secs(1);
 /// A shard that has ordered nothing for this long need not wait for that.
 const IDLE_AFTER: Duration = Duration::from_secs(15);
 
@@ -202,14 +207,25 @@ impl Replica {
     }
 
     /// The seats that could lead, best first.
-    fn candidates(&self, cx: &Context) -> Vec<Seat> {
-        let count = self.tenancy.seats().len();
-        let first = self.id.0 as usize % count;
-        let mut seats: Vec<Seat> = self.voters(cx, Health::Ailing).iter().collect();
+    fn candidates(&self, cx: &Context) -> SmallVec<[Seat; Seat::MOST]> {
+        let mut seats: SmallVec<_> = self.voters(cx, Health::Ailing).iter().collect();
+        let best = self.best_placed(cx);
         // The order after the first differs too, so that a dead node's shards do not all go to one other.
         let lot = |seat: &Seat| xxh3_64_with_seed(&[seat.0], self.id.0.into());
-        seats.sort_by_key(|seat| (!self.is_fit(cx, *seat), seat.index() != first, lot(seat)));
+        let cost = |seat: Seat| (!best.has(seat)).then(|| cx.peers.cost_of_leading(self.tenancy.node(seat)));
+        let first = self.id.0 as usize % self.tenancy.seats().len();
+        seats.sort_by_cached_key(|seat: &Seat| {
+            (!self.is_fit(cx, *seat), cost(*seat), seat.index() != first, lot(seat))
+        });
         seats
+    }
+
+    fn best_placed(&self, cx: &Context) -> Seats {
+        let fit = || self.voters(cx, Health::Well).iter().filter(|seat| self.is_fit(cx, *seat));
+        let cost = |seat: Seat| cx.peers.cost_of_leading(self.tenancy.node(seat));
+        let most =
+            fit().map(cost).min().unwrap_or_default().saturating_add(cx.settings.limits.leader_tolerance);
+        fit().filter(|seat| cost(*seat) <= most).collect()
     }
 
     fn is_fit(&self, cx: &Context, seat: Seat) -> bool {
@@ -317,6 +333,10 @@ impl Replica {
         let mut prod = !arrived.is_empty();
         for seat in self.peers_in_reach(cx).iter() {
             let (lag, patience) = (self.lag(seat), self.round_trip(cx, Seats::NONE.with(seat)) + SLACK);
+            let has_entries = lag.is_some_and(|(matched, _)| matched + 1 == self.group.next_index());
+            let is_confirmed = self.group.log().confirmation(self.group.log().committed()).is_some();
+            let patience =
+                if has_entries && is_confirmed { patience.max(PROD_FOR_COMMIT_AFTER) } else { patience };
             let (known, since) = &mut self.election.followers[seat.index()];
             let stuck = lag == Some(*known);
             if !stuck || cx.since(*since) > patience {
@@ -345,7 +365,8 @@ impl Replica {
         if self.election.handover.is_none() {
             let lot = xxh3_64(&self.id.0.to_le_bytes()) as f32 / u64::MAX as f32;
             let idle_at = (self.election.last_proposal + IDLE_AFTER).max(steady_at);
-            if self.is_fit(cx, me) && now < idle_at.min(steady_at + REBALANCE_WITHIN.mul_f32(lot)) {
+            let within = if self.best_placed(cx).has(me) { REBALANCE_WITHIN } else { MOVE_WITHIN };
+            if self.is_fit(cx, me) && now < idle_at.min(steady_at + within.mul_f32(lot)) {
                 return;
             }
             self.election.handover = Some(now);

@@ -41,6 +41,7 @@ const KINDS: [MessageType; 10] = [
     MessageType::MsgTimeoutNow,
 ];
 
+const MAX_OVERTAKEN: u64 = 64;
 /// At least so many times the usual entries are kept for a seat that is about to need them.
 const KEPT_FOR_CATCH_UP: u64 = 8;
 
@@ -136,7 +137,7 @@ pub struct Group {
     awaited_snapshot: Option<u64>,
     snapshot_era: u64,
     append_bytes: u64,
-    early: EarlyAppends<(NodeId, Digest, RaftMessage)>,
+    early: EarlyAppends<(NodeId, Digest, RaftMessage, Duration)>,
     allowances: [LogAllowance; Seat::MOST],
     copies: [Copying; Seat::MOST],
 }
@@ -292,17 +293,23 @@ fn start(log: RaftLog, seat: Seat, applied: u64, append_bytes: u64) -> RawNode<R
         .expect("the settings are valid")
 }
 
-/// Whether it is an append that Raft would reject only because an earlier one is still coming in pages.
+/// Whether it is an append that Raft would reject only because an earlier one may still be coming.
 fn is_early(
     cx: &Context,
     shard: ShardId,
     node: &RawNode<RaftLog>,
     from: NodeId,
     message: &RaftMessage,
+    arrived: Duration,
 ) -> bool {
     let RaftMessage { kind, term, at, .. } = *message;
+    let log = &node.raft.raft_log;
+    // A wider gap, or one in another term, is that of a follower which must catch up.
+    let is_just_ahead =
+        log.last_term() == term && (1..=MAX_OVERTAKEN).contains(&at.index.saturating_sub(log.last_index()));
     KINDS.get(usize::from(kind)) == Some(&MessageType::MsgAppend)
-        && cx.downloads.is_taking_append_before(from, shard, term, at.index)
+        && (is_just_ahead && cx.since(arrived) < cx.peers.link(from).round_trip
+            || cx.downloads.is_taking_append_before(from, shard, term, at.index))
         && !node.raft.raft_log.match_term(at.index, at.term)
 }
 
@@ -374,19 +381,18 @@ impl Replica {
     }
 
     pub fn on_raft(&mut self, cx: &mut Context, from: NodeId, lives: Digest, message: RaftMessage) {
-        if !is_early(cx, self.id, &self.group.node, from, &message) {
+        if !is_early(cx, self.id, &self.group.node, from, &message, cx.now()) {
             self.step_raft(cx, from, lives, message);
-        } else if !message.entries.is_empty() {
-            // An empty one only prods, and the leader will prod again.
+        } else {
             cx.counters.appends_kept_early += 1;
             let place = LogEnd { term: message.term, index: message.at.index };
-            self.group.early.keep(place, (from, lives, message));
+            self.group.early.keep((place, message.entries.len()), (from, lives, message, cx.now()));
         }
         loop {
             let Group { early, node, .. } = &mut self.group;
-            let next =
-                early.take_next(node.raft.term, |(from, _, it)| is_early(cx, self.id, node, *from, it));
-            let Some((from, lives, message)) = next else { return };
+            let next = early
+                .take_next(node.raft.term, |(from, _, it, at)| is_early(cx, self.id, node, *from, it, *at));
+            let Some((from, lives, message, _)) = next else { return };
             self.step_raft(cx, from, lives, message);
         }
     }

@@ -1,0 +1,75 @@
+//! How well placed a node is to lead shards.
+//!
+//! Each node works out its own cost, from the round trips that its neighbours report, and tells them. So all go by the same
+//! numbers, and no two hand a shard back and forth.
+
+use std::time::Duration;
+
+/// Round trips in milliseconds from one node to each region, as far as those are in reach.
+pub(crate) type RoundTrips = Vec<Option<u16>>;
+
+/// A node that has stalled twice within this time is likely to again, and for as long goes after all that have not.
+const STALLS_REMEMBERED_FOR: Duration = Duration::from_secs(40);
+const STALL_PENALTY_MILLIS: u16 = 1000;
+const MIN_STALL: Duration = Duration::from_millis(150);
+/// Reports that come closer together are of one stall.
+const BETWEEN_STALLS: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(crate) struct Stalls {
+    last: Option<Duration>,
+    penalised_until: Duration,
+}
+
+impl Stalls {
+    pub fn note(&mut self, now: Duration, length: Duration) {
+        if length >= MIN_STALL
+            && let Some(last) = self.last.replace(now)
+            && (BETWEEN_STALLS..STALLS_REMEMBERED_FOR).contains(&now.saturating_sub(last))
+        {
+            self.penalised_until = now + STALLS_REMEMBERED_FOR;
+        }
+    }
+
+    pub fn penalty_millis(&self, now: Duration) -> u16 {
+        if now < self.penalised_until { STALL_PENALTY_MILLIS } else { 0 }
+    }
+}
+
+/// The longest that a claim takes to commit with a leader in this region: from its coordinator to the leader, on to a
+/// majority, and from those back to the coordinator. `rows` has one node's round trips for each region in reach.
+pub(crate) fn commit_millis(leader: usize, rows: &[Option<&RoundTrips>]) -> Option<u16> {
+    let round_trip = |a: usize, b: usize| rows[a]?.get(b).copied().flatten().map(u32::from);
+    let for_coordinator = |coordinator| {
+        let by_way_of = |follower| Some(round_trip(leader, follower)? + round_trip(follower, coordinator)?);
+        let mut ways: Vec<_> = (0..rows.len()).filter_map(by_way_of).collect();
+        ways.sort_unstable();
+        Some((round_trip(leader, coordinator)? + ways.get(rows.len() / 2)?) / 2)
+    };
+    (0..rows.len()).filter_map(for_coordinator).max().map(|millis| u16::try_from(millis).unwrap_or(u16::MAX))
+}
+
+#[test]
+fn the_best_leaders_commit_within_the_longest_round_trip() {
+    let regions = [
+        [0, 60, 80, 120, 150],
+        [60, 0, 70, 100, 140],
+        [80, 70, 0, 90, 130],
+        [120, 100, 90, 0, 75],
+        [150, 140, 130, 75, 0],
+    ];
+    let regions = regions.map(|row| row.map(Some).to_vec());
+    let rows = regions.each_ref().map(Some);
+    assert_eq!(
+        [0, 1, 2, 3, 4].map(|leader| commit_millis(leader, &rows).unwrap()),
+        [172, 157, 147, 147, 172]
+    );
+}
+
+#[test]
+fn one_stall_costs_nothing_and_a_second_does_for_a_while() {
+    let (mut stalls, at) = (Stalls::default(), Duration::from_secs);
+    let mut stall = |second| (stalls.note(at(second), MIN_STALL), stalls.penalty_millis(at(second))).1;
+    assert_eq!([stall(10), stall(10), stall(60), stall(70)], [0, 0, 0, STALL_PENALTY_MILLIS]);
+    assert_eq!(stalls.penalty_millis(at(110)), 0);
+}
