@@ -357,7 +357,7 @@ impl<O: Object> Shard<O> {
             damage: replica.damage_status(),
             has_forgotten: replica.standing.disk.forgot.is_some()
                 || replica.is_outrun()
-                || replica.awaits_only_acceptance(cx),
+                || replica.awaits_acceptance(cx),
             has_lost_entries: replica.fragments.end() > replica.group.log().end(),
             awaits_acceptance: replica.awaits_acceptance(cx),
             is_in_doubt: replica.standing.disk.provenance.is_in_doubt(cx.settings.files),

@@ -39,7 +39,7 @@ pub enum Feature {
     Backups,
     /// In the end, rot takes rows of one shard at all its replicas, and the operator accepts what is lost.
     TotalLoss,
-    /// Logs get holes, on any number of disks at once. Only the last copy of an entry or a hold is spared.
+    /// Logs get holes, on any number of disks at once. Only the last copy of an entry is spared.
     LogHoles,
     /// Any minority of the regions gets old or empty disks at once, which may show no sign of it.
     OldDisks,

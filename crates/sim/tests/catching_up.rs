@@ -468,7 +468,7 @@ fn no_checkpoint_makes_a_restarted_refill_begin_again() {
 }
 
 #[test]
-fn a_refill_leaves_out_no_list_that_has_only_a_claim_which_the_log_lacks() {
+fn a_refill_leaves_out_no_list_that_has_only_a_claim_which_the_leader_has_not_seen_committed() {
     for cache in ["", "with no cache"] {
         tell(&format!(
             "
@@ -476,8 +476,8 @@ fn a_refill_leaves_out_no_list_that_has_only_a_claim_which_the_log_lacks() {
             with 2 lists
             with checkpoints every 150
             cat@west:1 add tea 1  -> ok          # so that there is something to catch up on
-            drop Raft.Append from west
-            ann@west claim milk   -> absent
+            drop Raft.AppendResponse
+            ann@east claim milk   -> absent
             crash south
             wipe south
             wait 2000

@@ -326,16 +326,16 @@ fn a_session_is_not_lost_by_answers_from_before_its_node_lost_its_disk() {
     );
 }
 
-/// The edit leaves east only inside a claim's offer, which the next leader recovers.
+/// The edit leaves east only inside a claim's offer, and then waits in the leader's log.
 #[test]
-fn a_session_is_not_lost_while_its_edit_waits_in_a_held_offer() {
+fn a_session_is_not_lost_while_its_edit_waits_in_the_entry_of_its_claim() {
     tell(
         "
         drop Change Resend Fetched Progress from east
         hold Raft
         ann@east add milk 2  -> ok
         ann@east claim milk
-        await Report from central north south
+        await Raft.Append from west
         crash east
         wipe east
         mend east
@@ -343,7 +343,10 @@ fn a_session_is_not_lost_while_its_edit_waits_in_a_held_offer() {
         wait 400
         ann@north read       -> behind | milk 2, ann has milk
         heal
+        await Raft.Append to north
+        ann@north read       -> behind | milk 2, ann has milk
         settle
+        rest
         ann@north read       -> milk 2, ann has milk
     ",
     );

@@ -39,26 +39,3 @@ fn a_voter_that_lost_its_disk_does_not_vote_twice_in_one_term() {
     ",
     );
 }
-
-#[test]
-fn a_claim_is_not_answered_on_a_hold_that_its_witness_has_forgotten() {
-    tell(
-        "
-        ann@east add milk 1  -> ok
-        wait 3000
-        lag 800 east from west north
-        ann@east claim milk session
-        wait 90
-        crash south
-        wipe south
-        heal                                     # the offer is still on its way to west and north
-        wait 810
-        drop order west east from central north south
-        wait 250
-        crash west east
-        wait 3000
-        bob@north claim milk session
-        wait 1000
-    ",
-    );
-}

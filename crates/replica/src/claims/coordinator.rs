@@ -42,9 +42,11 @@ pub struct Ask {
     pub(super) brief: bool,
     pub(super) offers: u32,
     offered: Option<Box<Offered>>,
+    /// The earlier offers. The leader may yet settle the entry of any, and its reports then say who was heard.
+    given_up: Vec<Offered>,
 }
 
-/// The latest offer of an ask.
+/// One offer of an ask.
 struct Offered {
     offer: Offer,
     leader: Seat,
@@ -61,7 +63,17 @@ struct Offered {
 impl Ask {
     pub(super) fn for_barrier(caller: Caller, barrier: Barrier, random: RequestId) -> Self {
         let (id, sync, barrier) = (barrier.own_id(random), SyncLevel::Session, Some(barrier));
-        Self { caller, id, step: None, barrier, sync, brief: true, offers: 0, offered: None }
+        Self {
+            caller,
+            id,
+            step: None,
+            barrier,
+            sync,
+            brief: true,
+            offers: 0,
+            offered: None,
+            given_up: Vec::new(),
+        }
     }
 
     /// Whether a refusal would be a lie.
@@ -97,6 +109,7 @@ impl<O: Object> Visit<'_, O> {
             brief,
             offers: 0,
             offered: None,
+            given_up: Vec::new(),
         });
     }
 
@@ -220,6 +233,7 @@ impl<O: Object> Visit<'_, O> {
             + self.replica.round_trip(self.cx, witnesses)
             + self.replica.queueing(self.cx, witnesses, Lane::Order);
         ask.offers += 1;
+        ask.given_up.extend(ask.offered.take().map(|it| *it));
         ask.offered = Some(Box::new(Offered {
             offer,
             leader,
@@ -361,9 +375,10 @@ impl<O: Object> Visit<'_, O> {
         let heard = |it: &Offered| {
             it.gather.heard(|dot| self.includes(&agreed.seen, dot)).minus(it.offer.operation.unheard)
         };
-        let own = ask.offered.as_deref().filter(|it| Some(it.offer.operation.attempt) == attempt);
+        let mut offers = ask.offered.as_deref().into_iter().chain(&ask.given_up);
+        let own = offers.find(|it| Some(it.offer.operation.attempt) == attempt);
         let unheard = unheard.minus(own.map_or(Seats::NONE, heard));
-        let offered = ask.offered.as_ref().filter(|_| !unheard.is_empty());
+        let offered = own.or(ask.offered.as_deref()).filter(|_| !unheard.is_empty());
         let unheard = offered.map_or(unheard, |it| unheard.or(it.lacking_earlier_edits));
         match ask.barrier {
             Some(barrier) => self.on_barrier_passed(ask.caller, barrier, agreed),

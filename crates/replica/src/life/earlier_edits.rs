@@ -29,8 +29,10 @@ impl Replica {
         let is_earlier = |origin: Origin| node_of(origin) == cx.settings.node && origin != self.origin;
         let lacks = |dot: Dot| is_earlier(dot.origin) && self.streams.have_of(dot.origin) < dot.number;
         let has_no_more = |Source { progress, drained, .. }: &Source| {
+            // What a peer said before it knew of this incarnation may be from before the last one's edits reached it.
+            let is_current = progress.lives == self.lives.digest();
             // Nobody will ever get the rest of what a damaged peer once had.
-            drained.is_some() || progress.accounted_for && !progress.have.iter().any(lacks)
+            drained.is_some() || is_current && progress.accounted_for && !progress.have.iter().any(lacks)
         };
         let is_compared = |seat| self.sources.get(self.tenancy.node(seat)).is_some_and(has_no_more);
         if self.tenancy.others().iter().all(is_compared) {

@@ -196,6 +196,8 @@ impl Replica {
                     && succession.is_none()
                     && self.standing.disk.forgot.is_some() => {}
             Some(seat) if is_new && self.lives.of(seat).since != since => {
+                // A catch-up that has just ended still counts as wanted, until the next look.
+                self.tick_catch_up(cx, false);
                 let filled = self.sources.has_copy && self.follows_streams();
                 // So is what follows a hole from before the move. Without that, the disk would count as an empty one.
                 let DiskState { forgot, is_open_ended, .. } = self.standing.disk;

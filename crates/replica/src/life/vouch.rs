@@ -1,7 +1,7 @@
 //! Rejoining on an operator's word that the disk has forgotten nothing.
 //!
 //! A mistaken word can give an item a second winner, so it does as little as it can. It stands in only for the peers that
-//! are out of reach or do not answer: the bar and the holds of the others are taken as always. It is refused for a disk that
+//! are out of reach or do not answer: the bar of the others is taken as always. It is refused for a disk that
 //! is known to lack something. And it is used once and soon, or else it would excuse the next outage too.
 
 use std::time::Duration;
@@ -44,7 +44,7 @@ impl Replica {
         }
     }
 
-    /// Whether it may vote, acknowledge entries and hold offers.
+    /// Whether it may vote and acknowledge entries.
     ///
     /// Its disk may later be replaced by an old one. If the next life then met nobody who knew of this one, it could take a lower
     /// number, and this one's acknowledgements would go on counting. So a life that a word has let in first makes itself known to a

@@ -122,6 +122,9 @@ fn seat_of(raft_id: u64) -> Option<Seat> {
 pub struct Group {
     node: RawNode<RaftLog>,
     acks: Acks,
+    /// The last entry with an operation of this replica's. It commits no further by itself, so that a leader can tell from
+    /// its log who may know of a later commit than its own.
+    coordinated: LogEnd,
     /// The batch of the node's log that has the last entry, and the one that a direct commit has last counted on.
     appended_in: BatchId,
     pub counted_in: BatchId,
@@ -152,6 +155,7 @@ impl Group {
             node: start(log, Seat(0), 0, append_bytes),
             append_bytes,
             acks: Acks::default(),
+            coordinated: LogEnd::default(),
             appended_in: BatchId::default(),
             counted_in: BatchId::default(),
             dispatched: 0,
@@ -209,6 +213,12 @@ impl Group {
         (self.applied() + 1..)
             .map_while(|index| self.log().get(index))
             .filter_map(|(_, it)| Command::entry(it))
+    }
+
+    /// The seats that may have committed more of this log than this replica has.
+    pub fn coordinators_of_uncommitted(&self) -> Seats {
+        let uncommitted = (self.raft().raft_log.committed + 1..).map_while(|index| self.log().get(index));
+        uncommitted.fold(Seats::NONE, |all, (_, it)| all.or(Command::coordinators(it)))
     }
 
     pub fn prefetch(&self) {
@@ -346,9 +356,9 @@ impl Replica {
         else {
             return;
         };
-        if end.term == self.group.term() && leader != me {
+        if end.term == self.group.term() && self.group.coordinated.term == end.term && leader != me {
             [me, leader].into_iter().for_each(|seat| self.group.acks.note(seat, end));
-            let quorum = self.group.acks.quorum(self.majority()).min(end);
+            let quorum = self.group.acks.quorum(self.majority()).min(self.group.coordinated);
             if self.commit_directly(quorum) {
                 self.group.counted_in = self.group.appended_in;
             }
@@ -497,8 +507,14 @@ impl Replica {
             self.write(cx, &Record::Snapshot { start, era });
             self.skip_to(start, era);
         }
-        let coordinators =
-            ready.entries().iter().fold(Seats::NONE, |all, it| all.or(Command::coordinators(&it.data)));
+        let mut coordinators = Seats::NONE;
+        for entry in ready.entries() {
+            let seats = Command::coordinators(&entry.data);
+            coordinators = coordinators.or(seats);
+            if self.tenancy.seat.is_some_and(|me| seats.has(me)) {
+                self.group.coordinated = LogEnd { term: entry.term, index: entry.index };
+            }
+        }
         if let Some(first) = ready.entries().first().map(|entry| entry.index) {
             assert!(first > self.group.log().hard.commit, "invariant: no committed entry is replaced");
             let entries: Vec<Logged> =
@@ -605,8 +621,6 @@ impl Replica {
                 // A snapshot may be of no use to it, if this store has rotted.
                 Some(source) if source.progress.lacks_entries_it_had() => KEPT_FOR_CATCH_UP * most,
                 _ if cx.reaches(node) => most,
-                // Its rows and these entries may be all that is left of what this store has lost.
-                _ if self.damage.exists() => most,
                 // It will fetch these objects for their edits anyway, and the entries would clog the claims' lane.
                 Some(source) if cx.since(source.heard) > resend::KEEP_FOR => 0,
                 _ => most / 8,
@@ -618,7 +632,9 @@ impl Replica {
                 .keep_after(copying_to, applied, KEPT_FOR_CATCH_UP * most)
                 .map_or(needed, |index| index.min(needed))
         };
-        let through = self.tenancy.others().iter().map(needed_by).fold(applied, u64::min);
+        // These entries and the rows of a peer, or of a disk that turns up, may be all that is left of what this store has lost.
+        let spare = applied.saturating_sub(if self.damage.exists() { most } else { 0 });
+        let through = self.tenancy.others().iter().map(needed_by).fold(spare, u64::min);
         self.group.log_mut().trim(through);
         self.forget_met_snapshot();
     }

@@ -1,6 +1,6 @@
 //! Saying that an id has no outcome, or never will.
 //!
-//! One replica cannot: the operation may have been decided a moment ago, or be held by witnesses and decided later.
+//! One replica cannot: the operation may have been decided a moment ago, or be in some logs and decided later.
 //! So the question takes a turn of its own, as a *barrier*: an operation without a step. Whatever was decided
 //! before it is then in the object. A barrier may also *expire* the id, after which every replica skips any step
 //! under an id of that millisecond. That makes `IdExpired` final, whatever any clock says later.

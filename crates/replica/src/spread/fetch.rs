@@ -81,7 +81,7 @@ pub struct Caveats {
     pub is_unverified: bool,
     /// Edits from these origins [wait there](Visit::waiting_origins). They may be of any object.
     pub waiting_origins: Vec<Origin>,
-    /// It [may have edits in a job or in its log](Visit::has_pending_edits), of any origin.
+    /// It [may have edits in a job](Visit::may_have_edits_in_a_job), of any origin.
     pub has_pending: bool,
 }
 
@@ -308,7 +308,7 @@ impl<O: Object> Visit<'_, O> {
         let salvaging = self.unmerged_for_peer(&fetch.frontier.seen);
         let is_unverified = !self.replica.standing.verified || self.replica.is_refilling();
         let (is_set_back, waiting_origins) = (self.replica.may_be_set_back(), self.waiting_origins());
-        let has_pending = self.has_pending_edits();
+        let has_pending = self.may_have_edits_in_a_job();
         let caveats = Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending };
         if is_backlog && fetched.body.object_bytes().is_some() {
             return self.answer_apart(Answer { peer: to, fetched, caveats }, fetch.lane);

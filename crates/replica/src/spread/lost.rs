@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::iter::once;
 use std::time::Duration;
 
-use trellis_lattice::{Dot, Object, Origin};
+use trellis_lattice::{Dot, Object, Origin, Seen, seen_of_delta};
 use trellis_mesh::{Lane, NodeId};
 
 use super::fetch::{ASK_AGAIN, PACE};
@@ -87,7 +87,8 @@ impl<O: Object> Visit<'_, O> {
         // The edit's last copy may wait behind a hole in any seat's log, not only in that of the node which took it.
         let may_be_salvaged =
             self.awaits_salvage() || self.slot.busy().fetching.has_heard_of_salvage(caller.arrived);
-        let may_be_pending = self.has_pending_edits() || !self.slot.busy().fetching.with_pending.is_empty();
+        let may_be_pending =
+            self.may_have_edits_in_a_job() || !self.slot.busy().fetching.with_pending.is_empty();
         if may_be_salvaged
             || may_be_pending
             || self.may_yet_take(caller.token.frontier.turn)
@@ -151,22 +152,20 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// The origins of edits that have reached this replica, and may yet be merged. A change that waits for earlier ones is
-    /// given up after some seconds. An offer that waits at the leader may have its coordinator's edits.
+    /// given up after some seconds. An offer that waits at the leader may have its coordinator's edits, and so may an entry.
     pub fn waiting_origins(&self) -> Vec<Origin> {
         let offered = self.slot.busy.iter().flat_map(|busy| &busy.leader).flat_map(|it| it.offered_edits());
+        let mut waiting: Seen = offered.collect();
+        for entry in self.logged_entries() {
+            once(&entry.delta)
+                .chain(&entry.offered_edits)
+                .for_each(|it| _ = waiting.join(&seen_of_delta(it)));
+        }
         let mut origins = self.replica.streams.waiting_origins();
-        origins.extend(offered.filter(|dot| dot.is_edit() && !self.has(*dot)).map(|dot| dot.origin));
+        origins.extend(waiting.iter().filter(|dot| dot.is_edit() && !self.has(*dot)).map(|dot| dot.origin));
         origins.sort_unstable();
         origins.dedup();
         origins
-    }
-
-    /// Whether edits of any origin may yet come from a job, or from an entry in the log. A leader that has recovered
-    /// answers itself for the edits that it puts in entries, but not for those that came with an offer.
-    pub fn has_pending_edits(&self) -> bool {
-        let is_leaders_own = self.has_recovered() && self.replica.can_order(self.cx);
-        self.may_have_edits_in_a_job()
-            || self.logged_entries().any(|it| !is_leaders_own || !it.offered_edits.is_empty())
     }
 
     /// The entries in the log that the object has yet to take.

@@ -1,7 +1,7 @@
 //! Holes in the logs of many disks at once.
 //!
 //! The checker is told of no loss but that of the edits which were in a hole and in no other log or store. A hole is never
-//! made where it would leave a majority without one entry or one hold, so no outcome may ever be lost. If stores rot too,
+//! made where it would leave a majority without one entry, so no outcome may ever be lost. If stores rot too,
 //! only a copy on a disk whose store is spared counts, since any other may be checkpointed and then rot.
 
 use std::collections::{BTreeMap, BTreeSet};

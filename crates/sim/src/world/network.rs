@@ -63,8 +63,8 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// The transport drops every copy. The protocol needs that only of offers: a witness that judged one twice could
-    /// say yes to the coordinator and no to the leader.
+    /// The transport drops every copy. The protocol needs that only of offers: a leader would answer the copy as a
+    /// repeated request, with a later list than the claim's own.
     fn repeated(&self) -> Self {
         let bytes = if self.flow == Flow::Heartbeats {
             self.bytes.clone()

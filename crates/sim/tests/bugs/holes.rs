@@ -112,25 +112,23 @@ fn two_damaged_replicas_are_repaired_though_no_replica_has_been_filled() {
 }
 
 #[test]
-fn a_new_leader_that_has_lost_a_list_skips_no_held_claim_because_its_peers_are_a_moment_behind() {
+fn a_new_leader_that_has_lost_a_list_skips_no_undecided_claim_because_its_peers_are_a_moment_behind() {
     tell(
         "
         with no cache
         with checkpoints every 150
         ann@west add milk 1   -> ok
         wait 2000
-        drop Raft.Append from west
-        drop Report to west
-        drop Confirmed Verdict Stale             # so only east knows that it was decided
+        drop Raft.AppendResponse to west
+        drop Confirmed Verdict                   # so only east knows that it was decided
         ann@east claim milk   -> won 1
         wait 1000
-        hold Recalled Raft.AppendResponse to north
+        hold Raft.AppendResponse to north
         elect north
         await Raft.AppendResponse from west central south east to north
         ruin north
         drop Raft from north                     # so nobody hears of its first commit
-        pass Raft.AppendResponse
-        pass Recalled
+        pass Raft.AppendResponse to north
         wait 600
         heal
         wait 3000
@@ -176,7 +174,7 @@ fn one_word_from_the_operator_is_enough_when_every_store_is_gone() {
         with checkpoints every 2000
         wait 5000
         ann@west add milk 1   -> ok
-        drop Raft.Append from west               # so the claim is still held
+        drop Raft.Append from west               # so the claim is only in west's log
         drop Report Confirmed Verdict
         ann@west claim milk
         wait 200
@@ -390,8 +388,8 @@ fn a_scrub_from_before_a_hole_was_found_does_not_let_a_claim_run_again() {
     }
 }
 
-/// No Raft log has ann's claim, and no store has the list.
-fn with_a_claim_held_on_a_lost_list(before: &str, claim: &str, then: &str) {
+/// At most east knows that ann's claim is committed, and no store has the list.
+fn with_an_undecided_claim_on_a_lost_list(before: &str, claim: &str, then: &str) {
     tell(&format!(
         "
         with no cache
@@ -400,9 +398,8 @@ fn with_a_claim_held_on_a_lost_list(before: &str, claim: &str, then: &str) {
         ann@west add milk 1   -> ok
         {before}
         wait 2000
-        drop Raft.Append from west
-        drop Report to west
-        drop Confirmed Verdict Stale
+        drop Raft.Append to central north
+        drop Raft.AppendResponse Confirmed Verdict
         {claim}
         wait 1000
         crash west central north south east
@@ -417,8 +414,8 @@ fn with_a_claim_held_on_a_lost_list(before: &str, claim: &str, then: &str) {
 }
 
 #[test]
-fn a_claim_that_is_held_on_a_lost_list_stands_when_the_list_turns_up() {
-    with_a_claim_held_on_a_lost_list(
+fn a_claim_that_is_undecided_on_a_lost_list_stands_when_the_list_turns_up() {
+    with_an_undecided_claim_on_a_lost_list(
         "ann@west claim tea -> absent",
         "ann@east claim milk -> won 1",
         "
@@ -432,10 +429,10 @@ fn a_claim_that_is_held_on_a_lost_list_stands_when_the_list_turns_up() {
 }
 
 #[test]
-fn a_shard_orders_again_once_the_loss_of_a_list_with_a_held_claim_is_accepted() {
-    with_a_claim_held_on_a_lost_list(
+fn a_shard_orders_again_once_the_loss_of_a_list_with_an_undecided_claim_is_accepted() {
+    with_an_undecided_claim_on_a_lost_list(
         "ann@west read ordered -> eggs 1, milk 1",
-        "drop Report\nann@east claim milk",
+        "drop Acked\nann@east claim milk",
         "
         accept-loss west central north south east
         wait 8000
@@ -667,13 +664,12 @@ fn known_issue_a_removed_item_comes_back_from_an_old_disk_if_every_base_of_its_r
 }
 
 #[test]
-fn a_session_is_not_lost_while_a_held_claim_has_its_edit() {
+fn a_session_is_not_lost_while_an_undecided_claim_has_its_edit() {
     tell(
         "
         drop Change Resend Listed Fetched from east
-        drop Raft.Append
-        drop Report to west
-        drop Confirmed Verdict Stale
+        drop Raft.Append to central north
+        drop Raft.AppendResponse Confirmed Verdict
         ann@east add milk 1   -> ok
         ann@east claim milk   -> won 1
         crash west central north south east

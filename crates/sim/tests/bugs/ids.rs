@@ -45,12 +45,12 @@ fn an_outcome_that_only_its_asker_knows_of_is_found() {
         ann@east add milk 1    -> ok
         wait 500
         drop Confirmed
-        hold Report to west
-        ann@east claim milk    -> won 1          # the others only hold it
+        hold Raft.AppendResponse
+        ann@east claim milk    -> won 1          # the others only have its entry
         crash east
         bob@north outcome ann
         wait 100
-        pass Report
+        pass Raft
         bob -> ok
     ",
     );
@@ -82,7 +82,7 @@ fn a_claim_never_runs_after_its_id_was_called_expired() {
         crash east
         wait 3000
         drop Confirmed
-        hold Raft                                # so the leader has yet to take the step that expires it
+        hold Raft.AppendResponse                 # so the leader has yet to take the step that expires it
         ann@north again        -> id_expired
         pass Offer
         wait 400

@@ -108,9 +108,9 @@ fn a_claim_behind_a_lost_entry_of_another_list_is_kept() {
     ));
 }
 
-/// Annie's claim took one round trip, and no log has an entry for it. South is behind by bobby's.
+/// Annie's claim took one round trip, and no other replica knows that it is committed. South is behind by bobby's.
 #[test]
-fn a_claim_that_is_only_held_is_kept() {
+fn a_claim_that_only_its_coordinator_has_taken_is_kept() {
     tell(&format!(
         "
         with no cache
@@ -122,7 +122,7 @@ fn a_claim_that_is_only_held_is_kept() {
         cut south
         bobby@west:1 claim eggs session  -> won 1
         wait 5000
-        drop Report Confirmed to west
+        drop Raft.AppendResponse Confirmed
         annie@east claim milk session    -> won 1
         crash west central north east
         rot-rows milk west central north east

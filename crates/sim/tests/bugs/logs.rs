@@ -92,24 +92,24 @@ fn two_logs_with_holes_do_not_make_a_majority_with_two_that_missed_the_claim() {
 }
 
 #[test]
-fn a_claim_that_was_only_held_survives_on_the_one_disk_that_has_kept_it() {
+fn a_claim_that_only_its_coordinator_took_survives_on_the_one_disk_that_has_kept_it() {
     tell(
         "
         with log holes
         with 2 lists
         bob@west add milk 1    -> ok
         wait 1000
-        drop Raft.Append Confirmed
-        drop Report to east
+        drop Raft.Append to central north
+        drop Confirmed Raft.Heartbeat
         annie@west claim milk  -> won 1
         wait 600
         cat@west:1 add eggs 1  -> ok
         wait 300
         crash west central north south east
-        erase annie west central north south
+        erase annie west south
         heal
         wait 8000
-        accept-loss west central north south east  # of the entry that only the leader had
+        accept-loss west central north south east
         settle
         rest
         eve@east claim milk    -> lost to annie
@@ -584,8 +584,10 @@ fn an_entry_that_only_one_damaged_log_had_bars_no_leader() {
             with 2 lists
             bob@west add milk 1    -> ok
             wait 1000
-            drop Raft.Append
             annie@west claim milk  -> won 1
+            wait 300
+            drop Raft.Append
+            annie@west claim tea
             wait 600
             cat@west:1 add eggs 1  -> ok
             wait 300
@@ -654,15 +656,15 @@ fn a_backup_waits_for_the_claims_that_lie_behind_holes() {
 
 /// It said that it had promised nothing, which made a third answer, and refuted the claim.
 #[test]
-fn a_founder_that_has_lost_its_log_refutes_no_hold() {
+fn a_founder_that_has_lost_its_log_refutes_no_claim() {
     tell(
         "
         with log holes
         bob@west add milk 1    -> ok
         wait 1000
-        drop Raft.Append Confirmed
-        drop Report to west
-        annie@east claim milk session  -> won 1
+        drop Raft.Append to south east
+        drop Raft.AppendResponse Confirmed
+        annie@north claim milk session  -> won 1
         wait 600
         bob@west add eggs 1    -> ok
         wait 1000
@@ -717,6 +719,7 @@ fn logs_that_are_all_hole_still_know_how_far_they_came_after_a_second_start() {
         annie@west add milk 1  -> ok
         annie@west claim milk  -> won 1
         wait 5000
+        sync-spare west central
         crash west central north
         erase * west central
         mend west central
@@ -936,11 +939,14 @@ fn logs_that_have_lost_one_claim_do_not_check_each_other() {
     tell(
         "
         with log holes
+        with 2 lists
         annie@west add milk 1  -> ok
         wait 1000
-        drop Raft.Append       # so no log says that it is committed
-        annie@west claim milk  -> won 1
+        drop Raft.AppendResponse Confirmed  # so only east's log says that it is committed
+        annie@east claim milk  -> won 1
         wait 1500
+        cat@west:1 add eggs 1  -> ok
+        wait 300
         crash west central north south east
         erase annie west central
         mend west central
@@ -1094,16 +1100,15 @@ fn a_list_whose_only_edit_waits_behind_holes_is_no_orphan() {
     with_a_list_that_is_only_behind_holes("west");
 }
 
-/// Ann's claim is decided, and in no Raft log. Holes then take it from these logs.
-fn with_a_held_claim_in_holes(nodes: &str, millis: u32, then: &str) {
+/// Ann's claim is decided, and only east knows so. Holes then take it from these logs.
+fn with_an_unannounced_claim_in_holes(nodes: &str, millis: u32, then: &str) {
     tell(&format!(
         "
         with log holes
         with 2 lists
         bob@west add milk 1    -> ok
         wait 1000
-        drop Raft.Append
-        drop Report to west    # so that the leader has yet to make its entry
+        drop Raft.AppendResponse Confirmed
         annie@east claim milk  -> won 1
         cat@east:1 add eggs 1  -> ok
         wait {millis}
@@ -1118,7 +1123,7 @@ fn with_a_held_claim_in_holes(nodes: &str, millis: u32, then: &str) {
 }
 
 #[test]
-fn a_shard_stops_if_a_held_claim_is_in_a_hole_in_every_log() {
+fn a_shard_stops_if_an_unannounced_claim_is_in_a_hole_in_every_log() {
     for (millis, meanwhile) in [
         (250, ""),
         (275, ""),
@@ -1140,14 +1145,14 @@ fn a_shard_stops_if_a_held_claim_is_in_a_hole_in_every_log() {
             fay@south claim milk  -> lost to annie
             "
         );
-        with_a_held_claim_in_holes("west central north south east", millis, &then);
+        with_an_unannounced_claim_in_holes("west central north south east", millis, &then);
     }
 }
 
 #[test]
-fn a_held_claim_that_is_left_in_one_log_needs_no_operator() {
+fn an_unannounced_claim_that_is_left_in_one_log_needs_no_operator() {
     for millis in [250, 275, 300, 325] {
-        with_a_held_claim_in_holes(
+        with_an_unannounced_claim_in_holes(
             "west central north south",
             millis,
             "eve@south claim milk -> lost to annie",
@@ -1155,9 +1160,9 @@ fn a_held_claim_that_is_left_in_one_log_needs_no_operator() {
     }
 }
 
-/// Annie's claim is decided by four witnesses, and is in no Raft log. Central's disk is then from before the offer, and cannot
-/// be told from one that the offer never reached.
-fn a_held_claim_is_lost_beside_an_old_disk(harm: &str) {
+/// Annie's claim is decided, and only east knows so. Central's disk is then from before the entry, and cannot
+/// be told from one that the entry never reached.
+fn an_unannounced_claim_is_lost_beside_an_old_disk(harm: &str) {
     tell(&format!(
         "
         with log holes
@@ -1165,8 +1170,7 @@ fn a_held_claim_is_lost_beside_an_old_disk(harm: &str) {
         bob@west add milk 1    -> ok
         wait 1000
         copy central
-        drop Raft.Append
-        drop Report to west
+        drop Raft.AppendResponse Confirmed
         annie@east claim milk  -> won 1
         cat@east:1 add eggs 1  -> ok
         wait 300
@@ -1187,14 +1191,14 @@ fn a_held_claim_is_lost_beside_an_old_disk(harm: &str) {
 }
 
 #[test]
-fn a_shard_stops_if_holes_and_an_old_disk_take_a_held_claim_together() {
-    a_held_claim_is_lost_beside_an_old_disk("erase annie west north south east");
+fn a_shard_stops_if_holes_and_an_old_disk_take_an_unannounced_claim_together() {
+    an_unannounced_claim_is_lost_beside_an_old_disk("erase annie west north south east");
 }
 
 #[test]
 fn so_it_does_if_some_of_the_other_witnesses_are_empty() {
-    a_held_claim_is_lost_beside_an_old_disk("erase annie west north south \n wipe east");
-    a_held_claim_is_lost_beside_an_old_disk("erase annie north south east \n wipe west");
+    an_unannounced_claim_is_lost_beside_an_old_disk("erase annie west north south \n wipe east");
+    an_unannounced_claim_is_lost_beside_an_old_disk("erase annie north south east \n wipe west");
 }
 
 /// Annie's claim is in three logs. Two of those disks are emptied, and rot takes it from the third, which knows of the
@@ -1317,9 +1321,9 @@ fn limit_a_claim_gets_a_second_winner_if_the_leaders_hole_and_two_old_disks_take
     the_leaders_hole_meets_two_old_disks("annie@west claim milk session -> won 1");
 }
 
-/// Central has its last entries behind one hole, and has lost a hold in another. Its heir gets the entries, and not the hold's name.
+/// Central has entries behind one hole, and has lost its last entry in another. Its heir must not take the former for its log's end.
 #[test]
-fn a_lost_hold_is_not_forgotten_when_its_seat_passes_on() {
+fn a_lost_entry_is_not_forgotten_when_its_seat_passes_on() {
     tell(
         "
         with log holes
@@ -1332,8 +1336,7 @@ fn a_lost_hold_is_not_forgotten_when_its_seat_passes_on() {
         gus@west:1 claim tea    -> absent
         wait 1000
         copy north-1
-        drop Raft.Append
-        drop Report to west-1
+        drop Raft.AppendResponse Confirmed
         annie@north claim milk  -> won 1
         cat@central:1 add eggs 1  -> ok
         wait 300
@@ -1445,13 +1448,13 @@ fn accept_a_loss_before_a_commit(delay_millis: u64) {
         with no cache
         bob@west add milk 1    -> ok
         wait 1000
-        drop Confirmed Released Fetched Listed
-        drop Report to central north south east
+        drop Confirmed Fetched Listed
         hold Raft.AppendResponse
-        annie@west claim milk  -> won 1
+        annie@west claim milk
         wait 600
-        drop Raft.Append
+        drop Raft.Append Raft.Heartbeat
         pass Raft.AppendResponse
+        annie -> won 1
         wait 100
         checkpoint west
         cat@central:1 add apples 1  -> ok
@@ -1551,18 +1554,16 @@ fn one_hole_stops_no_shard_though_a_founder_rejoins_after_it_has_answered() {
     );
 }
 
-/// Only east and west held annie's offer, so it was never decided. But north and south cannot tell whether they held it too.
+/// Only east and west had annie's entry, so it was never decided. But north and south cannot tell whether they had it too.
 #[test]
-fn accept_loss_ends_the_wait_for_a_hold_that_is_in_no_log_beside_two_that_cannot_tell() {
+fn accept_loss_ends_the_wait_for_an_entry_that_is_in_no_log_beside_two_that_cannot_tell() {
     tell(
         "
         with log holes
         with 2 lists
         bob@west add milk 1    -> ok
         wait 1000
-        drop Raft.Append
-        drop Report to west
-        drop Offer to north south central
+        drop Raft.Append to north south central
         annie@east claim milk session
         cat@east:1 add eggs 1  -> ok
         dan@west:1 add jam 1  -> ok
@@ -1573,7 +1574,7 @@ fn accept_loss_ends_the_wait_for_a_hold_that_is_in_no_log_beside_two_that_cannot
         heal
         wait 8000
         eve@south claim milk  -> no_majority
-        expect south not rejoined
+        expect south stalled
         accept-loss west central north south east
         settle
         fay@south claim milk  -> won 1
@@ -1581,17 +1582,15 @@ fn accept_loss_ends_the_wait_for_a_hold_that_is_in_no_log_beside_two_that_cannot
     );
 }
 
-/// The same, but only north cannot tell. South denies the offer, as it would if its disk were an old one.
-fn holes_meet_an_offer_that_was_never_decided(harm: &str, then: &str) {
+/// The same, but only north cannot tell. South denies the entry, as it would if its disk were an old one.
+fn holes_meet_a_claim_that_was_never_decided(harm: &str, then: &str) {
     tell(&format!(
         "
         with log holes
         with 2 lists
         bob@west add milk 1    -> ok
         wait 1000
-        drop Raft.Append
-        drop Report to west
-        drop Offer to north south central
+        drop Raft.Append to north south central
         annie@east claim milk session
         cat@east:1 add eggs 1  -> ok
         dan@west:1 add jam 1   -> ok
@@ -1608,20 +1607,22 @@ fn holes_meet_an_offer_that_was_never_decided(harm: &str, then: &str) {
 }
 
 #[test]
-fn an_offer_that_two_holes_take_stops_no_shard_if_two_witnesses_deny_it() {
-    holes_meet_an_offer_that_was_never_decided("", "");
+fn limit_a_shard_waits_for_a_word_if_two_holes_take_a_claim_that_was_never_decided() {
+    let then = "eve@south claim milk -> no_majority \n vouch central north south \n wait 5000";
+    holes_meet_a_claim_that_was_never_decided("", then);
 }
 
-#[test]
-fn a_word_ends_the_wait_if_three_holes_meet_an_offer_that_was_never_decided() {
-    let then = "eve@south claim milk -> no_majority \n expect south vouchable \n vouch south \n wait 5000";
-    holes_meet_an_offer_that_was_never_decided("erase * north", then);
-}
 
 #[test]
-fn accept_loss_ends_the_wait_for_an_offer_that_was_never_decided() {
-    let then = "accept-loss west central north south east \n wait 15000";
-    holes_meet_an_offer_that_was_never_decided("erase * north", then);
+fn accept_loss_ends_the_wait_for_a_claim_that_was_never_decided() {
+    let then = "
+        vouch central south                      # the three harmed logs would have been a majority
+        wait 5000
+        eve@south claim milk  -> no_majority
+        accept-loss west central north south east
+        wait 15000
+    ";
+    holes_meet_a_claim_that_was_never_decided("erase * north", then);
 }
 
 /// West's log ends in a hole that has taken no edit of its own. Only the spare copy of the last note could have shown that.

@@ -263,10 +263,11 @@ fn an_entry_that_only_one_damaged_disk_had_bars_no_election() {
         ann@west add milk 1  -> ok
         ann@west add eggs 1  -> ok
         wait 1000
-        drop Raft from west
         ann@west claim milk  -> won 1
+        drop Raft from west
+        cat@west claim milk
         wait 80000                               # its entry is now in west's store, and in no log
-        ann@west claim eggs  -> won 1
+        ann@west claim eggs
         wait 300
         crash west central north
         unstore west
@@ -287,10 +288,10 @@ fn a_bar_comes_down_once_an_heir_has_found_that_the_log_behind_it_is_gone() {
         wait 1000
         copy west-1
         drop Raft from west-1 to north-1
-        ann@west claim eggs  -> absent
+        ann@west claim milk  -> won 1
         wait 1000                                # only central can lead with this entry
         drop Raft from west-1
-        ann@west claim milk  -> won 1
+        cat@west claim eggs
         wait 500
         crash central-1
         mend central-1
@@ -313,7 +314,7 @@ fn worse_logs_do_not_keep_the_only_one_that_can_win_from_standing() {
         ann@west add milk 1   -> ok
         wait 1000
         drop Raft from west to north south east
-        ann@west claim milk   -> won 1
+        ann@west claim milk
         wait 300                                 # central has the best log
         drop Raft.RequestVoteResponse Raft.RequestPreVote from south
         crash west                               # south's pre-votes let the others start terms that they cannot win

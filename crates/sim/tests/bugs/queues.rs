@@ -37,14 +37,17 @@ fn an_accepted_loss_ends_though_the_peers_never_answer_within_one_round() {
         with 2 lists
         bob@west add milk 1    -> ok
         wait 1000
-        drop Raft.Append Confirmed
-        drop Report to east
+        drop Raft.Append to central north
+        drop Confirmed Raft.Heartbeat
         annie@west claim milk  -> won 1
+        wait 300
+        drop Raft.Append
+        annie@west claim tea
         wait 600
         cat@west:1 add eggs 1  -> ok
         wait 300
         crash west central north south east
-        erase annie west central north south
+        erase annie west south
         heal
         hold Links
         wait 8000

@@ -37,9 +37,12 @@ fn a_turn_that_was_stored_before_raft_recorded_it_reaches_a_replica_that_was_awa
         wait 2000
         crash north
         wait 3000
-        hold Raft from west
+        hold Raft.AppendResponse
         ann@east claim milk session  -> won 1
-        wait 1200                                # each replica stores the list, with the index of the entry before
+        ann@west read     -> milk 1, ann has milk  # each fetches the turn from east
+        ann@central read  -> milk 1, ann has milk
+        ann@south read    -> milk 1, ann has milk
+        wait 1200                                # each of them stores the list, with the index of the entry before
         pass Raft
         wait 20000                               # the log is trimmed, so north must go by the stores
         mend north
@@ -47,26 +50,6 @@ fn a_turn_that_was_stored_before_raft_recorded_it_reaches_a_replica_that_was_awa
         rest
         drop Fetched to north
         bob@north read  -> milk 1, ann has milk
-    ",
-    );
-}
-
-/// `heard-through-a-child`: ann is told that every region was heard, though cat's edit is missing.
-#[test]
-fn a_claim_that_is_taken_by_way_of_its_child_names_the_witness_that_never_reported_on_it() {
-    tell(
-        "
-        ann@east add milk 1   -> ok
-        wait 500
-        drop Change from north
-        cat@north add milk 5  -> ok
-        drop Offer from east to north
-        hold Raft to east
-        ann@east claim milk
-        wait 500                                 # the leader gives up on north, and commits it as it was offered
-        pass Offer
-        bob@east claim eggs session  -> absent   # north holds this one, on the parent that it had from Raft
-        ann -> won 1, unheard north
     ",
     );
 }
@@ -81,7 +64,7 @@ fn a_witness_that_has_not_heard_of_a_restart_reports_the_edits_of_the_life_that_
         drop Change from south to west central east
         drop Any to north
         drop Listed Fetched from north
-        pass Change Offer Probe Probed to north
+        pass Change Poll Probe Probed to north
         cat@south add milk 5  -> ok              # only north gets it
         await Change from south to north
         crash south

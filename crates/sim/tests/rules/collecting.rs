@@ -135,9 +135,9 @@ fn a_long_collection_holds_up_no_other_list_and_no_edit() {
     );
 }
 
-/// `recover-behind-a-collection`: ann and bob both win.
+/// `propose-behind-inherited-entries`: ann and bob both win.
 #[test]
-fn a_new_leader_that_is_still_collecting_recovers_the_claim_that_followed() {
+fn a_new_leader_that_is_still_collecting_keeps_the_claim_that_followed() {
     tell(
         "
         with tiny limits
@@ -147,10 +147,11 @@ fn a_new_leader_that_is_still_collecting_recovers_the_claim_that_followed() {
         wait 80000
         ann@west claim tea session  -> absent    # its entry collects
         wait 1000
-        drop Raft from west
-        drop Confirmed
-        ann@east claim milk session  -> won 1    # central is no witness
+        drop Raft.Append to north south
+        drop Raft.AppendResponse Confirmed
+        ann@east claim milk session  -> won 1    # only east knows that it is committed
         crash west east
+        pass Raft
         elect central
         wait 1000
         mend central

@@ -2,36 +2,37 @@
 
 use trellis_sim::tell;
 
-/// No disk is old, and the word is true. South has ann's decided hold and east has bob's rival, so among the two it is one
-/// against one. South must not give up its own.
+/// No disk is old, and the word is true. South has ann's committed entry and west has bob's rival, so among the two it is
+/// one against one. South must not give up its own.
 fn two_come_up_first(word: &str) {
     tell(&format!(
         "
         ann@east add milk 1  -> ok
         wait 500
         drop Raft from west
-        drop Confirmed Stale
-        drop Offer from east
-        bob@east claim milk session              # only east holds it
-        wait 100
+        drop Raft Fetched to west
+        bob@west claim milk session              # only west has it
+        elect north
+        wait 1000
+        drop Raft.Append to east
+        drop Raft.AppendResponse
         ann@central claim milk session  -> won 1
         crash west central north south east
         pass Any
-        mend south east
+        mend south west
         wait 6000
         {word}
         wait 1000
-        mend west central north
+        mend east central north
         wait 6000
         cat@north claim milk session  -> lost to ann
     "
     ));
 }
 
-/// `give-up-a-hold-on-a-word`: cat is told that bob has won.
 #[test]
-fn a_true_word_costs_no_decided_hold() {
-    two_come_up_first("vouch south east");
+fn a_true_word_costs_no_committed_entry() {
+    two_come_up_first("vouch south west");
 }
 
 #[test]
@@ -39,29 +40,30 @@ fn nor_does_waiting() {
     two_come_up_first("");
 }
 
-/// Only north's disk is ever old. The clocks are set back between the dead offer and the decided one.
+/// Only north's disk is ever old. The clocks are set back between the dead entry and the committed one.
 fn a_rival_comes_back(clocks: &str) {
     tell(&format!(
         "
         ann@east add milk 1  -> ok
         wait 500
-        drop Raft from west
-        drop Confirmed Stale
-        drop Report to west
         copy north
-        drop Offer from east to west south central
-        bob@east claim milk session              # only east and north hold it
-        await Report from north to east
-        drop Offer from east
+        drop Raft from west to central south east
+        bob@west claim milk session              # only west and north have it
+        await Raft.AppendResponse from north
+        drop Raft Rejoined from west
+        drop Raft Fetched to west
         {clocks}
         crash north
         rollback north
         mend north
         await north rejoined
+        elect south
         wait 1500
+        drop Raft.Append to east
+        drop Raft.AppendResponse
         ann@central claim milk session  -> won 1
         crash west central north south east
-        rollforward north                        # bob's is on two disks, and ann's on three
+        rollforward north                        # bob's is on two disks, and so is ann's
         pass Any
         mend west central north south east
         wait 6000
@@ -70,14 +72,13 @@ fn a_rival_comes_back(clocks: &str) {
     ));
 }
 
-/// `adopt-over-later-lives`: cat is told that bob has won.
 #[test]
-fn no_clock_decides_between_rival_holds() {
+fn no_clock_decides_between_rival_entries() {
     a_rival_comes_back("skew -3 west central north south east");
 }
 
 #[test]
-fn the_decided_hold_stays_under_right_clocks() {
+fn the_committed_entry_stays_under_right_clocks() {
     a_rival_comes_back("");
 }
 
@@ -105,15 +106,16 @@ fn a_word_stands_in_for_a_region_whose_disk_is_full_or_has_stalled() {
 
 /// North rejoins while only west, the leader, has an entry that it never commits. West dies for good, and south returns.
 /// No three regions are ever down or rejoining at once.
-fn a_bar_and_an_empty_disk(south: &str, unheard: &str) -> String {
-    format!(
-        "
+fn a_bar_and_an_empty_disk(south: &str, unheard: &str) {
+    let story = |coordinator| {
+        format!(
+            "
         ann@west add milk 1     -> ok
         wait 2000
         crash south north
         {south}
         drop Raft.Append Offer from west
-        cat@west claim eggs
+        cat@{coordinator} claim eggs
         wait 600
         mend north
         await north rejoined
@@ -122,18 +124,20 @@ fn a_bar_and_an_empty_disk(south: &str, unheard: &str) -> String {
         wait 30000
         bob@central claim milk  -> won 1, unheard {unheard}
     "
-    )
+        )
+    };
+    ["west", "central"].map(story).iter().for_each(|it| tell(it));
 }
 
 /// `bar-by-the-leaders-log`: south takes north's bar, which no log meets, and the two never vote.
 #[test]
 fn four_regions_order_though_one_has_an_empty_disk_and_another_has_heard_the_dead_leader() {
-    tell(&a_bar_and_an_empty_disk("wipe south", "west south"));
+    a_bar_and_an_empty_disk("wipe south", "west south");
 }
 
 #[test]
 fn no_bar_outlives_a_leader_that_had_not_committed_it() {
-    tell(&a_bar_and_an_empty_disk("", "west"));
+    a_bar_and_an_empty_disk("", "west");
 }
 
 /// West, central and north decide ann's claim behind a cut. West is then rolled back, to a snapshot that `copy` takes.
@@ -284,9 +288,9 @@ fn a_cluster_is_founded_though_a_node_dies_as_it_begins() {
     );
 }
 
-/// `count-restarted-peers`: west takes east's lack for proof that ann's claim was not decided, and bob wins too.
+/// West must not take east's lack for proof that annie's claim was not decided.
 #[test]
-fn a_log_with_a_hole_adopts_a_hold_that_one_restarted_peer_lacks() {
+fn a_log_with_a_hole_awaits_an_entry_that_one_restarted_peer_lacks() {
     tell(
         "
         with log holes
@@ -294,7 +298,8 @@ fn a_log_with_a_hole_adopts_a_hold_that_one_restarted_peer_lacks() {
         bob@west add milk 1    -> ok
         wait 1000
         copy east                                # as when its last write is torn
-        drop Raft.Append Confirmed Stale
+        drop Raft.Append to central south
+        drop Raft.AppendResponse Confirmed
         drop Fetched
         annie@north claim milk  -> won 1
         cat@west:1 add eggs 1  -> ok
@@ -317,6 +322,9 @@ fn a_log_with_a_hole_adopts_a_hold_that_one_restarted_peer_lacks() {
         pass Raft Fetched
         vouch west central south
         wait 8000
+        bob@south claim milk session  -> no_majority
+        heal
+        settle
         bob@south claim milk session  -> lost to annie
     ",
     );
