@@ -474,6 +474,12 @@ impl Replica {
         let coordinates = message.entries.iter().any(is_own);
         // It fails only for a message that no peer sends.
         let _ = self.group.node.step(message);
+        if kind == MessageType::MsgAppend
+            && let Some(at) = self.group.log().last_confirmed_through(self.group.next_index() - 1)
+        {
+            // It may have overtaken its entry, and the leader is in no hurry to tell of that commit.
+            self.commit_directly(at);
+        }
         if coordinates {
             self.count_acks(cx);
         }

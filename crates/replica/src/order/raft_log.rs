@@ -89,6 +89,10 @@ impl RaftLog {
         (known == at).then_some(late)
     }
 
+    pub fn last_confirmed_through(&self, index: u64) -> Option<LogEnd> {
+        Some(self.confirmed[self.confirmed.partition_point(|it| it.0.index <= index).checked_sub(1)?].0)
+    }
+
     fn trim_confirmations(&mut self) {
         self.confirmed.drain(..self.confirmed.partition_point(|it| it.0.index <= self.start.index));
         self.confirmed.shrink_to(self.confirmed.len() * 4 + 16);

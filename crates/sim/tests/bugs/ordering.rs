@@ -366,3 +366,24 @@ fn with_no_way_round(flaps: &str) {
     "
     ));
 }
+
+#[test]
+fn a_shard_is_led_from_a_well_placed_region_and_returns_to_one() {
+    tell(
+        "
+        with placed leaders
+        ann@east add milk 1  -> ok
+        crash central north
+        wait 5000
+        ann@east claim milk  -> won 1, unheard central north
+        mend north
+        await north leads
+        mend central
+        wait 20000
+        expect west not leads
+        expect south not leads
+        expect east not leads
+        bob@west claim milk  -> lost to ann
+    ",
+    );
+}

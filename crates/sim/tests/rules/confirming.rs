@@ -230,7 +230,7 @@ fn a_confirmation_may_overtake_its_entry() {
         ann@east claim milk  -> won 1
         await Confirmed to north
         pass Raft
-        wait 1000
+        wait 20
         position north 1
     ",
     );

@@ -96,7 +96,7 @@ fn a_withdrawal_that_comes_after_the_leader_gave_up_leaves_its_witness_unheard()
         "",
         "
         hold Raft.AppendResponse
-        wait 600
+        await Undecided to west
         deliver first Offer
         wait 100
         pass Raft
