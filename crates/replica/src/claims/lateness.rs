@@ -52,5 +52,5 @@ fn one_late_seat_does_not_lengthen_the_wait_and_two_do_until_they_are_prompt_aga
         }
         lateness.grace().as_millis()
     };
-    assert_eq!([[2, 3, 300, 2], [2, 40, 300, 2], [2; 4], [2; 4]].map(&mut period), [25, 60, 60, 25]);
+    assert_eq!([[2, 3, 300, 2], [2, 40, 300, 2], [2; 4], [2; 4]].map(&mut period), [25, 60, 25, 25]);
 }

@@ -437,6 +437,8 @@ fn a_shard_orders_again_once_the_loss_of_a_list_with_an_undecided_claim_is_accep
         accept-loss west central north south east
         wait 8000
         bob@north claim tea  -> absent
+        cat@north claim milk -> lost to ann       # its entry lay behind the lost turn
+        given-up ann
         ",
     );
 }

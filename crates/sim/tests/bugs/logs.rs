@@ -1612,7 +1612,6 @@ fn limit_a_shard_waits_for_a_word_if_two_holes_take_a_claim_that_was_never_decid
     holes_meet_a_claim_that_was_never_decided("", then);
 }
 
-
 #[test]
 fn accept_loss_ends_the_wait_for_a_claim_that_was_never_decided() {
     let then = "

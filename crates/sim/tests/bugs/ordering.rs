@@ -373,15 +373,13 @@ fn a_shard_is_led_from_a_well_placed_region_and_returns_to_one() {
         "
         with placed leaders
         ann@east add milk 1  -> ok
-        crash central north
+        crash north south
         wait 5000
-        ann@east claim milk  -> won 1, unheard central north
-        mend north
-        await north leads
-        mend central
+        ann@east claim milk  -> won 1, unheard north south
+        mend north south
         wait 20000
         expect west not leads
-        expect south not leads
+        expect central not leads
         expect east not leads
         bob@west claim milk  -> lost to ann
     ",
