@@ -56,10 +56,7 @@ pub struct Args {
     /// Start the nodes from another `trellis` binary than this one
     #[arg(long, value_name = "FILE", conflicts_with = "nodes", help_heading = "The cluster")]
     pub(crate) node_binary: Option<PathBuf>,
-    // Measures a cluster as it is deployed. It cost 0.5%, 10% and 3% more CPU in three runs (docs/performance.md).
-    // Off, as it is in a node; no other reason is recorded. Turn it on to size a secured cluster. journal/security.md
-    // covers TLS, and no entry this flag.
-    /// Secure the started cluster: TLS everywhere, and credentials
+    /// Secure the started cluster: TLS everywhere, and credentials [default: the scenario's cluster.tls]
     #[arg(long, conflicts_with = "nodes", help_heading = "The cluster")]
     pub(crate) tls: bool,
     #[command(flatten)]

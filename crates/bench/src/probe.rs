@@ -11,14 +11,14 @@ use tokio::task::JoinSet;
 use trellis_client::{Client, Options, Route};
 
 use crate::plan::{Plan, Timing};
-use crate::report::Waits;
+use crate::report::Tally;
 
 const PROBES_PER_SECOND: f64 = 10.0;
 const SHORTEST_GAP: Duration = Duration::from_millis(5);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 const READ_DEADLINE: Duration = Duration::from_secs(2);
 
-pub async fn measure(plan: &Plan, timing: Timing) -> Result<Waits> {
+pub async fn measure(plan: &Plan, timing: Timing) -> Result<Tally> {
     let client = Client::connect(&plan.nodes, Options { deadline: READ_DEADLINE, ..plan.options() }).await?;
     let routes = plan.routes(Route::Region);
     let sources: Vec<_> = (0..routes.len()).filter(|region| plan.stands_in(*region as u8)).collect();
@@ -31,14 +31,18 @@ pub async fn measure(plan: &Plan, timing: Timing) -> Result<Waits> {
             break;
         }
         tokio::time::sleep_until(due.into()).await;
-        probes.spawn(probe(client.clone(), format!("probe-{series:08x}-{number}"), routes.clone(), source));
+        let probe = probe(client.clone(), format!("probe-{series:08x}-{number}"), routes.clone(), source);
+        probes.spawn(async move { Some((due - timing.start, probe.await?)) });
     }
-    let mut waits = Waits::default();
-    probes.join_all().await.into_iter().flatten().for_each(|wait| match wait {
-        Some(wait) => waits.record(wait),
-        None => waits.fail(),
-    });
-    Ok(waits)
+    let mut tally = Tally::default();
+    for (planned, wait) in probes.join_all().await.into_iter().flatten() {
+        let waits = &mut tally.second(planned).visible;
+        match wait {
+            Some(wait) => waits.record(wait),
+            None => waits.fail(),
+        }
+    }
+    Ok(tally)
 }
 
 /// `None` if the edit failed, and `Some(None)` if some region never showed it.

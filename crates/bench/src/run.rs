@@ -91,7 +91,7 @@ fn measure(args: &Args) -> Result<Measured> {
     }
     if !args.load_only {
         if let Some(cluster) = &cluster {
-            cluster.network().set_bandwidth(plan.scenario.cluster.bandwidth_mbit)?;
+            faults::BadLinks::default().impose(cluster.network(), &plan.scenario.cluster)?;
         }
         let timing = schedule(&plan, args.start_at, &mut measured.run)?;
         let scene = Scene::new(&plan, cluster.as_ref(), &map, timing)?;
@@ -235,7 +235,9 @@ fn send_traffic(scene: &Scene, threads: u32, measured: &mut Measured) -> Result<
             measured.tally.merge(ended);
         }
         let driven = join(senders)?;
-        (measured.visible, measured.faults, measured.spent) = (join(probes)?, join(faults)?, join(spent));
+        let probed = join(probes)?;
+        (measured.visible, measured.faults, measured.spent) = (probed.sum_from(0).visible, join(faults)?, join(spent));
+        measured.tally.merge(probed);
         measured.findings = join(cast)?;
         join(seats)?;
         let keep_books = |mut driven: traffic::Driven| {

@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
+use trellis_demo::Impairment;
 
 use crate::cast::{Auditors, Backlog, HotList, Tombstones};
 use crate::faults::{Fault, LEADER, RandomFaults, TimedFault};
@@ -141,6 +142,12 @@ pub struct Cluster {
     pub spares_per_region: usize,
     /// Each way between two regions, once the lists are loaded. It shrinks with the scale.
     pub bandwidth_mbit: Option<f64>,
+    /// Of all links between regions, once the lists are loaded.
+    #[serde(default)]
+    pub links: Impairment,
+    /// TLS everywhere, and credentials.
+    #[serde(default)]
+    pub tls: bool,
     /// All nodes together get only this many cores, so that one machine can overload them.
     pub cores: Option<usize>,
     #[serde(default)]
@@ -178,6 +185,11 @@ impl Scenario {
             *rate *= scale;
         }
         self.cluster.bandwidth_mbit.iter_mut().for_each(|mbit| *mbit *= scale);
+        for timed in &mut self.faults {
+            if let Fault::Links(links) = &mut timed.fault {
+                links.bandwidth_mbit.iter_mut().for_each(|mbit| *mbit *= scale);
+            }
+        }
         ensure!(self.lists.count >= FEWEST_LISTS, "that scale leaves fewer than {FEWEST_LISTS} lists");
         Ok(self)
     }
@@ -237,9 +249,18 @@ impl Scenario {
             "all times lie within duration_s"
         );
         let is_aimed = |TimedFault { fault, .. }: &TimedFault| {
-            fault.is_repair() || fault.is_about_spares() || !fault.names().is_empty()
+            fault.is_repair()
+                || matches!(fault, Fault::Links(_))
+                || fault.is_about_spares()
+                || !fault.names().is_empty()
         };
         ensure!(self.faults.iter().all(is_aimed), "a fault names a node or a region");
+        self.cluster.links.validate()?;
+        for timed in &self.faults {
+            if let Fault::Links(links) = &timed.fault {
+                links.validate(&self)?;
+            }
+        }
         ensure!(self.random_faults.iter().all(RandomFaults::is_valid), "last_s and rest_s are [least, most]");
         ensure!(
             self.surges.iter().all(|surge| (0.01..1e4).contains(&surge.times)),
@@ -316,6 +337,21 @@ pub mod tests {
             if path.extension().is_some_and(|extension| extension == "toml") {
                 Scenario::read(&path, &[]).unwrap();
             }
+        }
+    }
+
+    #[test]
+    fn bad_links_are_refused_with_a_reason() {
+        for (links, reason) in [
+            ("loss = 1", "unknown field `loss`"),
+            ("loss_percent = 101", "from 0 to 100%"),
+            ("bandwidth_mbit = 0", "above 0"),
+            ("between = ['west']", "two regions"),
+            ("between = ['west', 'mars']", "two regions"),
+        ] {
+            let line = format!("faults = [{{ at_s = 1, links = {{ {links} }} }}]");
+            let error = Scenario::read(&Path::new(FOLDER).join("peak.toml"), &[line]).unwrap_err();
+            assert!(format!("{error:#}").contains(reason), "{error:#}");
         }
     }
 

@@ -4,6 +4,7 @@
 //! started can be reached that way. With any other, someone else does the damage, and the benchmark announces it.
 
 mod cuts;
+mod links;
 mod machines;
 mod members;
 mod operator;
@@ -18,6 +19,7 @@ use crate::nodes::{self, Status};
 use crate::plan::{join, sleep_until};
 use crate::report::Violations;
 use crate::scene::Scene;
+pub use links::BadLinks;
 pub use members::FULLEST;
 pub use random::RandomFaults;
 pub use saboteur::LostDisks;
@@ -50,6 +52,7 @@ pub fn mend(scene: &Scene) -> Result<()> {
     if let Some(cluster) = scene.cluster {
         cluster.network().heal();
         cluster.network().set_bandwidth(None)?;
+        cluster.network().impair(scene.plan.scenario.cluster.links)?;
         cluster.nodes().iter().try_for_each(|node| cluster.resume(&node.name))?;
         cluster.start_all()?;
         if !cluster.spares().is_empty() {

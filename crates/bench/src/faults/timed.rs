@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use trellis_api::Member;
 use trellis_demo::LocalCluster;
 
-use super::{Saboteur, members};
+use super::{BadLinks, Saboteur, members};
 use crate::plan::{since_1970, sleep_until};
 use crate::scene::Scene;
 use crate::{cast, nodes};
@@ -53,6 +53,8 @@ pub enum Fault {
     Leave(Vec<String>),
     /// Lasts until the shards have come to rest. It names nobody.
     Rest(Vec<String>),
+    /// In place of the last such fault.
+    Links(BadLinks),
 }
 
 impl Fault {
@@ -70,25 +72,54 @@ impl Fault {
             Self::Join(_) => "join",
             Self::Leave(_) => "leave",
             Self::Rest(_) => "rest",
+            Self::Links(_) => "links",
         }
+    }
+
+    pub fn describe(&self) -> String {
+        let details = if let Self::Links(links) = self { links.describe() } else { Vec::new() };
+        [&[self.kind().to_owned()], self.names(), &details].concat().join(" ")
     }
 
     pub fn names(&self) -> &[String] {
         use Fault::*;
-        let (Kill(names) | Lose(names) | Start(names) | Pause(names) | Stutter(names) | Resume(names)
-        | Cut(names) | CutOneWay(names) | Heal(names) | Join(names) | Leave(names) | Rest(names)) = self;
+        let (Kill(names)
+        | Lose(names)
+        | Start(names)
+        | Pause(names)
+        | Stutter(names)
+        | Resume(names)
+        | Cut(names)
+        | CutOneWay(names)
+        | Heal(names)
+        | Join(names)
+        | Leave(names)
+        | Rest(names)
+        | Links(BadLinks { between: names, .. })) = self;
         names
     }
 
     pub fn names_mut(&mut self) -> &mut Vec<String> {
         use Fault::*;
-        let (Kill(names) | Lose(names) | Start(names) | Pause(names) | Stutter(names) | Resume(names)
-        | Cut(names) | CutOneWay(names) | Heal(names) | Join(names) | Leave(names) | Rest(names)) = self;
+        let (Kill(names)
+        | Lose(names)
+        | Start(names)
+        | Pause(names)
+        | Stutter(names)
+        | Resume(names)
+        | Cut(names)
+        | CutOneWay(names)
+        | Heal(names)
+        | Join(names)
+        | Leave(names)
+        | Rest(names)
+        | Links(BadLinks { between: names, .. })) = self;
         names
     }
 
     pub fn is_repair(&self) -> bool {
         matches!(self, Self::Start(_) | Self::Resume(_) | Self::Heal(_) | Self::Rest(_))
+            || matches!(self, Self::Links(links) if links.describe().is_empty())
     }
 
     pub fn is_about_spares(&self) -> bool {
@@ -113,6 +144,9 @@ impl Fault {
             Self::Join(_) => saboteur.join(names),
             Self::Leave(_) => saboteur.leave(names),
             Self::Rest(_) => saboteur.rest(),
+            Self::Links(links) => {
+                links.impose(saboteur.cluster.network(), &saboteur.scene.plan.scenario.cluster)
+            }
         }
     }
 }
@@ -153,12 +187,7 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
         }
         for TimedFault { at_s, fault } in &faults {
             let time = since_1970() + scene.at(*at_s).saturating_duration_since(Instant::now());
-            eprintln!(
-                "-- yours to do at {:.1}: {} {}",
-                time.as_secs_f64(),
-                fault.kind(),
-                fault.names().join(" ")
-            );
+            eprintln!("-- yours to do at {:.1}: {}", time.as_secs_f64(), fault.describe());
         }
     }
     for index in 0..faults.len() {
@@ -181,7 +210,7 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
                 members::watch_for_rest(scene);
                 *at_s = scene.seconds_now();
             }
-            None => eprintln!("-- due: {} {}", fault.kind(), fault.names().join(" ")),
+            None => eprintln!("-- due: {}", fault.describe()),
         }
     }
     Ok(faults)

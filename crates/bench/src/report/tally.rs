@@ -57,6 +57,9 @@ pub struct Second {
     pub cpu_seconds: f64,
     /// How long after its planned time each call left the generator.
     pub lateness: Waits,
+    /// Until an edit shows in every region.
+    #[serde(default)]
+    pub visible: Waits,
     pub claims_won: u64,
     pub claims_with_unheard: u64,
     pub items_read: u64,
@@ -101,6 +104,7 @@ impl Second {
         self.cpu_seconds += other.cpu_seconds;
         self.lateness.merge(&other.lateness);
         self.claims_won += other.claims_won;
+        self.visible.merge(&other.visible);
         self.claims_with_unheard += other.claims_with_unheard;
         self.items_read += other.items_read;
         self.repeated += other.repeated;

@@ -94,22 +94,22 @@ impl Display for Summary {
         if let Some(history) = &self.history {
             writeln!(f, "history      {} attempts on {} lists", history["attempts"], history["lists"])?;
         }
+        let width = self.stretches.iter().map(|it| it.fault.len()).fold(22, usize::max);
         if !self.stretches.is_empty() {
             writeln!(
                 f,
-                "\nclaims after            worst 10 s  from 3 s on   elsewhere    failed  unreachable"
+                "\n{:<width$}  worst 10 s  from 3 s on   elsewhere     visible   unheard    failed  unreachable", "claims after"
             )?;
         }
         for it in &self.stretches {
-            let waits = [it.worst_10s_p99_ms, it.settled_p99_ms, it.others_p99_ms]
+            let waits = [it.worst_10s_p99_ms, it.settled_p99_ms, it.others_p99_ms, it.visible_p99_ms]
                 .map(|ms| format!("    {}", Ms(ms)));
             writeln!(
                 f,
-                "{:<22}{} {:>9} {:>12}",
+                "{:<width$}{} {:>9} {:>9} {:>12}",
                 it.fault,
                 waits.concat(),
-                it.failed,
-                it.session_unreachable
+it.unheard, it.failed, it.session_unreachable
             )?;
         }
         writeln!(f)?;

@@ -20,7 +20,7 @@ use tower_http::cors::CorsLayer;
 use trellis_security::{Access, Http, OwnSite, refuse_pages};
 
 use super::foreground::Demo;
-use crate::{LocalCluster, Manifest};
+use crate::{Impairment, LocalCluster, Manifest};
 
 /// Long enough for a node to replay its log.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(150);
@@ -50,6 +50,19 @@ pub enum Order {
     Start { node: String },
     /// Cap each direction between two regions, or lift the cap if none is given
     Bandwidth { mbit: Option<f64> },
+    /// Lose this share of the packets between two regions, or between all. 0 ends the loss
+    Loss {
+        #[arg(allow_negative_numbers = true, value_parser = parse_percent)]
+        percent: f64,
+        #[arg(num_args = 2, value_name = "REGION")]
+        #[serde(default)]
+        regions: Vec<String>,
+    },
+}
+
+fn parse_percent(text: &str) -> Result<f64, &'static str> {
+    let percent = text.trim_end_matches('%').parse().ok();
+    percent.filter(|it| (0.0..=100.0).contains(it)).ok_or("expected a number from 0 to 100")
 }
 
 pub fn send(dir: &Path, order: &Order) -> Result<String> {
@@ -132,6 +145,15 @@ fn obey(cluster: &LocalCluster, order: Order) -> Result<String> {
             Ok(if was_running { format!("killed {node}") } else { format!("{node} is already down") })
         }
         Order::Start { node } => start(cluster, &node),
+        Order::Loss { percent, regions } => {
+            let loss = Impairment { loss_percent: percent, ..Impairment::default() };
+            let ends = match &regions[..] {
+                [] => network.impair(loss).map(|()| "all regions".into()),
+                [one, other] => network.impair_between(one, other, loss).map(|()| regions.join(" and ")),
+                _ => bail!("name two regions, or none for all links"),
+            };
+            Ok(format!("losing {percent}% of the packets between {}", ends?))
+        }
         Order::Bandwidth { mbit } => {
             network.set_bandwidth(mbit)?;
             Ok(mbit.map_or("no cap between regions".to_owned(), |m| format!("{m} Mbit/s between regions")))

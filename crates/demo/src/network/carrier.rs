@@ -162,14 +162,14 @@ impl EventLoop {
 
     fn link_for(&mut self, route: &Arc<Route>, now: Instant) -> usize {
         self.links.iter().position(|link| Arc::ptr_eq(&link.route, route)).unwrap_or_else(|| {
-            self.links.push(Link::new(route.clone(), self.conditions.cap(route), now));
+            self.links.push(Link::new(route.clone(), &self.conditions, now));
             self.links.len() - 1
         })
     }
 
     fn impose(&mut self, conditions: Arc<Conditions>, now: Instant) {
         for link in &mut self.links {
-            link.set_cap(conditions.cap(&link.route), now);
+            link.impose(&conditions, now);
         }
         for connection in self.connections.values_mut() {
             connection.impose(&conditions, now);

@@ -1,8 +1,9 @@
-//! The cuts and bandwidth caps that are in force.
+//! The cuts, bandwidth caps and impairments that are in force.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::directory::{Endpoint, Route};
+use super::impairment::Impairment;
 use super::round_trips::pair;
 
 /// Some nodes, named singly or by region; or all but those.
@@ -38,30 +39,38 @@ impl Cut {
     }
 }
 
-/// Caps are in bytes a second.
+/// A value for each pair of regions. Within a region it is the default, unless that pair is named.
+#[derive(Clone, Default)]
+pub struct PerLink<T> {
+    named: BTreeMap<(String, String), T>,
+    others: T,
+}
+
+impl<T: Copy + Default> PerLink<T> {
+    pub fn get(&self, route: &Route) -> T {
+        let unnamed = if route.from == route.to { T::default() } else { self.others };
+        self.named.get(&pair(&route.from, &route.to)).copied().unwrap_or(unnamed)
+    }
+
+    pub fn set_all(&mut self, value: T) {
+        *self = Self { named: BTreeMap::new(), others: value };
+    }
+
+    pub fn set_between(&mut self, region: &str, other: &str, value: T) {
+        self.named.insert(pair(region, other), value);
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Conditions {
     pub cuts: Vec<Cut>,
-    caps: BTreeMap<(String, String), Option<f64>>,
-    other_caps: Option<f64>,
+    /// In bytes a second.
+    pub caps: PerLink<Option<f64>>,
+    pub impairments: PerLink<Impairment>,
 }
 
 impl Conditions {
     pub fn is_cut(&self, from: &Endpoint, to: &Endpoint) -> bool {
         self.cuts.iter().any(|cut| cut.from.contains(from) && cut.to.contains(to))
-    }
-
-    pub fn cap(&self, route: &Route) -> Option<f64> {
-        let between_regions = self.other_caps.filter(|_| route.from != route.to);
-        self.caps.get(&pair(&route.from, &route.to)).copied().unwrap_or(between_regions)
-    }
-
-    pub fn cap_all(&mut self, cap: Option<f64>) {
-        self.caps.clear();
-        self.other_caps = cap;
-    }
-
-    pub fn cap_between(&mut self, region: &str, other: &str, cap: Option<f64>) {
-        self.caps.insert(pair(region, other), cap);
     }
 }

@@ -14,6 +14,7 @@ use mio::{Interest, Registry, Token};
 use super::conditions::Conditions;
 use super::directory::Path;
 use super::link::Link;
+use super::packets::Splitter;
 use super::pipe::Pipe;
 
 const DIALLER: usize = 0;
@@ -56,6 +57,7 @@ pub struct End {
     hung_up: bool,
     /// The socket's buffer is full.
     blocked: bool,
+    splitter: Splitter,
     /// What this end has sent.
     pipe: Pipe,
     /// Whether what this end sends is held.
@@ -94,7 +96,8 @@ impl Connection {
         let due = now + path.routes[DIALLER].delay;
         let mut ends = links.map(|link| End { link, ..End::default() });
         ends[DIALLER].socket = Some(socket);
-        ends[DIALLER].pipe.push(early_bytes, due);
+        let End { splitter, pipe, .. } = &mut ends[DIALLER];
+        splitter.split(&early_bytes, |piece, _| pipe.push(piece.to_vec(), due));
         Ok(Self { number, path, phase: Phase::Crossing { due }, ends, wake_at: None })
     }
 
@@ -158,11 +161,23 @@ impl Connection {
             Ok(length @ 1..) => {
                 // A short read has emptied the socket, which saves the call that would find that out.
                 end.readable = length == buffer.len() || end.hung_up;
-                end.pipe.push(buffer[..length].to_vec(), link.send(length, Instant::now()));
+                let now = Instant::now();
+                let due = link.send(length, now);
+                end.splitter.split(&buffer[..length], |piece, is_packet| {
+                    if is_packet {
+                        link.fates.draw(now).for_each(|held_up| end.pipe.push_packet(piece, due + held_up));
+                    } else {
+                        end.pipe.push(piece.to_vec(), due);
+                    }
+                });
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => end.readable = false,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Ok(0) | Err(_) => end.pipe.push_end(link.send(0, Instant::now())),
+            Ok(0) | Err(_) => {
+                let due = link.send(0, Instant::now());
+                end.pipe.push(end.splitter.finish(), due);
+                end.pipe.push_end(due);
+            }
         }
     }
 

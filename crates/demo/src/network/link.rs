@@ -9,8 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use super::conditions::Conditions;
 use super::connection::EndId;
 use super::directory::Route;
+use super::impairment::Fates;
 
 pub const LONGEST_TURN: usize = 256 << 10;
 const SHORTEST_TURN: usize = 1500;
@@ -26,14 +28,20 @@ pub struct Link {
     free_at: Instant,
     /// Each end is here at most once.
     pub waiting: VecDeque<EndId>,
+    pub fates: Fates,
 }
 
 impl Link {
-    pub fn new(route: Arc<Route>, cap: Option<f64>, now: Instant) -> Self {
-        Self { route, cap, free_at: now, waiting: VecDeque::new() }
+    pub fn new(route: Arc<Route>, conditions: &Conditions, now: Instant) -> Self {
+        let fates = Fates::new(rand::random(), now);
+        let mut link = Self { route, cap: None, free_at: now, waiting: VecDeque::new(), fates };
+        link.impose(conditions, now);
+        link
     }
 
-    pub fn set_cap(&mut self, cap: Option<f64>, now: Instant) {
+    pub fn impose(&mut self, conditions: &Conditions, now: Instant) {
+        self.fates.impairment = conditions.impairments.get(&self.route);
+        let cap = conditions.caps.get(&self.route);
         if cap != self.cap {
             self.cap = cap;
             self.free_at = now;
@@ -59,6 +67,6 @@ impl Link {
         if let Some(cap) = self.cap {
             self.free_at = self.free_at.max(now - CREDIT) + Duration::from_secs_f64(bytes as f64 / cap);
         }
-        self.free_at.max(now) + self.route.delay
+        self.free_at.max(now) + self.route.delay + self.fates.impairment.one_way_delay()
     }
 }

@@ -5,9 +5,8 @@
 //! thread. All connections between two regions share a carrier, so a `link`'s bandwidth is divided
 //! without locks. Each direction of a connection is a `pipe` that holds bytes until they are due.
 //!
-//! It models what an application sees of TCP: delay, stalls and back-pressure, never lost or
-//! reordered bytes. It leaves out slow start and the back-off of retransmissions, so a healed
-//! connection resumes after one crossing.
+//! Cuts and caps are what an application sees of TCP: stalls and back-pressure. A healed connection
+//! resumes after one crossing. An `impairment` loses, repeats and reorders the nodes' `packets`.
 
 mod alarm;
 mod carrier;
@@ -15,7 +14,9 @@ mod conditions;
 mod connection;
 mod directory;
 mod door;
+mod impairment;
 mod link;
+mod packets;
 mod pipe;
 mod round_trips;
 
@@ -30,6 +31,7 @@ use carrier::Carrier;
 use conditions::{Conditions, Cut, Group};
 use directory::Directory;
 use door::Door;
+pub use impairment::Impairment;
 pub use round_trips::{REGIONS, RoundTrips};
 
 #[derive(Clone, Debug)]
@@ -138,7 +140,7 @@ impl Network {
         Ok(())
     }
 
-    /// Ends every cut. Bandwidth caps stay.
+    /// Ends every cut. Bandwidth caps and impairments stay.
     pub fn heal(&self) {
         self.change(|conditions| conditions.cuts.clear());
     }
@@ -154,17 +156,30 @@ impl Network {
     /// Caps each direction between every two regions, in place of earlier caps. `None` lifts them.
     pub fn set_bandwidth(&self, mbit: Option<f64>) -> Result<()> {
         let cap = bytes_per_second(mbit)?;
-        self.change(|conditions| conditions.cap_all(cap));
+        self.change(|conditions| conditions.caps.set_all(cap));
         Ok(())
     }
 
     /// Caps each direction between two regions.
     pub fn set_bandwidth_between(&self, region: &str, other: &str, mbit: Option<f64>) -> Result<()> {
         let cap = bytes_per_second(mbit)?;
-        for name in [region, other] {
-            ensure!(self.directory.regions().iter().any(|known| known == name), "no region is called {name}");
-        }
-        self.change(|conditions| conditions.cap_between(region, other, cap));
+        self.check_regions([region, other])?;
+        self.change(|conditions| conditions.caps.set_between(region, other, cap));
+        Ok(())
+    }
+
+    /// Impairs the links between every two regions, in place of earlier impairments.
+    pub fn impair(&self, impairment: Impairment) -> Result<()> {
+        impairment.validate()?;
+        self.change(|conditions| conditions.impairments.set_all(impairment));
+        Ok(())
+    }
+
+    /// Impairs the link between two regions.
+    pub fn impair_between(&self, region: &str, other: &str, impairment: Impairment) -> Result<()> {
+        impairment.validate()?;
+        self.check_regions([region, other])?;
+        self.change(|conditions| conditions.impairments.set_between(region, other, impairment));
         Ok(())
     }
 
@@ -176,6 +191,18 @@ impl Network {
     /// Bytes sent so far from one region to another, over all pairs.
     pub fn wan_bytes(&self) -> u64 {
         self.traffic().iter().filter(|traffic| traffic.from != traffic.to).map(|traffic| traffic.bytes).sum()
+    }
+
+    fn check_regions(&self, names: [&str; 2]) -> Result<()> {
+        let regions = self.directory.regions();
+        for name in names {
+            ensure!(
+                regions.iter().any(|known| known == name),
+                "no region is called {name}; the regions are {}",
+                regions.join(", ")
+            );
+        }
+        Ok(())
     }
 
     fn group(&self, names: &[impl AsRef<str>]) -> Result<Group> {

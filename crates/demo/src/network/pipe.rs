@@ -13,6 +13,8 @@ const SEGMENT_OVERHEAD: usize = 64;
 struct Segment {
     due: Instant,
     bytes: Vec<u8>,
+    /// It holds whole packets, which others may pass.
+    is_packets: bool,
 }
 
 #[derive(Default)]
@@ -35,7 +37,22 @@ impl Pipe {
     pub fn push(&mut self, bytes: Vec<u8>, due: Instant) {
         if !bytes.is_empty() {
             self.in_flight += bytes.len() + SEGMENT_OVERHEAD;
-            self.segments.push_back(Segment { due, bytes });
+            self.segments.push_back(Segment { due, bytes, is_packets: false });
+        }
+    }
+
+    /// Puts it ahead of the packets that are due later.
+    pub fn push_packet(&mut self, packet: &[u8], due: Instant) {
+        let unbegun = self.segments.iter().skip(usize::from(self.delivered > 0));
+        let passed = unbegun.rev().take_while(|it| it.is_packets && it.due > due).count();
+        let at = self.segments.len() - passed;
+        self.in_flight += packet.len();
+        match self.segments.range_mut(..at).next_back().filter(|it| it.is_packets && it.due == due) {
+            Some(segment) => segment.bytes.extend_from_slice(packet),
+            None => {
+                self.in_flight += SEGMENT_OVERHEAD;
+                self.segments.insert(at, Segment { due, bytes: packet.to_vec(), is_packets: true });
+            }
         }
     }
 

@@ -20,6 +20,9 @@ pub struct Stretch {
     pub settled_p99_ms: f64,
     /// The same, of shoppers outside the regions that the fault names.
     pub others_p99_ms: f64,
+    /// Until an edit shows everywhere, after the first three seconds too.
+    pub visible_p99_ms: f64,
+    pub unheard: u64,
     pub failed: u64,
     /// Of `failed`: an attempt was in doubt, and the session's edits were then out of reach.
     pub unknown_then_unreachable: u64,
@@ -32,11 +35,13 @@ pub fn stretches(measured: &Measured) -> Vec<Stretch> {
         let (all, struck) = (|second: &Second| second.claims_in(u8::MAX), run.regions_of(fault.names()));
         let settled = span.start + SETTLING_S..span.end - STRUCK_AHEAD_S;
         Stretch {
-            fault: format!("{} {}", fault.kind(), fault.names().join(" ")).trim().into(),
+            fault: fault.describe(),
             from_s: span.start,
             until_s: span.end,
             worst_10s_p99_ms: run.worst_10s_p99(span.clone(), all),
             settled_p99_ms: run.p99(settled.clone(), all),
+            visible_p99_ms: run.p99(settled.clone(), |second| second.visible.clone()),
+            unheard: run.seconds(span.clone()).map(|second| second.claims_with_unheard).sum(),
             others_p99_ms: run.p99(settled, |second| second.claims_in(!struck)),
             failed: run.waits(span.clone(), all).failed,
             unknown_then_unreachable: run.count(span.clone(), UNKNOWN_THEN_UNREACHABLE) as u64,
