@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blockages::Blockage;
 use crate::route::MOST_RELAYS;
-use crate::{NodeId, Region};
+use crate::{NodeId, Quality, Region};
 
 /// No heartbeat that a [`Mesh`](crate::Mesh) makes or accepts is longer.
 pub const LONGEST_HEARTBEAT: usize = 16 << 10;
@@ -51,6 +51,8 @@ pub(crate) struct Echo {
     pub hearing: bool,
     /// Whether heartbeats have been arriving without stumbles. Loss in one direction shows only at one end.
     pub steady: bool,
+    /// As the sender alone has measured it.
+    pub quality: Quality,
 }
 
 /// The sender's own route to a node that the receiver wants.
@@ -59,6 +61,7 @@ pub(crate) struct Offer {
     pub to: NodeId,
     pub relays: Vec<NodeId>,
     pub round_trip_micros: u32,
+    pub cost_of_loss_millis: u16,
     pub steady: bool,
     pub is_blocked: bool,
     pub pulse: Pulse,

@@ -4,7 +4,7 @@
 //! once however many shards they share. One small heartbeat to each, normally ten a second, answers four
 //! questions:
 //!
-//! - Does the direct link work both ways, and how long does it take? (`link`)
+//! - Does the direct link work both ways, and how long does it take? (`link`) Does it work well? (`quality`)
 //! - If not, who can relay (`route`), and which ways carry only heartbeats? (`blockages`)
 //! - Is the node fit to be waited for? Each judges itself (`condition`), and its peers judge whether it
 //!   keeps dropping out (`stumbles`).
@@ -20,6 +20,7 @@ mod link;
 mod mesh;
 mod neighbour;
 mod peers;
+mod quality;
 mod route;
 mod stumbles;
 
@@ -28,4 +29,5 @@ pub use condition::Condition;
 pub use heartbeat::{LONGEST_HEARTBEAT, Malformed};
 pub use mesh::{Mesh, Settings};
 pub use peers::{Clock, Health, Lane, Link, NodeId, Peers};
+pub use quality::Quality;
 pub use route::MOST_RELAYS;

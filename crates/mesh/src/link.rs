@@ -8,6 +8,7 @@ use std::time::Duration;
 use crate::Link;
 use crate::clocks::Offset;
 use crate::heartbeat::{Echo, Heartbeat, micros};
+use crate::quality::{Meter, Quality};
 use crate::stumbles::Stumbles;
 
 /// A heartbeat this late makes a node ask for relays, so that they are ready when the timeout comes.
@@ -54,6 +55,8 @@ pub(crate) struct DirectLink {
     /// The worst recent lateness of a heartbeat. Halves in about four seconds.
     jitter: Duration,
     stumbles: Stumbles,
+    pub meter: Meter,
+    peer_quality: Quality,
     clock: Option<Offset>,
 }
 
@@ -80,6 +83,8 @@ impl DirectLink {
             Some(earlier) if earlier.life != life => {
                 self.previous_life = Some(earlier.life);
                 self.lose(now);
+                // It may have come back somewhere else.
+                self.meter = Meter::default();
             }
             Some(_) if late <= LONGEST_JITTER => self.jitter = late.max(self.jitter - self.jitter / 64),
             _ => {}
@@ -94,6 +99,7 @@ impl DirectLink {
         let held = Duration::from_micros(echo.held_micros);
         self.peer_doubts = held >= own_interval + DOUBT;
         self.peer_stumbles = !echo.steady;
+        self.peer_quality = echo.quality;
         if !echo.hearing {
             if now >= self.excused_until {
                 self.lose(now);
@@ -125,6 +131,7 @@ impl DirectLink {
             held_micros: micros(now.saturating_sub(heard.at)),
             hearing: self.is_hearing(now),
             steady: self.stumbles.is_steady(now),
+            quality: self.meter.quality(),
         })
     }
 
@@ -180,6 +187,12 @@ impl DirectLink {
             && self.round_trip <= Link::SLOWEST_SOUND
             && self.stumbles.is_steady(now)
             && !self.peer_stumbles
+            && self.quality().is_steady()
+    }
+
+    /// By the worse direction, so that both ends judge alike.
+    pub fn quality(&self) -> Quality {
+        if self.up { self.meter.quality().worst(self.peer_quality) } else { Quality::default() }
     }
 
     pub fn is_doubted(&self, now: Duration) -> bool {
@@ -208,6 +221,7 @@ impl DirectLink {
         }
         self.round_trips[0] = Some(self.round_trips[0].map_or(round_trip, |least| least.min(round_trip)));
         self.round_trip = self.round_trips.iter().flatten().copied().min().unwrap_or(round_trip);
+        self.meter.note_round_trip(self.round_trip);
     }
 
     fn stumble(&mut self, now: Duration, length: Duration) {

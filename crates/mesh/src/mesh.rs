@@ -8,7 +8,7 @@ use crate::clocks::{Clocks, Offset};
 use crate::condition::Fitness;
 use crate::heartbeat::{Heartbeat, LONGEST_INTERVAL, MAX_BLOCKAGES, MOST_WANTED, Pulse, micros};
 use crate::neighbour::Neighbour;
-use crate::{Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Region, route};
+use crate::{Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Quality, Region, route};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Every heartbeat wakes a thread, which is all that an idle node spends. So that one beats more slowly the
@@ -126,6 +126,13 @@ impl Mesh {
         }
     }
 
+    /// The fate of so many more packets on the direct link to `node` is known: of those `sent`, these were `lost`.
+    pub fn count_packets(&mut self, node: NodeId, sent: u64, lost: u64) {
+        if let Some(neighbour) = self.neighbours.get_mut(&node) {
+            neighbour.link.meter.count(sent, lost);
+        }
+    }
+
     /// Heartbeats can now get through to `node`, so it need not wait for the next round.
     pub fn connection_opened(&mut self, node: NodeId) {
         if let Some(neighbour) = self.neighbours.get_mut(&node) {
@@ -204,6 +211,11 @@ impl Mesh {
     /// The relays between this node and `to`, nearest first: none if the link is direct.
     pub fn route(&self, to: NodeId) -> Option<&[NodeId]> {
         Some(&self.neighbours.get(&to)?.route.as_ref()?.relays)
+    }
+
+    /// Of the direct link to `node`, whether or not frames take it. One that is down has nothing to measure.
+    pub fn quality(&self, node: NodeId) -> Quality {
+        self.neighbours.get(&node).map(|neighbour| neighbour.link.quality()).unwrap_or_default()
     }
 
     /// Every neighbour, and how long overdue its next heartbeat over the direct link is.
@@ -328,6 +340,7 @@ impl Mesh {
             neighbour.link.expire(now);
             neighbour.has_news |= was_up != neighbour.link.is_up();
             neighbour.blockages.expire(now);
+            neighbour.measure(now);
             if !neighbour.is_clear(now) || neighbour.link.is_doubted(now) {
                 news |= now >= neighbour.wanted_until;
                 neighbour.wanted_until = now + WANTED_FOR;

@@ -11,6 +11,8 @@ use crate::{Health, Link, NodeId, Region};
 /// News travels in extra heartbeats. The cap keeps a cluster that is late because it is busy from getting
 /// much busier.
 const EXTRAS_PER_ROUND: u8 = 3;
+/// A link that has grown longer, and is still the best way after this time, is as good as it gets.
+const ACCEPT_DELAY_AFTER: Duration = Duration::from_secs(1800);
 
 #[derive(Debug)]
 pub(crate) struct Neighbour {
@@ -40,6 +42,7 @@ pub(crate) struct Neighbour {
     /// Something has changed that it should hear of before the next round.
     pub has_news: bool,
     extras_left: u8,
+    delayed_since: Option<Duration>,
 }
 
 impl Neighbour {
@@ -62,6 +65,7 @@ impl Neighbour {
             route: None,
             has_news: true,
             extras_left: EXTRAS_PER_ROUND,
+            delayed_since: None,
         }
     }
 
@@ -76,7 +80,17 @@ impl Neighbour {
 
     /// Whether the direct link needs no way round.
     pub fn is_clear(&self, now: Duration) -> bool {
-        self.link.is_steady(now) && !self.is_blocked()
+        self.link.is_steady(now) && !self.is_blocked() && !self.link.quality().is_bad()
+    }
+
+    pub fn measure(&mut self, now: Duration) {
+        self.link.meter.advance(now);
+        let is_direct = self.route.as_ref().is_some_and(|route| route.relays.is_empty());
+        let is_delayed = is_direct && self.link.quality().is_delayed();
+        self.delayed_since = is_delayed.then(|| self.delayed_since.unwrap_or(now));
+        if self.delayed_since.take_if(|since| now >= *since + ACCEPT_DELAY_AFTER).is_some() {
+            self.link.meter.accept_delay();
+        }
     }
 
     /// Takes word of this neighbour, from itself or through a relay. Old word changes nothing.

@@ -1,4 +1,4 @@
-//! Routes around links that are dead, one-way or flapping, or that carry only heartbeats.
+//! Routes around links that are dead, one-way, flapping, lossy or slow, or that carry only heartbeats.
 //!
 //! Nothing is advertised while links work. A node that doubts its link to a neighbour lists it as *wanted*
 //! in its heartbeats, and every neighbour with a route answers with an *offer* of that whole path. Those may
@@ -36,6 +36,8 @@ const COST_OF_CHANGE: Duration = Duration::from_millis(20);
 pub(crate) struct Route {
     pub relays: Vec<NodeId>,
     pub round_trip: Duration,
+    /// Summed over its links.
+    cost_of_loss: Duration,
     /// No link on it has been coming and going, and the other end can find it too.
     pub steady: bool,
     /// A link on it may carry only heartbeats. That is no mark against its other end's health.
@@ -52,6 +54,7 @@ pub(crate) fn choose(
     let direct = target.link.is_up().then(|| Route {
         relays: Vec::new(),
         round_trip: target.link.round_trip(),
+        cost_of_loss: target.link.quality().cost_of_loss(),
         steady: target.link.is_steady(now),
         is_blocked: target.is_blocked(),
     });
@@ -72,6 +75,7 @@ pub(crate) fn choose(
             (!offer.relays.iter().any(is_detour)).then(|| Route {
                 relays: [*id].iter().chain(&offer.relays).copied().collect(),
                 round_trip: relay.link.round_trip() + Duration::from_micros(offer.round_trip_micros.into()),
+                cost_of_loss: relay.link.quality().cost_of_loss() + Duration::from_millis(offer.cost_of_loss_millis.into()),
                 steady: offer.steady && relay.link.is_steady(now) && leads_back(&offer.relays),
                 is_blocked: relay.is_blocked() || offer.is_blocked,
             })
@@ -84,7 +88,7 @@ pub(crate) fn choose(
         };
         let in_use = target.route.as_ref().is_some_and(|used| used.relays == route.relays);
         let change = if in_use { Duration::ZERO } else { COST_OF_CHANGE };
-        let cost = route.round_trip + route.relays.iter().map(relay_cost).sum() + change;
+        let cost = route.round_trip + route.cost_of_loss + route.relays.iter().map(relay_cost).sum() + change;
         (Rank::of(route, cost, target), cost)
     })
 }
@@ -134,6 +138,7 @@ pub(crate) fn offer(asker: NodeId, to: NodeId, target: &Neighbour) -> Option<Off
         to,
         relays: route.relays.clone(),
         round_trip_micros: u32::try_from(micros(route.round_trip)).unwrap_or(u32::MAX),
+        cost_of_loss_millis: u16::try_from(route.cost_of_loss.as_millis()).unwrap_or(u16::MAX),
         steady: route.steady,
         is_blocked: route.is_blocked,
         pulse: target.pulse?,

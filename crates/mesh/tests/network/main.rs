@@ -1,5 +1,6 @@
 //! Whole meshes on a seeded network. Times here are simulated, so the tests may be strict about them.
 
+mod bad_links;
 mod clocks;
 mod failures;
 mod membership;

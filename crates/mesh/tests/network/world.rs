@@ -28,6 +28,13 @@ pub struct Node {
     inbox: Vec<(usize, Vec<u8>)>,
 }
 
+/// Of one direction of a link.
+#[derive(Clone, Copy, Default)]
+pub struct Flaw {
+    pub loss: f64,
+    pub delay: u64,
+}
+
 pub struct World {
     pub nodes: Vec<Node>,
     pub millis: u64,
@@ -37,6 +44,7 @@ pub struct World {
     pub round_trip: Option<u64>,
     pub jitter: u64,
     pub loss: f64,
+    pub flaws: BTreeMap<(usize, usize), Flaw>,
     /// A cut holds heartbeats back as TCP would, or else loses them.
     pub cuts_hold: bool,
     cuts: BTreeSet<(usize, usize)>,
@@ -61,6 +69,7 @@ impl World {
             round_trip: None,
             jitter: 3,
             loss: 0.0,
+            flaws: BTreeMap::new(),
             cuts_hold: seed % 2 == 1,
             cuts: BTreeSet::new(),
             held: Vec::new(),
@@ -124,6 +133,10 @@ impl World {
 
     pub fn cut(&mut self, one: usize, other: usize) {
         self.cuts.extend([(one, other), (other, one)]);
+    }
+
+    pub fn spoil(&mut self, one: usize, other: usize, flaw: Flaw) {
+        self.flaws.extend([((one, other), flaw), ((other, one), flaw)]);
     }
 
     pub fn isolate(&mut self, node: usize) {
@@ -241,12 +254,20 @@ impl World {
     fn send(&mut self, from: usize, to: usize, heartbeat: Vec<u8>) {
         self.heartbeats += 1;
         self.bytes += heartbeat.len();
+        // The heartbeat's two copies, and the frames since the last if this link is the way that they take.
+        let flaw = self.flaws.get(&(from, to)).copied().unwrap_or_default();
+        let packets = if self.nodes[from].mesh.route(id(to)) == Some(&[]) { 50 } else { 2 };
+        let lost = Vec::from_iter((0..packets).filter(|_| flaw.loss > 0.0 && self.random.random_bool(flaw.loss)));
+        self.nodes[from].mesh.count_packets(id(to), packets, lost.len() as u64);
+        if lost.starts_with(&[0, 1]) {
+            return;
+        }
         if self.cuts.contains(&(from, to)) {
             if self.cuts_hold {
                 self.held.push((from, to, heartbeat));
             }
         } else if !self.random.random_bool(self.loss) {
-            let due = self.millis + self.delay(from, to) + self.random.random_range(0..=self.jitter);
+            let due = self.millis + self.delay(from, to) + flaw.delay + self.random.random_range(0..=self.jitter);
             self.in_flight.entry(due).or_default().push((from, to, heartbeat));
         }
     }

@@ -112,6 +112,7 @@ impl World {
         if self.is_cut(from, to) {
             return;
         }
+        self.count_packet(from, to);
         let round_trip = ms(self.shape.round_trips_ms[self.shape.region_of(from)][self.shape.region_of(to)]);
         let mut arrival = self.now() + SHORTEST_HOP + round_trip / 2 + self.dice.up_to(self.shape.jitter);
         let (mut held_up, mut on_the_wire) = (Duration::ZERO, Duration::ZERO);
@@ -161,6 +162,15 @@ impl World {
             self.agenda.at(*last + held_up + later, Event::Arrival { from, to, packet: packet.repeated() });
         }
         self.agenda.at(*last + held_up, Event::Arrival { from, to, packet });
+    }
+
+    /// Tells the sender's mesh what its transport would find out.
+    fn count_packet(&mut self, from: NodeId, to: NodeId) {
+        let is_lost = |hazard| matches!(hazard, Hazard::LostPackets(chance) if self.dice.chance(chance));
+        let lost = self.troubles.hazards(from, to).any(is_lost);
+        if let Some(process) = self.machine_mut(from).process_mut() {
+            process.mesh.count_packets(to, 1, lost.into());
+        }
     }
 
     pub(super) fn arrive(&mut self, from: NodeId, to: NodeId, packet: Packet) {

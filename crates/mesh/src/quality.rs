@@ -1,0 +1,140 @@
+//! How bad a link is that works: the packets that it loses, and the delay that it has gained.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+const BAD_LOSS: f64 = 0.005;
+const BAD_DELAY: Duration = Duration::from_millis(30);
+/// Sending urgent messages twice hides this much loss. Each percent beyond it is worth a detour of `COST_PER_PERCENT`.
+const HIDDEN_LOSS: f64 = 0.01;
+const COST_PER_PERCENT: Duration = Duration::from_millis(40);
+/// Beyond this, waiting for a node costs claims more than doing without it.
+const MAX_STEADY_LOSS: f64 = 0.15;
+
+const PERIOD: Duration = Duration::from_millis(500);
+const PERIODS_KEPT: usize = 14;
+/// A quiet link carries so few packets that one or two losses would read as percents.
+const MIN_LOSSES: u64 = 3;
+const MIN_PACKETS: u64 = 100;
+
+/// The default is a sound link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quality {
+    lost_per_10_000: u16,
+    added_millis: u16,
+}
+
+impl Quality {
+    /// The share of its packets that it has lately lost.
+    pub fn loss(self) -> f64 {
+        f64::from(self.lost_per_10_000) / 1e4
+    }
+
+    /// By how much its round trip is longer than usual.
+    pub fn added_delay(self) -> Duration {
+        Duration::from_millis(self.added_millis.into())
+    }
+
+    /// Whether to look for a way round, and to tell the operator.
+    pub fn is_bad(self) -> bool {
+        self.is_lossy() || self.is_delayed()
+    }
+
+    fn is_lossy(self) -> bool {
+        self.loss() >= BAD_LOSS
+    }
+
+    pub(crate) fn is_delayed(self) -> bool {
+        self.added_delay() >= BAD_DELAY
+    }
+
+    pub(crate) fn is_steady(self) -> bool {
+        self.loss() <= MAX_STEADY_LOSS
+    }
+
+    /// A detour pays if it adds less than this to the round trip.
+    pub(crate) fn cost_of_loss(self) -> Duration {
+        COST_PER_PERCENT.mul_f64((self.loss() - HIDDEN_LOSS).max(0.0) * 100.0)
+    }
+
+    pub(crate) fn worst(self, other: Self) -> Self {
+        Self {
+            lost_per_10_000: self.lost_per_10_000.max(other.lost_per_10_000),
+            added_millis: self.added_millis.max(other.added_millis),
+        }
+    }
+}
+
+/// What is bad about it, such as `loses 2.5% of its packets`.
+impl std::fmt::Display for Quality {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let loss = self.is_lossy().then(|| format!("loses {:.1}% of its packets", self.loss() * 100.0));
+        let delay = self.is_delayed().then(|| format!("takes {} ms longer than usual", self.added_millis));
+        f.write_str(&Vec::from_iter(loss.into_iter().chain(delay)).join(" and "))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Packets {
+    sent: u64,
+    lost: u64,
+}
+
+/// Measures one link from one end.
+#[derive(Debug, Default)]
+pub(crate) struct Meter {
+    /// Newest first.
+    periods: [Packets; PERIODS_KEPT],
+    period_ends: Duration,
+    usual_round_trip: Option<Duration>,
+    quality: Quality,
+}
+
+impl Meter {
+    pub fn count(&mut self, sent: u64, lost: u64) {
+        self.periods[0].sent += sent;
+        self.periods[0].lost += lost;
+    }
+
+    pub fn note_round_trip(&mut self, round_trip: Duration) {
+        let usual = self.usual_round_trip.map_or(round_trip, |usual| usual.min(round_trip));
+        self.usual_round_trip = Some(usual);
+        self.quality.added_millis = u16::try_from((round_trip - usual).as_millis()).unwrap_or(u16::MAX);
+    }
+
+    /// The next round trip counts as the usual one.
+    pub fn accept_delay(&mut self) {
+        self.usual_round_trip = None;
+    }
+
+    pub fn advance(&mut self, now: Duration) {
+        if now >= self.period_ends {
+            self.period_ends = now + PERIOD;
+            self.quality.lost_per_10_000 = self.lost_per_10_000();
+            self.periods.rotate_right(1);
+            self.periods[0] = Packets::default();
+        }
+    }
+
+    pub fn quality(&self) -> Quality {
+        self.quality
+    }
+
+    fn lost_per_10_000(&self) -> u16 {
+        let sum = |periods: &[Packets]| Packets {
+            sent: periods.iter().map(|it| it.sent).sum(),
+            lost: periods.iter().map(|it| it.lost).sum(),
+        };
+        let Packets { mut sent, mut lost } = sum(&self.periods);
+        // All that a cut has swallowed is found lost as it heals, which says nothing about the link from then on.
+        let worst = self.periods.windows(2).map(sum).max_by_key(|it| it.lost).unwrap_or_default();
+        if worst.lost > 2 * (lost - worst.lost) {
+            (sent, lost) = (sent - worst.sent, lost - worst.lost);
+        }
+        let counted = if lost < MIN_LOSSES { 0 } else { (lost * 10_000 / sent.max(lost).max(MIN_PACKETS)) as u16 };
+        // A link that frames avoid carries only heartbeats, so its count wobbles. Only a steep fall is believed at once.
+        let before = self.quality.lost_per_10_000;
+        if (before / 5..before).contains(&counted) { before - (before - counted).div_ceil(16) } else { counted }
+    }
+}
