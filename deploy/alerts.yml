@@ -149,6 +149,24 @@ groups:
             If it is running, mend the network to its peer port, and look in the logs for a certificate or secret
             that does not match. Keep its disk: it may hold edits that no one else has yet.
 
+      - alert: TrellisLinkLosesPackets
+        expr: (avg_over_time(trellis_link_loss_ratio[5m]) > 0.01) * on (instance, peer) group_left (via) trellis_peer_route
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            The link from {{ $labels.instance }} to {{ $labels.peer }} loses {{ $value | humanizePercentage }} of its packets.
+            {{ if $labels.via }}Traffic goes round by {{ $labels.via }}.{{ else }}It is still the best way.{{ end }}
+          action: Tell whoever runs the network between them. If all of one node's links lose packets, look at that machine.
+
+      - alert: TrellisLinkSlow
+        expr: (min_over_time(trellis_link_added_delay_seconds[5m]) >= 0.03) * on (instance, peer) group_left (via) trellis_peer_route
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            The link from {{ $labels.instance }} to {{ $labels.peer }} takes {{ $value | humanizeDuration }} longer than usual.
+            {{ if $labels.via }}Traffic goes round by {{ $labels.via }}.{{ else }}It is still the best way.{{ end }}
+          action: Its route has changed, or other traffic fills it. Tell whoever runs the network between them.
+
       - alert: TrellisClaimsSlow
         expr: >-
           histogram_quantile(0.99, sum by (instance, le) (rate(trellis_wait_seconds_bucket{kind="ordered"}[5m])))

@@ -236,7 +236,8 @@ fn send_traffic(scene: &Scene, threads: u32, measured: &mut Measured) -> Result<
         }
         let driven = join(senders)?;
         let probed = join(probes)?;
-        (measured.visible, measured.faults, measured.spent) = (probed.sum_from(0).visible, join(faults)?, join(spent));
+        (measured.visible, measured.faults, measured.spent) =
+            (probed.sum_from(0).visible, join(faults)?, join(spent));
         measured.tally.merge(probed);
         measured.findings = join(cast)?;
         join(seats)?;

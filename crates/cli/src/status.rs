@@ -202,7 +202,15 @@ fn notes(status: &NodeStatus) -> Vec<String> {
         }),
         shards(status.moving, "moving"),
     ];
-    notes.into_iter().flatten().collect()
+    notes.into_iter().flatten().chain(status.peers.iter().filter_map(bad_link)).collect()
+}
+
+fn bad_link(peer: &PeerStatus) -> Option<String> {
+    let way = match &peer.via[..] {
+        [] => "still the best way".into(),
+        relays => format!("going round by {}", relays.join(" and ")),
+    };
+    Some(format!("the link to {} {} ({way})", peer.name, peer.bad_link.as_ref()?))
 }
 
 fn age(seconds: u64) -> String {

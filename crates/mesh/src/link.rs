@@ -192,7 +192,7 @@ impl DirectLink {
 
     /// By the worse direction, so that both ends judge alike.
     pub fn quality(&self) -> Quality {
-        if self.up { self.meter.quality().worst(self.peer_quality) } else { Quality::default() }
+        self.meter.quality().worst(self.peer_quality)
     }
 
     pub fn is_doubted(&self, now: Duration) -> bool {

@@ -8,7 +8,9 @@ use crate::clocks::{Clocks, Offset};
 use crate::condition::Fitness;
 use crate::heartbeat::{Heartbeat, LONGEST_INTERVAL, MAX_BLOCKAGES, MOST_WANTED, Pulse, micros};
 use crate::neighbour::Neighbour;
-use crate::{Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Quality, Region, route};
+use crate::{
+    Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Quality, Region, route,
+};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Every heartbeat wakes a thread, which is all that an idle node spends. So that one beats more slowly the
@@ -214,8 +216,9 @@ impl Mesh {
     }
 
     /// Of the direct link to `node`, whether or not frames take it. One that is down has nothing to measure.
-    pub fn quality(&self, node: NodeId) -> Quality {
-        self.neighbours.get(&node).map(|neighbour| neighbour.link.quality()).unwrap_or_default()
+    pub fn quality(&self, node: NodeId) -> Option<Quality> {
+        let link = &self.neighbours.get(&node)?.link;
+        link.is_up().then(|| link.quality())
     }
 
     /// Every neighbour, and how long overdue its next heartbeat over the direct link is.

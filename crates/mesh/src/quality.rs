@@ -132,9 +132,14 @@ impl Meter {
         if worst.lost > 2 * (lost - worst.lost) {
             (sent, lost) = (sent - worst.sent, lost - worst.lost);
         }
-        let counted = if lost < MIN_LOSSES { 0 } else { (lost * 10_000 / sent.max(lost).max(MIN_PACKETS)) as u16 };
+        let counted =
+            if lost < MIN_LOSSES { 0 } else { (lost * 10_000 / sent.max(lost).max(MIN_PACKETS)) as u16 };
         // A link that frames avoid carries only heartbeats, so its count wobbles. Only a steep fall is believed at once.
         let before = self.quality.lost_per_10_000;
-        if (before / 5..before).contains(&counted) { before - (before - counted).div_ceil(16) } else { counted }
+        if (before / 5..before).contains(&counted) {
+            before - (before - counted).div_ceil(16)
+        } else {
+            counted
+        }
     }
 }

@@ -75,7 +75,8 @@ pub(crate) fn choose(
             (!offer.relays.iter().any(is_detour)).then(|| Route {
                 relays: [*id].iter().chain(&offer.relays).copied().collect(),
                 round_trip: relay.link.round_trip() + Duration::from_micros(offer.round_trip_micros.into()),
-                cost_of_loss: relay.link.quality().cost_of_loss() + Duration::from_millis(offer.cost_of_loss_millis.into()),
+                cost_of_loss: relay.link.quality().cost_of_loss()
+                    + Duration::from_millis(offer.cost_of_loss_millis.into()),
                 steady: offer.steady && relay.link.is_steady(now) && leads_back(&offer.relays),
                 is_blocked: relay.is_blocked() || offer.is_blocked,
             })

@@ -6,7 +6,7 @@ import { setPill } from "./dom.js";
 import { drawNodes, verdict } from "./nodes.js";
 import { mountPlots } from "./plots.js";
 import { Readings } from "./readings.js";
-import { drawRegions } from "./regions.js";
+import { drawBadLinks, drawRegions } from "./regions.js";
 import { mountTour } from "./tour.js";
 
 const EVERY_MS = 1000;
@@ -76,6 +76,7 @@ async function refresh() {
   await Promise.race([Promise.all(nodes.map((node) => node.take())), halfway]);
   setPill(find("#health"), verdict(nodes));
   drawRegions(find("#regions svg"), cluster.regions, nodes);
+  drawBadLinks(find("#bad-links"), nodes);
   drawNodes(find("#nodes tbody"), nodes);
   drawPlots(nodes);
   drawTour?.(nodes);

@@ -22,11 +22,16 @@ export function mountTour(members, control) {
   };
   const shoppers = [shopper("Ann", "west"), shopper("Bob", "east")];
 
+  const send = (order, fields) => {
+    const headers = { "content-type": "application/json" };
+    return fetch(`http://${control}/orders`, { method: "POST", headers, body: JSON.stringify({ order, ...fields }) });
+  };
+  const loss = document.getElementById("loss");
+  loss.addEventListener("change", () => send("loss", { percent: Number(loss.value), regions: ["west", "east"] }));
+
   const onClick = (order, fields) =>
     document.getElementById(order).addEventListener("click", async () => {
-      const headers = { "content-type": "application/json" };
-      const body = JSON.stringify({ order, ...fields });
-      const { ok } = await fetch(`http://${control}/orders`, { method: "POST", headers, body });
+      const { ok } = await send(order, fields);
       if (!ok || isCut === (order === "cut")) return;
       isCut = !isCut;
       tick(order);

@@ -8,7 +8,7 @@ use anyhow::Result;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::watch;
 use trellis_map::Place;
-use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
+use trellis_mesh::{Clock, Condition, NodeId, Peers, Quality, Region};
 use trellis_replica::{FilesId, Limits, Settings};
 use trellis_security::Signer;
 use trellis_storage::DataFolder;
@@ -250,6 +250,17 @@ impl Shell for PeerListener {
             if self.reach.lock().expect("a panic ends the process").note(&map, node.id, peers) {
                 node.membership.has_lost_a_link.notify_one();
             }
+        }
+    }
+
+    fn link_changed(&self, peer: NodeId, quality: Quality, relays: &[NodeId]) {
+        let Some(map) = self.node.get().map(|node| node.map.borrow().clone()) else { return };
+        let name = |node: &NodeId| map.members.get(node).map(|member| member.name.as_str());
+        let (peer, via) = (name(&peer), Vec::from_iter(relays.iter().filter_map(name)).join(","));
+        match (quality.is_bad(), relays) {
+            (false, _) => tracing::info!(peer, "the link to a peer is sound again"),
+            (true, []) => tracing::warn!(peer, "the link to a peer {quality}, and is still the best way"),
+            (true, _) => tracing::warn!(peer, via, "the link to a peer {quality}, so traffic goes round it"),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trellis_mesh::{Condition, NodeId, Peers, Region};
+use trellis_mesh::{Condition, NodeId, Peers, Quality, Region};
 
 use crate::Frame;
 
@@ -46,6 +46,9 @@ pub trait Shell: Send + Sync + 'static {
     }
 
     fn peers_changed(&self, peers: &Arc<Peers>);
+
+    /// The direct link to a neighbour has turned bad or sound, or the way round a bad one has changed.
+    fn link_changed(&self, _node: NodeId, _quality: Quality, _relays: &[NodeId]) {}
 
     /// Asked about every 100 ms.
     fn condition(&self) -> Condition;

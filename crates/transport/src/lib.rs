@@ -27,6 +27,7 @@ mod handshake;
 mod hub;
 mod inquiry;
 mod line;
+mod link_monitor;
 mod names;
 mod namesakes;
 mod pacemaker;

@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use trellis_mesh::NodeId;
 
 use crate::hub::Hub;
+use crate::link_monitor::LinkMonitor;
 
 /// A little under the heartbeats' interval, so that chores share their wake-up.
 const CHORES_EVERY: Duration = Duration::from_millis(90);
@@ -29,6 +30,7 @@ pub(crate) struct Pacemaker {
     heartbeats: Vec<(NodeId, Vec<u8>)>,
     /// Neighbours whose waiting frames have been dropped during their present silence.
     abandoned: BTreeSet<NodeId>,
+    links: LinkMonitor,
     next_chores: Duration,
     next_sweep: Duration,
     quiet_sweeps: u32,
@@ -41,6 +43,7 @@ impl Pacemaker {
             hub,
             heartbeats: Vec::new(),
             abandoned: BTreeSet::new(),
+            links: LinkMonitor::default(),
             next_chores,
             next_sweep,
             quiet_sweeps: 0,
@@ -102,6 +105,7 @@ impl Pacemaker {
         }
         if condition.is_some() {
             self.next_chores = now.uptime + CHORES_EVERY;
+            self.links.look(&hub);
         }
         if let Some(neighbours) = neighbours {
             neighbours.iter().for_each(|(node, lateness)| self.tend(*node, *lateness));

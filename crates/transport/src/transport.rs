@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use socket2::SockRef;
-use trellis_mesh::{Clock, Lane, NodeId, Peers};
+use trellis_mesh::{Clock, Lane, NodeId, Peers, Quality};
 
 use crate::hub::Hub;
 use crate::pacemaker::Pacemaker;
@@ -120,6 +120,11 @@ impl Transport {
     pub fn queued_bytes(&self, to: NodeId, lane: Lane) -> usize {
         let next = self.hub.routes.load().get(&to).and_then(|relays| relays.first().copied()).unwrap_or(to);
         self.hub.known.load().get(&next).map_or(0, |peer| peer.line.queued_bytes(lane))
+    }
+
+    /// Of the direct link to a neighbour, while that is up. It takes a lock.
+    pub fn quality(&self, node: NodeId) -> Quality {
+        self.hub.mesh.lock().quality(node).unwrap_or_default()
     }
 
     pub fn peers(&self) -> Arc<Peers> {

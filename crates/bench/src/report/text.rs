@@ -98,7 +98,8 @@ impl Display for Summary {
         if !self.stretches.is_empty() {
             writeln!(
                 f,
-                "\n{:<width$}  worst 10 s  from 3 s on   elsewhere     visible   unheard    failed  unreachable", "claims after"
+                "\n{:<width$}  worst 10 s  from 3 s on   elsewhere     visible   unheard    failed  unreachable",
+                "claims after"
             )?;
         }
         for it in &self.stretches {
@@ -109,7 +110,9 @@ impl Display for Summary {
                 "{:<width$}{} {:>9} {:>9} {:>12}",
                 it.fault,
                 waits.concat(),
-it.unheard, it.failed, it.session_unreachable
+                it.unheard,
+                it.failed,
+                it.session_unreachable
             )?;
         }
         writeln!(f)?;

@@ -57,7 +57,7 @@ impl Splitter {
             self.phase = match bytes {
                 [] => return None,
                 [TLS_HANDSHAKE, 3, ..] => Phase::Tunnel,
-                [_, _, _, _, FIRST_VERSION.., ..] if bytes.starts_with(GREETING) => {
+                [_, _, _, _, (FIRST_VERSION..), ..] if bytes.starts_with(GREETING) => {
                     Phase::Handshake { bytes_left: PLAIN_HANDSHAKE_BYTES }
                 }
                 _ => Phase::Other,
@@ -73,7 +73,7 @@ impl Splitter {
                 };
                 (bytes_left.min(bytes.len()), false)
             }
-            (Phase::Tunnel, &[FIRST_TLS_TYPE.., _, _, high, low, ..]) => {
+            (Phase::Tunnel, &[(FIRST_TLS_TYPE..), _, _, high, low, ..]) => {
                 (TLS_HEADER_BYTES + number(high, low), false)
             }
             (Phase::Tunnel, &[high @ ..FIRST_TLS_TYPE, low, ..]) => (2 + number(high, low), true),

@@ -14,7 +14,7 @@ fn goes_by(world: &World, relays: &[usize]) -> bool {
 }
 
 fn is_normal(world: &World) -> bool {
-    goes_by(world, &[]) && !world.nodes[0].mesh.quality(id(4)).is_bad()
+    goes_by(world, &[]) && !world.nodes[0].mesh.quality(id(4)).unwrap().is_bad()
 }
 
 #[test]
@@ -25,7 +25,7 @@ fn both_ends_go_round_a_lossy_link_and_return_within_ten_seconds_of_its_mending(
         world.flaws.extend((seed % 2 == 0).then_some(((4, 0), lossy(loss))));
         world.within(4000, |world| goes_by(world, &[3]) || goes_by(world, &[1]) || goes_by(world, &[2]));
         world.throughout(30_000, |world| world.all_well() && world.route(4, 0) != Some(vec![]));
-        let measured = world.nodes[4].mesh.quality(id(0)).loss();
+        let measured = world.nodes[4].mesh.quality(id(0)).unwrap().loss();
         assert!((loss / 2.0..loss * 2.0).contains(&measured), "{measured} for {loss}");
         world.flaws.clear();
         world.within(10_000, is_normal);
@@ -38,7 +38,7 @@ fn nothing_goes_round_slight_loss_or_loss_that_all_links_share() {
         let mut world = World::settled(seed, None);
         world.spoil(0, 4, lossy(0.01));
         world.throughout(20_000, |world| goes_by(world, &[]));
-        assert!(world.nodes[0].mesh.quality(id(4)).is_bad());
+        assert!(world.nodes[0].mesh.quality(id(4)).unwrap().is_bad());
         (0..25).for_each(|link| world.spoil(link / 5, link % 5, lossy(0.05)));
         world.run(10_000);
         world.throughout(20_000, |world| goes_by(world, &[]));
@@ -51,9 +51,11 @@ fn a_link_that_grows_longer_is_left_only_for_a_shorter_way() {
         let mut world = World::settled(seed, None);
         world.spoil(0, 4, Flaw { delay: 20, ..Flaw::default() });
         world.throughout(5000, |world| goes_by(world, &[]));
-        assert!(world.nodes[0].mesh.quality(id(4)).is_bad());
+        assert!(world.nodes[0].mesh.quality(id(4)).unwrap().is_bad());
         world.spoil(0, 4, Flaw { delay: 60, ..Flaw::default() });
-        world.within(3500, |world| [(0, 4), (4, 0)].iter().all(|&(a, b)| world.route(a, b).unwrap().len() == 1));
+        world.within(3500, |world| {
+            [(0, 4), (4, 0)].iter().all(|&(a, b)| world.route(a, b).unwrap().len() == 1)
+        });
         world.flaws.clear();
         world.within(1000, is_normal);
     }

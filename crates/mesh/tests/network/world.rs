@@ -257,7 +257,8 @@ impl World {
         // The heartbeat's two copies, and the frames since the last if this link is the way that they take.
         let flaw = self.flaws.get(&(from, to)).copied().unwrap_or_default();
         let packets = if self.nodes[from].mesh.route(id(to)) == Some(&[]) { 50 } else { 2 };
-        let lost = Vec::from_iter((0..packets).filter(|_| flaw.loss > 0.0 && self.random.random_bool(flaw.loss)));
+        let lost =
+            Vec::from_iter((0..packets).filter(|_| flaw.loss > 0.0 && self.random.random_bool(flaw.loss)));
         self.nodes[from].mesh.count_packets(id(to), packets, lost.len() as u64);
         if lost.starts_with(&[0, 1]) {
             return;
@@ -267,7 +268,8 @@ impl World {
                 self.held.push((from, to, heartbeat));
             }
         } else if !self.random.random_bool(self.loss) {
-            let due = self.millis + self.delay(from, to) + flaw.delay + self.random.random_range(0..=self.jitter);
+            let due =
+                self.millis + self.delay(from, to) + flaw.delay + self.random.random_range(0..=self.jitter);
             self.in_flight.entry(due).or_default().push((from, to, heartbeat));
         }
     }

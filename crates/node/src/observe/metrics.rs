@@ -11,7 +11,7 @@ use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 use trellis_transport::Traffic;
 
-use super::status::{self, NodeStatus};
+use super::status::{self, NodeStatus, PeerStatus};
 use crate::node::Node;
 use crate::worker::{Report, Waits};
 
@@ -47,7 +47,7 @@ struct Family {
 }
 
 /// Each value, with its label if it has one.
-type Series = Vec<(Option<(&'static str, String)>, Value)>;
+type Series = Vec<(Vec<(&'static str, String)>, Value)>;
 
 #[derive(Debug)]
 enum Value {
@@ -82,7 +82,7 @@ impl Snapshot {
         let series = Waits::KINDS.into_iter().zip(waits.0).map(|(kind, histogram)| {
             let buckets = bounds.clone().zip(histogram.counts).collect();
             (
-                Some(("kind", kind.into())),
+                vec![("kind", kind.into())],
                 Value::Histogram { sum: histogram.sum_micros as f64 / 1e6, buckets },
             )
         });
@@ -234,16 +234,37 @@ impl Snapshot {
         let trips = peers().map(|(name, peer)| (name, peer.round_trip_ms / 1e3));
         let help = "The round trip to a neighbour, by the route in use.";
         self.labelled("trellis_peer_round_trip_seconds", help, MetricType::Gauge, "peer", trips);
+        let mut by_peer = |name, help, part: fn(&PeerStatus) -> f64| {
+            self.labelled(
+                name,
+                help,
+                MetricType::Gauge,
+                "peer",
+                peers().map(|(name, peer)| (name, part(peer))),
+            );
+        };
+        let help = "The share of its packets that the direct link to a neighbour has lately lost.";
+        by_peer("trellis_link_loss_ratio", help, |peer| peer.loss);
+        let help = "By how much the direct link's round trip is longer than usual.";
+        by_peer("trellis_link_added_delay_seconds", help, |peer| peer.added_delay_ms / 1e3);
+        by_peer("trellis_link_tunnelled", "1 if packets to a neighbour go over TCP.", |peer| {
+            peer.tunnelled.into()
+        });
+        let routes = peers().filter(|(_, peer)| peer.health != "down").map(|(name, peer)| {
+            (vec![("peer", name.into()), ("via", peer.via.join(","))], Value::Number(1.0))
+        });
+        let help = "1 for the route in use to a neighbour. `via` names its relays, if it has any.";
+        self.add("trellis_peer_route", help, MetricType::Gauge, routes.collect());
         let help = "Frames from peers that could not be read.";
         self.counter("trellis_malformed_frames", help, node.malformed_frames.0.load(Relaxed) as f64);
     }
 
     fn counter(&mut self, name: &str, help: &'static str, value: f64) {
-        self.add(name, help, MetricType::Counter, vec![(None, Value::Number(value))]);
+        self.add(name, help, MetricType::Counter, vec![(vec![], Value::Number(value))]);
     }
 
     fn gauge(&mut self, name: &str, help: &'static str, value: f64) {
-        self.add(name, help, MetricType::Gauge, vec![(None, Value::Number(value))]);
+        self.add(name, help, MetricType::Gauge, vec![(vec![], Value::Number(value))]);
     }
 
     fn labelled<'a>(
@@ -254,7 +275,7 @@ impl Snapshot {
         label: &'static str,
         values: impl IntoIterator<Item = (&'a str, f64)>,
     ) {
-        let series = values.into_iter().map(|(of, value)| (Some((label, of.into())), Value::Number(value)));
+        let series = values.into_iter().map(|(of, value)| (vec![(label, of.into())], Value::Number(value)));
         self.add(name, help, kind, series.collect());
     }
 
@@ -267,12 +288,10 @@ impl Collector for Snapshot {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         for Family { name, help, kind, series } in &self.0 {
             let mut family = encoder.encode_descriptor(name, help, None, *kind)?;
-            for (label, value) in series {
-                match label {
-                    None => value.encode(*kind, &mut family)?,
-                    Some((label, of)) => {
-                        value.encode(*kind, &mut family.encode_family(&[(*label, of.as_str())])?)?
-                    }
+            for (labels, value) in series {
+                match labels[..] {
+                    [] => value.encode(*kind, &mut family)?,
+                    _ => value.encode(*kind, &mut family.encode_family(labels)?)?,
                 }
             }
         }

@@ -97,8 +97,20 @@ pub struct PeerStatus {
     /// `well`, `ailing` or `down`.
     pub health: String,
     pub round_trip_ms: f64,
-    /// The nodes that carry its traffic around a dead link.
+    /// The nodes that carry its traffic around a dead or bad link.
     pub via: Vec<String>,
+    /// The share of its packets that the direct link has lately lost, in the worse direction.
+    #[serde(default)]
+    pub loss: f64,
+    /// By how much the direct link's round trip is longer than usual.
+    #[serde(default)]
+    pub added_delay_ms: f64,
+    /// What is bad about the direct link, in words.
+    #[serde(default)]
+    pub bad_link: Option<String>,
+    /// Packets go over TCP, through a proxy or because UDP does not get through.
+    #[serde(default)]
+    pub tunnelled: bool,
 }
 
 impl NodeStatus {
@@ -212,8 +224,8 @@ fn peers(node: &Node) -> Vec<PeerStatus> {
     let (map, peers, traffic) = (node.map.borrow().clone(), node.transport.peers(), node.transport.traffic());
     let status = |peer| {
         let (member, link) = (map.members.get(&peer)?, peers.link(peer));
-        let relays =
-            traffic.iter().filter(|traffic| traffic.node == peer).filter_map(|it| it.relays.as_ref());
+        let (traffic, quality) = (traffic.iter().find(|it| it.node == peer), node.transport.quality(peer));
+        let relays = traffic.iter().filter_map(|it| it.relays.as_ref());
         let health = match link.health {
             Health::Well => "well",
             Health::Ailing => "ailing",
@@ -225,6 +237,10 @@ fn peers(node: &Node) -> Vec<PeerStatus> {
             health: health.into(),
             round_trip_ms: link.round_trip.as_secs_f64() * 1e3,
             via: relays.flatten().filter_map(|relay| Some(map.members.get(relay)?.name.clone())).collect(),
+            loss: quality.loss(),
+            added_delay_ms: quality.added_delay().as_millis() as f64,
+            bad_link: quality.is_bad().then(|| quality.to_string()),
+            tunnelled: traffic.is_some_and(|it| it.is_tunnelled),
         })
     };
     map.neighbours(node.id).into_iter().filter_map(status).collect()
