@@ -98,6 +98,12 @@ fn the_peak_is_answered_rightly_while_a_node_and_a_region_fail() {
 }
 
 #[test]
+fn the_peak_is_answered_rightly_over_bad_links() {
+    let report = run("bad-network", 40, &["lists.count = 40_000_000"]);
+    assert_eq!(report["stretches"][9]["fault"], "links west east 30% loss");
+}
+
+#[test]
 fn the_last_edits_of_a_replaced_node_come_back_with_it() {
     let faults = r#"faults = [
         { at_s = 9.4, cut = ["west-1"] }, { at_s = 10, lose = ["west-1"] }, { at_s = 11, heal = [] },

@@ -128,7 +128,7 @@ impl Mesh {
         }
     }
 
-    /// The fate of so many more packets on the direct link to `node` is known: of those `sent`, these were `lost`.
+    /// So many more packets have been `sent` over the direct link to `node`, and so many found `lost`.
     pub fn count_packets(&mut self, node: NodeId, sent: u64, lost: u64) {
         if let Some(neighbour) = self.neighbours.get_mut(&node) {
             neighbour.link.meter.count(sent, lost);

@@ -22,7 +22,7 @@ pub struct Traffic {
     pub node: NodeId,
     pub sent_bytes: u64,
     pub received_bytes: u64,
-    /// Those that are known by now to have arrived or to be lost.
+    /// As of the last acknowledgement.
     pub sent_packets: u64,
     pub lost_packets: u64,
     /// Packets go over TCP, because of a proxy or because UDP does not get through.

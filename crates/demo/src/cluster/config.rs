@@ -30,7 +30,7 @@ pub struct ClusterConfig {
     pub settings: Table,
     /// Added to each node's environment.
     pub env: Vec<(String, String)>,
-    // Off, as TLS is in a node. `trellis bench --tls` and the tests of security turn it on. It gains no speed: see
+    // Off, as TLS is in a node. The scenarios and the tests of security turn it on. It gains no speed: see
     // `tls` in the node's `Config` for its cost, and journal/security.md.
     /// TLS everywhere, and credentials. `LocalCluster::access` is then an admin's.
     pub secured: bool,

@@ -77,6 +77,7 @@ pub(crate) struct Session {
     has_leftovers: bool,
     /// Of the library's lost packets, those that have been counted or were probes.
     losses_seen: u64,
+    packets_seen: u64,
     /// Probes that may yet be found lost. That says nothing about the way which packets take.
     unanswered_probes: u64,
     sweeps: u64,
@@ -105,6 +106,7 @@ impl Session {
             beating_until: now,
             has_leftovers: false,
             losses_seen: 0,
+            packets_seen: 0,
             unanswered_probes: 0,
             sweeps: 0,
             idle_sweeps: 0,
@@ -376,7 +378,13 @@ impl Session {
             lost = new.saturating_sub(self.unanswered_probes);
             self.unanswered_probes -= new - lost;
         }
-        self.counters.sent_packets.fetch_add(acked + lost, Relaxed);
+        if acked > 0 || has_lost {
+            // Bare acknowledgements count among the lost packets, and so must count here.
+            let all = self.quic.connection.stats().path.sent_packets;
+            self.counters
+                .sent_packets
+                .fetch_add(all - std::mem::replace(&mut self.packets_seen, all), Relaxed);
+        }
         if lost > 0 {
             self.counters.lost_packets.fetch_add(lost, Relaxed);
             self.lossy_until = now + LOSSY_FOR;
