@@ -55,6 +55,16 @@ async function add(card, item) {
   await press(card, "Add");
 }
 
+test("a link that loses packets is named, with the way round it", async (context) => {
+  const page = await open(context, `http://${demo.nodes[0].http}/`);
+  const note = page.getByText(/The link between east-1 and west-1 loses .*% of its packets.* goes round by/);
+  await page.locator("#loss").selectOption("10");
+  await note.waitFor();
+  await page.locator("#loss").selectOption("0");
+  await eventually(() => page.locator(".link.good").count(), 10);
+  assert.equal(await note.count(), 0);
+});
+
 test("two shoppers drift apart in a cut, only the majority claims, and healing merges them", async (context) => {
   const page = await open(context, `http://${demo.nodes[0].http}/`);
   const [ann, bob] = [page.locator("#ann"), page.locator("#bob")];
