@@ -7,12 +7,14 @@
 //! A backup is no snapshot of one moment: each list is as it was at some time after the backup began.
 
 mod archive;
+mod import;
 pub mod protocol;
 mod replicas;
 pub mod stream;
 mod take;
 
 pub use archive::{Archive, Draft, FORMAT, Manifest, OLDER_FORMATS};
+pub use import::{Importer, Sent};
 pub use take::{Source, take};
 
 /// Is told of each shard that is done, from several threads.

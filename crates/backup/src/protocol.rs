@@ -1,9 +1,10 @@
-//! What `trellis backup` and a node say to each other over HTTP, in postcard.
+//! What `trellis backup` or `trellis import` and a node say to each other over HTTP, in postcard.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
 use trellis_replica::backup::Reach;
@@ -18,6 +19,12 @@ pub const LACKS_HEADER: &str = "trellis-lacks";
 pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
 /// With an order: a shorter wait than that, in milliseconds.
 pub const PATIENCE_HEADER: &str = "trellis-patience";
+/// A `POST` of an [`ImportOrder`] gives an [`Imported`](trellis_replica::Imported) for each object.
+pub const IMPORT_PATH: &str = "/v1/admin/import";
+/// For a node to read, merge and sync the objects of one order.
+pub const MERGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A `POST` of a folder's fingerprint says that it needs no import, and gives whether the node had set it aside. In JSON.
+pub const SETTLE_PATH: &str = "/v1/admin/import/settle";
 
 /// All that one node has acknowledged so far.
 #[derive(Serialize, Deserialize)]
@@ -39,10 +46,18 @@ pub struct Survey {
     /// In the order of their seats. The survey of an older build ends before this field.
     #[serde(deserialize_with = "unless_ended")]
     pub regions: Vec<String>,
+    /// The id of the cluster whose backup this one began with.
+    #[serde(deserialize_with = "unless_ended")]
+    pub restored_from: Option<String>,
+    /// It has set aside a folder whose edits are in no reach.
+    #[serde(deserialize_with = "unless_ended")]
+    pub has_folder_to_import: bool,
 }
 
-fn unless_ended<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Vec<String>, D::Error> {
-    Ok(Vec::deserialize(input).unwrap_or_default())
+fn unless_ended<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +66,16 @@ pub struct CopyOrder {
     pub reaches: Vec<(NodeId, Reach)>,
     /// How many nodes' reaches the copy may fall short of.
     pub may_lack: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ImportOrder {
+    pub cluster_id: String,
+    pub shard: ShardId,
+    /// The node must have all of these first.
+    pub reaches: Vec<(NodeId, Reach)>,
+    /// Encoded, as the folder has them.
+    pub objects: Vec<(Key, Vec<u8>)>,
 }
 
 #[test]

@@ -27,8 +27,8 @@ use crate::{Manifest, Progress};
 const SURVEYED_AT_ONCE: usize = 64;
 const SURVEY_PATIENCE: Duration = Duration::from_secs(10);
 /// For nodes that have only just started.
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
-const SURVEY_AGAIN_AFTER: Duration = Duration::from_millis(500);
+pub const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const SURVEY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const MOST_SURVEY_BYTES: u64 = 1 << 30;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 /// For a copy to begin, and then for each further byte. One that keeps coming takes as long as it needs.
@@ -48,9 +48,9 @@ pub struct Source<'a> {
     pub shards_at_once: usize,
 }
 
-struct Surveyed<'a> {
-    member: &'a Member,
-    survey: Survey,
+pub struct Surveyed<'a> {
+    pub member: &'a Member,
+    pub survey: Survey,
 }
 
 struct Copied {
@@ -88,7 +88,8 @@ pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manife
     let copies = threads(source.shards_at_once)?.install(all)?;
 
     let lacking: BTreeSet<_> = copies.iter().flat_map(|copied| &copied.lacks).collect();
-    let lacking = copier.nodes.iter().filter(|node| lacking.contains(&node.survey.node));
+    let lacking =
+        copier.nodes.iter().filter(|it| lacking.contains(&it.survey.node) || it.survey.has_folder_to_import);
     unheard.extend(lacking.map(|node| node.member.region.clone()));
     let contents = copies.iter().map(|copied| copied.contents).sum();
     let manifest = Manifest {
@@ -106,7 +107,7 @@ pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manife
     Ok(manifest)
 }
 
-fn threads(count: usize) -> Result<rayon::ThreadPool> {
+pub fn threads(count: usize) -> Result<rayon::ThreadPool> {
     Ok(rayon::ThreadPoolBuilder::new().num_threads(count.max(1)).build()?)
 }
 
@@ -114,7 +115,7 @@ fn threads(count: usize) -> Result<rayon::ThreadPool> {
 fn survey_once_settled<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<String>)> {
     let deadline = Instant::now() + SETTLE_TIMEOUT;
     loop {
-        let (nodes, unheard) = survey_all(source)?;
+        let (nodes, unheard) = survey_all(source.members, source.access)?;
         let unsettled = unsettled_majorities(source.members, &nodes);
         if unsettled.is_empty() || !unheard.is_empty() || Instant::now() >= deadline {
             return Ok((nodes, &unheard | &unsettled));
@@ -146,8 +147,11 @@ fn unsettled_majorities(members: &[Member], nodes: &[Surveyed]) -> BTreeSet<Stri
 }
 
 /// The nodes that answered, of which there is at least one, and the regions of the others.
-fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<String>)> {
-    let http = Http::new(source.access, SURVEY_PATIENCE)?;
+pub fn survey_all<'a>(
+    members: &'a [Member],
+    access: &Access,
+) -> Result<(Vec<Surveyed<'a>>, BTreeSet<String>)> {
+    let http = Http::new(access, SURVEY_PATIENCE)?;
     let ask = |member: &Member| -> Result<Survey> {
         let mut body = Http::body(http.get(&member.http, SURVEY_PATH).call()?)?;
         let bytes = body.with_config().limit(MOST_SURVEY_BYTES).read_to_vec()?;
@@ -165,13 +169,13 @@ fn survey_all<'a>(source: &Source<'a>) -> Result<(Vec<Surveyed<'a>>, BTreeSet<St
         second.reaches.sort_by_key(|(shard, _)| *shard);
         Ok(second)
     };
-    let answers: Vec<Result<Survey>> = threads(SURVEYED_AT_ONCE.min(source.members.len()))?.install(|| {
-        let first: Vec<_> = source.members.par_iter().map(ask).collect();
-        source.members.par_iter().zip(first).map(again).collect()
+    let answers: Vec<Result<Survey>> = threads(SURVEYED_AT_ONCE.min(members.len()))?.install(|| {
+        let first: Vec<_> = members.par_iter().map(ask).collect();
+        members.par_iter().zip(first).map(again).collect()
     });
 
     let (mut nodes, mut unheard, mut failure) = (Vec::new(), BTreeSet::new(), anyhow!("it has no members"));
-    for (member, answer) in source.members.iter().zip(answers) {
+    for (member, answer) in members.iter().zip(answers) {
         match answer {
             Ok(survey) => nodes.push(Surveyed { member, survey }),
             Err(error) => {

@@ -18,7 +18,7 @@ Exit codes:
   0  it holds all that was acknowledged before it began
   1  there is no usable backup
   3  it is usable, but may lack the latest from the regions that it names,
-     or lists or edits that `trellis status` reports as lost";
+     or lists or edits that `trellis status` reports as lost, or as yet to be imported";
 
 #[derive(clap::Args)]
 #[command(after_help = EXIT_CODES)]
@@ -99,7 +99,7 @@ fn describe(Manifest { cluster, began_unix_seconds, unheard, contents, .. }: &Ma
     let but = match Vec::from_iter(unheard.iter().cloned()).join(", ") {
         regions if regions.is_empty() => regions,
         regions => format!(
-            ", but perhaps not the latest from {regions}, which could not be heard, had not settled after a start, or reported a loss"
+            ", but perhaps not the latest from {regions}, which could not be heard, had not settled after a start, or reported a loss or a folder to import"
         ),
     };
     format!(
@@ -110,12 +110,12 @@ fn describe(Manifest { cluster, began_unix_seconds, unheard, contents, .. }: &Ma
     )
 }
 
-fn counted(count: u64, noun: &str) -> String {
+pub fn counted(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 /// A bar on a terminal. Anywhere else, a line for each tenth, once it has taken long enough to need one.
-fn showing<T>(doing: &'static str, shards: usize, work: impl FnOnce(Progress) -> Result<T>) -> Result<T> {
+pub fn showing<T>(doing: &'static str, shards: usize, work: impl FnOnce(Progress) -> Result<T>) -> Result<T> {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {pos}/{len} shards, {eta} left")?;
     let bar = ProgressBar::new(shards as u64).with_style(style).with_message(doing);
     let result = work(&|_| {

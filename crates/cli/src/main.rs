@@ -3,6 +3,7 @@
 
 mod admin;
 mod backup;
+mod import;
 mod init;
 mod loss;
 mod members;
@@ -52,6 +53,8 @@ enum Command {
     AcceptLoss(loss::LossArgs),
     /// Fill the data folder of one node of a new cluster from a backup
     Restore(Box<backup::RestoreArgs>),
+    /// Bring in the edits that only one data folder has
+    Import(import::ImportArgs),
     /// Make the certificates and the secret that secure a cluster
     Cert(security::CertArgs),
     /// Print a credential for a client of a secured cluster
@@ -76,6 +79,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::AcceptLoss(args) => return loss::run(args).map(|()| ExitCode::SUCCESS),
         Command::Backup(args) => return backup::backup(args),
         Command::Restore(args) => backup::restore(*args)?,
+        Command::Import(args) => return import::run(args),
         Command::Cert(args) => security::cert(args)?,
         Command::Credential(args) => security::credential(args)?,
         Command::Check(args) => {

@@ -73,8 +73,8 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
     } else {
         write_table(&mut out, &nodes)?;
         awaited.iter().try_for_each(|name| writeln!(out, "{}", members::awaiting(name)))?;
-        let mut advice = advice_on_rejoining(&nodes).into_iter().chain(advice_on_losses(&nodes));
-        advice.try_for_each(|advice| writeln!(out, "{advice}"))?;
+        let advice = advice_on_rejoining(&nodes).into_iter().chain(advice_on_losses(&nodes));
+        advice.chain(advice_on_imports(&nodes)).try_for_each(|advice| writeln!(out, "{advice}"))?;
         verdict.iter().try_for_each(|verdict| verdict.write(&mut out))?;
     }
     Ok(if verdict.is_none_or(|verdict| verdict.is_clean()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -146,6 +146,17 @@ fn advice_on_losses(asked: &[Asked]) -> Option<String> {
         "Nodes in most regions have lost logs or stores, or parts of them, or have served on other folders since. If you have \
          those later folders, put them back; if they run on other machines, stop these. Otherwise, if claims do not resume, restore a backup, or see `trellis accept-loss --help`."
             .into()
+    })
+}
+
+fn advice_on_imports(asked: &[Asked]) -> impl Iterator<Item = String> {
+    asked.iter().flat_map(|it| &it.status).flat_map(|NodeStatus { name, folders_to_import, .. }| {
+        folders_to_import.iter().map(move |folder| {
+            format!(
+                "{name} has set aside a folder that may have edits which the cluster lacks, so no backup is whole. \
+                 On its machine, run `trellis import {folder}`, or add --dismiss to do without them."
+            )
+        })
     })
 }
 

@@ -4,7 +4,8 @@ use crate::counter::{self, Counter};
 use crate::list::{self, List};
 use crate::register::{self, Register};
 use crate::{
-    Accepted, Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, Recent, Rejected, Seen, Submission,
+    Accepted, Cut, Dot, Garbage, Key, Lacked, Malformed, Object, Point, Purpose, Recent, Rejected, Seen,
+    Submission,
 };
 
 #[derive(Clone, Debug)]
@@ -132,6 +133,21 @@ impl Object for AnyObject {
 
     fn delta_within<'a>(&self, difference: &'a [u8]) -> Result<&'a [u8], Malformed> {
         dispatch!(self, object => object.delta_within(difference), Self::Unknown(_) => Err(Malformed))
+    }
+
+    fn lacked_of(&self, other: &Self, retired: &Seen) -> Lacked {
+        match (self, other) {
+            (Self::List(own), Self::List(other)) => own.lacked_of(other, retired),
+            (Self::Counter(own), Self::Counter(other)) => own.lacked_of(other, retired),
+            _ => Lacked::default(),
+        }
+    }
+
+    fn gone_from(&self, other: &Self) -> Vec<Vec<u8>> {
+        match (self, other) {
+            (Self::List(own), Self::List(other)) => own.gone_from(other),
+            _ => Vec::new(),
+        }
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {

@@ -3,7 +3,8 @@
 use crate::items::{Items, Parts};
 use crate::wire::Reader;
 use crate::{
-    Accepted, Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, Recent, Rejected, Seen, Submission,
+    Accepted, Cut, Dot, Garbage, Key, Lacked, Malformed, Object, Point, Purpose, Recent, Rejected, Seen,
+    Submission,
 };
 
 /// The part of an object that only steps change, so that it is the same at both points.
@@ -23,6 +24,10 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
         _in_doubt: &mut Vec<Vec<u8>>,
     ) -> Result<(), Malformed> {
         self.step(items, operation, &mut Vec::new())
+    }
+    /// Whether someone has won the item.
+    fn holds(&self, _item: &[u8]) -> bool {
+        false
     }
     fn has_room_for(&self, _operation: &[u8]) -> bool {
         true
@@ -157,6 +162,15 @@ impl<T: Ordered> Object for Edited<T> {
         let mut reader = Reader(difference);
         T::read(&mut reader)?;
         Items::delta_within(reader)
+    }
+
+    fn lacked_of(&self, other: &Self, retired: &Seen) -> Lacked {
+        let is_claimed = |item: &[u8]| other.ordered.holds(item) && !self.ordered.holds(item);
+        self.items.lacked_of(&other.items, retired, is_claimed)
+    }
+
+    fn gone_from(&self, other: &Self) -> Vec<Vec<u8>> {
+        self.items.gone_from(&other.items)
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {

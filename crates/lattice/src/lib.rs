@@ -23,7 +23,7 @@ mod wire;
 pub use any::AnyObject;
 pub use items::{changes_of_delta, id_of_change, shadow_of_change};
 pub use key::Key;
-pub use object::{Accepted, Cut, Garbage, Malformed, Object, Point, Rejected, Submission};
+pub use object::{Accepted, Cut, Garbage, Lacked, Malformed, Object, Point, Rejected, Submission};
 pub use prefetch::{Purpose, prefetch};
 pub use request::{EditId, EditRequest, RequestId, Writer};
 pub use token::{Recent, Token};

@@ -101,6 +101,16 @@ pub trait Object: Clone + Send + 'static {
         Err(Malformed)
     }
 
+    /// The edits that only `other` has, which may be of another history. `retired` is as for [`merge`](Self::merge).
+    /// It leaves out those that a step has taken there, and sums that may have edits which this object has.
+    fn lacked_of(&self, _other: &Self, _retired: &Seen) -> Lacked {
+        Lacked::default()
+    }
+    /// The names of what `other` has had and no longer shows, though this object does.
+    fn gone_from(&self, _other: &Self) -> Vec<Vec<u8>> {
+        Vec::new()
+    }
+
     /// Whether the object has room for what the operation would store. A step itself never refuses.
     fn has_room_for(&self, _operation: &[u8]) -> bool {
         true
@@ -145,6 +155,13 @@ pub enum Point {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed bytes")]
 pub struct Malformed;
+
+/// A delta that its object can always merge, and how many edits are in it.
+#[derive(Debug, Default)]
+pub struct Lacked {
+    pub delta: Vec<u8>,
+    pub edits: u64,
+}
 
 /// A client's edit, with all that its meaning depends on.
 #[derive(Clone, Copy, Debug)]

@@ -113,7 +113,8 @@ pub enum Unfit {
     OtherCluster { found: ClusterId, theirs: ClusterId },
     #[error(
         "is of cluster {found}, but cluster {theirs} now runs at the addresses of its members, as after a restore; \
-         move this folder aside, and to join that cluster, give this node an empty one"
+         move this folder aside, and to join that cluster, give this node an empty one. \
+         `trellis import` brings in the edits that only this folder has"
     )]
     Displaced { found: ClusterId, theirs: ClusterId },
     #[error(
@@ -122,7 +123,8 @@ pub enum Unfit {
     NoMember(String),
     #[error(
         "is from before `trellis accept-loss` gave up what most regions had lost, and would clash with all that was \
-         decided since; move it aside, and give this node an empty folder. If `trellis status` awaits it, declare it destroyed"
+         decided since; move it aside, and give this node an empty folder. If `trellis status` awaits it, declare it destroyed. \
+         Then `trellis import` brings in the edits that only this folder has"
     )]
     GivenUp,
     #[error("cannot enter the cluster: {0}")]

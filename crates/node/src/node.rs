@@ -16,6 +16,7 @@ use trellis_transport::{Frame, Shell, Transport};
 
 use crate::admission::{Admission, Budget};
 use crate::disk::Disk;
+use crate::import::SetAside;
 use crate::map::{ClusterMap, SharedMap};
 use crate::membership::{self, Membership, Reception};
 use crate::memory::{MIN_CACHE_SLACK_BYTES, Memory};
@@ -55,6 +56,7 @@ pub struct Node {
     pub signer: Option<Signer>,
     pub inboxes: Arc<Inboxes>,
     pub disk: Disk,
+    pub set_aside: SetAside,
     pub transport: Transport,
     pub admission: Arc<Admission>,
     pub side_threads: SideThreads,
@@ -102,6 +104,7 @@ impl Node {
         hosts.iter_mut().for_each(|host| host.share_copied_bytes(copied.clone()));
         let Place { node: id, map, .. } = place;
         let inboxes = Arc::new(Inboxes::new(config.threads, map.shards.len() as u32, memory.queues));
+        let set_aside = SetAside::find(folder.clone())?;
         let disk = Disk::open(folder, memory.store, &mut hosts, inboxes.clone())?;
 
         let budget = budget_for_clients(config, map.shards.len());
@@ -128,6 +131,7 @@ impl Node {
             demo_control: config.demo_control.clone(),
             map: SharedMap::new(Arc::new(map.clone())),
             membership,
+            set_aside,
             phase: watch::Sender::new(Phase::Serving),
             seal: Seal::new(&secret.derive("tokens", ""), &map.charter),
             signer: tls.is_some().then(|| Signer::new(&secret)),

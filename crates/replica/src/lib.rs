@@ -38,6 +38,7 @@ pub use disk::checkpoint::discard_shard;
 pub use disk::digest::{Digest, InMemory, Unstored, stored_frontier};
 pub use disk::job::{Done, Job, JobKind};
 pub use host::Host;
+pub use host::import::Imported;
 pub use host::long_objects::CopiedBytes;
 pub use host::outbox::{BatchId, Output};
 pub use host::prefetch::PREFETCHED;

@@ -35,6 +35,7 @@ const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
 const LOG: &str = "log";
 const STORE: &str = "store";
 const KEPT_PREFIX: &str = "given-up";
+const RESERVE: &str = "reserve";
 const OWNER_PREFIX: &str = "owner-";
 /// A write sets a file's two times together, though not on every file system to the nanosecond.
 const TIMES_ALIKE_NANOS: u64 = 10_000_000;
@@ -77,6 +78,10 @@ pub enum FolderError {
         "{0} has come from another data folder; put this node's own back, or give the node an empty folder"
     )]
     OtherStore(PathBuf),
+    #[error("{0} has no log and no store, so it is no node's data folder")]
+    NoData(PathBuf),
+    #[error("cannot copy {from} to {to}: {cause}")]
+    Uncopied { from: PathBuf, to: PathBuf, cause: io::Error },
     #[error("the file {0} is damaged")]
     Damaged(PathBuf),
     #[error("cannot use the data folder {path}: {cause}")]
@@ -120,6 +125,38 @@ impl Drop for DataFolder {
 impl DataFolder {
     /// Takes the folder for this node, creating it if need be.
     pub fn open(path: &Path, identity: &Identity) -> Result<Self, FolderError> {
+        Self::open_as(path, Some(identity))
+    }
+
+    /// Copies a folder that no process uses into the empty folder `to`, and takes that, whoever's it is.
+    pub fn open_copy(from: &Path, to: &Path) -> Result<Self, FolderError> {
+        let failed = |cause| FolderError::Io { path: from.to_owned(), cause };
+        let lock = File::open(from).map_err(failed)?;
+        if !Self::has_data_at(from) {
+            return Err(FolderError::NoData(from.to_owned()));
+        }
+        lock.try_lock_shared().map_err(|error| match error {
+            TryLockError::WouldBlock => FolderError::InUse(from.to_owned()),
+            TryLockError::Error(cause) => failed(cause),
+        })?;
+        close_to_other_users(&File::open(to).map_err(failed)?);
+        copy_files(from, to, |name| name != RESERVE).map_err(|cause| FolderError::Uncopied {
+            from: from.to_owned(),
+            to: to.to_owned(),
+            cause,
+        })?;
+        Self::open_as(to, None).map_err(|mut error| {
+            if let FolderError::NewerFormat { path, .. }
+            | FolderError::OlderFormat { path, .. }
+            | FolderError::Unmigrated { path, .. } = &mut error
+            {
+                *path = from.to_owned();
+            }
+            error
+        })
+    }
+
+    fn open_as(path: &Path, identity: Option<&Identity>) -> Result<Self, FolderError> {
         let failed = |cause| FolderError::Io { path: path.to_owned(), cause };
         small_file::create_folder(path).map_err(failed)?;
         if let Some(file) = sign_of_other_use(path).map_err(failed)? {
@@ -265,20 +302,10 @@ impl DataFolder {
         let draft = self.path.join(format!("{KEPT_PREFIX}{}", small_file::DRAFT));
         let is_wanted = |name: &String| match shard_of_file(name) {
             Some(shard) => shards.contains(&shard),
-            None => name != "reserve",
+            None => name != RESERVE,
         };
         let copy = || {
-            for part in [LOG, STORE, ""] {
-                let (from, to) = (self.path.join(part), draft.join(part));
-                for name in files_in(&from)?.into_iter().filter(is_wanted) {
-                    fs::create_dir_all(&to)?;
-                    fs::copy(from.join(&name), to.join(&name))?;
-                    File::open(to.join(&name))?.sync_all()?;
-                }
-                if to.exists() {
-                    File::open(&to)?.sync_all()?;
-                }
-            }
+            copy_files(&self.path, &draft, is_wanted)?;
             let mut names = (1..).map(|number| self.path.join(format!("{KEPT_PREFIX}-{number}")));
             let kept = names.find(|name| !name.exists()).expect("there is no end of numbers");
             fs::rename(&draft, &kept)?;
@@ -289,6 +316,18 @@ impl DataFolder {
             let _ = fs::remove_dir_all(&draft);
             self.failed(cause)
         })
+    }
+
+    /// The folders that [`Self::keep_copy_of`] has made, and that are still here.
+    pub fn kept_copies(&self) -> Result<Vec<PathBuf>, FolderError> {
+        let number = |name: &str| name.strip_prefix(KEPT_PREFIX)?.strip_prefix('-')?.parse::<u64>().ok();
+        let mut kept = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(|cause| self.failed(cause))? {
+            let entry = entry.map_err(|cause| self.failed(cause))?;
+            kept.extend(entry.file_name().to_str().and_then(number).map(|_| entry.path()));
+        }
+        kept.sort();
+        Ok(kept)
     }
 
     /// A number that stays the same until the folder is copied, or a copy is put back over it. `chown` changes it too.
@@ -337,7 +376,7 @@ impl DataFolder {
     }
 
     /// Checks the folder's identity, or writes it if the folder is new. Returns the log's salt.
-    fn establish(&self, wanted: &Identity) -> Result<u64, FolderError> {
+    fn establish(&self, wanted: Option<&Identity>) -> Result<u64, FolderError> {
         let mut intact = None;
         let mut to_write = Vec::new();
         let copies = IDENTITY_FILES.map(|name| self.path.join(name));
@@ -353,6 +392,7 @@ impl DataFolder {
                 return Err(FolderError::Unidentified(self.path.clone()));
             }
             None => {
+                let wanted = wanted.ok_or_else(|| FolderError::NoData(self.path.clone()))?;
                 let (Identity { cluster, node }, salt) = (wanted, rand::random::<u64>());
                 format!("format {FORMAT}\ncluster {cluster:?}\nnode {node:?}\nsalt {salt}").into_bytes()
             }
@@ -364,7 +404,7 @@ impl DataFolder {
         Ok(salt)
     }
 
-    fn check_identity(&self, text: &str, wanted: &Identity) -> Result<u64, FolderError> {
+    fn check_identity(&self, text: &str, wanted: Option<&Identity>) -> Result<u64, FolderError> {
         let path = self.path.clone();
         let unidentified = || FolderError::Unidentified(self.path.clone());
         let field = |name: &str| {
@@ -380,6 +420,8 @@ impl DataFolder {
         if found < FORMAT {
             return Err(FolderError::Unmigrated { path, found });
         }
+        let salt = field("salt")?.parse().map_err(|_| unidentified());
+        let Some(wanted) = wanted else { return salt };
         let (found, cluster) = (field("cluster")?.to_owned(), format!("{:?}", wanted.cluster));
         if found != cluster {
             return Err(FolderError::OtherCluster { path, found, wanted: cluster });
@@ -388,7 +430,7 @@ impl DataFolder {
         if found != node {
             return Err(FolderError::OtherNode { path, found, wanted: node });
         }
-        field("salt")?.parse().map_err(|_| unidentified())
+        salt
     }
 
     fn log_disk(&self) -> Result<FileDisk, FolderError> {
@@ -403,6 +445,22 @@ impl DataFolder {
     fn failed(&self, cause: io::Error) -> FolderError {
         FolderError::Io { path: self.path.clone(), cause }
     }
+}
+
+/// Of a data folder, durably.
+fn copy_files(from: &Path, to: &Path, is_wanted: impl Fn(&String) -> bool) -> io::Result<()> {
+    for part in [LOG, STORE, ""] {
+        let (from, to) = (from.join(part), to.join(part));
+        for name in files_in(&from)?.into_iter().filter(&is_wanted) {
+            fs::create_dir_all(&to)?;
+            fs::copy(from.join(&name), to.join(&name))?;
+            File::open(to.join(&name))?.sync_all()?;
+        }
+        if to.exists() {
+            File::open(&to)?.sync_all()?;
+        }
+    }
+    Ok(())
 }
 
 /// A missing folder has none.

@@ -13,10 +13,11 @@ use serde_json::{Value, json};
 use trellis_demo::{ClusterConfig, LocalCluster, Node, Stray};
 
 use crate::harness::*;
+use crate::imports::import;
 
 const WEST_2: &str = "west-2";
 
-fn three_regions() -> ClusterConfig {
+pub fn three_regions() -> ClusterConfig {
     ClusterConfig { regions: ["west", "central", "east"].map(String::from).into(), ..Cluster::config() }
 }
 
@@ -62,7 +63,7 @@ fn await_probe(stray: &Stray, probe: &str, passes: bool) {
     eventually(probe, || when(stray.passes("/livez") && stray.passes(probe) == passes, |it| *it));
 }
 
-fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let of = |path: PathBuf| {
         if path.is_dir() { contents(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() }
     };
@@ -274,11 +275,44 @@ fn return_after_an_accepted_loss(cluster: &Cluster) -> (Vec<List<'_>>, Vec<bool>
 
 /// See journal/accepting-a-loss.md.
 #[test]
-#[should_panic(expected = "an acknowledged edit never reached the cluster")]
-fn known_issue_a_folder_from_before_an_accepted_loss_brings_back_the_edits_of_those_shards() {
+fn a_folder_that_was_set_aside_is_reported_until_an_import_has_brought_back_its_edits() {
     let cluster = with_spares();
-    let (_, kept) = return_after_an_accepted_loss(&cluster);
-    assert!(!kept.contains(&false), "an acknowledged edit never reached the cluster");
+    let (lists, kept) = return_after_an_accepted_loss(&cluster);
+    expect_folder_to_import(&cluster, true);
+    let dropped = Vec::from_iter(lists.iter().zip(kept).filter(|(_, is_kept)| !is_kept));
+    let set_aside = cluster.node(WEST).unwrap().data.join("given-up-1");
+    import(&cluster, &set_aside, "")
+        .prints(0, &format!("into {} of 32 objects. Still different: 0", dropped.len()));
+    concurrently(dropped, |(list, _)| {
+        assert_eq!(list.claim(EAST, "milk", "bob")["outcome"]["verdict"], "won")
+    });
+    concurrently(&lists, |list| list.settles_on(json!({"milk": 1, "tea": 1})));
+    expect_folder_to_import(&cluster, false);
+    import(&cluster, &set_aside, "").prints(0, "Imported 0 edits");
+}
+
+#[test]
+fn a_folder_that_was_set_aside_is_dismissed_for_good_by_way_of_a_copy() {
+    let cluster = with_spares();
+    let (lists, kept) = return_after_an_accepted_loss(&cluster);
+    let copy = cluster.dir().join("copy");
+    cluster.kill(WEST).unwrap();
+    cluster.copy_disk(WEST, &copy).unwrap();
+    cluster.restart(WEST);
+    expect_folder_to_import(&cluster, true);
+    import(&cluster, &copy.join("given-up-1"), " --dismiss").prints(0, "Dismissed");
+    cluster.kill(WEST).unwrap();
+    cluster.restart(WEST);
+    expect_folder_to_import(&cluster, false);
+    assert_eq!(concurrently(&lists, |list| list.items(EAST)["milk"] == 1), kept);
+}
+
+#[track_caller]
+fn expect_folder_to_import(cluster: &Cluster, is_due: bool) {
+    let run = |command: &str| trellis(cluster.dir(), &format!("{command} --nodes {}", cluster.grpc(EAST)));
+    let status = run("status");
+    assert_eq!(status.stdout.contains("given-up-1"), is_due, "{status:?}");
+    run(&format!("backup saved-{is_due}")).prints(if is_due { 3 } else { 0 }, "objects");
 }
 
 #[test]
@@ -595,8 +629,7 @@ fn a_folder_under_a_new_secret_takes_edits_behind_a_cut_only_once_it_has_met_its
 
 /// To the folder this looks just like any start behind a cut.
 #[test]
-#[should_panic(expected = "an acknowledged edit never reached the cluster")]
-fn known_issue_a_folder_of_an_earlier_cluster_on_the_same_machines_takes_no_edits_behind_a_cut() {
+fn the_edits_that_a_folder_of_an_earlier_cluster_takes_behind_a_cut_can_be_imported() {
     let cluster = Cluster::of(three_regions());
     cluster.kill_all();
     cluster.save_disk(WEST, "earlier").unwrap();
@@ -610,10 +643,20 @@ fn known_issue_a_folder_of_an_earlier_cluster_on_the_same_machines_takes_no_edit
     let (list, west) = (cluster.list(), cluster.node(WEST).unwrap());
     let stray = cluster.start_stray(west.clone(), cluster.founders(), &[]).unwrap();
     await_probe(&stray, "/v1/status", true);
-    let is_acknowledged = add_at(west, &list.name).is_ok();
+    add_at(west, &list.name).expect_ok();
     cluster.network().heal();
     await_probe(&stray, "/readyz", false);
-    assert!(!is_acknowledged, "an acknowledged edit never reached the cluster");
+    drop(stray);
+
+    let earlier = cluster.dir().join("moved-aside");
+    cluster.copy_disk(WEST, &earlier).unwrap();
+    cluster.wipe_disk(WEST).unwrap();
+    cluster.restart(WEST);
+    let refused = import(&cluster, &earlier, "");
+    assert!(refused.code == Some(1) && refused.stderr.contains("--other-cluster"), "{refused:?}");
+    list.settles_on(json!({}));
+    import(&cluster, &earlier, " --other-cluster").prints(0, "Imported 1 edit ");
+    list.settles_on(json!({"milk": 1}));
 }
 
 #[test]

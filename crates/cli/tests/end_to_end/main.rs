@@ -25,6 +25,7 @@ mod fields;
 mod grpc;
 mod identity;
 mod ids;
+mod imports;
 mod limits;
 mod many_watches;
 mod members;

@@ -10,6 +10,7 @@
 //! - [`accept`] makes rows of a request, or refuses it, with the help of [`index`] and [`forgotten`];
 //! - [`piles`] stores the rows, and [`pile`] reads one item's;
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
+//! - [`import`] takes rows from another history;
 //! - [`collect`] drops what no replica needs any more, with [`sum`] for long piles;
 //! - [`retired`] keeps the version vectors short.
 
@@ -19,6 +20,7 @@ mod collect;
 mod count;
 mod delta;
 mod forgotten;
+mod import;
 mod index;
 mod long;
 mod pile;

@@ -80,6 +80,11 @@ pub(super) fn step(cx: Context, rows: &mut [(Row, Fate)], turn: u64, cut: &Cut, 
     summed
 }
 
+/// Whether it has a share of what a sum, or a migrated item, comes to.
+pub(super) fn is_subtotal(row: &Row) -> bool {
+    row.id == EditId::NONE && [0, Role::Subtotal as u8].contains(&row.part)
+}
+
 fn made(role: Role, dot: Dot, kind: Kind, place: u64, amount: i64) -> Row<'static> {
     Row { part: role as u8, place, ..Row::new(dot, kind, amount) }
 }

@@ -155,6 +155,10 @@ impl Ordered for Round {
         self.restore(items, operation, outcome, in_doubt)
     }
 
+    fn holds(&self, item: &[u8]) -> bool {
+        self.claims.get(item).is_some()
+    }
+
     fn has_room_for(&self, operation: &[u8]) -> bool {
         let is_new_claim = || matches!(Operation::decode(operation), Ok(Operation::Claim { item, .. }) if self.claims.get(item.as_bytes()).is_none());
         self.claims.bytes() < MAX_CLAIM_BYTES || !is_new_claim()

@@ -79,6 +79,8 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
         settled,
         reaches,
         regions: map.regions.clone(),
+        restored_from: map.charter.backup.map(|backup| backup.cluster.to_string()),
+        has_folder_to_import: !node.set_aside.paths().is_empty(),
     })
 }
 

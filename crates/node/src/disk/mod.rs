@@ -14,6 +14,7 @@ use trellis_replica::{BatchId, ShardId};
 use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, Scrubbed, StoreOptions};
 
 use self::jobs::JobThreads;
+pub use self::recovery::recover;
 use crate::worker::{Event, Host, Inboxes};
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);

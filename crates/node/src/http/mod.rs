@@ -3,6 +3,7 @@
 mod answers;
 mod backup;
 mod console;
+mod import;
 mod lists;
 mod members;
 mod operator;
@@ -28,6 +29,7 @@ pub fn routes(node: Arc<Node>) -> Router {
         .merge(operator::routes())
         .merge(members::routes())
         .merge(backup::routes())
+        .merge(import::routes())
         .fallback(no_such_path)
         .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
         .with_state(node.clone());

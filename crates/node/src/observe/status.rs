@@ -78,6 +78,9 @@ pub struct NodeStatus {
     pub remembered_share: f64,
     /// The shards that have stopped remembering for an absent replica.
     pub given_up: usize,
+    /// The folders that it has set aside, which may have edits that the cluster lacks.
+    #[serde(default)]
+    pub folders_to_import: Vec<String>,
     pub requests_under_way: usize,
     pub cached_objects: usize,
     pub cached_bytes: usize,
@@ -197,6 +200,7 @@ impl NodeStatus {
             remembered_share: held().map(|shard| shard.remembered_share).sum::<f64>()
                 / held().count().max(1) as f64,
             given_up: seated(|shard| !shard.given_up.is_empty()),
+            folders_to_import: node.set_aside.paths(),
             requests_under_way: sum(|report| report.queued + report.under_way),
             cached_objects: sum(|report| report.host.cached_objects),
             cached_bytes: sum(|report| report.host.cached_bytes),

@@ -540,6 +540,13 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
+    /// For a host that has no peers, so that what is lacking now is lost.
+    pub fn salvage_alone(&mut self) {
+        self.begin_salvage();
+        let waiting: BTreeMap<_, _> = self.unmerged().map(|change| (change.dot, change.to_bytes())).collect();
+        waiting.values().for_each(|encoded| self.merge_as_shadow(&Change::from_bytes(encoded)));
+    }
+
     /// A difference fits as a whole or not at all, so its edits must also wait one by one.
     fn take_fetched_apart(&mut self) {
         let key = &self.slot.key;

@@ -7,6 +7,7 @@
 mod backup;
 pub mod context;
 mod expiry;
+pub mod import;
 pub mod long_objects;
 pub mod outbox;
 pub mod paging;

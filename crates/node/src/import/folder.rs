@@ -1,0 +1,114 @@
+//! A data folder's objects, as its node would have them after a start with no peer.
+//!
+//! Recovery writes, so it runs on a copy. It is the node's own, since the log has edits and claims that the store lacks.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tempfile::TempDir;
+use trellis_lattice::{Key, register};
+use trellis_map::{History, Place};
+use trellis_mesh::Clock;
+use trellis_replica::store::Store;
+use trellis_replica::{FilesId, Limits, Output, Settings, ShardId};
+use trellis_storage::{DataFolder, ObjectStore, StoreOptions};
+
+use crate::membership;
+use crate::worker::Host;
+
+const STORE: StoreOptions = StoreOptions { memory_bytes: 64 << 20 };
+/// The host's clock stands still, so no such time ever passes.
+const NEVER: Duration = Duration::from_secs(3600);
+
+pub struct StoppedFolder {
+    pub cluster_id: String,
+    pub shards: u32,
+    has_damaged_log: bool,
+    host: Host,
+    store: ObjectStore,
+    _copy: (DataFolder, TempDir),
+}
+
+impl StoppedFolder {
+    /// The copy is made in `scratch`, and is removed when this is dropped.
+    pub fn open(path: &Path, scratch: &Path) -> Result<Self> {
+        let copy = TempDir::with_prefix_in("trellis-import-", scratch)
+            .with_context(|| format!("cannot make a folder in {}", scratch.display()))?;
+        let data = DataFolder::open_copy(path, copy.path())?;
+        let History::Member(place) = membership::disk::load(&data)?.history else {
+            bail!("{} has never served in a cluster, so it has no edits of its own", path.display());
+        };
+        let (store, mut hosts) = (data.open_store(STORE)?, [new_host(&place)]);
+        store.stop_waiting();
+        let (_, log) = crate::disk::recover(&data, &store, &mut hosts)?;
+        let [mut host] = hosts;
+        place.map.shard_ids().for_each(|shard| host.place(shard, place.map.tenants(shard)));
+        run_jobs(&mut host, &store)?;
+        for shard in place.map.shard_ids() {
+            while !host.salvage_alone(shard) {
+                run_jobs(&mut host, &store)?;
+            }
+        }
+        Ok(Self {
+            cluster_id: place.map.charter.id.to_string(),
+            shards: place.map.shards.len() as u32,
+            has_damaged_log: log.damaged,
+            host,
+            store,
+            _copy: (data, copy),
+        })
+    }
+
+    /// Shows `take` each list and counter of the shard, encoded.
+    pub fn read(&self, shard: ShardId, mut take: impl FnMut(Key, Vec<u8>) -> Result<()>) -> Result<()> {
+        let mut result = Ok(());
+        self.host.visit_objects(shard, &self.store, |key, object| {
+            if key.kind() != Some(register::KIND) {
+                result = take(key, object);
+            }
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        result
+    }
+
+    /// Ask once it is read, since reading finds holes.
+    pub fn is_damaged(&self) -> bool {
+        self.has_damaged_log || !Store::holes(&self.store).is_empty()
+    }
+}
+
+fn new_host(place: &Place) -> Host {
+    let settings = Settings {
+        node: place.node,
+        index: 0,
+        hosts: 1,
+        regions: place.map.regions.len(),
+        founder: false,
+        began_a_restore: false,
+        files: FilesId(0),
+        seed: rand::random(),
+        // Only the objects that the log names are read in, and they must stay.
+        cache_bytes: usize::MAX >> 16,
+        checkpoint_every: NEVER,
+        outcome_life: NEVER,
+        limits: Limits { scrub_bytes_per_second: 0, ..Limits::default() },
+    };
+    Host::new(settings, Clock::default())
+}
+
+/// Until the host has no more work. What it logs or sends is dropped.
+fn run_jobs(host: &mut Host, store: &ObjectStore) -> Result<()> {
+    loop {
+        let mut output = Output::default();
+        host.flush(&mut output);
+        if output.log.is_empty() && output.jobs.is_empty() {
+            return Ok(());
+        }
+        output.log.iter().for_each(|(batch, _)| host.synced(*batch));
+        for job in output.jobs {
+            host.finished(job.run(store)?);
+        }
+    }
+}
