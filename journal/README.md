@@ -34,6 +34,7 @@ Start with the first two.
 | [disk-stalls](disk-stalls.md) | What the log waited for: small steps, paced rewrites, and a memory budget that counts edit ids |
 | [damage](damage.md) | Parity, holes and provisional objects, so that rot costs a block at most; scrubbing and comparing |
 | [holes-in-logs](holes-in-logs.md) | Parity by pages, piecing Raft logs together, and edits whose predecessor is lost |
+| [importing-a-folder](importing-a-folder.md) | Bringing in the edits of a folder that cannot rejoin |
 | [accepting-a-loss](accepting-a-loss.md) | Going on when every copy is damaged, edits that turn up after all, and a scrub without bursts |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |

@@ -79,7 +79,7 @@ since the map has no majority until it has taken effect. The price is the edits 
 
 ### The edits of such a folder
 
-They are still lost to the cluster: `known_issue_a_folder_from_before_an_accepted_loss_brings_back_the_edits_of_those_shards`. Two attempts to bring them back were not kept.
+[`trellis import`](importing-a-folder.md) now brings them in. Two earlier attempts to bring them back were not kept.
 [The first](bug-foreign-folder-took-edits.md#fix) failed because an edit names turns whose numbers the cluster has used again.
 
 The second took every turn and retirement out of the edits, those in the log and the unagreed ones in the store, and merged all of them as shadows. In stories, adds, removes,

@@ -73,9 +73,9 @@ pub fn run(args: ImportArgs) -> Result<ExitCode> {
         folder.cluster_id,
         admin.map.cluster
     );
-    let totals = showing("importing", folder.shards as usize, |progress| {
+    let totals = showing("importing", folder.shards.len(), |progress| {
         let mut totals = Totals::default();
-        for shard in (0..folder.shards).map(ShardId) {
+        for &shard in &folder.shards {
             folder.read(shard, |key, object| totals.report(importer.push(key, object)?))?;
             progress(&Default::default());
         }
@@ -154,7 +154,7 @@ fn differences(Sent { key, object, imported }: &Sent) -> Result<Vec<String>> {
     }
     let fields = BTreeMap::from_iter(live.fields().map(|(item, field, text)| ((item, field), text)));
     for (item, field, text) in old.fields() {
-        let owner = if item.is_empty() { "the list".into() } else { format!("{item:?}") };
+        let owner = item.map_or("the list".into(), |item| format!("{item:?}"));
         let live = quoted(fields.get(&(item, field)), "unset");
         compare(format!("{field:?} of {owner} is"), format!("{text:?}"), live);
     }

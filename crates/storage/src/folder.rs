@@ -35,6 +35,8 @@ const IDENTITY_FILES: [&str; 2] = ["identity", "identity.copy"];
 const LOG: &str = "log";
 const STORE: &str = "store";
 const KEPT_PREFIX: &str = "given-up";
+/// The small file in which a `given-up-N` names its shards.
+const KEPT_SHARDS: &str = "kept-shards";
 const RESERVE: &str = "reserve";
 const OWNER_PREFIX: &str = "owner-";
 /// A write sets a file's two times together, though not on every file system to the nanosecond.
@@ -306,6 +308,8 @@ impl DataFolder {
         };
         let copy = || {
             copy_files(&self.path, &draft, is_wanted)?;
+            let numbers = Vec::from_iter(shards.iter().flat_map(|shard| shard.to_le_bytes()));
+            small_file::replace(&draft.join(format!("{KEPT_SHARDS}.state")), &numbers)?;
             let mut names = (1..).map(|number| self.path.join(format!("{KEPT_PREFIX}-{number}")));
             let kept = names.find(|name| !name.exists()).expect("there is no end of numbers");
             fs::rename(&draft, &kept)?;
@@ -316,6 +320,12 @@ impl DataFolder {
             let _ = fs::remove_dir_all(&draft);
             self.failed(cause)
         })
+    }
+
+    /// The shards that this folder is for, if [`Self::keep_copy_of`] made it. The others look damaged in it.
+    pub fn kept_shards(&self) -> Option<Vec<u32>> {
+        let numbers = self.read_file(KEPT_SHARDS).ok()??;
+        Some(numbers.as_chunks().0.iter().map(|number| u32::from_le_bytes(*number)).collect())
     }
 
     /// The folders that [`Self::keep_copy_of`] has made, and that are still here.

@@ -281,8 +281,9 @@ fn a_folder_that_was_set_aside_is_reported_until_an_import_has_brought_back_its_
     expect_folder_to_import(&cluster, true);
     let dropped = Vec::from_iter(lists.iter().zip(kept).filter(|(_, is_kept)| !is_kept));
     let set_aside = cluster.node(WEST).unwrap().data.join("given-up-1");
-    import(&cluster, &set_aside, "")
-        .prints(0, &format!("into {} of 32 objects. Still different: 0", dropped.len()));
+    let ended = import(&cluster, &set_aside, "");
+    ended.prints(0, &format!(" into {} of ", dropped.len()));
+    ended.prints(0, "Still different: 0.");
     concurrently(dropped, |(list, _)| {
         assert_eq!(list.claim(EAST, "milk", "bob")["outcome"]["verdict"], "won")
     });

@@ -33,7 +33,7 @@ fn a_folder_from_before_a_restore_brings_the_edits_since_the_backup() {
     party.add(WEST, "wine", 3);
     party.checkout(WEST, 0);
     party.add(WEST, "cups", 8);
-    post(&old.url(WEST, "/v1/counters/visits/change"), json!({"by": 7}).to_string()).expect_ok();
+    post(&old.url(WEST, "/v1/counters/visits/add"), json!({"amount": 7}).to_string()).expect_ok();
     old.kill(WEST).unwrap();
     let west = folder.path().join("west");
     old.copy_disk(WEST, &west).unwrap();

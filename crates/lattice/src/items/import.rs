@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::binding::NewBinding;
 use super::count::Fate;
 use super::pile::Pile;
-use super::row::{Age, Kind, Row};
+use super::row::{Age, Row};
 use super::{Items, MAX_BATCH, sum};
 use crate::points::Points;
 use crate::wire::Put;
@@ -111,6 +111,6 @@ fn portable_rows<'a>(pile: &Pile<'a>, is_claimed: bool, mut sum_id: Option<EditI
             }
         }
     }
-    debug_assert!(rows.iter().all(|row| row.kind != Kind::Seal));
+    rows.sort_by_key(|row| (row.dot, row.part));
     rows
 }

@@ -1,6 +1,7 @@
 //! The objects, seen only through the `Object` trait.
 
 mod hostile;
+mod imports;
 mod limits;
 mod oracle;
 mod replica;

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use trellis_lattice::{Key, register};
 use trellis_map::{History, Place};
 use trellis_mesh::Clock;
-use trellis_replica::store::Store;
+use trellis_replica::store::{Hole, Store};
 use trellis_replica::{FilesId, Limits, Output, Settings, ShardId};
 use trellis_storage::{DataFolder, ObjectStore, StoreOptions};
 
@@ -24,7 +24,7 @@ const NEVER: Duration = Duration::from_secs(3600);
 
 pub struct StoppedFolder {
     pub cluster_id: String,
-    pub shards: u32,
+    pub shards: Vec<ShardId>,
     has_damaged_log: bool,
     host: Host,
     store: ObjectStore,
@@ -46,14 +46,17 @@ impl StoppedFolder {
         let [mut host] = hosts;
         place.map.shard_ids().for_each(|shard| host.place(shard, place.map.tenants(shard)));
         run_jobs(&mut host, &store)?;
-        for shard in place.map.shard_ids() {
+        let kept = data.kept_shards();
+        let is_kept = |shard: &ShardId| kept.as_ref().is_none_or(|kept| kept.contains(&shard.0));
+        let shards = Vec::from_iter(place.map.shard_ids().filter(is_kept));
+        for &shard in &shards {
             while !host.salvage_alone(shard) {
                 run_jobs(&mut host, &store)?;
             }
         }
         Ok(Self {
             cluster_id: place.map.charter.id.to_string(),
-            shards: place.map.shards.len() as u32,
+            shards,
             has_damaged_log: log.damaged,
             host,
             store,
@@ -75,7 +78,9 @@ impl StoppedFolder {
 
     /// Ask once it is read, since reading finds holes.
     pub fn is_damaged(&self) -> bool {
-        self.has_damaged_log || !Store::holes(&self.store).is_empty()
+        let is_read =
+            |hole: &Hole| self.shards.iter().any(|it| hole.keys.start.starts_with(&it.0.to_be_bytes()));
+        self.has_damaged_log || Store::holes(&self.store).iter().any(is_read)
     }
 }
 

@@ -1,0 +1,124 @@
+//! Taking the edits of a copy whose turns and retirements are not this object's.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use trellis_lattice::list::{Edit, Operation};
+use trellis_lattice::{Object, Origin, Point, counter};
+
+use crate::replica::{Entry, Replica};
+
+fn import(live: &mut Replica, folder: &Replica) -> u64 {
+    let lacked = live.object.lacked_of(&folder.object, &live.retired());
+    live.object.merge(&lacked.delta, &live.retired()).unwrap();
+    live.have.join(live.object.seen(Point::Merged));
+    live.reload();
+    assert_eq!(live.object.lacked_of(&folder.object, &live.retired()).edits, 0, "a second run brings more");
+    lacked.edits
+}
+
+fn change(list: &mut Replica, item: &str, by: i64) {
+    list.plain(Edit::Change { item, by });
+}
+
+/// It collects, retires all its origins, and goes on under a new one.
+fn restart(list: &mut Replica) {
+    list.collect(256);
+    list.take(&Entry { retired: Some(list.frontier().seen), ..Entry::default() });
+    list.origin.0 += 1;
+}
+
+fn fork(list: &Replica) -> Replica {
+    let mut fork = list.clone();
+    fork.origin = Origin(1000);
+    fork
+}
+
+#[test]
+fn a_removal_takes_what_its_own_retirement_stood_for_and_not_the_clusters() {
+    let mut folder = Replica::list(1);
+    change(&mut folder, "milk", 5);
+    let mut live = fork(&folder);
+    change(&mut live, "milk", 1);
+    restart(&mut live);
+    restart(&mut folder);
+    folder.plain(Edit::Remove { item: "milk" });
+    assert_eq!(import(&mut live, &folder), 1);
+    assert_eq!(live.shown().quantity("milk"), 1);
+}
+
+#[test]
+fn what_was_claimed_or_bought_there_stays_behind_but_later_edits_come() {
+    let (mut folder, mut live) = (Replica::list(1), Replica::list(1000));
+    for operation in
+        [Operation::Checkout { shopper: "ann", round: 0 }, Operation::Claim { item: "milk", shopper: "ann" }]
+    {
+        change(&mut folder, "milk", 5);
+        folder.take(&Entry {
+            delta: folder.delta(),
+            operation: Some(operation.encode()),
+            ..Entry::default()
+        });
+        assert_eq!(import(&mut live, &folder), 0);
+    }
+    change(&mut folder, "milk", 1);
+    import(&mut live, &folder);
+    assert_eq!(live.shown().quantity("milk"), 1);
+}
+
+#[test]
+fn a_sum_comes_whole_unless_the_cluster_may_have_a_part_of_it() {
+    let mut folder = Replica::list(1);
+    change(&mut folder, "milk", 7);
+    let (mut restored, mut stranger) = (fork(&folder), Replica::list(1000));
+    for _ in 0..8 {
+        (0..20).for_each(|nth| change(&mut folder, "milk", if nth % 4 == 3 { -9 } else { 100_000_000 }));
+        folder.collect(16);
+    }
+    change(&mut stranger, "tea", 1);
+    import(&mut stranger, &folder);
+    (0..3).for_each(|_| _ = stranger.collect(16));
+    assert_eq!(stranger.shown().quantity("milk"), folder.shown().quantity("milk"));
+    import(&mut restored, &folder);
+    assert!((8..folder.shown().quantity("milk")).contains(&restored.shown().quantity("milk")));
+}
+
+#[test]
+fn a_counters_total_is_never_counted_on_top_of_its_own_parts() {
+    let add = |it: &mut Replica, amount| drop(it.try_plain(&counter::Edit::Add(amount).encode()).unwrap());
+    let value = |it: &Replica| counter::View::decode(&it.view(Point::Merged)).unwrap().value;
+    let mut folder = Replica::new(counter::KIND, 1);
+    add(&mut folder, 100);
+    let mut clusters = [fork(&folder), Replica::new(counter::KIND, 1000)];
+    add(&mut folder, 10);
+    (0..2).for_each(|_| _ = folder.collect(16));
+    add(&mut folder, 1);
+    clusters.iter_mut().for_each(|live| _ = import(live, &folder));
+    assert_eq!(clusters.each_ref().map(value), [101, 111]);
+}
+
+#[test]
+fn another_clusters_list_arrives_as_it_was_and_does_not_return_once_it_is_bought() {
+    for seed in 0..300 {
+        let (r, mut folder, mut live) =
+            (&mut SmallRng::seed_from_u64(seed), Replica::list(1), Replica::list(1000));
+        for _ in 0..r.random_range(1..400) {
+            let item = ["milk", "eggs"][r.random_range(0..2)];
+            match r.random_range(0..100) {
+                0 => _ = folder.plain(Edit::Remove { item }),
+                1 => _ = folder.plain(Edit::Set { item, quantity: 4 }),
+                2..5 => restart(&mut folder),
+                5..15 => _ = folder.collect(4),
+                _ => change(&mut folder, item, r.random_range(-2..5)),
+            }
+        }
+        import(&mut live, &folder);
+        for _ in 0..3 {
+            assert_eq!(live.shown().items, folder.shown().items, "seed {seed}");
+            restart(&mut live);
+        }
+        let operation = Some(Operation::Checkout { shopper: "ann", round: 0 }.encode());
+        live.take(&Entry { operation, ..Entry::default() });
+        restart(&mut live);
+        assert_eq!(import(&mut live, &folder), 0, "seed {seed}");
+    }
+}
