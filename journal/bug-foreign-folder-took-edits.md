@@ -37,7 +37,7 @@ after a whole cluster has moved looks just the same, and it stopped taking edits
 
 `a_folder_under_a_new_secret_takes_edits_behind_a_cut_only_once_it_has_met_its_cluster`, and the end of
 `a_folder_from_before_an_accepted_loss_drops_those_shards_and_brings_back_the_rest`.
-`known_issue_a_folder_of_an_earlier_cluster_on_the_same_machines_takes_no_edits_behind_a_cut` shows what is open.
+`the_edits_that_a_folder_of_an_earlier_cluster_takes_behind_a_cut_can_be_imported` shows what is left, and [its remedy](importing-a-folder.md).
 
 ## Cost
 

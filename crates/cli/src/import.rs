@@ -10,7 +10,6 @@ use trellis_backup::protocol::SETTLE_PATH;
 use trellis_backup::{Importer, Sent};
 use trellis_lattice::{AnyObject, Object, Point, counter, list};
 use trellis_node::{StoppedFolder, fingerprint_of_folder};
-use trellis_replica::ShardId;
 
 use crate::admin::{Admin, in_parallel};
 use crate::backup::{counted, showing};

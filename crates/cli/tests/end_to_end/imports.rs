@@ -43,7 +43,7 @@ fn a_folder_from_before_a_restore_brings_the_edits_since_the_backup() {
     let [home, party] = ["home", "party"].map(|name| List::new(&new, name.into()));
     home.remove(EAST, "tea");
     home.add(EAST, "jam", 1);
-    for says in ["into 3 of 3 objects", "Imported 0 edits"] {
+    for says in ["Imported 7 edits into 3 of", "Imported 0 edits"] {
         let ended = import(&new, &west, "");
         ended.prints(0, says);
         ended.prints(0, r#"list "home": "bread" is claimed by "ann" in the folder, nobody in the cluster"#);
