@@ -6,11 +6,13 @@ that has the order's `tag`, the Unix times `sent_us` and `answered_us` around th
 API, without tokens. An order may name a `session`, so that one process can have several.
 
     open      kind, name, token. With nodes (nearest first; if only one, no other may be used) it makes a new client,
-              from deadline, perhaps is_patient, and for a secured cluster ca_file and credential. Else it uses the last
+              from deadline, perhaps patience (or is_patient) and is_lazy (no node need be in reach), and for a secured
+              cluster ca_file and credential, or a credential_file to read whenever it needs one. Else it uses the last
     token     the session's token
     new_id    an id from the session's client
     next      the next state of the session's watch. Where no call can end between the library's last look and the
               handing over, as with one thread, `sent_us` is taken at the end
+    outbox    opens the session's outbox in the folder of its `args`. Then queue, view, flush and dismiss are its methods
     together  makes all of `calls` at once
     any other is a method of the session, with `args` and `options`
 """
@@ -69,7 +71,10 @@ class Driver:
         self._reader = threading.Thread(target=self._read, daemon=True)
         self._reader.start()
 
-    def open(self, name, kind="list", token="", **client):
+    def open(self, name, kind="list", token="", is_patient=False, **client):
+        if is_patient:
+            # A test that counts attempts must not have a node left because the machine is busy.
+            client["patience"] = 30
         session = Session(self, next(self._numbers), name)
         session.order({"op": "open", "kind": kind, "name": name, "token": token, **client})
         return session
@@ -85,7 +90,8 @@ class Driver:
     def close(self):
         self._process.kill()
         self._reader.join()
-        self._process.communicate()
+        if not self._process.stdout.closed:
+            self._process.communicate()
 
     def _read(self):
         for report in map(json.loads, self._process.stdout):

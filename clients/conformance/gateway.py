@@ -35,7 +35,8 @@ class Gateway:
 
     def stop(self):
         self._process.kill()
-        self._process.communicate()
+        if not self._process.stdout.closed:
+            self._process.communicate()
 
     def _order(self, name, value):
         print(json.dumps({name: value}), file=self._process.stdin, flush=True)

@@ -6,10 +6,12 @@ It needs the debug build of `trellis` and of the Rust client's examples, and the
 sees to that.
 """
 
+import asyncio
 import base64
 import contextlib
 import json
 import random
+import sys
 import threading
 import time
 import unittest
@@ -19,9 +21,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import cases
 from demo import PATIENCE, REGIONS, Demo, direct, eventually
-from driver import Driver, Refused, Unknown, answer_of, call
+from driver import HERE, Driver, Refused, Unknown, answer_of, call
 from gateway import Gateway
+from outages import Outages
 from secured import SecuredNode
+
+sys.path.insert(0, str(HERE.parent / "python/src"))
+from trellis_client import AsyncClient
 
 HOUR = 3600
 # For a call that can only end at its deadline.
@@ -56,7 +62,7 @@ def setUpModule():
     demo.mend()
 
 
-class Conformance:
+class Conformance(Outages):
     language: str
 
     def setUp(self):
@@ -811,6 +817,36 @@ class Rust(Conformance, unittest.TestCase):
 
 class Python(Conformance, unittest.TestCase):
     language = "python"
+
+    def test_hundreds_of_asyncio_watches_need_no_thread(self):
+        async def watch_and_add():
+            async with AsyncClient(demo.node("west")["http"], deadline=PATIENCE) as client:
+                watches, threads = [client.session(self.name).watch() for _ in range(200)], threading.active_count()
+                await asyncio.gather(*map(anext, watches))
+                waiting = asyncio.gather(*map(anext, watches))
+                await client.session(self.name).add("milk")
+                self.assertEqual([shown.list.items for shown in await waiting], [{"milk": 1}] * len(watches))
+                self.assertLessEqual(threading.active_count(), threads)
+
+        asyncio.run(asyncio.wait_for(watch_and_add(), PATIENCE))
+
+    def test_an_edit_that_is_cancelled_in_doubt_still_comes_before_the_next(self):
+        gateway = self.gateway(["west"])
+        ann = AsyncClient(gateway.nodes[0]["http"], deadline=PATIENCE).session(self.name)
+
+        async def cancel():
+            edits = asyncio.gather(ann.add("milk", 5), ann.set("milk", 7), return_exceptions=True)
+            first, *_ = await asyncio.to_thread(eventually, "the add has left", gateway.log)
+            edits.cancel()
+            await asyncio.wait([edits])
+            return first
+
+        gateway.script("dropped…")
+        first = asyncio.run(cancel())
+        gateway.script()
+        asyncio.run(ann.remove("milk"))
+        self.post("west", "add", item="milk", quantity=5, id=first["id"], token=first["token"])
+        self.assertEqual(asyncio.run(ann.read()).list.items, {})
 
     def test_forked_workers_get_their_own_answers_and_ids(self):
         gateway, shoppers = self.gateway(["west"]), ["ann", "bob", "eve"]

@@ -8,10 +8,11 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from trellis_client import Client, Refused, Unknown
+from trellis_client import Client, Refused, SqliteStore, Unknown
 
-clients, subjects, watches = {}, {}, {}
+clients, subjects, watches, outboxes = {}, {}, {}, {}
 printing = threading.Lock()
 
 
@@ -20,7 +21,9 @@ def perform(number, order):
     match order["op"]:
         case "open":
             if "nodes" in order:
-                options = {name: order.get(name) for name in ["deadline", "ca_file", "credential"]}
+                options = {name: order[name] for name in order.keys() & {"deadline", "patience", "ca_file", "credential"}}
+                if "credential_file" in order:
+                    options["credential"] = Path(order["credential_file"]).read_text
                 clients["last"] = Client([node["http"] for node in order["nodes"]], **options)
             client = clients[number] = clients["last"]
             opening = client.counter if order["kind"] == "counter" else client.session
@@ -36,6 +39,14 @@ def perform(number, order):
             shown = next(watch)
             watches[number] = watch
             return shown
+        case "outbox":
+            outboxes[number] = subject.outbox(SqliteStore(Path(*order["args"], "outbox")))
+            return {}
+        case "view":
+            view = outboxes[number].view()
+            return dataclasses.replace(view, pending=list(view.pending))
+        case "queue" | "flush" | "dismiss" as method:
+            return getattr(outboxes[number], method)(*order["args"])
         case "together":
             with ThreadPoolExecutor(len(order["calls"])) as threads:
                 return list(threads.map(lambda call: perform(number, call), order["calls"]))

@@ -1,5 +1,6 @@
 // Puts the TypeScript client under the conformance suite. `../driver.py` describes the orders.
 
+import { linkSync, readFileSync, readdirSync, unlinkSync, writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 
 import { Client, Refused, Unknown } from "../../typescript/dist/index.js";
@@ -15,7 +16,8 @@ async function perform(number, { op, args, options, ...order }) {
       if (order.nodes) {
         const urls = order.nodes.map((node) => `${order.ca_file ? "https" : "http"}://${node.http}`);
         const fetch = order.ca_file && trusting(order.ca_file);
-        lastClient = new Client(urls, { deadlineMs: order.deadline * 1000, credential: order.credential, fetch });
+        const credential = order.credential_file ? () => readFileSync(order.credential_file, "utf8") : order.credential;
+        lastClient = new Client(urls, { deadlineMs: order.deadline * 1000, patienceMs: order.patience && order.patience * 1000, credential, fetch });
       }
       const subject = lastClient[order.kind === "counter" ? "counter" : "session"](order.name, { token: order.token });
       sessions.set(number, { client: lastClient, subject });
@@ -33,6 +35,15 @@ async function perform(number, { op, args, options, ...order }) {
       session.watch = watch;
       return value;
     }
+    case "outbox":
+      session.outbox = await session.subject.outbox(storeIn(args[0]));
+      return {};
+    case "view":
+      return { ...session.outbox.view(), pending: [...session.outbox.view().pending] };
+    case "queue":
+    case "flush":
+    case "dismiss":
+      return session.outbox[op](...args);
     case "together":
       return Promise.all(order.calls.map((call) => perform(number, call)));
     default: {
@@ -41,6 +52,23 @@ async function perform(number, { op, args, options, ...order }) {
       return Object.keys(options).length > 0 ? session.subject[op](...values, { ...options, onlySeen: options.only_seen }) : session.subject[op](...values);
     }
   }
+}
+
+/** Each version is a file. Of the processes that write the same one, only the first can link it. */
+function storeIn(folder) {
+  const update = async (key, change) => {
+    const [version, draft] = [Math.max(0, ...readdirSync(folder).map(Number).filter(Boolean)), `${folder}/draft-${process.pid}`];
+    writeFileSync(draft, change(version ? readFileSync(`${folder}/${version}`, "utf8") : undefined));
+    try {
+      return linkSync(draft, `${folder}/${version + 1}`);
+    } catch (error) {
+      if (error.code !== "EEXIST") throw error;
+    } finally {
+      unlinkSync(draft);
+    }
+    return update(key, change);
+  };
+  return { update };
 }
 
 function toResult(error) {

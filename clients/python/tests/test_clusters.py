@@ -15,9 +15,9 @@ class Clusters(unittest.TestCase):
         self.client = Client(list(self.clusters))
 
     def add(self):
-        def ask(node, path, body, expected, timeout, cluster):
+        async def ask(node, path, body, expected, timeout, identity, may_leave):
             node.cluster = self.clusters[node._host]
-            if cluster not in ("", node.cluster):
+            if identity.cluster not in ("", node.cluster):
                 raise Failed("no_replica", "another cluster")
             self.taken.append(node.cluster)
             self.after_taking()

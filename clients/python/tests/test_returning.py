@@ -4,14 +4,15 @@ import unittest
 from unittest.mock import patch
 
 from trellis_client.clock import Clock
+from trellis_client.credentials import Credentials
 from trellis_client.node import Node
 from trellis_client.retry import Attempts, Cluster
 
 
 class Returning(unittest.TestCase):
     def test_lists_return_by_degrees_and_stay(self):
-        near, far = (Node(f"{name}:7001", None, None, Clock()) for name in ("near", "far"))
-        cluster = Cluster([near, far], Clock(), deadline=1)
+        near, far = (Node(f"{name}:7001", None, False, Clock(), 0.1) for name in ("near", "far"))
+        cluster = Cluster([near, far], Clock(), Credentials(None), deadline=1)
 
         def at_near(seconds):
             with patch("time.monotonic", return_value=seconds):
@@ -19,7 +20,7 @@ class Returning(unittest.TestCase):
 
         self.assertEqual(len(at_near(0)), 1000)
         with patch("time.monotonic", return_value=0):
-            near._shun()
+            near.shun()
         away, early, later, home = map(at_near, [4, 10, 15, 25])
         self.assertEqual((len(away), len(home)), (0, 1000))
         self.assertAlmostEqual(len(early), 250, delta=50)

@@ -2,18 +2,25 @@
 
 import { Clock } from "./clock.js";
 import { Counter } from "./counters.js";
+import { Credentials, type Credential } from "./credentials.js";
 import { Session } from "./lists.js";
-import { Node, type Fetch } from "./node.js";
+import { Node } from "./node.js";
 import { Cluster } from "./retry.js";
+import type { Fetch } from "./wire.js";
 
 export interface ClientOptions {
   // This and a `fetch` that trusts the authority gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU
   // (docs/performance.md), and the client's cost was not measured. Off, since a node without [tls] speaks no TLS;
   // give them for any node that has it. See journal/security.md.
-  /** Sent as a bearer, so every URL must begin with `https://`. */
-  credential?: string;
+  /**
+   * Sent as a bearer, so every URL must begin with `https://`.
+   * A function is called before the first request, and whenever a node says `unauthenticated`.
+   */
+  credential?: Credential;
   /** How long a call may take, retries included. */
   deadlineMs?: number;
+  /** How long a node may leave a ping unanswered, beyond its round trip, before calls go elsewhere. */
+  patienceMs?: number;
   /** In place of the global `fetch`. `trusting` from `trellis-client/tls` makes one for a CA file. */
   fetch?: Fetch;
 }
@@ -26,8 +33,8 @@ export class Client {
     const urls = typeof nodes === "string" ? [nodes] : nodes;
     if (urls.length === 0) throw new TypeError("name at least one node");
     const clock = new Clock();
-    const toNode = (url: string) => new Node(url, options.fetch ?? fetch, options.credential, clock);
-    this.#cluster = new Cluster(urls.map(toNode), clock, options.deadlineMs ?? 15_000);
+    const toNode = (url: string) => new Node(url, options.fetch ?? fetch, Boolean(options.credential), clock, options.patienceMs ?? 100);
+    this.#cluster = new Cluster(urls.map(toNode), clock, new Credentials(options.credential ?? ""), options.deadlineMs ?? 15_000);
   }
 
   /** A fresh id, by the nodes' time once any has answered. Store one before a call that must outlast a crash. */

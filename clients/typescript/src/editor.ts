@@ -2,7 +2,7 @@
 
 import { Failed, type Code } from "./errors.js";
 import type { Answered, Entry } from "./log.js";
-import type { Answer } from "./node.js";
+import type { Answer } from "./wire.js";
 import { NOTHING_SENT, type Carried, type Past } from "./past.js";
 import { copyOf, isReplaced } from "./resending.js";
 import { FINAL, type Call, type Cluster, type EditCall } from "./retry.js";

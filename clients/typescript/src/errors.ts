@@ -50,7 +50,7 @@ export class Unknown extends TrellisError {
   constructor(
     readonly id: string,
     readonly last: Code,
-    reason: string,
+    readonly reason: string,
     readonly token = "",
   ) {
     const isTooLate = last === "id_expired" || last === "token_too_old";

@@ -10,7 +10,12 @@
 export { Client, type ClientOptions } from "./client.js";
 export { newId } from "./clock.js";
 export { Counter, type CounterDecided, type CounterOutcome, type CounterShown } from "./counters.js";
+export type { Credential } from "./credentials.js";
 export { Refused, TrellisError, Unknown, type Code, type RefusalCode } from "./errors.js";
-export { Session, type Contents, type Decided, type Edit, type List, type Outcome, type Shown, type Verdict } from "./lists.js";
-export type { Fetch } from "./node.js";
+export { Session } from "./lists.js";
+export { Outbox, type View } from "./outbox.js";
+export type { FailedEdit } from "./queued.js";
+export type { Contents, Decided, Edit, List, Outcome, Shown, Verdict } from "./shapes.js";
+export { IndexedDbStore, type Store } from "./stores.js";
+export type { Fetch } from "./wire.js";
 export type { Edited, EditOptions, OrderOptions, PrepareOptions, RemovalOptions, Sync } from "./subject.js";

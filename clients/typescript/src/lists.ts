@@ -1,74 +1,15 @@
-// Shopping lists: their operations, and the answers to them.
+// The operations on a shopping list.
 
+import { Outbox } from "./outbox.js";
+import { oneOrBatch } from "./sealed.js";
+import { toList, toOutcome, toShown } from "./shapes.js";
+import type { Decided, Edit, JsonDecided, JsonOutcome, JsonShown, Outcome, Shown } from "./shapes.js";
+import { IndexedDbStore, type Store } from "./stores.js";
 import { Subject, type Edited, type EditOptions, type OrderOptions, type PrepareOptions, type RemovalOptions } from "./subject.js";
-
-export type Verdict = "won" | "lost" | "absent" | "released" | "not_held";
-
-/** Without an item, a field is the list's own. */
-export type Edit =
-  | { op: "add"; item: string; quantity?: number }
-  | { op: "change"; item: string; by: number }
-  | { op: "set"; item: string; quantity: number }
-  | { op: "remove"; item: string }
-  | { op: "put"; item?: string | null; field: string; text: string }
-  | { op: "unset"; item?: string | null; field: string };
-
-/** Maps rather than objects, since an item may be named `constructor`. All are in the order of the names. */
-export interface Contents {
-  items: Map<string, number>;
-  /** The shopper who holds each claimed item. */
-  claims: Map<string, string>;
-  fields: Map<string, string>;
-  /** The fields of each item that has any, whatever its quantity. */
-  itemFields: Map<string, Map<string, string>>;
-}
-
-export interface List extends Contents {
-  round: number;
-  /** How many ordered operations the list has taken. */
-  position: number;
-}
-
-export interface Outcome {
-  verdict: Verdict;
-  position: number;
-  round: number;
-  /** Unique, and sortable as text. */
-  stamp: string;
-  /** Of a claim that was won or lost. */
-  holder?: string;
-  /** Of a claim that was won. */
-  quantity?: number;
-  /** Of a checkout that was won. */
-  receipt?: Contents;
-}
-
-export interface Decided {
-  id: string;
-  outcome: Outcome;
-  /** The regions whose latest edits the operation may have missed. */
-  unheard: string[];
-  /** The agreed list right after the step, unless the call was `brief`. */
-  list?: List;
-}
-
-export interface Shown {
-  list: List;
-  /** Of an ordered read: the regions whose latest edits it may have missed. */
-  unheard: string[];
-  /** The replica has restarted and reaches no peer, so its disk might be an old one. */
-  unverified: boolean;
-}
 
 // `brief` saves sending the list (gain not measured). Off, so that the answer shows the agreed list; use it on long
 // lists. No journal entry covers it.
 type ListOrderOptions = OrderOptions & { brief?: boolean };
-type Texts = Record<string, string>;
-type JsonContents = { items: Record<string, number>; claims: Texts; fields?: Texts; item_fields?: Record<string, Texts> };
-type JsonList = JsonContents & { round: number; position: number };
-type JsonOutcome = Omit<Outcome, "receipt"> & { receipt?: JsonContents };
-type JsonDecided = { id: string; outcome: JsonOutcome; unheard: string[]; list?: JsonList };
-type JsonShown = { list: JsonList; unheard?: string[]; unverified?: boolean };
 
 /**
  * One shopper's view of one list. It never goes back in time, whichever node answers.
@@ -113,7 +54,7 @@ export class Session extends Subject {
    * after it, and send it if need be. So prepare only what you mean to send.
    */
   prepare(edit: Edit | readonly Edit[], options: PrepareOptions = {}): string {
-    return this.seal("length" in edit ? { op: "batch", edits: edit } : edit, options);
+    return this.seal(oneOrBatch(edit), options);
   }
 
   /** Losing is an answer, not an error: look at the outcome's verdict. */
@@ -142,10 +83,18 @@ export class Session extends Subject {
     return toOutcome(await this.lookUp<JsonOutcome>(id));
   }
 
-  /** The list now, and again whenever it changes, until `signal` aborts. Never older than an answer of the session. */
+  /**
+   * The list now, and again whenever it changes, until `signal` aborts. Never older than an answer of the session.
+   * Once it has shown a list, it outlasts any outage.
+   */
   async *watch({ signal }: { signal?: AbortSignal } = {}): AsyncGenerator<Shown, void> {
     const watch = this.follow<JsonShown & { token: string }>(signal);
     for await (const event of watch.candidates()) if (watch.accepts(event)) yield toShown(event);
+  }
+
+  /** Opens this list's queue of edits in `store`, and sends them through this session. It needs no connection. */
+  outbox(store: Store = new IndexedDbStore()): Promise<Outbox> {
+    return Outbox.open(this.name, this.carrier(), store);
   }
 
   async #order(verb: string, fields: object, { id, sync, brief }: ListOrderOptions): Promise<Decided> {
@@ -153,31 +102,4 @@ export class Session extends Subject {
     const list = answer.list && toList(answer.list);
     return { id: answer.id, outcome: toOutcome(answer.outcome), unheard: answer.unheard, list };
   }
-}
-
-function toShown({ list, unheard = [], unverified = false }: JsonShown): Shown {
-  return { list: toList(list), unheard, unverified };
-}
-
-function toList(list: JsonList): List {
-  return { ...toContents(list), round: list.round, position: list.position };
-}
-
-function toOutcome({ receipt, ...outcome }: JsonOutcome): Outcome {
-  return receipt ? { ...outcome, receipt: toContents(receipt) } : outcome;
-}
-
-/** `JSON.parse` moves names that look like numbers to the front, so the order has to be restored. */
-function toContents({ items, claims, fields = {}, item_fields = {} }: JsonContents): Contents {
-  const sorted = <V>(object: Record<string, V>) =>
-    new Map(Object.entries(object).sort(([a], [b]) => byCodePoints(a, b)));
-  const itemFields = new Map(Array.from(sorted(item_fields), ([item, texts]) => [item, sorted(texts)]));
-  return { items: sorted(items), claims: sorted(claims), fields: sorted(fields), itemFields };
-}
-
-/** The order of UTF-8, which is not that of `<`. */
-function byCodePoints(a: string, b: string): number {
-  let at = 0;
-  while (at < a.length && a[at] === b[at]) at += 1;
-  return (a.codePointAt(at) ?? -1) - (b.codePointAt(at) ?? -1);
 }

@@ -42,6 +42,10 @@ export class Log {
     this.#kept = resumed ? [{ number: 1, token: resumed }] : [];
   }
 
+  noteResumed(token: string): void {
+    this.#kept.push({ number: ++this.answers, token });
+  }
+
   /** The `after` of a new edit. */
   idsBefore(edit: Sealed): string[] {
     const [items, ids] = [itemsOf(edit), [] as string[]];

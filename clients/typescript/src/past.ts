@@ -46,6 +46,12 @@ export class Past {
     return [...this.#marks.keys()].join(",");
   }
 
+  /** Takes in what another session has seen. */
+  resume(tokens: string): void {
+    this.log.noteResumed(tokens);
+    this.resent(NOTHING_SENT, tokens);
+  }
+
   /** Drops the tokens up to a mark, which no node will ever honour again. Those that have come since are good. */
   lose(sent = this.#mark): void {
     const held = this.#marks.size;

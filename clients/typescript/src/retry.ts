@@ -3,10 +3,13 @@
 // All clients decide this alike. `clients/conformance/cases.md` in the repository is the table that they are held to.
 
 import { Moment, plainId, type Clock } from "./clock.js";
+import type { Credentials } from "./credentials.js";
 import { Failed, Refused, Unknown, type Code } from "./errors.js";
 import { FirstCopies } from "./first-copies.js";
-import type { Answer, Body, Node } from "./node.js";
+import type { Node, Terms } from "./node.js";
 import { limitedToSeen, type Sealed } from "./sealed.js";
+import { sleep } from "./waiting.js";
+import type { Answer, Body } from "./wire.js";
 
 export type Kind = "read" | "watch" | "edit" | "ordered";
 export type EditCall = Call & { edit: Sealed };
@@ -37,9 +40,7 @@ const ATTEMPT_MS = 6000;
 /** More would turn an overload into a storm of retries. */
 const ATTEMPTS_WHEN_OVERLOADED = 3;
 export const FIRST_PAUSE_MS = 50;
-const LONGEST_PAUSE_MS = 1000;
-
-export const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+export const LONGEST_PAUSE_MS = 1000;
 
 /** `not_found` means "not so far", so it is no more a refusal than `unknown` is. */
 function leavesDoubt(code: Code): code is "unknown" | "not_found" {
@@ -76,7 +77,7 @@ export class Call {
     readonly until: number,
     id = "",
   ) {
-    const given = plainId(id);
+    const given = id ? plainId(id) : undefined;
     this.id = given ?? id;
     this.isGiven = given !== undefined;
   }
@@ -141,6 +142,7 @@ export class Cluster {
   constructor(
     readonly nodes: readonly Node[],
     readonly clock: Clock,
+    readonly credentials: Credentials,
     readonly deadlineMs: number,
   ) {}
 
@@ -172,15 +174,19 @@ export class Cluster {
   async send<A extends Answer>(call: Call, path: string, body: Body | undefined, expected: string, yieldsOn?: Code): Promise<A> {
     const attempts = new Attempts(this, call);
     for (;;) {
-      const [cluster, copy] = [this.id, body && call.hasEffect ? call.copyOf(body) : body];
+      const terms = await attempts.terms();
+      const [{ cluster }, copy] = [terms.identity, body && call.hasEffect ? call.copyOf(body) : body];
       if (call.doubt && call.doubt !== cluster) {
         throw new Failed("session_lost", "another cluster has replaced the one that this call was sent to; read the list");
       }
-      call.node = attempts.node;
+      const node = (call.node = attempts.node);
       try {
-        return await call.node.ask<A>(path, copy, expected, attempts.timeoutMs, cluster);
+        const answer = await node.ask<A>(path, copy, expected, terms);
+        if (call.kind === "edit") node.health.noteEdit(false);
+        return answer;
       } catch (failure) {
         if (!(failure instanceof Failed)) throw failure;
+        if (call.kind === "edit" && (failure.code === "unknown" || failure.code === "disk_full")) node.health.noteEdit(true);
         if (call.hasEffect) call.noteDoubt(failure.code, cluster);
         if (failure.isCurable(yieldsOn)) throw failure;
         await attempts.failed(failure);
@@ -194,6 +200,8 @@ export class Attempts {
   node: Node;
   readonly #tried = new Set<Node>();
   #count = 0;
+  #credential = "";
+  #hasRenewed = false;
   #hasStayed = false;
   #missesReplica = false;
   #redrawnAt?: Node;
@@ -205,8 +213,15 @@ export class Attempts {
     this.node = call.node ?? this.#best(cluster.nodes);
   }
 
-  get timeoutMs(): number {
-    return Math.max(1, Math.min(ATTEMPT_MS, this.call.until - performance.now()));
+  /** For the next attempt. */
+  async terms(): Promise<Terms> {
+    const [{ credentials, nodes }, { until }] = [this.cluster, this.call];
+    if (!credentials.current && credentials.canRenew) await credentials.renew("", until);
+    const identity = { cluster: this.cluster.id, credential: (this.#credential = credentials.current) };
+    const hasAlternative = nodes.some((other) => other !== this.node && !other.health.isShunned);
+    // Not without end, in case it is we who are cut off.
+    const mayLeave = hasAlternative && this.#count < nodes.length && !this.node.health.isSilent;
+    return { timeoutMs: Math.max(1, Math.min(ATTEMPT_MS, until - performance.now())), identity, mayLeave };
   }
 
   /** Resolves when it is time to try `node`, or else throws the failure. */
@@ -217,17 +232,20 @@ export class Attempts {
     this.#missesReplica ||= code === "no_replica";
     this.#tried.add(this.node);
     this.#hasStayed = false;
-    const untried = this.cluster.nodes.filter((node) => !this.#tried.has(node));
+    const untried = this.cluster.nodes.filter((node) => !this.#tried.has(node) && !node.health.isSilent);
     const doubtsClock = this.#doubtsClock(code);
     if (performance.now() >= call.until) throw failure;
     if (this.#followAdvice(failure)) return;
-    if (doubtsClock && !this.#redrawnAt && this.#renewId()) {
+    if (code === "unauthenticated" && this.cluster.credentials.canRenew && !this.#hasRenewed) {
+      this.#hasRenewed = true;
+      await this.cluster.credentials.renew(this.#credential, call.until);
+    } else if (doubtsClock && !this.#redrawnAt && this.#renewId()) {
       this.#beginAgain();
     } else if (doubtsClock && untried.length > 0) {
       this.node = this.#best(untried);
     } else if (FINAL.has(code) || code === "not_found") {
       throw failure;
-    } else if (code === "unknown" && call.kind === "edit" && !hasStayed && !this.node.isShunned) {
+    } else if (code === "unknown" && call.kind === "edit" && !hasStayed && !this.node.health.isShunned) {
       // A session that edits on both sides of a cut can read on neither, so an edit does not leave at once.
       await this.#pause(failure);
       this.#hasStayed = true;
@@ -291,6 +309,10 @@ export class Attempts {
 
   #best(nodes: readonly Node[]): Node {
     const { name } = this.call;
-    return nodes.reduce((best, node) => (node.reluctance(name) < best.reluctance(name) ? node : best));
+    for (const node of nodes) {
+      if (!node.health.reluctance(name)) return node;
+      if (node.health.isSilent) node.probe();
+    }
+    return nodes.reduce((best, node) => (node.health.reluctance(name) < best.health.reluctance(name) ? node : best));
   }
 }

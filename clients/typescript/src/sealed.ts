@@ -4,6 +4,8 @@
 // and then JSON in URL-safe Base64. That has no comma, and no node's token has a dot, so it can travel as a part of one.
 
 import { plainId } from "./clock.js";
+import { Failed } from "./errors.js";
+import type { Body } from "./wire.js";
 
 export type Part = { op: string; item?: string; quantity?: number; by?: number; amount?: number; field?: string; text?: string };
 export type Change = Part & { edits?: readonly Part[] };
@@ -16,8 +18,9 @@ export type Sealed = Readonly<Change & Terms & { list?: string; counter?: string
 export type Takes = "nothing" | "part" | "all";
 
 const PREFIX = "edit.";
-export const OPS = ["add", "change", "set", "remove", "put", "unset", "batch"];
-export const CHANGE_FIELDS = ["op", "item", "quantity", "by", "amount", "field", "text", "edits"];
+const NUMBERS = ["quantity", "by", "amount", "round"];
+const OPS = ["add", "change", "set", "remove", "put", "unset", "batch"];
+const CHANGE_FIELDS = ["op", "item", "quantity", "by", "amount", "field", "text", "edits"];
 
 export function takes({ op, by = 0, edits }: Change): Takes {
   if (edits) return edits.every((part) => takes(part) === "nothing") ? "nothing" : "all";
@@ -25,14 +28,14 @@ export function takes({ op, by = 0, edits }: Change): Takes {
   return op === "add" || op === "change" ? "nothing" : "all";
 }
 
-export const partsOf = (edit: Sealed): readonly Part[] => edit.edits ?? [edit];
+export const partsOf = (edit: Change): readonly Part[] => edit.edits ?? [edit];
 
 /** The list's own fields count as an item without a name. */
-export function itemsOf(edit: Sealed): Set<string> {
+export function itemsOf(edit: Change & { counter?: string }): Set<string> {
   return new Set(edit.counter === undefined ? partsOf(edit).map(({ item }) => item ?? "") : []);
 }
 
-export function isAbout(edit: Sealed, items: ReadonlySet<string>): boolean {
+export function isAbout(edit: Change, items: ReadonlySet<string>): boolean {
   return partsOf(edit).some(({ item }) => items.has(item ?? ""));
 }
 
@@ -58,4 +61,26 @@ export function parse(text: string): Sealed | undefined {
   } catch {
     return undefined;
   }
+}
+
+export function checkNumbers(fields: Body): void {
+  // JSON has `null` for `NaN`, and a node would take that for an amount that is left out.
+  const flawed = NUMBERS.find((name) => name in fields && !Number.isSafeInteger(fields[name]));
+  if (flawed) throw new Failed("invalid", `give \`${flawed}\` as a whole number, not ${String(fields[flawed])}`);
+}
+
+/** A copy of the caller's edit, in which two that mean the same are equal. */
+export function spelledOut(fields: Body): Change {
+  if (!OPS.includes(fields?.op as string) || Object.keys(fields).some((name) => !CHANGE_FIELDS.includes(name))) {
+    throw new Failed("invalid", 'that is no edit; write one as { op: "add", item: "milk", quantity: 2 }');
+  }
+  const edit: Body = { ...fields, item: fields.item ?? undefined };
+  if (edit.op === "add" && "item" in fields && edit.quantity === undefined) edit.quantity = 1;
+  if (edit.edits) edit.edits = Array.from(edit.edits as Body[], spelledOut);
+  checkNumbers(edit);
+  return edit as Change;
+}
+
+export function oneOrBatch(edit: Body | readonly Body[]): Body {
+  return Array.isArray(edit) ? { op: "batch", edits: edit } : (edit as Body);
 }

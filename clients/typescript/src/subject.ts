@@ -2,10 +2,10 @@
 
 import { Editor } from "./editor.js";
 import { Failed, Refused, type Code } from "./errors.js";
-import type { Answer, Body } from "./node.js";
+import type { Answer, Body } from "./wire.js";
 import { Past, type Carried } from "./past.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
-import { CHANGE_FIELDS, OPS, limitedToSeen, parse, type Change, type Sealed } from "./sealed.js";
+import { checkNumbers, limitedToSeen, parse, spelledOut, type Sealed } from "./sealed.js";
 import { Watch } from "./watch.js";
 
 /**
@@ -46,29 +46,18 @@ export interface Edited {
   id: string;
 }
 
-const NUMBERS = ["quantity", "by", "amount", "round"];
-
 /** Makes the rest of the path, and the body, from a token. */
 type Request = (token: string) => { rest: string; body?: Body };
 
 const query = (token: string): string => `?token=${encodeURIComponent(token)}`;
 
-function checkNumbers(fields: Body): void {
-  // JSON has `null` for `NaN`, and a node would take that for an amount that is left out.
-  const flawed = NUMBERS.find((name) => name in fields && !Number.isSafeInteger(fields[name]));
-  if (flawed) throw new Failed("invalid", `give \`${flawed}\` as a whole number, not ${String(fields[flawed])}`);
-}
-
-/** A copy of the caller's edit, in which two that mean the same are equal. */
-function spelledOut(fields: Body): Change {
-  if (!OPS.includes(fields?.op as string) || Object.keys(fields).some((name) => !CHANGE_FIELDS.includes(name))) {
-    throw new Failed("invalid", 'that is no edit; write one as { op: "add", item: "milk", quantity: 2 }');
-  }
-  const edit: Body = { ...fields, item: fields.item ?? undefined };
-  if (edit.op === "add" && "item" in fields && edit.quantity === undefined) edit.quantity = 1;
-  if (edit.edits) edit.edits = Array.from(edit.edits as Body[], spelledOut);
-  checkNumbers(edit);
-  return edit as Change;
+/** What an outbox needs of its session. */
+export interface Carrier {
+  cluster: Cluster;
+  past: Past;
+  send(prepared: string): Promise<unknown>;
+  join(tokens: string, until: number): Promise<string>;
+  follow<E extends Answer & { list: unknown }>(stop: AbortSignal): Watch<E>;
 }
 
 export abstract class Subject {
@@ -159,6 +148,16 @@ export abstract class Subject {
       return { path: `${this.#path}/watch${query(token)}`, sent };
     };
     return new Watch(this.#cluster, this.name, this.#past, opening, stop);
+  }
+
+  protected carrier(): Carrier {
+    return {
+      cluster: this.#cluster,
+      past: this.#past,
+      send: (prepared) => this.send(prepared),
+      join: (tokens, until) => this.#join(tokens, until),
+      follow: (stop) => this.follow(stop),
+    };
   }
 
   /** However a call fails, what its caller is told depends on all its attempts, and on whose id it has. */

@@ -9,7 +9,7 @@ import { Agent, request } from "node:https";
 import { Readable } from "node:stream";
 import type { TLSSocket } from "node:tls";
 
-import type { Fetch } from "./node.js";
+import type { Fetch } from "./wire.js";
 
 /** A `fetch` for the client's options, which trusts the authority in this PEM file and no other. */
 export function trusting(caFile: string | URL): Fetch {

@@ -6,9 +6,10 @@
 // stream's last. Otherwise the stream is opened again, with the session's token.
 
 import { Failed } from "./errors.js";
-import type { Answer } from "./node.js";
+import type { Answer } from "./wire.js";
 import { NOTHING_SENT, type Past } from "./past.js";
-import { Attempts, FINAL, FIRST_PAUSE_MS, sleep, type Call, type Cluster } from "./retry.js";
+import { Attempts, FINAL, FIRST_PAUSE_MS, LONGEST_PAUSE_MS, type Call, type Cluster } from "./retry.js";
+import { sleep } from "./waiting.js";
 
 /** How often a quiet watch asks whether its stream still covers the session. */
 const RECHECK_MS = 200;
@@ -47,7 +48,8 @@ export class Watch<E extends Event> {
         yield* this.#followOneNode(call);
       } catch (failure) {
         if (failure instanceof Failed && failure.code === "session_lost") this.past.lose(this.#covers);
-        throw call.error(failure);
+        if (!this.#outlasts(failure)) throw call.error(failure);
+        await sleep(LONGEST_PAUSE_MS, this.stop);
       }
     }
   }
@@ -63,6 +65,13 @@ export class Watch<E extends Event> {
     return isNews;
   }
 
+  /** Once it has shown a list, it fails only with a refusal that no node and no wait would change. */
+  #outlasts(failure: unknown): boolean {
+    if (!(failure instanceof Failed) || !this.#lastShown) return false;
+    // The source of credentials may be out of reach for the same reason as the nodes.
+    return !FINAL.has(failure.code) || (failure.code === "unauthenticated" && this.cluster.credentials.canRenew);
+  }
+
   /** Returns once a stream that was served has ended, or has been overtaken. */
   async *#followOneNode(call: Call): AsyncGenerator<E, void> {
     const attempts = new Attempts(this.cluster, call);
@@ -73,12 +82,14 @@ export class Watch<E extends Event> {
         this.past.giveWatchATurn();
       }
       const { path, sent } = await this.opening(call);
+      const terms = await attempts.terms();
       [this.#covers, this.#lastToken, this.#giveUpAt] = [sent, "", Infinity];
       try {
-        const events = attempts.node.events<E>(path, attempts.timeoutMs, this.cluster.id, this.#patienceMs, this.stop);
+        const events = attempts.node.events<E>(path, terms, this.#patienceMs, this.stop);
         return yield* this.#untilOvertaken(events);
       } catch (failure) {
-        if (this.#wasServed && failure instanceof Failed && !FINAL.has(failure.code)) return void (await sleep(FIRST_PAUSE_MS));
+        const mayPass = failure instanceof Failed && (!FINAL.has(failure.code) || failure.code === "unauthenticated");
+        if (this.#wasServed && mayPass) return void (await sleep(FIRST_PAUSE_MS));
         await attempts.failed(failure);
       }
     }

@@ -1,8 +1,10 @@
 //! Puts the Rust client under the suite in `clients/conformance`, whose `driver.py` describes the orders.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{fs, io};
 
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -10,7 +12,10 @@ use tokio::task::JoinSet;
 use trellis_client::api::{
     BatchEdit, CounterDecided, CounterOutcome, Decided, Edited, List, Outcome, Receipt, Shown, Sync,
 };
-use trellis_client::{Access, Client, Counter, Error, Operation, Options, Route, Session, Watch, edit};
+use trellis_client::outbox::{Change, Outbox, Store};
+use trellis_client::{
+    Access, Client, Counter, CredentialSource, Error, Operation, Options, Route, Session, Watch, edit,
+};
 
 #[derive(Clone)]
 enum Subject {
@@ -23,6 +28,18 @@ struct Opened {
     last_client: Option<(Client, Route)>,
     subjects: HashMap<Value, (Client, Subject)>,
     watches: HashMap<Value, Watch>,
+    outboxes: HashMap<Value, Outbox>,
+}
+
+struct Folder(PathBuf);
+
+impl Store for Folder {
+    fn update(&self, _: &str, change: Change<'_>) -> io::Result<()> {
+        let (lock, file, draft) = (fs::File::open(&self.0)?, self.0.join("outbox"), self.0.join("draft"));
+        lock.lock()?;
+        fs::write(&draft, change(fs::read(&file).ok().as_deref())?)?;
+        fs::rename(draft, file)
+    }
 }
 
 /// One thread, so that no call can end while a watch hands a list over.
@@ -77,6 +94,15 @@ async fn obey(opened: &Mutex<Opened>, order: &Value) -> Result<Value, Error> {
             opened.lock().unwrap().watches.insert(number.clone(), watch);
             next.map(shown)
         }
+        ("outbox", Subject::List(session)) => {
+            let outbox = session.outbox(Folder(text(&order["args"][0]).into())).await.unwrap();
+            opened.lock().unwrap().outboxes.insert(number.clone(), outbox);
+            Ok(json!({}))
+        }
+        ("queue" | "view" | "flush" | "dismiss", _) => {
+            let outbox = opened.lock().unwrap().outboxes[number].clone();
+            Ok(on_outbox(&outbox, order).await)
+        }
         ("together", subject) => {
             let calls = order["calls"].as_array().unwrap().iter();
             let calls: JoinSet<_> = calls.map(|call| perform(subject.clone(), call.clone())).collect();
@@ -110,18 +136,24 @@ async fn connect(nodes: &[Value], order: &Value) -> Result<(Client, Route), Erro
     let addresses: Vec<_> = nodes.iter().map(|node| text(&node["grpc"])).collect();
     let deadline = Duration::from_secs_f64(order["deadline"].as_f64().unwrap());
     let access = match order["ca_file"].as_str() {
-        Some(file) => Access::secured(std::fs::read(file).unwrap(), text(&order["credential"])),
+        Some(file) => Access::secured(fs::read(file).unwrap(), text(&order["credential"])),
         None => Access::default(),
     };
     let mut options = Options { access, deadline, ..Options::default() };
-    if order["is_patient"] == true {
-        // A test that counts attempts must not have a node left because the machine is busy.
-        options.patience = Duration::from_secs(30);
+    if let Some(seconds) = order["patience"].as_f64() {
+        options.patience = Duration::from_secs_f64(seconds);
+    }
+    if let Some(file) = order["credential_file"].as_str().map(PathBuf::from) {
+        options.credentials =
+            Some(CredentialSource::new(move || std::future::ready(fs::read_to_string(&file))));
     }
     let route = match nodes {
         [only] => Route::Node(text(&only["name"]).into()),
         _ => Route::Near(text(&nodes[0]["region"]).into()),
     };
+    if order["is_lazy"] == true {
+        return Ok((Client::connect_lazily(&addresses, options), route));
+    }
     Ok((Client::connect(&addresses, options).await?, route))
 }
 
@@ -165,6 +197,27 @@ async fn on_list(session: &Session, order: &Value) -> Result<Value, Error> {
     let Decided { id, outcome: step, unheard, list: after, .. } =
         under(operation, order).sync(sync(order)).await?;
     Ok(json!({"id": id, "outcome": step.map(outcome), "unheard": unheard, "list": after.map(list)}))
+}
+
+async fn on_outbox(outbox: &Outbox, order: &Value) -> Value {
+    let first = &order["args"][0];
+    match text(&order["op"]) {
+        "queue" => {
+            let edits = first.as_array().map_or(std::slice::from_ref(first), Vec::as_slice);
+            outbox.queue(Vec::from_iter(edits.iter().map(part))).await.unwrap().into()
+        }
+        "flush" => outbox.flush().await.into(),
+        "dismiss" => outbox.dismiss(first.as_u64().unwrap()).await.unwrap().into(),
+        _ => {
+            let view = outbox.view();
+            let failed: Value = view
+                .failed
+                .iter()
+                .map(|it| json!({"number": it.number, "code": it.error.code().name()}))
+                .collect();
+            json!({"list": list(view.list), "pending": view.pending, "failed": failed, "problem": view.problem})
+        }
+    }
 }
 
 async fn on_counter(counter: &Counter, order: &Value) -> Result<Value, Error> {

@@ -18,6 +18,7 @@ use crate::terms::{Terms, Trail};
 use crate::{CallExt, Counter, Error, Finished, Options, Pipeline, Route, Session, Submission};
 
 const QUEUED_COMMANDS: usize = 1024;
+const CONNECT_PAUSE: Duration = Duration::from_millis(500);
 
 static NEXT_SESSION: AtomicU64 = AtomicU64::new(0);
 
@@ -42,6 +43,7 @@ pub(crate) struct Ended {
 pub struct Client {
     commands: mpsc::Sender<Command>,
     pub(crate) deadline: Duration,
+    pub(crate) renews_credential: bool,
     pub(crate) clock: Arc<Clock>,
     pub(crate) runtime: Handle,
     first_copies: Arc<Mutex<FirstCopies>>,
@@ -50,13 +52,38 @@ pub struct Client {
 impl Client {
     /// Learns the cluster from any of these gRPC addresses, each a `host:port`.
     pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
-        let deadline = options.deadline;
-        let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
-        let mut pipeline = Pipeline::connect(addresses, options).await?;
-        pipeline.is_wanted = |reply: &Reply| !reply.is_closed();
-        let clock = pipeline.clock.clone();
+        let (client, inbox) = Self::unconnected(&options);
+        let pipeline = Pipeline::connect_with(addresses, options, client.clock.clone()).await?;
         tokio::spawn(drive(pipeline, inbox));
-        Ok(Self { commands, deadline, clock, runtime: Handle::current(), first_copies: Arc::default() })
+        Ok(client)
+    }
+
+    /// The same for a device that may be offline, as one with an outbox: it goes on trying in the background.
+    /// Calls wait for the try that is under way, and fail if that does.
+    pub fn connect_lazily(addresses: &[impl AsRef<str>], options: Options) -> Self {
+        let (client, mut inbox) = Self::unconnected(&options);
+        let (addresses, clock): (Vec<String>, _) =
+            (addresses.iter().map(|it| it.as_ref().into()).collect(), client.clock.clone());
+        tokio::spawn(async move {
+            while !inbox.is_closed() {
+                match Pipeline::connect_with(&addresses, options.clone(), clock.clone()).await {
+                    Ok(pipeline) => return drive(pipeline, inbox).await,
+                    Err(error) => refuse_all(&mut inbox, &error),
+                }
+                tokio::time::sleep(CONNECT_PAUSE).await;
+            }
+        });
+        client
+    }
+
+    fn unconnected(options: &Options) -> (Self, mpsc::Receiver<Command>) {
+        let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
+        let (deadline, renews_credential) = (options.deadline, options.credentials.is_some());
+        let (clock, first_copies) = Default::default();
+        (
+            Self { commands, deadline, renews_credential, clock, runtime: Handle::current(), first_copies },
+            inbox,
+        )
     }
 
     /// A fresh id by the nodes' time. Store one before a call if you must be able to settle that call after a crash.
@@ -120,6 +147,11 @@ impl Client {
         self.inspect(move |pipeline| pipeline.locate(&list, &route, &avoid)).await?.map_err(Error::Refused)
     }
 
+    /// If the client is too busy to hear this, the watch that says it will say it again.
+    pub(crate) fn renew_credential(&self, link: usize) {
+        let _ = self.commands.try_send(Command::Inspect(Box::new(move |it| it.renew_credential(link))));
+    }
+
     async fn inspect<R: Send + 'static>(
         &self,
         look: impl FnOnce(&mut Pipeline<Reply>) -> R + Send + 'static,
@@ -132,10 +164,26 @@ impl Client {
 }
 
 pub(crate) fn stopped() -> trellis_api::Error {
-    trellis_api::Error::new(ErrorCode::NoReplica, "the client's runtime has shut down; connect again")
+    trellis_api::Error::new(
+        ErrorCode::NoReplica,
+        "the client is not connected yet, or its runtime has shut down",
+    )
+}
+
+fn refuse_all(inbox: &mut mpsc::Receiver<Command>, error: &Error) {
+    while let Ok(command) = inbox.try_recv() {
+        if let Command::Submit(terms, Submission { call, .. }, reply) = command {
+            let error = match terms.is_given {
+                true => error.clone().under_given_id(call.id().unwrap_or_default()),
+                false => error.clone(),
+            };
+            let _ = reply.send(Ended { call, result: Err(error), trail: terms.trail });
+        }
+    }
 }
 
 async fn drive(mut pipeline: Pipeline<Reply>, mut inbox: mpsc::Receiver<Command>) {
+    pipeline.is_wanted = |reply: &Reply| !reply.is_closed();
     let mut finished = Vec::new();
     loop {
         tokio::select! {

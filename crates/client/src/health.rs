@@ -36,6 +36,11 @@ impl Health {
         self.silent
     }
 
+    /// Since anything was heard.
+    pub fn quiet(&self) -> Duration {
+        self.quiet
+    }
+
     pub fn round_trip(&self) -> Option<Duration> {
         self.round_trip
     }
@@ -81,7 +86,7 @@ impl Health {
 mod tests {
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_millis(300);
+    const PATIENCE: Duration = Duration::from_millis(100);
 
     /// How long a call waits on a node that answers pings after `round_trip` until `dies`, before it is moved.
     fn left_after(round_trip: Duration, dies: Duration) -> Option<Duration> {
@@ -112,8 +117,8 @@ mod tests {
     }
 
     #[test]
-    fn a_near_node_that_stops_is_left_within_half_a_second() {
+    fn a_near_node_that_stops_is_left_within_a_fifth_of_a_second() {
         let dies = Duration::from_secs(1);
-        assert!(left_after(Duration::from_millis(1), dies).unwrap() <= dies + Duration::from_millis(500));
+        assert!(left_after(Duration::from_millis(1), dies).unwrap() <= dies + Duration::from_millis(200));
     }
 }

@@ -26,6 +26,7 @@ const MAX_ANSWER_BYTES: usize = 256 << 20;
 pub(crate) enum Event {
     Link { link: usize, dial: u32, news: News },
     Map(Map),
+    Renewed(Result<Access, trellis_api::Error>),
 }
 
 pub(crate) enum News {
@@ -53,7 +54,7 @@ pub(crate) struct Stream {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum State {
     Unopened,
-    /// The first dial has neither failed nor brought an answer so far.
+    /// The first dial, or one for a new credential, has neither failed nor brought an answer so far.
     Opening,
     Live,
     Down,
@@ -73,6 +74,11 @@ pub(crate) struct Link {
     pub in_flight: usize,
     /// Counts dials, so that news of an earlier connection is ignored.
     pub dial: u32,
+    /// Its connection shows a credential that has been replaced. It takes no more calls, and is made anew once those
+    /// under way have ended, so that none of them is left in doubt.
+    pub is_outdated: bool,
+    /// The latest dial that did not follow a failure.
+    untroubled_dial: u32,
     task: Option<AbortHandle>,
 }
 
@@ -89,6 +95,8 @@ impl Link {
             outbox,
             in_flight: 0,
             dial: 0,
+            is_outdated: false,
+            untroubled_dial: 1,
             task: None,
         }
     }
@@ -98,17 +106,28 @@ impl Link {
         match self.dial {
             0 => State::Unopened,
             _ if self.health.is_silent() => State::Down,
+            _ if answered && self.is_outdated => State::Opening,
             _ if answered => State::Live,
-            1 => State::Opening,
+            dial if dial == self.untroubled_dial => State::Opening,
             _ => State::Down,
         }
+    }
+
+    /// Says whether it is time to dial again for a new credential. If so, that dial counts as no failure.
+    pub fn retire_if_outdated(&mut self) -> bool {
+        let is_due = self.is_outdated && self.in_flight == 0 && self.state() == State::Opening;
+        if is_due {
+            self.untroubled_dial = self.dial + 1;
+        }
+        is_due
     }
 
     /// Drops the connection, if there is one, and makes a new one.
     pub fn redial(&mut self, link: usize, access: Access, cluster: String, events: mpsc::Sender<Event>) {
         self.close();
-        let pause = if self.dial == 1 { Duration::ZERO } else { DIAL_PAUSE };
-        if self.dial > 1 {
+        let has_failed = self.dial != self.untroubled_dial;
+        let pause = if has_failed { DIAL_PAUSE } else { Duration::ZERO };
+        if has_failed {
             self.ramp.restart();
         }
         let (dial, address) = (self.dial, self.member.grpc.clone());
@@ -132,7 +151,7 @@ impl Link {
             task.abort();
         }
         self.dial += 1;
-        self.stream = None;
+        (self.stream, self.is_outdated) = (None, false);
         self.outbox.clear();
         self.health = Health::default();
     }

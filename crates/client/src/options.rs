@@ -7,13 +7,17 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{Access, Member};
 
+use crate::CredentialSource;
+
 #[derive(Clone)]
 pub struct Options {
     // An authority and a credential gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU
     // (docs/performance.md), and the client's cost was not measured. Off, since a node without [tls] speaks no TLS;
     // give them for any node that has it. See journal/security.md.
-    /// For a secured cluster. When its credential nears its end, connect anew and `resume` the sessions.
+    /// For a secured cluster.
     pub access: Access,
+    /// For credentials that expire. They take the place of the one in `access`.
+    pub credentials: Option<CredentialSource>,
     /// The region to send to while it answers. Left out, it is the one with the shortest measured round trip.
     pub region: Option<String>,
     /// How long a call may take, retries included.
@@ -31,9 +35,10 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             access: Access::default(),
+            credentials: None,
             region: None,
             deadline: Duration::from_secs(10),
-            patience: Duration::from_millis(300),
+            patience: Duration::from_millis(100),
             max_in_flight: 1 << 16,
             observer: None,
         }

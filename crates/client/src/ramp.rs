@@ -13,15 +13,21 @@ const FALLS_IN: Duration = Duration::from_secs(5);
 /// What is left after a tick in which the node shed a call.
 const AFTER_SHEDDING: f64 = 0.95;
 
+/// A node whose disk hangs still answers pings. So many failed edits in a row tell on it.
+const MAX_FAILED_EDITS: u32 = 3;
+const SHUN_FOR: Duration = Duration::from_secs(5);
+
 /// The share of a node's lists that are sent to it while another replica could take them.
 pub(crate) struct Ramp {
     share: f64,
     shed: bool,
+    failed_edits: u32,
+    shunned_for: Duration,
 }
 
 impl Default for Ramp {
     fn default() -> Self {
-        Self { share: 1.0, shed: false }
+        Self { share: 1.0, shed: false, failed_edits: 0, shunned_for: Duration::ZERO }
     }
 }
 
@@ -34,10 +40,19 @@ impl Ramp {
         self.shed = true;
     }
 
+    pub fn note_edit(&mut self, has_failed: bool) {
+        self.failed_edits = if has_failed { self.failed_edits.saturating_add(1) } else { 0 };
+        if self.failed_edits >= MAX_FAILED_EDITS {
+            (self.share, self.shunned_for) = (0.0, SHUN_FOR);
+        }
+    }
+
     pub fn tick(&mut self, is_down: bool) {
+        self.shunned_for = self.shunned_for.saturating_sub(TICK);
         // A node in full service that sheds is overloaded, and its neighbours probably are too.
         let is_strained = std::mem::take(&mut self.shed) && self.share < 1.0;
         self.share = match () {
+            _ if !self.shunned_for.is_zero() => 0.0,
             _ if is_down => self.share - TICK.div_duration_f64(FALLS_IN),
             _ if is_strained => self.share * AFTER_SHEDDING,
             _ => self.share + TICK.div_duration_f64(RISES_IN),

@@ -35,7 +35,7 @@ impl Budget {
         *saved = (*saved + 1).min(MOST_SAVED);
     }
 
-    fn spend(&mut self, is_ordered: bool) -> bool {
+    pub fn spend(&mut self, is_ordered: bool) -> bool {
         let saved = self.saved(is_ordered);
         saved.checked_sub(ANSWERS_PER_RETRY).map(|left| *saved = left).is_some()
     }

@@ -49,7 +49,7 @@ pub(crate) struct Router {
     regions: Vec<String>,
     home: Option<String>,
     access: Access,
-    events: mpsc::Sender<Event>,
+    pub events: mpsc::Sender<Event>,
 }
 
 impl Router {
@@ -159,6 +159,13 @@ impl Router {
             .iter()
             .filter(|link| self.home.as_ref().is_none_or(|home| link.member.region == *home));
         needed.all(|link| link.state() != State::Opening)
+    }
+
+    pub fn replace_access(&mut self, access: Access) {
+        self.access = access;
+        for link in &mut self.links {
+            link.is_outdated = true;
+        }
     }
 
     pub fn redial(&mut self, link: usize) {

@@ -13,6 +13,7 @@ use trellis_api::{
 use crate::client::Ended;
 use crate::edit::log::Entry;
 use crate::edit::{self, sealed, sending};
+use crate::outbox::{Outbox, Store};
 use crate::past::Past;
 use crate::terms::Terms;
 use crate::{CallExt, Client, Error, Operation, Route, Sent, Submission, Watch, call};
@@ -172,6 +173,11 @@ impl Session {
         Watch::new(self.clone())
     }
 
+    /// Opens this list's queue of edits in `store`, and sends them through this session.
+    pub async fn outbox(&self, store: impl Store) -> std::io::Result<Outbox> {
+        Outbox::open(self.clone(), store).await
+    }
+
     fn edit(&self, edit: BatchEdit) -> Operation<Edited> {
         Operation::new(
             self,
@@ -192,7 +198,7 @@ impl Session {
     }
 
     /// Asks a node for one token in place of many.
-    async fn join(&self, token: String, deadline: Instant) -> Result<String, Error> {
+    pub(crate) async fn join(&self, token: String, deadline: Instant) -> Result<String, Error> {
         let call = match self.is_of_counter {
             true => Call::CounterJoin(CounterJoinRequest { counter: self.list(), token }),
             false => Call::Join(JoinRequest { list: self.list(), token }),

@@ -92,8 +92,10 @@ impl Watch {
         }
     }
 
-    /// The next state of the list. It is never older than an answer that the session has had. Fails if the refusal
-    /// is final, or no node would serve it for the client's whole deadline, and may then be called again. Safe to cancel.
+    /// The next state of the list. It is never older than an answer that the session has had. Safe to cancel.
+    ///
+    /// It fails if a refusal is final, or if no node would give it a first list within the client's deadline, and may
+    /// then be called again. Once it has shown a list, it outlasts any outage.
     pub async fn next(&mut self) -> Result<Shown, Error> {
         loop {
             let (avoided, began) = (self.avoid.0.len(), Instant::now());
@@ -110,8 +112,10 @@ impl Watch {
             let is_of_a_node = self.avoid.0.len() > avoided;
             let (since, refusal) = self.unserved.take().unwrap_or((began, None));
             let refusal = if is_of_a_node { Some(error.clone()) } else { refusal };
-            let is_final = retry::is_final(error.code());
-            if is_final || since.elapsed() > self.session.client.deadline {
+            let client = &self.session.client;
+            let may_pass = error.code() == ErrorCode::Unauthenticated && client.renews_credential;
+            let is_final = retry::is_final(error.code()) && !may_pass;
+            if is_final || self.last_shown.is_none() && since.elapsed() > client.deadline {
                 self.turn = None;
                 return Err(refusal.filter(|_| !is_final).unwrap_or(error));
             }
@@ -238,6 +242,9 @@ impl Watch {
         let error = trellis_api::Error::from(status);
         if error.code() == ErrorCode::SessionLost {
             self.session.past.lose(sent);
+        }
+        if error.code() == ErrorCode::Unauthenticated {
+            self.session.client.renew_credential(link);
         }
         self.open = None;
         if !retry::is_final(error.code()) {

@@ -41,6 +41,7 @@ fn audience(path: &str) -> Audience {
         _ if is_under(&["/v1/lists/", "/v1/counters/", "/trellis.v1.Lists/", "/trellis.v1.Counters/"]) => {
             Audience::Operations
         }
+        "/v1/calls" => Audience::Operations,
         "/trellis.v1.Cluster/GetMap" => Audience::Clients,
         "/metrics" => Audience::Holders(Rights::Monitor),
         _ => Audience::Holders(Rights::Admin),

@@ -2,16 +2,31 @@
 
 A `Client` knows the nodes. A `Session` is one shopper's view of one list: it keeps the tokens and makes
 the ids. A call returns an answer, or raises `Refused` (it had no effect) or `Unknown` (it may have).
+Their calls block. `AsyncClient` gives the same for asyncio.
 """
 
-from .client import Client
+from .blocking import Counter, Outbox, Session
+from .client import AsyncClient, Client
 from .clock import new_id
-from .counters import Counter, CounterDecided, CounterOutcome, CounterShown, CounterState
+from .counters import (
+    AsyncCounter,
+    CounterDecided,
+    CounterOutcome,
+    CounterShown,
+    CounterState,
+)
 from .errors import Refused, TrellisError, Unknown
-from .lists import Decided, List, Outcome, Receipt, Session, Shown, Verdict
+from .lists import AsyncSession
+from .outbox import AsyncOutbox, FailedEdit, View
+from .shapes import Decided, List, Outcome, Receipt, Shown, Verdict
+from .stores import SqliteStore, Store
 from .subject import Edited, Sync
 
 __all__ = [
+    "AsyncClient",
+    "AsyncCounter",
+    "AsyncOutbox",
+    "AsyncSession",
     "Client",
     "Counter",
     "CounterDecided",
@@ -20,15 +35,20 @@ __all__ = [
     "CounterState",
     "Decided",
     "Edited",
+    "FailedEdit",
     "List",
+    "Outbox",
     "Outcome",
     "Receipt",
     "Refused",
     "Session",
     "Shown",
+    "SqliteStore",
+    "Store",
     "Sync",
     "TrellisError",
     "Unknown",
     "Verdict",
+    "View",
     "new_id",
 ]

@@ -4,21 +4,17 @@ import os
 import ssl
 from collections.abc import Sequence
 
+from .background import run
+from .blocking import Counter, Session
 from .clock import Clock
-from .counters import Counter
-from .lists import Session
+from .counters import AsyncCounter
+from .credentials import Credential, Credentials
+from .lists import AsyncSession
 from .node import Node
 from .retry import Cluster
 
 
-class Client:
-    """Connections to a cluster. Make one for the process: threads may share it, and so may forked workers.
-
-    `nodes` are HTTP addresses, nearest first, each a `host:port` or a URL. A call goes to the first that works.
-    `credential` is sent as a bearer, and only over TLS. `ca_file` names the authority to trust. With either, `host:port` means TLS.
-    `deadline` is how many seconds a call may take, retries included.
-    """
-
+class _Client:
     def __init__(
         self,
         nodes: str | Sequence[str],
@@ -26,17 +22,24 @@ class Client:
         # `credential` and `ca_file` gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU
         # (docs/performance.md), and the client's cost was not measured. Off, since a node without [tls] speaks no
         # TLS; give them for any node that has it. See journal/security.md.
-        credential: str | None = None,
+        credential: Credential | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         deadline: float = 15.0,
+        patience: float = 0.1,
     ) -> None:
+        """`nodes` are HTTP addresses, nearest first, each a `host:port` or a URL. A call goes to the first that works.
+
+        `credential` is sent as a bearer, and only over TLS. If it is a function, that is called before the first request,
+        and whenever a node says `unauthenticated`. `ca_file` names the authority to trust. With either, `host:port` means TLS.
+        `deadline` is how many seconds a call may take, retries included.
+        `patience` is how many seconds a node may leave a ping unanswered, beyond its round trip, before calls go elsewhere.
+        """
         addresses = [nodes] if isinstance(nodes, str) else nodes
         if not addresses:
             raise ValueError("name at least one node")
-        tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
-        credential = credential.strip() if credential else None
-        clock = Clock()
-        self._cluster = Cluster([Node(address, tls, credential, clock) for address in addresses], clock, deadline)
+        tls, clock = ssl.create_default_context(cafile=ca_file) if ca_file else None, Clock()
+        members = [Node(address, tls, bool(credential), clock, patience) for address in addresses]
+        self._cluster = Cluster(members, clock, Credentials(credential), deadline)
 
     def new_id(self) -> str:
         """A fresh id, by the nodes' time once any has answered.
@@ -45,17 +48,41 @@ class Client:
         """
         return self._cluster.clock.new_id()
 
+
+class AsyncClient(_Client):
+    """Connections to a cluster, for asyncio. Make one for the process, and use it on one event loop at a time."""
+
+    def session(self, list: str, *, token: str = "") -> AsyncSession:
+        """A session on one list. With the `token` of an earlier one, it carries on from there."""
+        return AsyncSession(self._cluster, "list", list, token)
+
+    def counter(self, name: str, *, token: str = "") -> AsyncCounter:
+        return AsyncCounter(self._cluster, "counter", name, token)
+
+    async def close(self) -> None:
+        """Closes the idle connections."""
+        await self._cluster.close()
+
+    async def __aenter__(self) -> "AsyncClient":
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+
+class Client(_Client):
+    """The same with calls that block. Threads may share it, and so may forked workers."""
+
     def session(self, list: str, *, token: str = "") -> Session:
         """A session on one list. With the `token` of an earlier one, it carries on from there."""
-        return Session(self._cluster, "list", list, token)
+        return Session(AsyncSession(self._cluster, "list", list, token))
 
     def counter(self, name: str, *, token: str = "") -> Counter:
-        return Counter(self._cluster, "counter", name, token)
+        return Counter(AsyncCounter(self._cluster, "counter", name, token))
 
     def close(self) -> None:
         """Closes the idle connections."""
-        for node in self._cluster.nodes:
-            node.close()
+        run(self._cluster.close())
 
     def __enter__(self) -> "Client":
         return self

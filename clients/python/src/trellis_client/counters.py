@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
-from .node import Json
 from .subject import Edited, Subject, Sync
+from .wire import Json
 
 
 @dataclass(frozen=True)
@@ -38,38 +38,38 @@ class CounterShown:
     unverified: bool
 
 
-class Counter(Subject):
-    """A session on one counter. Threads may share it."""
+class AsyncCounter(Subject):
+    """A session on one counter."""
 
-    def add(self, amount: int = 1, *, id: str | None = None) -> Edited:
+    async def add(self, amount: int = 1, *, id: str | None = None) -> Edited:
         """The amount may be negative."""
-        return self._edit(id, op="add", amount=amount)
+        return await self._edit(id, op="add", amount=amount)
 
     def prepare(self, amount: int = 1, *, id: str | None = None, writer: str | None = None) -> str:
-        """Seals an addition, as `Session.prepare` does an edit."""
+        """Seals an addition, as `AsyncSession.prepare` does an edit."""
         return self._prepare({"op": "add", "amount": amount}, id, writer)
 
     # `claim` in lists.py says what each `sync` gains, and when to use it. None was measured on counters.
-    def take(self, amount: int, *, id: str | None = None, sync: Sync = "reachable") -> CounterDecided:
+    async def take(self, amount: int, *, id: str | None = None, sync: Sync = "reachable") -> CounterDecided:
         """Takes this much, or what there is if that is less."""
-        return self._order("take", id, amount=amount, sync=sync)
+        return await self._order("take", id, amount=amount, sync=sync)
 
-    def reset(self, *, id: str | None = None, sync: Sync = "reachable") -> CounterDecided:
+    async def reset(self, *, id: str | None = None, sync: Sync = "reachable") -> CounterDecided:
         """Takes away all that it sees. Additions that it does not see count afterwards."""
-        return self._order("reset", id, sync=sync)
+        return await self._order("reset", id, sync=sync)
 
     # `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use it
     # when a stale answer will not do. No journal entry covers it.
-    def read(self, *, ordered: bool = False) -> CounterShown:
-        answer = self._read(ordered)
+    async def read(self, *, ordered: bool = False) -> CounterShown:
+        answer = await self._read(ordered)
         state = CounterState(answer["counter"]["value"], answer["counter"]["position"])
         return CounterShown(state, answer.get("unheard", []), answer.get("unverified", False))
 
-    def outcome(self, id: str) -> CounterOutcome:
-        return _outcome(self._outcome(id))
+    async def outcome(self, id: str) -> CounterOutcome:
+        return _outcome(await self._outcome(id))
 
-    def _order(self, verb: str, id: str | None, **fields: object) -> CounterDecided:
-        answer = self._decide(verb, id, fields)
+    async def _order(self, verb: str, id: str | None, **fields: object) -> CounterDecided:
+        answer = await self._decide(verb, id, fields)
         return CounterDecided(answer["id"], _outcome(answer["outcome"]), answer["unheard"])
 
 

@@ -34,6 +34,7 @@ class Unknown(TrellisError):
         self.args = (id, last, reason, token)
         self.id = id
         self.last = last
+        self.reason = reason
         self.token = token
 
 

@@ -3,7 +3,6 @@
 With its session's newer token, such a repeat would take what has been added since the first call.
 """
 
-import threading
 from collections import OrderedDict
 
 from .sealed import Edit
@@ -16,25 +15,17 @@ Key = tuple[str | None, str | None, str]
 class FirstCopies:
     def __init__(self) -> None:
         self._copies: OrderedDict[Key, Edit] = OrderedDict()
-        self._lock = threading.Lock()
-
-    def after_fork(self) -> "FirstCopies":
-        inherited = FirstCopies()
-        inherited._copies = self._copies.copy()
-        return inherited
 
     def get(self, repeat: Edit) -> Edit | None:
         return self._copies.get(_key(repeat))
 
     def remember(self, edit: Edit) -> None:
-        with self._lock:
-            self._copies[_key(edit)] = edit
-            if len(self._copies) > MAX_REMEMBERED:
-                self._copies.popitem(last=False)
+        self._copies[_key(edit)] = edit
+        if len(self._copies) > MAX_REMEMBERED:
+            self._copies.popitem(last=False)
 
     def forget(self, edit: Edit) -> None:
-        with self._lock:
-            self._copies.pop(_key(edit), None)
+        self._copies.pop(_key(edit), None)
 
 
 def _key(edit: Edit) -> Key:

@@ -4,53 +4,49 @@ Otherwise a `remove` could miss the add before it, or take the one after it. Inc
 a run of either leaves together. Any other edit waits until the run before it has ended.
 """
 
-import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass, field
+import asyncio
+from dataclasses import dataclass
 
 from .sealed import Edit, Takes, items_of, takes
 
 
-@dataclass
-class _Run:
+@dataclass(slots=True)
+class Run:
+    item: str
     takes: Takes
-    previous_end: threading.Event | None
-    end: threading.Event = field(default_factory=threading.Event)
+    start: asyncio.Event | None
+    """`None` once the runs before it have ended."""
+    next: "Run | None" = None
     turns: int = 0
 
 
 class Order:
     def __init__(self) -> None:
-        self._latest: dict[str, _Run] = {}
-        self._lock = threading.Lock()
+        self._latest: dict[str, Run] = {}
 
-    @contextmanager
-    def turn(self, edit: Edit) -> Iterator[None]:
-        """The earlier calls have earlier deadlines, so the wait needs none."""
+    def join(self, edit: Edit) -> list[Run]:
+        """The edit may be sent once each of these has started, and must then `leave` them."""
         kind = takes(edit)
-        with self._lock:
-            runs = {item: self._join(item, kind) for item in items_of(edit)}
-        try:
-            for run in runs.values():
-                if run.previous_end:
-                    run.previous_end.wait()
-            yield
-        finally:
-            with self._lock:
-                for item, run in runs.items():
-                    self._leave(item, run)
+        return [self._join(item, kind) for item in items_of(edit)]
 
-    def _join(self, item: str, kind: Takes) -> _Run:
-        run = self._latest.get(item)
+    def leave(self, runs: list[Run]) -> None:
+        for run in runs:
+            run.turns -= 1
+            # A run whose calls were all cancelled while they waited ends only after those before it.
+            while not run.turns and not run.start:
+                if not run.next:
+                    del self._latest[run.item]
+                    break
+                run = run.next
+                if run.start:
+                    run.start.set()
+                run.start = None
+
+    def _join(self, item: str, kind: Takes) -> Run:
+        run = latest = self._latest.get(item)
         if run is None or run.takes != kind or kind == "all":
-            run = self._latest[item] = _Run(kind, run.end if run else None)
+            run = self._latest[item] = Run(item, kind, asyncio.Event() if latest else None)
+            if latest:
+                latest.next = run
         run.turns += 1
         return run
-
-    def _leave(self, item: str, run: _Run) -> None:
-        run.turns -= 1
-        if not run.turns:
-            run.end.set()
-            if self._latest.get(item) is run:
-                del self._latest[item]

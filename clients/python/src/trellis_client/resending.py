@@ -5,8 +5,8 @@ session has read, so it stays stranded if it has seen another's edit that is out
 """
 
 from .log import Entry
-from .node import Json
 from .sealed import Edit, items_of, parts_of
+from .wire import Json
 
 
 def copy_of(old: Entry, answered: list[Entry], resent: list[Entry], latest_token: str) -> Edit:

@@ -3,29 +3,31 @@
 All clients decide this alike. `clients/conformance/cases.md` in the repository is the table that they are held to.
 """
 
+import asyncio
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
 from .clock import Clock, Moment, plain_id
+from .credentials import Credentials
 from .errors import Failed, Refused, TrellisError, Unknown
 from .first_copies import FirstCopies
-from .forks import PerProcess
-from .node import Json, Node
+from .node import Node
 from .sealed import IN_PATH, Edit, limited_to_seen, without
+from .wire import Identity, Json
 
 Kind = Literal["read", "watch", "edit", "ordered"]
 
 # No other node and no later time would give the same request another answer.
 FINAL = frozenset(
-    "invalid unauthenticated forbidden id_reused id_expired stale_token token_too_old too_large session_lost".split()
+    ["invalid", "unauthenticated", "forbidden", "id_reused", "id_expired", "stale_token", "token_too_old", "too_large", "session_lost"]
 )
 # `not_found` means "not so far", so it is no more a refusal than `unknown` is.
 DOUBTFUL = frozenset(["unknown", "not_found"])
 # Another node may well serve what one has failed with these.
-LOCAL = frozenset("unknown no_majority behind no_replica disk_full".split())
+LOCAL = frozenset(["unknown", "no_majority", "behind", "no_replica", "disk_full"])
 # A node answers within five seconds, if only with `unknown`.
 ATTEMPT_SECONDS = 6.0
 # More would turn an overload into a storm of retries.
@@ -34,7 +36,7 @@ FIRST_PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
 
 
-@dataclass
+@dataclass(slots=True)
 class Call:
     """What the caller asked for, and what its attempts have come to."""
 
@@ -81,9 +83,9 @@ class Call:
 
 
 class Cluster:
-    def __init__(self, nodes: Sequence[Node], clock: Clock, deadline: float) -> None:
-        self.nodes, self.clock, self.deadline = nodes, clock, deadline
-        self.first_copies = PerProcess(FirstCopies(), FirstCopies.after_fork)
+    def __init__(self, nodes: Sequence[Node], clock: Clock, credentials: Credentials, deadline: float) -> None:
+        self.nodes, self.clock, self.credentials, self.deadline = nodes, clock, credentials, deadline
+        self.first_copies = FirstCopies()
         self._id = ""
 
     def id(self) -> str:
@@ -91,46 +93,55 @@ class Cluster:
 
         That is a restore in place. A rehearsal at a dead member's address, or a forgotten node, is only one.
         """
-        told = [cluster for node in self.nodes if (cluster := node.cluster)]
-        commonest = max(told, key=told.count, default="")
-        if commonest and (not self._id or 2 * told.count(commonest) > len(self.nodes)):
-            self._id = commonest
+        if others := [node.cluster for node in self.nodes if node.cluster and node.cluster != self._id]:
+            commonest = max(others, key=others.count)
+            if not self._id or 2 * others.count(commonest) > len(self.nodes):
+                self._id = commonest
         return self._id
 
     def begin(self, name: str, kind: Kind, id: str | None = None) -> Call:
         call = Call(name, kind, time.monotonic() + self.deadline, id or "")
-        if given := plain_id(call.id):
+        if id and (given := plain_id(id)):
             call.id, call.is_given = given, True
         elif kind in ("edit", "ordered") and not call.id:
             call.id = self.clock.new_id()
         return call
 
-    def send_edit(self, call: Call, path: str, yields_on: str | None = None) -> Json:
+    def send_edit(self, call: Call, path: str, yields_on: str | None = None) -> Awaitable[Json]:
         return self.send(call, f"{path}/{call.edit['op']}", {}, "id", yields_on)
 
-    def send(self, call: Call, path: str, body: Json | None, expected: str, yields_on: str | None = None) -> Json:
+    async def send(self, call: Call, path: str, body: Json | None, expected: str, yields_on: str | None = None) -> Json:
         """Raises the last attempt's `Failed`, which `call.error` turns into the caller's.
 
         `yields_on` is a refusal that the session can cure. It is raised at once, even in doubt.
         """
         attempts = Attempts(self, call)
         while True:
-            cluster, call.node = self.id(), attempts.node
-            if call.doubt and call.doubt != cluster:
+            identity, node = await attempts.identity(), attempts.node
+            call.node = node
+            if call.doubt and call.doubt != identity.cluster:
                 raise Failed("session_lost", "another cluster has replaced the one that this call was sent to; read the list")
             if body is not None and call.kind != "read":
                 body = {**body, **without(call.edit, IN_PATH), "id": call.id}
             try:
-                answer = call.node.ask(path, body, expected, attempts.timeout(), cluster)
+                answer = await node.ask(path, body, expected, attempts.timeout(), identity, attempts.may_leave())
             except Failed as failure:
+                if call.kind == "edit" and failure.code in ("unknown", "disk_full"):
+                    node.health.note_edit(has_failed=True)
                 if failure.is_curable(yields_on):
                     raise
                 if failure.code in DOUBTFUL and call.kind != "read":
-                    call.doubt = cluster
+                    call.doubt = identity.cluster
                     call.edit = limited_to_seen(call.edit) if call.has_seen else call.edit
-                attempts.failed(failure)
+                await attempts.failed(failure)
             else:
+                if call.kind == "edit":
+                    node.health.note_edit(has_failed=False)
                 return answer
+
+    async def close(self) -> None:
+        for node in self.nodes:
+            node.close()
 
 
 class Attempts:
@@ -138,42 +149,61 @@ class Attempts:
 
     def __init__(self, cluster: Cluster, call: Call) -> None:
         self._nodes, self._clock, self._call = cluster.nodes, cluster.clock, call
-        self._count = 0
+        self._cluster, self._count = cluster, 0
+        self._credential, self._has_renewed = "", False
         self._tried: set[Node] = set()
         self._has_stayed = self._misses_replica = False
         self._redrawn_at: Node | None = None
         self.node = call.node or self._best(self._nodes)
 
+    async def identity(self) -> Identity:
+        credentials = self._cluster.credentials
+        if not credentials.current and credentials.can_renew():
+            await credentials.renew("", self._call.until)
+        self._credential = credentials.current
+        return Identity(self._cluster.id(), self._credential)
+
+    def may_leave(self) -> bool:
+        """Whether the next attempt ends if its node falls silent. Not without end, in case it is we who are cut off."""
+        if self._count < len(self._nodes) and not self.node.health.is_silent:
+            for other in self._nodes:
+                if other is not self.node and not other.health.is_shunned():
+                    return True
+        return False
+
     def timeout(self) -> float:
         return max(0.001, min(ATTEMPT_SECONDS, self._call.until - time.monotonic()))
 
-    def failed(self, failure: Failed) -> None:
+    async def failed(self, failure: Failed) -> None:
         """Returns when it is time to try `self.node`, or else raises the failure."""
         call, code = self._call, failure.code
         self._count += 1
         self._misses_replica |= code == "no_replica"
         self._tried.add(self.node)
         has_stayed, self._has_stayed = self._has_stayed, False
-        untried = [node for node in self._nodes if node not in self._tried]
+        untried = [node for node in self._nodes if node not in self._tried and not node.health.is_silent]
         doubts_clock = self._doubts_clock(code)
         if time.monotonic() >= call.until:
             raise failure
         if self._follow_advice(failure):
             return
-        if doubts_clock and not self._redrawn_at and self._renew_id():
+        if code == "unauthenticated" and self._cluster.credentials.can_renew() and not self._has_renewed:
+            self._has_renewed = True
+            await self._cluster.credentials.renew(self._credential, call.until)
+        elif doubts_clock and not self._redrawn_at and self._renew_id():
             self._begin_again()
         elif doubts_clock and untried:
             self.node = self._best(untried)
         elif code in FINAL or code == "not_found":
             raise failure
-        elif code == "unknown" and call.kind == "edit" and not has_stayed and not self.node.is_shunned():
+        elif code == "unknown" and call.kind == "edit" and not has_stayed and not self.node.health.is_shunned():
             # A session that edits on both sides of a cut can read on neither, so an edit does not leave at once.
-            self._pause(failure)
+            await self._pause(failure)
             self._has_stayed = True
         elif (code in LOCAL or call.kind == "watch") and untried:
             self.node = self._best(untried)
         elif self._is_worth_waiting(code):
-            self._pause(failure)
+            await self._pause(failure)
             self._begin_again()
         else:
             raise failure
@@ -213,15 +243,20 @@ class Attempts:
         call.rename(self._clock.new_id(call.made.age()))
         return True
 
-    def _pause(self, failure: Failed) -> None:
+    async def _pause(self, failure: Failed) -> None:
         pause = min(FIRST_PAUSE_SECONDS * 2 ** min(self._count, 16), LONGEST_PAUSE_SECONDS) * random.uniform(0.5, 1)
         if time.monotonic() + pause >= self._call.until:
             raise failure
-        time.sleep(pause)
+        await asyncio.sleep(pause)
 
     def _begin_again(self) -> None:
         self._tried.clear()
         self.node = self._best(self._nodes)
 
     def _best(self, nodes: Sequence[Node]) -> Node:
-        return min(nodes, key=lambda node: node.reluctance(self._call.name))
+        for node in nodes:
+            if not node.health.reluctance(self._call.name):
+                return node
+            if node.health.is_silent:
+                node.probe()
+        return min(nodes, key=lambda node: node.health.reluctance(self._call.name))

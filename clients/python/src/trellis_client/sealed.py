@@ -6,11 +6,13 @@ and then JSON in URL-safe Base64. That has no comma, and no node's token has a d
 
 import base64
 import json
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import Literal
 
 from .clock import plain_id
-from .node import Json
+from .errors import Failed
+from .wire import Json
 
 Edit = Json
 """The body of the HTTP request, with `op` and the name of the `list` or `counter`. It is never changed in place."""
@@ -20,6 +22,8 @@ Takes = Literal["nothing", "part", "all"]
 
 PREFIX = "edit."
 OPS = ("add", "change", "set", "remove", "put", "unset", "batch")
+AMOUNTS = ("quantity", "by", "amount")
+EDIT_FIELDS = frozenset(["op", "item", "field", "text", "edits", *AMOUNTS])
 IN_PATH = ("list", "counter", "op")
 TERMS = ("id", "token", "after", "only_seen", "writer")
 
@@ -65,3 +69,26 @@ def parse(text: str) -> Edit | None:
             case {"op": op, "id": str(id)} as edit if op in OPS and plain_id(id) == id:
                 return {**edit, "token": edit.get("token", "")}
     return None
+
+
+def check_amounts(fields: Json) -> None:
+    # A node would take `None` for an amount that is left out.
+    if any(type(fields[name]) is bool or not isinstance(fields[name], int) for name in fields.keys() & AMOUNTS):
+        raise Failed("invalid", "give the amount as a whole number")
+
+
+def spelled_out(fields: Json) -> Json:
+    """A copy of the caller's edit, in which two that mean the same are equal."""
+    if not isinstance(fields, dict) or fields.get("op") not in OPS or fields.keys() - EDIT_FIELDS:
+        raise Failed("invalid", f"{fields!r:.100} is no edit; write one as {{'op': 'add', 'item': 'milk', 'quantity': 2}}")
+    check_amounts(fields)
+    edit = {name: value for name, value in fields.items() if value is not None}
+    if edit["op"] == "add" and "item" in edit:
+        edit.setdefault("quantity", 1)
+    if "edits" in edit:
+        edit["edits"] = [spelled_out(part) for part in edit["edits"]]
+    return edit
+
+
+def one_or_batch(edit: Json | Iterable[Json]) -> Json:
+    return edit if isinstance(edit, dict) else {"op": "batch", "edits": edit}

@@ -1,6 +1,6 @@
 """What lists and counters share: every request about one carries the session's tokens, and every change an id."""
 
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Literal
@@ -10,11 +10,11 @@ from .editor import Editor
 from .errors import Failed, Refused
 from .forks import PerProcess
 from .log import Entry
-from .node import Json
 from .past import Past
 from .retry import Call, Cluster, Kind
-from .sealed import OPS, Edit, limited_to_seen, parse
+from .sealed import Edit, check_amounts, limited_to_seen, parse, spelled_out
 from .watch import Watch
+from .wire import Json
 
 Sync = Literal["reachable", "all", "session"]
 """Whose edits an ordered operation sees beyond its session's: those of every region that answers in time,
@@ -22,9 +22,6 @@ those of every region (or else it is refused), or no one else's."""
 
 Request = Callable[[str], tuple[str, Json | None]]
 """Makes the rest of the path, and the body, from a token."""
-
-AMOUNTS = ("quantity", "by", "amount")
-EDIT_FIELDS = frozenset(["op", "item", "field", "text", "edits", *AMOUNTS])
 
 
 @dataclass(frozen=True)
@@ -54,7 +51,7 @@ class Subject:
         """
         self._past.get().forget()
 
-    def send(self, prepared: str) -> Edited:
+    async def send(self, prepared: str) -> Edited:
         """Sends what `prepare` gave, in any process and any library.
 
         It may have been sent before, so it raises `Unknown` where it would be refused.
@@ -63,14 +60,14 @@ class Subject:
             raise Refused("invalid", f"this is no prepared edit of {self.name}; send the whole text that `prepare` gave")
         with self._call("edit", edit["id"], {}) as call:
             call.edit = edit
-            self._editor().perform(call, is_sealed=True)
+            await self._editor().perform(call, is_sealed=True)
             return Edited(call.id)
 
-    def _edit(self, id: str | None, only_seen: bool = False, **fields: object) -> Edited:
+    async def _edit(self, id: str | None, only_seen: bool = False, **fields: object) -> Edited:
         with self._call("edit", id, fields) as call:
             edit = self._new_edit(fields, call.id)
             call.edit = limited_to_seen(edit) if only_seen else edit
-            self._editor().perform(call, is_sealed=False)
+            await self._editor().perform(call, is_sealed=False)
             return Edited(call.id)
 
     def _prepare(self, fields: Json, id: str | None, writer: str | None) -> str:
@@ -80,7 +77,7 @@ class Subject:
             return self._editor().prepare({**self._new_edit(fields, call.id), **({"writer": writer} if writer else {})})
 
     def _new_edit(self, fields: Json, id: str) -> Edit:
-        return {self._kind: self.name, **_spelled_out(fields), "id": id}
+        return {self._kind: self.name, **spelled_out(fields), "id": id}
 
     def _own_edit(self, text: str) -> Edit | None:
         edit = parse(text)
@@ -89,57 +86,57 @@ class Subject:
     def _editor(self) -> Editor:
         return Editor(self._cluster, self._path, self._past, self._token_to_send)
 
-    def _decide(self, verb: str, id: str | None, fields: Json) -> Json:
+    async def _decide(self, verb: str, id: str | None, fields: Json) -> Json:
         with self._call("ordered", id, fields) as call:
             log = self._past.get().log
             answers = log.answers()
-            answer = self._ask(call, lambda token: (f"/{verb}", {**fields, "token": token}), "outcome")
+            answer = await self._ask(call, lambda token: (f"/{verb}", {**fields, "token": token}), "outcome")
             if not call.is_given:
                 log.note_agreed(answers)
             return answer
 
-    def _read(self, ordered: bool) -> Json:
+    async def _read(self, ordered: bool) -> Json:
         with self._call("read", None, {}) as call:
             options = {"ordered": "true"} if ordered else {}
-            return self._ask(call, lambda token: (_query(token, **options), None), self._kind)
+            return await self._ask(call, lambda token: (_query(token, **options), None), self._kind)
 
-    def _outcome(self, id: str) -> Json:
+    async def _outcome(self, id: str) -> Json:
         with self._call("read", id, {}) as call:
             rest = f"/outcomes/{quote(id, safe='')}"
-            outcome: Json = self._ask(call, lambda token: (rest + _query(token), None), "outcome")["outcome"]
+            outcome: Json = (await self._ask(call, lambda token: (rest + _query(token), None), "outcome"))["outcome"]
             return outcome
 
-    def _follow(self) -> Generator[Json, None, None]:
-        def opening(call: Call) -> tuple[str, int]:
-            token, sent = self._token_to_send(call)
+    def _follow(self) -> Watch:
+        async def opening(call: Call) -> tuple[str, int]:
+            token, sent = await self._token_to_send(call)
             return f"{self._path}/watch{_query(token)}", sent
 
-        return Watch(self._cluster, self.name, self._past, opening).lists()
+        return Watch(self._cluster, self.name, self._past.get(), opening)
 
     @contextmanager
     def _call(self, kind: Kind, id: str | None, fields: Json) -> Iterator[Call]:
         """However a call fails, what its caller is told depends on all its attempts, and on whose id it has."""
         call = self._cluster.begin(self.name, kind, id)
         try:
-            _check_amounts(fields)
+            check_amounts(fields)
             yield call
         except Failed as failure:
             raise call.error(failure) from failure.__cause__
 
-    def _ask(self, call: Call, request: Request, expected: str) -> Json:
+    async def _ask(self, call: Call, request: Request, expected: str) -> Json:
         try:
-            return self._send(call, request, expected, yields_on="session_unreachable")
+            return await self._send(call, request, expected, yields_on="session_unreachable")
         except Failed as failure:
-            if failure.code != "session_unreachable" or not (self._editor().resend(call) or call.in_doubt):
+            if failure.code != "session_unreachable" or not (await self._editor().resend(call) or call.in_doubt):
                 raise
-        return self._send(call, request, expected)
+        return await self._send(call, request, expected)
 
-    def _send(self, call: Call, request: Request, expected: str, yields_on: str | None = None) -> Json:
-        token, sent = self._token_to_send(call)
+    async def _send(self, call: Call, request: Request, expected: str, yields_on: str | None = None) -> Json:
+        token, sent = await self._token_to_send(call)
         rest, body = request(token)
         with self._carrying(sent):
-            answer = self._cluster.send(call, self._path + rest, body, expected, yields_on)
-        self._past.get().answered(sent, answer["token"], "list" in answer)
+            answer = await self._cluster.send(call, self._path + rest, body, expected, yields_on)
+        await self._past.get().answered(sent, answer["token"], "list" in answer)
         return answer
 
     @contextmanager
@@ -151,36 +148,18 @@ class Subject:
                 self._past.get().lose(sent)
             raise
 
-    def _token_to_send(self, call: Call) -> tuple[str, int]:
-        def join(tokens: str, sent: int) -> str:
+    def _token_to_send(self, call: Call) -> Awaitable[tuple[str, int]]:
+        async def join(tokens: str, sent: int) -> str:
             with self._carrying(sent):
-                return self._join(tokens, call.until)
+                return await self._join(tokens, call.until)
 
-        return self._past.get().to_send(join, call.until)
+        return self._past.get().to_send(join)
 
-    def _join(self, tokens: str, until: float) -> str:
+    async def _join(self, tokens: str, until: float) -> str:
         """Asks a node for one token in place of many."""
-        return str(self._cluster.send(Call(self.name, "read", until), f"{self._path}/join", {"token": tokens}, "token")["token"])
+        answer = await self._cluster.send(Call(self.name, "read", until), f"{self._path}/join", {"token": tokens}, "token")
+        return str(answer["token"])
 
 
 def _query(token: str, **options: str) -> str:
     return f"?{urlencode({'token': token, **options})}"
-
-
-def _check_amounts(fields: Json) -> None:
-    # A node would take `None` for an amount that is left out.
-    if any(type(fields[name]) is bool or not isinstance(fields[name], int) for name in fields.keys() & AMOUNTS):
-        raise Failed("invalid", "give the amount as a whole number")
-
-
-def _spelled_out(fields: Json) -> Json:
-    """A copy of the caller's edit, in which two that mean the same are equal."""
-    if not isinstance(fields, dict) or fields.get("op") not in OPS or fields.keys() - EDIT_FIELDS:
-        raise Failed("invalid", f"{fields!r:.100} is no edit; write one as {{'op': 'add', 'item': 'milk', 'quantity': 2}}")
-    _check_amounts(fields)
-    edit = {name: value for name, value in fields.items() if value is not None}
-    if edit["op"] == "add" and "item" in edit:
-        edit.setdefault("quantity", 1)
-    if "edits" in edit:
-        edit["edits"] = [_spelled_out(part) for part in edit["edits"]]
-    return edit

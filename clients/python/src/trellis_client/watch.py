@@ -6,16 +6,23 @@ be compared, only found equal. A list is therefore shown only if the session has
 last. Otherwise the stream is opened again, with the session's token.
 """
 
+import asyncio
 import math
 import time
-from collections.abc import Callable, Generator
-from contextlib import closing
+from collections.abc import Awaitable, Callable
 
 from .errors import Failed
-from .forks import PerProcess
-from .node import Events, Json
+from .events import Events
 from .past import NOTHING_SENT, Past
-from .retry import FINAL, FIRST_PAUSE_SECONDS, Attempts, Call, Cluster
+from .retry import (
+    FINAL,
+    FIRST_PAUSE_SECONDS,
+    LONGEST_PAUSE_SECONDS,
+    Attempts,
+    Call,
+    Cluster,
+)
+from .wire import Json
 
 # How often a quiet watch asks whether its stream still covers the session.
 RECHECK_SECONDS = 0.2
@@ -27,60 +34,82 @@ MAX_OVERTAKEN_SECONDS = 1.0
 
 class Watch:
     def __init__(
-        self, cluster: Cluster, name: str, past: PerProcess[Past], opening: Callable[[Call], tuple[str, int]]
+        self, cluster: Cluster, name: str, past: Past, opening: Callable[[Call], Awaitable[tuple[str, int]]]
     ) -> None:
         """`opening` gives the path for a new stream, and the mark of the tokens in it."""
         self._cluster, self._name, self._past, self._opening = cluster, name, past, opening
-        self._covers = NOTHING_SENT
+        self._events: Events | None = None
+        self._may_leave = False
+        # Every later event of the stream covers the session's tokens up to this mark, and this token.
+        self._covers, self._last_token = NOTHING_SENT, ""
         self._was_served = False
         self._overtaken_since = math.inf
         self._last_shown: object = None
 
-    def lists(self) -> Generator[Json, None, None]:
+    async def next(self) -> Json:
+        """Once it has shown a list, it fails only with a refusal that no node and no wait would change."""
         while True:
             call = self._cluster.begin(self._name, "watch")
             try:
-                yield from self._follow_one_node(call)
+                if event := await self._from_one_stream(call):
+                    return event
             except Failed as failure:
                 if failure.code == "session_lost":
-                    self._past.get().lose(self._covers)
-                raise call.error(failure) from None
+                    self._past.lose(self._covers)
+                # The source of credentials may be out of reach for the same reason as the nodes.
+                may_pass = failure.code == "unauthenticated" and self._cluster.credentials.can_renew()
+                if self._last_shown is None or (failure.code in FINAL and not may_pass):
+                    raise call.error(failure) from None
+                await asyncio.sleep(LONGEST_PAUSE_SECONDS)
 
-    def _follow_one_node(self, call: Call) -> Generator[Json, None, None]:
-        """Returns once a stream that was served has ended, or has been overtaken."""
-        attempts, self._was_served = Attempts(self._cluster, call), False
+    def close(self) -> None:
+        if self._events:
+            self._events.close()
+        self._events = None
+
+    async def _from_one_stream(self, call: Call) -> Json | None:
+        """`None` once a stream that was served has ended, or has been overtaken."""
+        attempts = Attempts(self._cluster, call)
         while True:
-            past = self._past.get()
-            if time.monotonic() - self._overtaken_since > MAX_OVERTAKEN_SECONDS:
-                self._overtaken_since = math.inf
-                past.give_watch_a_turn()
-            path, self._covers = self._opening(call)
+            events = self._events or await self._open(call, attempts)
             try:
-                with closing(attempts.node.events(path, attempts.timeout(), self._cluster.id())) as events:
-                    yield from self._until_overtaken(events, past)
-                    return
+                if not (event := await self._unless_overtaken(events)):
+                    self.close()
+                return event
             except Failed as failure:
-                if self._was_served and failure.code not in FINAL:
-                    return time.sleep(FIRST_PAUSE_SECONDS)
-                attempts.failed(failure)
+                self.close()
+                if self._was_served and (failure.code not in FINAL or failure.code == "unauthenticated"):
+                    await asyncio.sleep(FIRST_PAUSE_SECONDS)
+                    return None
+                await attempts.failed(failure)
 
-    def _until_overtaken(self, events: Events, past: Past) -> Generator[Json, None, None]:
-        last_token, give_up_at = "", math.inf
-        while past is self._past.get():
-            if give_up_at == math.inf and not past.is_covered(self._covers, last_token):
+    async def _open(self, call: Call, attempts: Attempts) -> Events:
+        if time.monotonic() - self._overtaken_since > MAX_OVERTAKEN_SECONDS:
+            self._overtaken_since = math.inf
+            self._past.give_watch_a_turn()
+        path, self._covers = await self._opening(call)
+        identity = await attempts.identity()
+        self._last_token, self._was_served, self._may_leave = "", False, attempts.may_leave()
+        self._events = attempts.node.events(path, attempts.timeout(), identity)
+        return self._events
+
+    async def _unless_overtaken(self, events: Events) -> Json | None:
+        past, give_up_at = self._past, math.inf
+        while True:
+            if give_up_at == math.inf and not past.is_covered(self._covers, self._last_token):
                 give_up_at = time.monotonic() + CATCH_UP_SECONDS
                 self._overtaken_since = min(self._overtaken_since, time.monotonic())
             if (patience := min(RECHECK_SECONDS, give_up_at - time.monotonic())) <= 0:
-                return
-            if not (event := events.next(patience)):
+                return None
+            if not (event := await events.next(patience, self._may_leave)):
                 continue
             self._was_served = True
             shown = event["list"], event.get("unverified")
             is_news = shown != self._last_shown
-            if (covers := past.watched(self._covers, last_token, event["token"], is_news)) is None:
+            if (covers := past.watched(self._covers, self._last_token, event["token"], is_news)) is None:
                 continue
-            self._covers, last_token = covers, event["token"]
+            self._covers, self._last_token = covers, event["token"]
             give_up_at = self._overtaken_since = math.inf
             if is_news:
                 self._last_shown = shown
-                yield event
+                return event

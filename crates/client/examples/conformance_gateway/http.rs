@@ -7,19 +7,46 @@ use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Query, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, Request, StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderValue, Method, Request, StatusCode, header};
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::routing::{get, post};
 use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 use serde_json::{Value, json};
-use trellis_client::api::{ErrorCode, REQUEST_HEADER, TIME_HEADER};
+use trellis_client::api::{CLUSTER_HEADER, ErrorCode, REQUEST_HEADER, TIME_HEADER};
 
 use crate::Front;
 use crate::plan::{Fate, least_id_millis};
 
 pub fn routes() -> Router<Front> {
-    Router::new().fallback(serve)
+    let ping = async |State(front): State<Front>, head: Parts| {
+        ask(front.node.http, head, String::new()).await.unwrap_or_else(broken)
+    };
+    Router::new().route("/livez", get(ping)).route("/v1/calls", post(serve_each)).fallback(serve)
+}
+
+/// Calls that come together each meet their own fate. One that no node would answer breaks the response for all.
+async fn serve_each(State(front): State<Front>, head: Parts, body: Bytes) -> Response {
+    let echoed = [REQUEST_HEADER, CLUSTER_HEADER].map(|name| Some((name, head.headers.get(name)?.clone())));
+    let body: Value = serde_json::from_slice(&body).unwrap();
+    let lines = body["calls"].as_array().unwrap().iter().enumerate().map(|(index, call)| {
+        let (front, mut head) = (front.clone(), head.clone());
+        head.uri = call["path"].as_str().unwrap().parse().unwrap();
+        let body = if call["body"].is_null() { String::new() } else { call["body"].to_string() };
+        head.method = if body.is_empty() { Method::GET } else { Method::POST };
+        tokio::spawn(async move {
+            let (label, query) =
+                (head.headers[REQUEST_HEADER].clone(), Query::try_from_uri(&head.uri).unwrap());
+            let response = serve(State(front), query, head, body.into()).await;
+            response.headers().get(REQUEST_HEADER).filter(|echo| **echo == label)?;
+            let answer = to_bytes(response.into_body(), usize::MAX).await.ok()?;
+            Some(format!("[{index},{}]\n", String::from_utf8_lossy(&answer)))
+        })
+    });
+    let lines = FuturesUnordered::from_iter(lines).map(|line| line.unwrap().ok_or("the gateway breaks off"));
+    (AppendHeaders(echoed.into_iter().flatten()), Body::from_stream(lines)).into_response()
 }
 
 async fn serve(

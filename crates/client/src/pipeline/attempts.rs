@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use slab::Slab;
 use smallvec::SmallVec;
-use trellis_api::ErrorCode;
 use trellis_api::response::Answer;
+use trellis_api::{Access, ErrorCode};
 
 use super::{Finished, Pipeline, Submission};
 use crate::call;
@@ -17,6 +17,9 @@ use crate::{Attempt, CallExt, Error, Route};
 
 /// A node answers every request within five seconds, if only with `unknown`.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+/// Until a node has been quiet for this long, its calls move only within a budget. It may just be overloaded, and
+/// sending them all twice would spread that.
+const SURELY_SILENT: Duration = Duration::from_millis(400);
 
 pub(super) struct Pending<T> {
     context: T,
@@ -31,6 +34,8 @@ pub(super) struct Pending<T> {
     /// The link whose node last had the id drawn again.
     redrawn_at: Option<usize>,
     met_no_replica: bool,
+    /// It has asked for a new credential.
+    has_renewed: bool,
     last_error: Option<Box<trellis_api::Error>>,
 }
 
@@ -52,6 +57,7 @@ impl<T> Pending<T> {
             has_stayed: false,
             redrawn_at: None,
             met_no_replica: false,
+            has_renewed: false,
             last_error: None,
         }
     }
@@ -82,12 +88,27 @@ impl<T> Pipeline<T> {
             match pending.place {
                 _ if pending.terms.deadline <= now => self.fail(key),
                 Place::Waiting { until } if until > now => self.waiting.push(key),
+                _ if pending.has_renewed && self.renewal.is_under_way() => self.waiting.push(key),
                 _ => {
                     // Its id may have been made before any node had told the time.
                     if pending.attempts == 0 {
                         self.renew_id(key, now);
                     }
                     self.dispatch(key, now)
+                }
+            }
+        }
+    }
+
+    pub(super) fn end_renewal(&mut self, access: Result<Access, trellis_api::Error>, now: Instant) {
+        self.renewal.end(now);
+        match access {
+            Ok(access) => self.router.replace_access(access),
+            Err(error) => {
+                let refused: Vec<_> =
+                    self.waiting.extract_if(.., |key| self.pending[*key].has_renewed).collect();
+                for key in refused {
+                    self.fail_with(key, error.clone());
                 }
             }
         }
@@ -110,12 +131,16 @@ impl<T> Pipeline<T> {
             return;
         }
         let (may_answer, why) = (link.stream.is_some(), format!("{}: {why}", link.member.name));
+        let is_early = link.health.quiet() < SURELY_SILENT;
         let on_link = self
             .pending
             .iter()
             .filter(|(_, call)| matches!(call.place, Place::Sent { link, .. } if link == index));
         for key in on_link.map(|(key, _)| key).collect::<Vec<_>>() {
-            if !may_answer || self.has_alternative(key, index) {
+            let is_ordered = self.pending[key].submission.call.is_ordered();
+            if !may_answer
+                || self.has_alternative(key, index) && (!is_early || self.early_moves.spend(is_ordered))
+            {
                 self.end_attempt(key, unknown(&why), now);
             }
         }
@@ -196,6 +221,10 @@ impl<T> Pipeline<T> {
                 let Pending { context, submission: Submission { call, .. }, terms, .. } =
                     self.pending.remove(key);
                 self.retries.earn(call.is_ordered());
+                self.early_moves.earn(call.is_ordered());
+                if call.is_edit() {
+                    self.router.links[link].ramp.note_edit(false);
+                }
                 let (node, trail) = (Some(self.router.links[link].member.clone()), terms.trail);
                 let repeated = trail.doubt.is_some();
                 self.finished.push(Finished { context, call, result: Ok(answer), repeated, node, trail });
@@ -210,6 +239,10 @@ impl<T> Pipeline<T> {
         }
         let pending = &mut self.pending[key];
         let (call, terms) = (&mut pending.submission.call, &mut pending.terms);
+        let is_live = self.router.links[link].state() == State::Live;
+        if call.is_edit() && is_live && matches!(code, ErrorCode::Unknown | ErrorCode::DiskFull) {
+            self.router.links[link].ramp.note_edit(true);
+        }
         if retry::leaves_doubt(code) && (call.is_edit() || call.is_ordered()) {
             terms.trail.doubt = Some(self.generation);
             if terms.has_seen {
@@ -224,6 +257,11 @@ impl<T> Pipeline<T> {
         pending.last_error = Some(Box::new(error));
         if is_mended {
             return self.dispatch(key, now);
+        }
+        if code == ErrorCode::Unauthenticated && self.options.credentials.is_some() && !pending.has_renewed {
+            (pending.has_renewed, pending.place) = (true, Place::Waiting { until: now });
+            self.waiting.push(key);
+            return self.renew_credential(link);
         }
         let standing = self.standing(key, link, code);
         if standing.doubts_clock {

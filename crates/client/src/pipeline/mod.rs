@@ -19,6 +19,7 @@ use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map, Member, Request, Requests};
 
 use crate::clock::{Clock, lead_of};
+use crate::credentials::{Renewal, fresh_access};
 use crate::dial::Channel;
 use crate::health::{Advice, TICK};
 use crate::link::{Connection, Event, Link, News, PING_TAG, State};
@@ -68,6 +69,9 @@ pub struct Pipeline<T> {
     pending: Slab<Pending<T>>,
     serial: u32,
     retries: Budget,
+    /// For calls that leave a node which has only just fallen silent.
+    early_moves: Budget,
+    renewal: Renewal,
     /// The keys of the calls that wait for their next attempt.
     waiting: Vec<usize>,
     generation: Generation,
@@ -80,9 +84,18 @@ pub struct Pipeline<T> {
 impl<T> Pipeline<T> {
     /// Learns the cluster from any of these gRPC addresses, and connects to its nodes.
     pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
+        Self::connect_with(addresses, options, Arc::default()).await
+    }
+
+    pub(crate) async fn connect_with(
+        addresses: &[impl AsRef<str>],
+        mut options: Options,
+        clock: Arc<Clock>,
+    ) -> Result<Self, Error> {
         // A forked process would otherwise draw the same ids as its parent.
         let _ = rand::rng().reseed();
-        let mut pipeline = Self::new(fetch_map(addresses, &options.access).await?, options);
+        options.access = fresh_access(&options).await.map_err(Error::Refused)?;
+        let mut pipeline = Self { clock, ..Self::new(fetch_map(addresses, &options.access).await?, options) };
         if let Some(region) = &pipeline.options.region {
             pipeline.router.check(&Route::Near(region.as_str().into())).map_err(Error::Refused)?;
         }
@@ -110,6 +123,8 @@ impl<T> Pipeline<T> {
             pending,
             serial: 0,
             retries,
+            early_moves: Budget::default(),
+            renewal: Renewal::default(),
             waiting,
             generation: Generation::default(),
             finished,
@@ -174,6 +189,13 @@ impl<T> Pipeline<T> {
         }))
     }
 
+    /// The node at this link has refused the credential of its connection.
+    pub(crate) fn renew_credential(&mut self, link: usize) {
+        if !self.router.links[link].is_outdated {
+            self.renewal.begin(&self.options, &self.router.events);
+        }
+    }
+
     /// Says whether every node's clock agrees with ours.
     fn correct_clock(&self) -> bool {
         let live = self.router.links.iter().filter(|link| link.state() == State::Live);
@@ -220,6 +242,7 @@ impl<T> Pipeline<T> {
         let (index, news) = match event {
             Event::Link { link, dial, news } if self.router.links[link].dial == dial => (link, news),
             Event::Map(map) if supersedes(&map, &self.router.map) => return self.adopt(map, now),
+            Event::Renewed(access) => return self.end_renewal(access, now),
             _ => return,
         };
         let link = &mut self.router.links[index];
@@ -230,6 +253,10 @@ impl<T> Pipeline<T> {
             }
             News::Broken { status, foreign } => {
                 link.foreign = foreign;
+                let is_shut_out = self.router.links.iter().all(|link| link.state() != State::Live);
+                if status.code() == tonic::Code::Unauthenticated && is_shut_out {
+                    self.renew_credential(index);
+                }
                 self.router.redial(index);
                 self.abandon(index, status.message(), now);
                 if let Some(map) = self.router.successor(index) {
@@ -273,6 +300,10 @@ impl<T> Pipeline<T> {
             let link = &mut self.router.links[index];
             link.ramp.tick(link.state() == State::Down);
             if link.stream.is_none() {
+                continue;
+            }
+            if link.retire_if_outdated() {
+                self.router.redial(index);
                 continue;
             }
             match link.health.tick(link.in_flight > 0, self.options.patience) {

@@ -172,7 +172,7 @@ async fn write_counter(
     answer(&caller, request).await
 }
 
-async fn receive(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
+pub(super) async fn receive(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
     timeout(BODY_TIMEOUT, read_body(body, account)).await.unwrap_or_else(|_| Err(cut_short()))
 }
 

@@ -2,6 +2,7 @@
 
 mod answers;
 mod backup;
+mod calls;
 mod console;
 mod import;
 mod lists;
@@ -25,6 +26,7 @@ use crate::{cluster_header, guard, listener};
 
 pub fn routes(node: Arc<Node>) -> Router {
     let router = lists::routes()
+        .merge(calls::routes(node.clone()))
         .merge(console::routes())
         .merge(operator::routes())
         .merge(members::routes())

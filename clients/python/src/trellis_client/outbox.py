@@ -1,0 +1,226 @@
+"""Edits that are stored first, and sent when a node is in reach. One task sends them in order, and then follows the list."""
+
+import asyncio
+import time
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from functools import partial
+
+from . import queued
+from .errors import Failed, Refused, TrellisError, Unknown
+from .past import Past
+from .queued import Entry, Queue
+from .retry import FINAL, LONGEST_PAUSE_SECONDS, Cluster
+from .sealed import items_of, one_or_batch, spelled_out, takes, to_text
+from .shapes import List, to_list
+from .stores import Store
+from .tasks import spawn
+from .watch import Watch
+from .wire import Json
+
+# An id is drawn only this soon after some answer, so that it has the nodes' time and seldom waits long.
+CONTACT_LASTS_SECONDS = 10.0
+# A new credential cures the other.
+NEVER_TAKEN = FINAL - {"unauthenticated"}
+
+
+@dataclass(frozen=True)
+class FailedEdit:
+    """No node will take it any more. If an earlier copy went unanswered, that may have counted: the list tells."""
+
+    number: int
+    edit: Json
+    code: str
+    message: str
+
+
+@dataclass(frozen=True)
+class View:
+    list: List
+    """The last list that a node showed, with the edits that were queued since."""
+    pending: frozenset[str]
+    """The items with an edit that no node has answered yet. The empty name stands for the list's own fields."""
+    failed: Sequence[FailedEdit]
+    """Each stays until it is dismissed."""
+    problem: str | None
+    """Why the outbox's last try failed. It goes on trying."""
+
+
+@dataclass(frozen=True)
+class Carrier:
+    """What an outbox needs of its session."""
+
+    cluster: Cluster
+    past: Past
+    send: Callable[[str], Awaitable[object]]
+    join: Callable[[str, float], Awaitable[str]]
+    follow: Callable[[], Watch]
+
+
+class AsyncOutbox:
+    """A durable queue of one list's edits. Each counts once, and takes away only what the view showed when it was queued."""
+
+    def __init__(self, name: str, carrier: Carrier, store: Store) -> None:
+        self._name, self._carrier, self._store = name, carrier, store
+        self._state, self._resumed, self._contact_until = Queue(), "", 0.0
+        self._problem: str | None = None
+        self._storing, self._changed = asyncio.Lock(), asyncio.Event()
+        self._worker: asyncio.Task[None] | None = None
+
+    @staticmethod
+    async def open(name: str, carrier: Carrier, store: Store) -> "AsyncOutbox":
+        outbox = AsyncOutbox(name, carrier, store)
+        await outbox._update(lambda state: None)
+        outbox._worker = spawn(outbox._work())
+        return outbox
+
+    async def queue(self, edit: Json | Iterable[Json]) -> int:
+        """Stores an edit such as `{"op": "add", "item": "milk"}`, or a batch of them. Gives its number."""
+        seen = self._state
+        try:
+            queued.check(fields := spelled_out(one_or_batch(edit)))
+            return (await self._update(lambda state: state.push(fields, seen))).queued
+        except Failed as failure:
+            raise Refused(failure.code, failure.message) from None
+
+    def view(self) -> View:
+        state = self._state
+        pending = frozenset(item for entry in state.pending() for item in items_of(entry.edit))
+        return View(to_list(state.expected()), pending, [FailedEdit(**failure) for failure in state.failed], self._problem)
+
+    async def watch(self) -> AsyncGenerator[View, None]:
+        """The view now, and again whenever it changes, until the outbox is closed."""
+        last = None
+        while self._worker:
+            if (view := self.view()) == last:
+                await self._changed.wait()
+            else:
+                yield (last := view)
+
+    async def flush(self, timeout: float | None = None) -> bool:
+        """Waits until each edit so far is answered or has failed, so that a claim sees them. False if time runs out."""
+        latest = self._state.queued
+
+        def is_sent() -> bool:
+            return all(entry.number > latest for entry in self._state.pending())
+
+        try:
+            await asyncio.wait_for(self._until(lambda: is_sent() or not self._worker), timeout)
+        except asyncio.TimeoutError:
+            pass
+        return is_sent()
+
+    async def dismiss(self, number: int) -> None:
+        """Takes a failed edit out of the view."""
+        await self._update(lambda state: state.dismiss(number))
+
+    async def close(self) -> None:
+        """Stops sending. What is queued stays in the store."""
+        if worker := self._worker:
+            self._worker = None
+            self._announce()
+            worker.cancel()
+            await asyncio.wait([worker])
+
+    async def __aenter__(self) -> "AsyncOutbox":
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def _work(self) -> None:
+        while True:
+            try:
+                await (self._send_first() if self._state.pending() else self._follow_until_queued())
+            except Exception as error:  # noqa: BLE001 - The caller's store may raise anything.
+                self._report(str(error) if isinstance(error, TrellisError) else repr(error))
+                await asyncio.sleep(LONGEST_PAUSE_SECONDS)
+
+    async def _send_first(self) -> None:
+        cluster = self._carrier.cluster
+        if time.monotonic() > self._contact_until:
+            await self._carrier.join("", time.monotonic() + cluster.deadline)
+        id = cluster.clock.new_id()
+        state = await self._update(lambda state: state.name_first(id))
+        if not state.pending():
+            return
+        entry = state.pending()[0]
+        try:
+            await self._deliver(state, entry)
+        except Unknown as error:
+            return await self._note_failure(entry, Failed(error.last, error.reason))
+        self._contact_until = time.monotonic() + CONTACT_LASTS_SECONDS
+        session = self._resumed = self._carrier.past.token()
+        self._problem = None
+        await self._update(lambda state: state.note_answer(entry.number, session))
+
+    async def _deliver(self, state: Queue, entry: Entry) -> None:
+        def send(entry: Entry) -> Awaitable[object]:
+            return self._carrier.send(to_text(state.sealed(self._name, entry)))
+
+        try:
+            await send(entry)
+        except Unknown as error:
+            if error.last != "behind":
+                raise
+            # An earlier process may have sent those to a node that is now out of reach.
+            for each in [*state.before(entry), entry]:
+                await send(each)
+
+    async def _note_failure(self, entry: Entry, failure: Failed) -> None:
+        if failure.code == "session_lost" and entry.token and takes(entry.edit) == "nothing":
+            await self._update(lambda state: state.drop_token(entry.number))
+        elif failure.code in NEVER_TAKEN:
+            await self._update(lambda state: state.note_failure(entry.number, failure.code, failure.message))
+        else:
+            raise failure
+
+    async def _follow_until_queued(self) -> None:
+        latest = self._state.queued
+        tasks = [spawn(self._follow(latest)), spawn(self._until(lambda: self._state.queued != latest))]
+        try:
+            for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
+                task.result()
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _follow(self, latest: int) -> None:
+        with closing(self._carrier.follow()) as watch:
+            while True:
+                event = await watch.next()
+                self._problem, self._resumed = None, event["token"]
+                await self._update(partial(Queue.show, event=event, queued=latest))
+
+    def _update(self, change: Callable[[Queue], None]) -> Awaitable[Queue]:
+        """Gives the new state. A write cannot be called back, so its result is taken even if nobody waits for it."""
+        return asyncio.shield(spawn(self._store_and_take(change)))
+
+    async def _store_and_take(self, change: Callable[[Queue], None]) -> Queue:
+        state = self._state
+
+        def changed(text: str | None) -> str:
+            nonlocal state
+            change(state := Queue.parse(text))
+            return state.text()
+
+        async with self._storing:
+            await asyncio.to_thread(self._store.update, self._name, changed)
+            if state.session not in ("", self._resumed, self._state.session):
+                self._carrier.past.resume(state.session)
+            self._state = state
+        self._announce()
+        return state
+
+    async def _until(self, condition: Callable[[], bool]) -> None:
+        while not condition():
+            await self._changed.wait()
+
+    def _report(self, problem: str) -> None:
+        self._problem, self._contact_until = problem, 0.0
+        self._announce()
+
+    def _announce(self) -> None:
+        self._changed.set()
+        self._changed.clear()

@@ -1,0 +1,31 @@
+"""Where an outbox keeps its edits."""
+
+import os
+import sqlite3
+from collections.abc import Callable
+from contextlib import closing
+from typing import Protocol
+
+
+class Store(Protocol):
+    def update(self, key: str, change: Callable[[str | None], str]) -> None:
+        """Replaces the text under `key` by what `change` makes of it, atomically, and returns once that is durable.
+
+        If `change` raises, it stores nothing and raises that. It may block, and is called on any thread.
+        """
+
+
+class SqliteStore:
+    """A table in an SQLite file. Any number of lists and processes may share it."""
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self._path = path
+
+    def update(self, key: str, change: Callable[[str | None], str]) -> None:
+        with closing(sqlite3.connect(self._path, timeout=60)) as database, database:
+            database.execute("PRAGMA synchronous = EXTRA")
+            database.execute("BEGIN IMMEDIATE")
+            database.execute("CREATE TABLE IF NOT EXISTS trellis_outboxes (key TEXT PRIMARY KEY, state TEXT NOT NULL)")
+            (old,) = database.execute("SELECT state FROM trellis_outboxes WHERE key = ?", [key]).fetchone() or [None]
+            if (new := change(old)) != old:
+                database.execute("REPLACE INTO trellis_outboxes VALUES (?, ?)", [key, new])

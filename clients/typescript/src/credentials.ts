@@ -1,0 +1,37 @@
+// The credential that requests show, and getting a new one when a node refuses it.
+
+import { Failed } from "./errors.js";
+import { settlesWithin } from "./waiting.js";
+
+/** A fixed text, or a function that gives a fresh one. */
+export type Credential = string | (() => string | Promise<string>);
+
+export class Credentials {
+  current = "";
+  readonly #refresh?: () => Promise<string>;
+  #refreshing?: Promise<void>;
+
+  constructor(source: Credential) {
+    if (typeof source === "string") this.current = source.trim();
+    else this.#refresh = async () => (await source()).trim();
+  }
+
+  get canRenew(): boolean {
+    return this.#refresh !== undefined;
+  }
+
+  /** Calls that were refused together share one new credential. */
+  async renew(refused: string, until: number): Promise<void> {
+    if (!this.#refresh || this.current !== refused) return;
+    await (this.#refreshing ??= this.#take(this.#refresh(), until).finally(() => (this.#refreshing = undefined)));
+  }
+
+  async #take(fresh: Promise<string>, until: number): Promise<void> {
+    try {
+      if (!(await settlesWithin(until - performance.now(), fresh))) throw new Error("timed out");
+      this.current = await fresh;
+    } catch (error) {
+      throw new Failed("unauthenticated", `the function that gives the credential has failed (${error})`);
+    }
+  }
+}

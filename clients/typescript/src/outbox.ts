@@ -1,0 +1,205 @@
+// Edits that are stored first, and sent when a node is in reach. One task sends them in order, and then follows the list.
+
+import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
+import { Queue, check, type Entry, type FailedEdit } from "./queued.js";
+import { FINAL, LONGEST_PAUSE_MS } from "./retry.js";
+import { itemsOf, oneOrBatch, spelledOut, takes, toText } from "./sealed.js";
+import type { Edit, JsonList, List } from "./shapes.js";
+import type { Store } from "./stores.js";
+import type { Carrier } from "./subject.js";
+import { sleep } from "./waiting.js";
+
+/** An id is drawn only this soon after some answer, so that it has the nodes' time and seldom waits long. */
+const CONTACT_LASTS_MS = 10_000;
+
+export interface View {
+  /** The last list that a node showed, with the edits that were queued since. */
+  list: List;
+  /** The items with an edit that no node has answered yet. The empty name stands for the list's own fields. */
+  pending: ReadonlySet<string>;
+  /** Each stays until it is dismissed. */
+  failed: readonly FailedEdit[];
+  /** Why the outbox's last try failed. It goes on trying. */
+  problem?: string;
+}
+
+/** A durable queue of one list's edits. Each counts once, and takes away only what the view showed when it was queued. */
+export class Outbox {
+  readonly #name: string;
+  readonly #carrier: Carrier;
+  readonly #store: Store;
+  readonly #closing = new AbortController();
+  readonly #listeners = new Set<() => void>();
+  #state = new Queue();
+  #stored = "";
+  #view?: View;
+  #problem?: string;
+  #resumed = "";
+  #contactUntil = 0;
+  #storing: Promise<unknown> = Promise.resolve();
+
+  private constructor(name: string, carrier: Carrier, store: Store) {
+    [this.#name, this.#carrier, this.#store] = [name, carrier, store];
+  }
+
+  /** @internal Use `Session.outbox`. */
+  static async open(name: string, carrier: Carrier, store: Store): Promise<Outbox> {
+    const outbox = new Outbox(name, carrier, store);
+    await outbox.#update(() => {});
+    void outbox.#work();
+    return outbox;
+  }
+
+  /** Stores an edit, or a batch of them. Gives its number. */
+  async queue(edit: Edit | readonly Edit[]): Promise<number> {
+    try {
+      const [fields, seen] = [spelledOut(oneOrBatch(edit)), this.#state];
+      check(fields);
+      return (await this.#update((state) => state.push(fields, seen))).queued;
+    } catch (error) {
+      throw error instanceof Failed ? new Refused(error.code as RefusalCode, error.message) : error;
+    }
+  }
+
+  /** The same object until something changes. */
+  view(): View {
+    const state = this.#state;
+    const pending = () => new Set(state.pending.flatMap(({ edit }) => [...itemsOf(edit)]));
+    return (this.#view ??= { list: state.expected(), pending: pending(), failed: state.failed, problem: this.#problem });
+  }
+
+  /** The view now, and again whenever it changes, until the outbox is closed or `signal` aborts. */
+  async *watch({ signal }: { signal?: AbortSignal } = {}): AsyncGenerator<View, void> {
+    let last: View | undefined;
+    while ((await this.#until(() => this.view() !== last, signal)) && !signal?.aborted) yield (last = this.view());
+  }
+
+  /** Waits until each edit so far is answered or has failed, so that a claim sees them. False if `signal` aborts first. */
+  async flush({ signal }: { signal?: AbortSignal } = {}): Promise<boolean> {
+    await this.#storing;
+    const latest = this.#state.queued;
+    return this.#until(() => this.#state.pending.every(({ number }) => number > latest), signal);
+  }
+
+  /** Takes a failed edit out of the view. */
+  async dismiss(number: number): Promise<void> {
+    await this.#update((state) => state.dismiss(number));
+  }
+
+  /** Begins no further edit. What is queued stays in the store. */
+  close(): void {
+    this.#closing.abort();
+    this.#announce();
+  }
+
+  async #work(): Promise<void> {
+    while (!this.#closing.signal.aborted) {
+      try {
+        await (this.#state.pending.length > 0 ? this.#sendFirst() : this.#followUntilQueued());
+      } catch (error) {
+        this.#contactUntil = 0;
+        this.#report(error instanceof Failed ? `${error.code}: ${error.message}` : String((error as Error)?.message ?? error));
+        await sleep(LONGEST_PAUSE_MS, this.#closing.signal);
+      }
+    }
+  }
+
+  async #sendFirst(): Promise<void> {
+    const { cluster, past, join } = this.#carrier;
+    if (performance.now() > this.#contactUntil) await join("", performance.now() + cluster.deadlineMs);
+    if (this.#closing.signal.aborted) return;
+    const state = await this.#update((state) => state.nameFirst(cluster.clock.newId()));
+    const [entry] = state.pending;
+    if (!entry) return;
+    try {
+      await this.#deliver(state, entry);
+    } catch (error) {
+      if (!(error instanceof Unknown)) throw error;
+      return this.#noteFailure(entry, new Failed(error.last, error.reason));
+    }
+    this.#contactUntil = performance.now() + CONTACT_LASTS_MS;
+    const session = (this.#resumed = past.token);
+    this.#report(undefined);
+    await this.#update((state) => state.noteAnswer(entry.number, session));
+  }
+
+  async #deliver(state: Queue, entry: Entry): Promise<void> {
+    const send = (entry: Entry) => this.#carrier.send(toText(state.sealed(this.#name, entry)));
+    try {
+      await send(entry);
+    } catch (error) {
+      if (!(error instanceof Unknown && error.last === "behind")) throw error;
+      // An earlier page may have sent those to a node that is now out of reach.
+      for (const each of [...state.before(entry), entry]) await send(each);
+    }
+  }
+
+  async #noteFailure({ number, token, edit }: Entry, failure: Failed): Promise<void> {
+    const { code, message } = failure;
+    if (code === "session_lost" && token && takes(edit) === "nothing") await this.#update((state) => state.dropToken(number));
+    // A new credential cures the other.
+    else if (FINAL.has(code) && code !== "unauthenticated") await this.#update((state) => state.noteFailure(number, code, message));
+    else throw failure;
+  }
+
+  async #followUntilQueued(): Promise<void> {
+    const [latest, following] = [this.#state.queued, new AbortController()];
+    const queued = this.#until(() => this.#state.queued !== latest, following.signal);
+    await Promise.race([queued, this.#follow(latest, following.signal)]).finally(() => following.abort());
+  }
+
+  async #follow(latest: number, stop: AbortSignal): Promise<void> {
+    const watch = this.#carrier.follow<{ list: JsonList; token: string }>(stop);
+    for await (const event of watch.candidates()) {
+      if (stop.aborted || !watch.accepts(event)) continue;
+      this.#resumed = event.token;
+      await this.#update((state) => state.show(event, latest));
+      this.#report(undefined);
+    }
+  }
+
+  /** Gives the new state. Changes are made in the order of the calls. */
+  #update(change: (state: Queue) => void): Promise<Queue> {
+    const updating = this.#storing.then(() => this.#storeAndTake(change));
+    this.#storing = updating.catch(() => {});
+    return updating;
+  }
+
+  async #storeAndTake(change: (state: Queue) => void): Promise<Queue> {
+    let [state, stored] = [this.#state, this.#stored];
+    await this.#store.update(this.#name, (text) => {
+      change((state = Queue.parse(text)));
+      return (stored = JSON.stringify(state));
+    });
+    if (stored === this.#stored) return state;
+    if (!["", this.#resumed, this.#state.session].includes(state.session)) this.#carrier.past.resume(state.session);
+    [this.#state, this.#stored, this.#view] = [state, stored, undefined];
+    this.#announce();
+    return state;
+  }
+
+  /** False if the outbox is closed, or `stop` aborts, before the condition holds. */
+  #until(condition: () => boolean, stop?: AbortSignal): Promise<boolean> {
+    return new Promise((resolve) => {
+      const look = () => {
+        if (!condition() && !stop?.aborted && !this.#closing.signal.aborted) return;
+        this.#listeners.delete(look);
+        stop?.removeEventListener("abort", look);
+        resolve(condition());
+      };
+      this.#listeners.add(look);
+      stop?.addEventListener("abort", look);
+      look();
+    });
+  }
+
+  #report(problem: string | undefined): void {
+    if (problem === this.#problem) return;
+    [this.#problem, this.#view] = [problem, undefined];
+    this.#announce();
+  }
+
+  #announce(): void {
+    for (const look of this.#listeners) look();
+  }
+}
