@@ -832,21 +832,25 @@ class Python(Conformance, unittest.TestCase):
 
     def test_an_edit_that_is_cancelled_in_doubt_still_comes_before_the_next(self):
         gateway = self.gateway(["west"])
-        ann = AsyncClient(gateway.nodes[0]["http"], deadline=PATIENCE).session(self.name)
 
-        async def cancel():
-            edits = asyncio.gather(ann.add("milk", 5), ann.set("milk", 7), return_exceptions=True)
+        async def cancel(ann):
+            edits = [asyncio.create_task(edit) for edit in (ann.add("milk", 5), ann.set("milk", 7))]
             first, *_ = await asyncio.to_thread(eventually, "the add has left", gateway.log)
-            edits.cancel()
-            await asyncio.wait([edits])
+            for edit in reversed(edits):
+                edit.cancel()
+                await asyncio.wait([edit])
             return first
 
-        gateway.script("dropped…")
-        first = asyncio.run(cancel())
-        gateway.script()
-        asyncio.run(ann.remove("milk"))
-        self.post("west", "add", item="milk", quantity=5, id=first["id"], token=first["token"])
-        self.assertEqual(asyncio.run(ann.read()).list.items, {})
+        async def cancel_and_remove():
+            async with AsyncClient(gateway.nodes[0]["http"], deadline=PATIENCE) as client:
+                gateway.script("dropped…")
+                first = await cancel(ann := client.session(self.name))
+                gateway.script()
+                await ann.remove("milk")
+                self.post("west", "add", item="milk", quantity=5, id=first["id"], token=first["token"])
+                self.assertEqual((await ann.read()).list.items, {})
+
+        asyncio.run(cancel_and_remove())
 
     def test_forked_workers_get_their_own_answers_and_ids(self):
         gateway, shoppers = self.gateway(["west"]), ["ann", "bob", "eve"]

@@ -1,12 +1,16 @@
 //! Which cluster a command talks to, and through which of its nodes.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use trellis_client::api::Member;
 use trellis_client::{Client, Error, Observer, Options, Route, Session};
 use trellis_demo::{DEFAULT_DIR, Manifest};
 use trellis_security::{Access, AccessArgs};
+
+/// Longer than a library's: the next command has no token, and might miss an edit that went to another region.
+const PATIENCE: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -58,9 +62,8 @@ impl Target {
         list: &str,
         observer: Observer,
     ) -> Result<Session, Error> {
-        let client =
-            Client::connect(addresses, Options { access, observer: Some(observer), ..Options::default() })
-                .await?;
+        let options = Options { access, observer: Some(observer), patience: PATIENCE, ..Options::default() };
+        let client = Client::connect(addresses, options).await?;
         let route = match (&self.node, &self.region) {
             (Some(node), _) => Route::Node(node.as_str().into()),
             (None, Some(region)) => Route::Region(region.as_str().into()),
