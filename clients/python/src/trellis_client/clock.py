@@ -4,7 +4,7 @@ Nodes judge an id by the time in it, so a device whose clock is hours off could 
 take the nodes' time. But a node's clock can be wrong too, so it is the median that counts.
 """
 
-import secrets
+import os
 import time
 import uuid
 from dataclasses import dataclass
@@ -21,9 +21,9 @@ def new_id() -> str:
 
 
 def _id_at(seconds: float) -> str:
-    millis, version, variant = max(0, int(seconds * 1000)), 7, 0b10
-    bits = millis << 80 | version << 76 | secrets.randbits(12) << 64 | variant << 62 | secrets.randbits(62)
-    return str(uuid.UUID(int=bits))
+    millis, random = f"{max(0, int(seconds * 1000)):012x}", os.urandom(10)
+    digits, variant = random.hex(), "89ab"[random[9] & 3]
+    return f"{millis[:8]}-{millis[8:]}-7{digits[:3]}-{variant}{digits[3:6]}-{digits[6:18]}"
 
 
 def plain_id(text: str) -> str | None:
@@ -57,11 +57,16 @@ class Clock:
     def __init__(self) -> None:
         # How far each node's clock is ahead of ours, and when it said so.
         self._readings: dict[str, tuple[float, float]] = {}
+        self._correction = 0.0
 
     def heard(self, node: str, seconds: float, asked: Moment) -> None:
         """The node's clock showed `seconds` at some time since it was `asked`."""
         now = time.time()
         self._readings[node] = (seconds - min(max(seconds, now - asked.age()), now), time.monotonic())
+        leads = self._leads()
+        # The device breaks a tie.
+        median = min(leads[(len(leads) - 1) // 2], leads[len(leads) // 2], key=abs)
+        self._correction = median if abs(median) > TOLERANCE_SECONDS else 0.0
 
     def all_agree(self) -> bool:
         return all(abs(lead) <= TOLERANCE_SECONDS for lead in self._leads())
@@ -81,10 +86,7 @@ class Clock:
         return self._now() - (uuid.UUID(id).int >> 80) / 1000
 
     def _now(self) -> float:
-        leads = self._leads() or [0.0]
-        # The device breaks a tie.
-        median = min(leads[(len(leads) - 1) // 2], leads[len(leads) // 2], key=abs)
-        return time.time() + (median if abs(median) > TOLERANCE_SECONDS else 0.0)
+        return time.time() + self._correction
 
     def _leads(self) -> list[float]:
         readings = self._readings.copy().values()
