@@ -5,7 +5,7 @@ import sys
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
-from .background import run, submit
+from .background import run, start
 from .counters import AsyncCounter
 from .forks import PerProcess
 from .lists import AsyncSession
@@ -13,7 +13,6 @@ from .outbox import AsyncOutbox, View
 from .shapes import Shown
 from .stores import Store
 from .subject import Subject
-from .tasks import spawn
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -55,7 +54,7 @@ def _each(begin: Callable[[], AsyncGenerator[T, None]]) -> Generator[T, None, No
         except GeneratorExit:
             # The collector may get here on any thread, the loop's included, so this must not wait.
             if not sys.is_finalizing():
-                submit(lambda: spawn(end()))
+                start(end())
             raise
 
 
