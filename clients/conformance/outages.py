@@ -1,7 +1,6 @@
 """The suite's tests of what outlasts an outage: outboxes, watches, credentials, and calls at a node that has died."""
 
 import tempfile
-import time
 from pathlib import Path
 
 from demo import PATIENCE, REGIONS, eventually
