@@ -244,7 +244,10 @@ impl<'a> Walk<'a> {
             if attempt.call == Call::Read && !attempt.is_final {
                 self.judge.note_spread(attempt, &seen.shown);
             }
-            past.join(&seen.state);
+            // Only the first answer to an ordered operation adds to what its session has seen.
+            if !attempt.call.is_ordered() {
+                past.join(&seen.state);
+            }
         }
         if self.uses_left[index] > 0 {
             self.covered[index] = Some(past);

@@ -298,7 +298,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let view = self.view_of_ask(ask);
         let unheard = outcome.unheard;
-        let token = self.token_of_repeat(&ask.caller, view.is_some());
+        let token = self.token_of_repeat(&ask.caller);
         answer(ask, Some(outcome), unheard, view, token)
     }
 

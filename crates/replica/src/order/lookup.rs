@@ -169,7 +169,7 @@ impl<O: Object> Visit<'_, O> {
 
     fn answer_from_record(&mut self, caller: &Caller, outcome: Outcome, repeat: Option<Repeat>) {
         let answer = match repeat {
-            None => Answer::Recorded { token: self.token_of_repeat(caller, false), outcome },
+            None => Answer::Recorded { token: self.token_of_repeat(caller), outcome },
             Some(repeat) if !repeat.fingerprints.contains(&outcome.fingerprint) => {
                 Answer::Refused(Refusal::IdReused)
             }
@@ -177,11 +177,9 @@ impl<O: Object> Visit<'_, O> {
                 self.cx.counters.ordered_repeated += 1;
                 match (!repeat.brief).then(|| self.view_for(caller.view_bytes, Point::Agreed)) {
                     Some(None) => Answer::Unknown,
-                    view => Answer::Decided {
-                        token: self.token_of_repeat(caller, view.is_some()),
-                        outcome,
-                        view: view.flatten(),
-                    },
+                    view => {
+                        Answer::Decided { token: self.token_of_repeat(caller), outcome, view: view.flatten() }
+                    }
                 }
             }
         };

@@ -24,14 +24,10 @@ impl<O: Object> Visit<'_, O> {
         token
     }
 
-    /// For a recorded outcome. Edits may have been agreed since, which the session has seen only if it gets the view too.
-    pub fn token_of_repeat(&mut self, caller: &Caller, has_view: bool) -> Token {
-        let agreed = self.slot.frontier(Point::Agreed);
-        if has_view {
-            self.token_that_has_seen(caller, &agreed, 0)
-        } else {
-            self.token_that_needs(caller, &agreed, 0)
-        }
+    /// For a recorded outcome. A process that replays its calls must not widen the removals that follow this one, so
+    /// the edits that were agreed since do not count as seen, even if the answer shows them.
+    pub fn token_of_repeat(&mut self, caller: &Caller) -> Token {
+        self.token_that_needs(caller, &self.slot.frontier(Point::Agreed), 0)
     }
 
     pub(super) fn token_of_edit(
