@@ -13,21 +13,17 @@ A repeated claim can be answered with today's list. The session counted that as 
 
 ## Fix
 
-A list that is at a later position than its outcome shows that the call under a given id was a repeat. A `remove`, `set` or decrease whose id is over a second older than that answer is then not sent,
-unless the client knows its first terms. The error says to repeat it first, in a session of its own.
+The token of a repeated ordered operation covers the agreed list, but adds nothing to what the session's edits have seen.
 
-A first fix sent such an edit, limited to the lists from before that answer. A second tester showed that a new `remove`, under an id that had been made ahead, was then acknowledged and left what its caller had just read.
-
-## What is open
-
-A read or a watch before the repeat still widens it. So does a repeated claim whose list has gained edits but no position, as after an ordered read.
-To count only lists from before the id's time would mend that. But an id may be made ahead of its call, and a new `remove` under it would then leave an item that its caller had just read.
-The client cannot tell the two apart. With the token of the call's `Unknown` it need not, since that has the first terms.
+The libraries used to hold back such a `remove`, if the claim's list was at a later position than its outcome. That missed a list which had gained edits but no position, and made new edits end in Unknown.
+Before that they sent it, limited to the lists from before that answer. A new `remove`, under an id that had been made ahead, was then acknowledged and left what its caller had just read.
+The first version of the new lattice counted a repeat's list as seen, and the bug was back until the case was run against it.
 
 ## Test
 
-`tests/cases/libraries-19-replayed-claim-widens-a-remove`. With `READ=1` it is expected to fail. `libraries-21-edit-after-a-repeated-claim-takes-nothing` is for the first fix.
+`tests/cases/libraries-19-replayed-claim-widens-a-remove`, and `libraries-21-edit-after-a-repeated-claim-takes-nothing` for the first fix.
 
 ## Cost
 
-After such an answer, those edits end in Unknown, even if they are new.
+An item that a session knows only from a repeated claim's list is unseen. A plain `remove` of it takes a second request, one under the caller's id gets `stale_token`, and one with `only_seen` leaves it.
+`trellis check` no longer demands that a removal takes what such a list showed, and above a library it cannot tell which claims were repeated.

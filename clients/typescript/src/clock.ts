@@ -9,6 +9,7 @@ const TOLERANCE_MS = 5000;
 const READING_LASTS_MS = 60_000;
 
 const hex = (number: number, digits: number) => number.toString(16).padStart(digits, "0");
+const unixMsOf = (id: string) => parseInt(id.slice(0, 8) + id.slice(9, 13), 16);
 
 export function randomHex(bytes: number): string {
   return Array.from(crypto.getRandomValues(new Uint8Array(bytes)), (byte) => hex(byte, 2)).join("");
@@ -71,13 +72,17 @@ export class Clock {
     return idAt(Math.max(this.#now(), unixMs));
   }
 
+  newIdAfter(id: string): string {
+    return this.newIdFrom(id ? unixMsOf(id) + 1 : 0);
+  }
+
   /** Whether an id that we made then would now be given quite another time. */
   hasMovedSince(id: string, made: Moment): boolean {
     return Math.abs(this.#ageOf(id) - made.ageMs) > TOLERANCE_MS;
   }
 
   #ageOf(id: string): number {
-    return this.#now() - parseInt(id.slice(0, 8) + id.slice(9, 13), 16);
+    return this.#now() - unixMsOf(id);
   }
 
   #now(): number {

@@ -108,7 +108,7 @@ export class Outbox {
     const { cluster, past, join } = this.#carrier;
     if (performance.now() > this.#contactUntil) await join("", performance.now() + cluster.deadlineMs);
     if (this.#closing.signal.aborted) return;
-    const state = await this.#update((state) => state.nameFirst(cluster.clock.newId()));
+    const state = await this.#update((state) => state.nameFirst(cluster.clock));
     const [entry] = state.pending;
     if (!entry) return;
     try {
@@ -130,7 +130,8 @@ export class Outbox {
     } catch (error) {
       if (!(error instanceof Unknown && error.last === "behind")) throw error;
       // An earlier page may have sent those to a node that is now out of reach.
-      for (const each of [...state.before(entry), entry]) await send(each);
+      for (const earlier of state.before(entry)) await send(earlier).catch(() => {});
+      await send(entry);
     }
   }
 

@@ -3,7 +3,7 @@
 // A new list is taken only while all those edits are answered, and it then replaces them. So no edit is ever both in the
 // list and applied on top of it. Each change is one atomic step of the store, so several tabs may share a queue.
 
-import { randomHex } from "./clock.js";
+import { randomHex, type Clock } from "./clock.js";
 import { Failed, type Code } from "./errors.js";
 import { isAbout, itemsOf, limitedToSeen, partsOf, type Change, type Part, type Sealed } from "./sealed.js";
 import { inOrder, toList, type JsonList, type List } from "./shapes.js";
@@ -41,6 +41,8 @@ export class Queue {
   session = "";
   /** The number of the latest entry ever. */
   queued = 0;
+  /** A writer's ids must rise even if the clock is set back, or a node could take a new one for expired. */
+  lastId = "";
   entries: Entry[] = [];
   failed: FailedEdit[] = [];
 
@@ -60,9 +62,9 @@ export class Queue {
     this.entries.push({ number: ++this.queued, edit, token: seen.token, after: gone.map(({ id }) => id), id: "", isAnswered: false });
   }
 
-  nameFirst(id: string): void {
+  nameFirst(clock: Clock): void {
     const [first] = this.pending;
-    if (first) first.id ||= id;
+    if (first) this.lastId = first.id ||= clock.newIdAfter(this.lastId);
   }
 
   before(entry: Entry): Entry[] {

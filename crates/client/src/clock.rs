@@ -66,6 +66,10 @@ impl Clock {
         id_at(self.now_millis().max(unix_millis as i64))
     }
 
+    pub fn new_id_after(&self, id: &str) -> String {
+        self.new_id_from(parse_id(id).map_or(0, |id| (id.as_u128() >> 80) as u64 + 1))
+    }
+
     /// Whether an id that we made within this time would now be given quite another one.
     pub fn has_moved_since(&self, id: Uuid, within: Duration) -> bool {
         let age = self.age_millis(id);

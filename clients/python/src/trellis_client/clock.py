@@ -78,6 +78,9 @@ class Clock:
         """An id of this time, or of the present if that is later."""
         return _id_at(max(self._now(), (unix_millis + 0.5) / 1000))
 
+    def new_id_after(self, id: str) -> str:
+        return self.new_id_from((uuid.UUID(id).int >> 80) + 1 if id else 0)
+
     def has_moved_since(self, id: str, made: Moment) -> bool:
         """Whether an id that we made then would now be given quite another time."""
         return abs(self._age_of(id) - made.age()) > TOLERANCE_SECONDS

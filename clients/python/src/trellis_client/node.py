@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from .clock import Clock, plain_id
 from .connection import Pool
+from .errors import Failed
 from .events import Events
 from .link import Attempt, Link
 from .wire import Endpoint, Identity, Json, encode
@@ -21,7 +22,11 @@ class Node(Endpoint):
 
     async def ask(self, path: str, body: Json | None, expected: str, timeout: float, identity: Identity, may_leave: bool) -> Json:
         """The answer, which has a token, the field `expected`, and the id of the body if that has one."""
-        link, text = self._link(), "" if body is None else encode(body)
+        try:
+            link, text = self._link(), "" if body is None else encode(body)
+        except ValueError as error:
+            # It would spoil the calls that leave with it.
+            raise Failed("invalid", f"the call cannot be written as JSON ({error})") from error
         attempt = Attempt(path, text, identity, expected, time.monotonic() + timeout, may_leave, link.loop.create_future())
         link.start(attempt)
         answer = await attempt.answer

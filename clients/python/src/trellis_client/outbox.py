@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -141,8 +141,7 @@ class AsyncOutbox:
         cluster = self._carrier.cluster
         if time.monotonic() > self._contact_until:
             await self._carrier.join("", time.monotonic() + cluster.deadline)
-        id = cluster.clock.new_id()
-        state = await self._update(lambda state: state.name_first(id))
+        state = await self._update(lambda state: state.name_first(cluster.clock))
         if not state.pending():
             return
         entry = state.pending()[0]
@@ -165,8 +164,10 @@ class AsyncOutbox:
             if error.last != "behind":
                 raise
             # An earlier process may have sent those to a node that is now out of reach.
-            for each in [*state.before(entry), entry]:
-                await send(each)
+            for earlier in state.before(entry):
+                with suppress(Unknown):
+                    await send(earlier)
+            await send(entry)
 
     async def _note_failure(self, entry: Entry, failure: Failed) -> None:
         if failure.code == "session_lost" and entry.token and takes(entry.edit) == "nothing":

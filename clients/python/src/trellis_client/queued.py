@@ -9,6 +9,7 @@ import json
 import secrets
 from dataclasses import dataclass, field
 
+from .clock import Clock
 from .errors import Failed
 from .sealed import Edit, items_of, limited_to_seen, parts_of
 from .wire import Json
@@ -41,6 +42,8 @@ class Queue:
     """Covers `shown` and the answered entries."""
     queued: int = 0
     """The number of the latest entry ever."""
+    last_id: str = ""
+    """A writer's ids must rise even if the clock is set back, or a node could take a new one for expired."""
     entries: list[Entry] = field(default_factory=list)
     failed: list[Json] = field(default_factory=list)
 
@@ -64,9 +67,9 @@ class Queue:
         self.queued += 1
         self.entries.append(Entry(self.queued, edit, seen.token, after))
 
-    def name_first(self, id: str) -> None:
+    def name_first(self, clock: Clock) -> None:
         for entry in self.pending()[:1]:
-            entry.id = entry.id or id
+            entry.id = self.last_id = entry.id or clock.new_id_after(self.last_id)
 
     def before(self, entry: Entry) -> list[Entry]:
         return _about(entry.edit, [other for other in self.entries if other.number < entry.number])

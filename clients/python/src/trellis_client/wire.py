@@ -17,7 +17,7 @@ from .health import Health
 
 Json = dict[str, Any]
 
-encode = json.JSONEncoder(separators=(",", ":")).encode
+encode = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
 
 
 class Identity(NamedTuple):

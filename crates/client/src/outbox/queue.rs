@@ -10,6 +10,7 @@ use trellis_api::request::Call;
 use trellis_api::{BatchEdit, BatchRequest, ErrorCode, Field, Item, ItemField, List, Op, Shown};
 
 use crate::call;
+use crate::clock::Clock;
 
 /// As many as `after` may name.
 const MAX_ENTRIES: usize = 1000;
@@ -67,6 +68,9 @@ pub(super) struct Queue {
     entries: Vec<Entry>,
     #[prost(message, repeated, tag = "6")]
     pub failed: Vec<FailedEdit>,
+    /// A writer's ids must rise even if the clock is set back, or a node could take a new one for expired.
+    #[prost(string, tag = "7")]
+    last_id: String,
 }
 
 impl Queue {
@@ -92,10 +96,11 @@ impl Queue {
         Ok(())
     }
 
-    pub fn name_first(&mut self, id: &str) {
+    pub fn name_first(&mut self, clock: &Clock) {
         let first = self.entries.iter_mut().find(|entry| !entry.is_answered);
         if let Some(entry) = first.filter(|entry| entry.id.is_empty()) {
-            entry.id = id.into();
+            self.last_id = clock.new_id_after(&self.last_id);
+            entry.id.clone_from(&self.last_id);
         }
     }
 

@@ -41,8 +41,8 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
     if !is_in_contact {
         session.join(String::new(), Instant::now() + session.client.deadline).await?;
     }
-    let id = session.client.new_id();
-    let queue = shared.update(move |queue| queue.name_first(&id)).await?;
+    let clock = session.client.clock.clone();
+    let queue = shared.update(move |queue| queue.name_first(&clock)).await?;
     let Some(entry) = queue.pending().next() else { return Ok(()) };
     let (number, result) = (entry.number, deliver(session, &queue, entry).await);
     let Err(error) = result.map_err(|error| error.last().clone()) else {
@@ -71,7 +71,7 @@ async fn deliver(session: &Session, queue: &Queue, entry: &Entry) -> Result<(), 
         Err(error) if error.last().code() == ErrorCode::Behind => {
             // An earlier process may have sent those to a node that is now out of reach.
             for earlier in queue.before(entry) {
-                send(earlier).await?;
+                let _ = send(earlier).await;
             }
             send(entry).await.map(drop)
         }
