@@ -206,8 +206,11 @@ async fn on_outbox(outbox: &Outbox, order: &Value) -> Value {
             let edits = first.as_array().map_or(std::slice::from_ref(first), Vec::as_slice);
             outbox.queue(Vec::from_iter(edits.iter().map(part))).await.unwrap().into()
         }
-        "flush" => outbox.flush().await.into(),
-        "dismiss" => outbox.dismiss(first.as_u64().unwrap()).await.unwrap().into(),
+        "flush" => {
+            outbox.flush().await;
+            true.into()
+        }
+        "dismiss" => outbox.dismiss(first.as_u64().unwrap()).await.map(Value::from).unwrap(),
         _ => {
             let view = outbox.view();
             let failed: Value = view
