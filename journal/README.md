@@ -50,6 +50,8 @@ Start with the first two.
 | **Around it** | |
 | [returning-clients](returning-clients.md) | Going back to a restarted node by degrees |
 | [sealed-edits-in-libraries](sealed-edits-in-libraries.md) | One rule for every copy of an edit, the order of concurrent ones, resending, and keeping to one cluster |
+| [many-calls-from-one-process](many-calls-from-one-process.md) | Gathering calls over HTTP, one logic for blocking and asyncio Python, and leaving a dead node |
+| [outboxes](outboxes.md) | Queuing edits on a device, showing each once, and sharing the queue between tabs |
 | [truthful-clients](truthful-clients.md) | What a client library may call final, and how its watch and its tokens keep up with its session |
 | [security](security.md) | Signed credentials, checked at the door, and one switch for all of it |
 | [narrow-credentials](narrow-credentials.md) | A signing key that mints no admin, mistakes that fail closed, and keeping web pages from an open node |
