@@ -68,9 +68,9 @@ class Conformance(Outages):
     def setUp(self):
         self.name = f"list-{uuid.uuid4()}"
 
-    def open(self, *regions, kind="list", token="", deadline=PATIENCE / 2):
+    def open(self, *regions, kind="list", token="", deadline=PATIENCE / 2, **more):
         """A new session on this test's list. Given one region, it uses no other."""
-        return self.open_at([demo.node(region) for region in regions], kind, token, deadline)
+        return self.open_at([demo.node(region) for region in regions], kind, token, deadline, **more)
 
     def open_at(self, nodes, kind="list", token="", deadline=PATIENCE / 2, **more):
         driver = Driver(self.language)
@@ -163,7 +163,7 @@ class Conformance(Outages):
         self.assertEqual(self.unknown("not_found", lambda: ann.outcome(added["id"])).id, added["id"])
 
     def test_bad_input_is_refused_and_the_session_carries_on(self):
-        ann = self.open(*REGIONS)
+        ann = self.open(*REGIONS, is_patient=True)
         for order in [call("add", "milk", 0), call("remove", ""), call("add", "milk", 1, id="1")]:
             with self.refused("invalid"):
                 ann.order(order)
@@ -759,7 +759,7 @@ class Conformance(Outages):
             with self.subTest(lag=lag):
                 self.name, gateway = f"list-{uuid.uuid4()}", self.gateway()
                 gateway.device_lag(lag)
-                ann = self.open_at(gateway.nodes)
+                ann = self.open_at(gateway.nodes, is_patient=True)
                 self.assertEqual(ann.claim("milk", "ann")["outcome"]["position"], 1)
                 ann.add("milk", 1, id=ann.new_id())
                 self.assertEqual(ann.claim("milk", "ann")["outcome"]["verdict"], "won")

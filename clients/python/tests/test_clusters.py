@@ -15,7 +15,7 @@ class Clusters(unittest.TestCase):
         self.client = Client(list(self.clusters))
 
     def add(self):
-        async def ask(node, path, body, expected, timeout, identity, may_leave):
+        async def ask(node, path, body, expected, timeout, identity, stay):
             node.cluster = self.clusters[node._host]
             if identity.cluster not in ("", node.cluster):
                 raise Failed("no_replica", "another cluster")

@@ -22,8 +22,8 @@ export interface Attempt {
   /** A field that its answer has. */
   expected: string;
   until: number;
-  /** Whether to end it if the node falls silent. */
-  mayLeave: boolean;
+  /** From then on it ends if the node is silent. */
+  staysUntil: number;
   /** Gone once it has ended. */
   end?: (result: Answer | Failed) => void;
 }
@@ -90,7 +90,7 @@ export class Link {
 
   #tick(): void {
     const now = performance.now();
-    const mayLeave = (attempt: Attempt) => attempt.mayLeave && isOpen(attempt);
+    const mayLeave = (attempt: Attempt) => attempt.staysUntil <= now && isOpen(attempt);
     if ([...this.#requests.values()].some((attempts) => attempts.some(mayLeave))) this.pings.tick();
     for (const [request, attempts] of this.#requests) {
       if (this.endpoint.health.isSilent) this.#giveUp(attempts.filter(mayLeave), "it answers no ping");

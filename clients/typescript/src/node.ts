@@ -12,8 +12,8 @@ const WATCH_SILENCE_MS = 20_000;
 export interface Terms {
   timeoutMs: number;
   identity: Identity;
-  /** Whether the attempt ends if the node falls silent. */
-  mayLeave: boolean;
+  /** From then on the attempt ends if the node is silent. */
+  staysUntil: number;
 }
 
 export class Node extends Endpoint {
@@ -25,9 +25,9 @@ export class Node extends Endpoint {
   }
 
   /** The answer, which has a token, the field `expected`, and the id of the body if that has one. */
-  async ask<A extends Answer>(path: string, fields: Body | undefined, expected: string, { timeoutMs, identity, mayLeave }: Terms): Promise<A> {
+  async ask<A extends Answer>(path: string, fields: Body | undefined, expected: string, { timeoutMs, identity, staysUntil }: Terms): Promise<A> {
     const [body, until] = [fields && JSON.stringify(fields), performance.now() + timeoutMs];
-    const answer = await new Promise<Answer | Failed>((end) => this.#link.start({ path, body, identity, expected, until, mayLeave, end }));
+    const answer = await new Promise<Answer | Failed>((end) => this.#link.start({ path, body, identity, expected, until, staysUntil, end }));
     if (answer instanceof Failed) throw answer;
     const { id } = answer as Answer & Body;
     if (fields?.id && id !== fields.id && id !== plainId(fields.id)) throw this.crossed();
@@ -57,7 +57,7 @@ export class Node extends Endpoint {
       for (const lines = linesOf(response); ; ) {
         const reading = within(WATCH_SILENCE_MS, lines.next());
         while (!(await settlesWithin(patienceMs(), reading))) {
-          if (terms.mayLeave && this.health.isSilent) throw this.unanswered("it answers no ping");
+          if (terms.staysUntil <= performance.now() && this.health.isSilent) throw this.unanswered("it answers no ping");
           yield undefined;
         }
         const { done, value } = await reading;

@@ -7,7 +7,7 @@ import type { Credentials } from "./credentials.js";
 import { Failed, Refused, Unknown, type Code } from "./errors.js";
 import { FirstCopies } from "./first-copies.js";
 import type { Node, Terms } from "./node.js";
-import { limitedToSeen, type Sealed } from "./sealed.js";
+import { limitedToSeen, takes, type Sealed } from "./sealed.js";
 import { sleep } from "./waiting.js";
 import type { Answer, Body } from "./wire.js";
 
@@ -39,6 +39,8 @@ const OF_EVERY_COPY = new Set<Code>(["invalid", "forbidden", "id_reused"]);
 const ATTEMPT_MS = 6000;
 /** More would turn an overload into a storm of retries. */
 const ATTEMPTS_WHEN_OVERLOADED = 3;
+/** An edit that may need a fresh token cannot get one once it is in doubt, so it sits out a short stall. */
+const UNSEEN_STAY_MS = 1000;
 export const FIRST_PAUSE_MS = 50;
 export const LONGEST_PAUSE_MS = 1000;
 
@@ -221,7 +223,10 @@ export class Attempts {
     const hasAlternative = nodes.some((other) => other !== this.node && !other.health.isShunned);
     // Not without end, in case it is we who are cut off.
     const mayLeave = hasAlternative && this.#count < nodes.length && !this.node.health.isSilent;
-    return { timeoutMs: Math.max(1, Math.min(ATTEMPT_MS, until - performance.now())), identity, mayLeave };
+    const { edit, hasSeen, isGiven, inDoubt } = this.call;
+    const isBlind = edit && takes(edit) !== "nothing" && !(hasSeen || isGiven || inDoubt || edit.only_seen);
+    const staysUntil = !mayLeave ? Infinity : isBlind ? performance.now() + UNSEEN_STAY_MS : 0;
+    return { timeoutMs: Math.max(1, Math.min(ATTEMPT_MS, until - performance.now())), identity, staysUntil };
   }
 
   /** Resolves when it is time to try `node`, or else throws the failure. */

@@ -31,8 +31,8 @@ class Attempt:
     expected: str
     """A field that its answer has."""
     until: float
-    may_leave: bool
-    """Whether to end it if the node falls silent."""
+    stays_until: float
+    """From then on it ends if the node is silent."""
     answer: asyncio.Future[Json]
     was_sent: bool = False
 
@@ -131,7 +131,7 @@ class Link:
                 self._endpoint.shun()
                 # If a firewall has forgotten this connection, it has forgotten the idle ones too.
                 self.pool.close_idle()
-            may_leave += [attempt for attempt in attempts if attempt.may_leave and not attempt.answer.done()]
+            may_leave += [attempt for attempt in attempts if attempt.stays_until <= now and not attempt.answer.done()]
         if may_leave:
             self.pings.tick()
         if health.is_silent:

@@ -20,14 +20,15 @@ class Node(Endpoint):
         self._patience = patience
         self._latest_link: Link | None = None
 
-    async def ask(self, path: str, body: Json | None, expected: str, timeout: float, identity: Identity, may_leave: bool) -> Json:
+    async def ask(self, path: str, body: Json | None, expected: str, timeout: float, identity: Identity, stay: float) -> Json:
         """The answer, which has a token, the field `expected`, and the id of the body if that has one."""
         try:
             link, text = self._link(), "" if body is None else encode(body)
         except ValueError as error:
             # It would spoil the calls that leave with it.
             raise Failed("invalid", f"the call cannot be written as JSON ({error})") from error
-        attempt = Attempt(path, text, identity, expected, time.monotonic() + timeout, may_leave, link.loop.create_future())
+        now = time.monotonic()
+        attempt = Attempt(path, text, identity, expected, now + timeout, now + stay, link.loop.create_future())
         link.start(attempt)
         answer = await attempt.answer
         if body and "id" in body and answer.get("id") != body["id"] and answer.get("id") != plain_id(body["id"]):

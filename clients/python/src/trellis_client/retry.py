@@ -4,6 +4,7 @@ All clients decide this alike. `clients/conformance/cases.md` in the repository 
 """
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Awaitable, Sequence
@@ -15,7 +16,7 @@ from .credentials import Credentials
 from .errors import Failed, Refused, TrellisError, Unknown
 from .first_copies import FirstCopies
 from .node import Node
-from .sealed import IN_PATH, Edit, limited_to_seen, without
+from .sealed import IN_PATH, Edit, limited_to_seen, takes, without
 from .wire import Identity, Json
 
 Kind = Literal["read", "watch", "edit", "ordered"]
@@ -32,6 +33,8 @@ LOCAL = frozenset(["unknown", "no_majority", "behind", "no_replica", "disk_full"
 ATTEMPT_SECONDS = 6.0
 # More would turn an overload into a storm of retries.
 ATTEMPTS_WHEN_OVERLOADED = 3
+# An edit that may need a fresh token cannot get one once it is in doubt, so it sits out a short stall.
+UNSEEN_STAY_SECONDS = 1.0
 FIRST_PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
 
@@ -124,7 +127,7 @@ class Cluster:
             if body is not None and call.kind != "read":
                 body = {**body, **without(call.edit, IN_PATH), "id": call.id}
             try:
-                answer = await node.ask(path, body, expected, attempts.timeout(), identity, attempts.may_leave())
+                answer = await node.ask(path, body, expected, attempts.timeout(), identity, attempts.stay())
             except Failed as failure:
                 if call.kind == "edit" and failure.code in ("unknown", "disk_full"):
                     node.health.note_edit(has_failed=True)
@@ -170,6 +173,14 @@ class Attempts:
                 if other is not self.node and not other.health.is_shunned():
                     return True
         return False
+
+    def stay(self) -> float:
+        """For how many seconds the next attempt waits even at a silent node."""
+        call = self._call
+        if not self.may_leave():
+            return math.inf
+        is_blind = call.kind == "edit" and not (call.has_seen or call.may_be_repeat() or call.edit.get("only_seen"))
+        return UNSEEN_STAY_SECONDS if is_blind and takes(call.edit) != "nothing" else 0.0
 
     def timeout(self) -> float:
         return max(0.001, min(ATTEMPT_SECONDS, self._call.until - time.monotonic()))

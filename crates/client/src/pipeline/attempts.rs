@@ -20,6 +20,8 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Until a node has been quiet for this long, its calls move only within a budget. It may just be overloaded, and
 /// sending them all twice would spread that.
 const SURELY_SILENT: Duration = Duration::from_millis(400);
+/// An edit that may need a fresh token cannot get one once it is in doubt, so it sits out a short stall.
+const UNSEEN_STAY: Duration = Duration::from_secs(1);
 
 pub(super) struct Pending<T> {
     context: T,
@@ -131,19 +133,25 @@ impl<T> Pipeline<T> {
             return;
         }
         let (may_answer, why) = (link.stream.is_some(), format!("{}: {why}", link.member.name));
-        let is_early = link.health.quiet() < SURELY_SILENT;
+        let quiet = link.health.quiet();
         let on_link = self
             .pending
             .iter()
             .filter(|(_, call)| matches!(call.place, Place::Sent { link, .. } if link == index));
         for key in on_link.map(|(key, _)| key).collect::<Vec<_>>() {
-            let is_ordered = self.pending[key].submission.call.is_ordered();
-            if !may_answer
-                || self.has_alternative(key, index) && (!is_early || self.early_moves.spend(is_ordered))
-            {
+            if !may_answer || self.may_leave(key, index, quiet) {
                 self.end_attempt(key, unknown(&why), now);
             }
         }
+    }
+
+    fn may_leave(&mut self, key: usize, link: usize, quiet: Duration) -> bool {
+        let Pending { submission: Submission { call, .. }, terms, .. } = &self.pending[key];
+        let is_blind = !terms.has_seen && terms.may_change() && !call::is_only_seen(call);
+        let stays = quiet < UNSEEN_STAY && is_blind && call::takes(call) != call::Takes::Nothing;
+        !stays
+            && self.has_alternative(key, link)
+            && (quiet >= SURELY_SILENT || self.early_moves.spend(call.is_ordered()))
     }
 
     fn has_alternative(&self, key: usize, failed: usize) -> bool {
