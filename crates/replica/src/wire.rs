@@ -117,9 +117,11 @@ pub fn message_name(piece: &[u8]) -> String {
 }
 
 /// Whether a request waits for the message in a piece, and it may overtake any other. Reads only the message's tag.
+///
+/// Probes go the same way, or a witness would be left out for a lost packet that holds up none of its reports.
 pub fn is_urgent(piece: &[u8]) -> bool {
     let name = piece.get(HEADER).and_then(|tag| Message::VARIANTS.get(usize::from(*tag)));
-    matches!(name, Some(&("Offer" | "Report" | "Confirmed" | "Survey" | "Surveyed")))
+    matches!(name, Some(&("Offer" | "Report" | "Confirmed" | "Survey" | "Surveyed" | "Probe" | "Probed")))
 }
 
 /// Whether some message has this name. `Raft` counts too.

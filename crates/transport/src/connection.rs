@@ -65,7 +65,7 @@ impl Connection {
     }
 
     pub fn send(self: Arc<Self>, flow: Flow, frame: Outgoing, writes: &mut Writes) -> bool {
-        let is_taken = self.state.lock().session.backlog.push(flow, frame);
+        let is_taken = self.state.lock().session.push(flow, frame);
         if is_taken && !writes.0.iter().any(|other| Arc::ptr_eq(other, &self)) {
             writes.0.push(self);
         }

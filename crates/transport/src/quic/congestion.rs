@@ -17,7 +17,7 @@ const PACKET: f64 = 1200.;
 const MIN_WINDOW: f64 = 6. * PACKET;
 const INITIAL_WINDOW: f64 = 64. * PACKET;
 pub(super) const MAX_WINDOW: usize = 32 << 20;
-/// How far beyond the window urgent frames may go, besides half of it.
+/// How far beyond the window urgent frames may go on a link that is not full, besides half of it.
 const URGENT_RESERVE: f64 = 16. * PACKET;
 /// Keeps one flush short, since it may be on a host's thread, and within a receiver's default socket buffer.
 const MAX_BURST: f64 = 100. * PACKET;
@@ -121,8 +121,12 @@ impl Congestion {
     }
 
     /// Urgent frames are not paced, and have room when streams have filled the window.
+    ///
+    /// On a full link that is little, or they would keep a queue that no cut shortens, and so pass for another flow.
     pub fn urgent_room(&self) -> usize {
-        (1.5 * self.window + URGENT_RESERVE - self.in_flight).min(MAX_BURST) as usize
+        let reserve =
+            if self.is_full() { self.window / 16. + 2. * PACKET } else { self.window / 2. + URGENT_RESERVE };
+        (self.window + reserve - self.in_flight).min(MAX_BURST) as usize
     }
 
     /// When there will be `room`, unless that takes an acknowledgement.

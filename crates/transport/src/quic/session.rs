@@ -21,7 +21,7 @@ use super::streams::Streams;
 use crate::Flow;
 use crate::backlog::Backlog;
 use crate::carrier::Carrier;
-use crate::frame::Envelope;
+use crate::frame::{Envelope, Outgoing};
 use crate::peer::Counters;
 use crate::udp::Path;
 
@@ -118,6 +118,13 @@ impl Session {
         &self.carrier
     }
 
+    /// Says whether the frame was taken. It leaves with a later `flush`.
+    pub fn push(&mut self, flow: Flow, frame: Outgoing) -> bool {
+        // On a link that cannot even carry the order lane, offers would starve the entries that finish their claims.
+        let is_jammed = self.congestion.is_full() && self.backlog.bytes(Lane::Order) > SHORT_ORDER_BYTES;
+        self.backlog.push(if flow == Flow::Urgent && is_jammed { Lane::Order.into() } else { flow }, frame)
+    }
+
     pub fn send_heartbeat(&mut self, now: Instant, heartbeat: &[u8]) {
         (self.beating_until, self.idle_sweeps) = (now + HEARTBEAT_WITHIN, 0);
         self.datagrams.push(Kind::Heartbeat, heartbeat);
@@ -142,6 +149,9 @@ impl Session {
     /// Says how many sweeps have passed since it was last used, or `None` if the peer has stopped answering.
     pub fn sweep(&mut self, now: Instant) -> Option<u8> {
         self.sweeps += 1;
+        let waiting = Lane::ALL.map(|lane| self.backlog.bytes(lane));
+        let (round_trip, mtu) = (self.quic.connection.rtt(), self.quic.connection.current_mtu());
+        tracing::trace!(?round_trip, mtu, ?waiting);
         if self.sweeps == WARN_OF_BLOCKED_UDP_AFTER
             && self.carrier.awaits_udp()
             && self.unanswered_sweeps == 0
