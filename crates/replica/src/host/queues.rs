@@ -1,6 +1,6 @@
 //! How long things wait in the lanes to each peer.
 //!
-//! Heartbeats have a connection of their own, so a peer looks near and well while seconds of frames queue for it.
+//! Heartbeats pass all that waits, so a peer looks near and well while seconds of frames queue for it.
 //! Whoever then takes silence for loss, and asks again, keeps the queue full for ever. So a busy lane carries a
 //! probe now and then, which comes back by the same lane. What it takes beyond the round trip is the queue.
 

@@ -8,6 +8,9 @@
 //! - It came in one step, and stays just as it is: the route is longer. That is the new base, and the cut is undone.
 //! - It stays otherwise: the queue is another flow's, which would take all that is yielded. While that lasts, the
 //!   window goes by loss, as TCP's does.
+//!
+//! Jitter lengthens the delay too, and no cut cures that. A queue keeps packets in order, so how far they overtake each
+//! other says how much of the delay to excuse.
 
 use std::time::{Duration, Instant};
 
@@ -26,6 +29,8 @@ const MAX_BURST: f64 = 100. * PACKET;
 const TARGET_QUEUE: f64 = 0.008;
 /// Beyond this, heartbeats are late. No flow is competed with for such a queue.
 const MAX_QUEUE: f64 = 0.2;
+/// The most delay that is excused for jitter, and for the time that packets take to enter a narrow link.
+const MAX_EXCUSED: f64 = 0.02;
 /// Both ends may work on a beat, so acknowledgements take this long on the shortest link.
 const MIN_BASE: f64 = 0.005;
 const MIN_ROUND: f64 = 0.02;
@@ -69,6 +74,9 @@ pub(super) struct Congestion {
     in_flight: f64,
     /// The least delay of this period and of the last.
     bases: [f64; 2],
+    /// Of the same two periods, the furthest that a packet was overtaken.
+    jitters: [f64; 2],
+    newest_acked: Instant,
     period_began: Instant,
     round: Round,
     last_queue: f64,
@@ -88,6 +96,8 @@ impl Congestion {
             window: INITIAL_WINDOW,
             in_flight: 0.,
             bases: [round_trip.as_secs_f64(); 2],
+            jitters: [0.; 2],
+            newest_acked: now,
             period_began: now,
             round: Round::new(now),
             last_queue: 0.,
@@ -145,6 +155,8 @@ impl Congestion {
         match fate {
             Fate::Acked { sent, bytes } => {
                 self.round.min_delay = self.round.min_delay.min((now - sent).as_secs_f64());
+                self.newest_acked = self.newest_acked.max(sent);
+                self.jitters[0] = self.jitters[0].max((self.newest_acked - sent).as_secs_f64());
                 self.round.acked += bytes as f64;
                 self.round.first_sent.get_or_insert(sent);
             }
@@ -168,14 +180,32 @@ impl Congestion {
         self.bases[0].min(self.bases[1]).max(MIN_BASE)
     }
 
+    fn jitter(&self) -> f64 {
+        self.jitters[0].max(self.jitters[1]).min(MAX_EXCUSED)
+    }
+
+    fn usual_round_trip(&self) -> f64 {
+        self.base() + self.jitter()
+    }
+
+    /// In bytes a second.
+    fn delivery_rate(&self) -> f64 {
+        self.rates.into_iter().fold(0., f64::max)
+    }
+
+    fn tolerated_queue(&self) -> f64 {
+        TARGET_QUEUE + 2. * self.jitter() + (2. * PACKET / self.delivery_rate()).min(MAX_EXCUSED)
+    }
+
     fn pacing_rate(&self) -> f64 {
-        self.window / self.base() * if self.is_full() { 1. } else { 1.25 }
+        self.window / self.usual_round_trip() * if self.is_full() { 1. } else { 1.25 }
     }
 
     fn end_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         if now - self.period_began > BASE_KEPT_FOR {
             (self.bases, self.period_began) = ([f64::MAX, self.bases[0]], now);
+            self.jitters = [0., self.jitters[0]];
         }
         self.bases[0] = self.bases[0].min(round.min_delay);
         self.rates.rotate_right(1);
@@ -191,7 +221,7 @@ impl Congestion {
             self.grow(&round);
         } else if round.lost > (HEAVY_LOSS * (round.lost + round.acked)).max(10. * PACKET) {
             self.cut(now);
-        } else if queue > TARGET_QUEUE {
+        } else if queue > self.tolerated_queue() {
             self.meet_queue(now, &round, queue);
         } else {
             self.grow(&round);
@@ -210,7 +240,7 @@ impl Congestion {
     }
 
     fn cut(&mut self, now: Instant) {
-        let delivered = self.rates.into_iter().fold(0., f64::max) * self.base();
+        let delivered = self.delivery_rate() * self.usual_round_trip();
         (self.window, self.cut_at, self.quiet_rounds) = ((0.94 * self.window).min(0.98 * delivered), now, 0);
     }
 

@@ -60,7 +60,7 @@ fn settings(feedback: &Feedback) -> Arc<TransportConfig> {
         .initial_rtt(INITIAL_ROUND_TRIP)
         // The defaults take reordering for loss.
         .packet_threshold(1000)
-        .time_threshold(1.25)
+        .time_threshold(1.35)
         .max_idle_timeout(None)
         .max_concurrent_bidi_streams(0u32.into())
         .max_concurrent_uni_streams((STREAMS as u32).into())

@@ -1,6 +1,9 @@
 //! The controller on a model of one link, in steps of a millisecond.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
 
 use super::*;
 
@@ -14,10 +17,18 @@ struct Link {
     round_trip: f64,
     max_queue: f64,
     loses_one_in: u64,
+    /// Each way.
+    jitter: f64,
 }
 
-const WIDE: Link =
-    Link { demand: 2., capacity: 100., round_trip: 150., max_queue: 100., loses_one_in: u64::MAX };
+const WIDE: Link = Link {
+    demand: 2.,
+    capacity: 100.,
+    round_trip: 150.,
+    max_queue: 100.,
+    loses_one_in: u64::MAX,
+    jitter: 0.,
+};
 
 struct Model {
     congestion: Congestion,
@@ -79,7 +90,12 @@ impl Model {
                 let fits = self.link_free_at - now < link.max_queue;
                 self.link_free_at = self.link_free_at.max(now) + f64::from(fits) / link.capacity;
                 let arrives = fits && !self.sent.is_multiple_of(link.loses_one_in);
-                self.in_flight.push_back((self.link_free_at + link.round_trip, instant, arrives));
+                let jitter = |way: u8| {
+                    link.jitter * (FixedState::default().hash_one((self.sent, way)) % 1000) as f64 / 1000.
+                };
+                let due = self.link_free_at + link.round_trip + jitter(0) + jitter(1);
+                let at = self.in_flight.partition_point(|(other, ..)| *other <= due);
+                self.in_flight.insert(at, (due, instant, arrives));
             }
             seen.mean_queue += (self.link_free_at - now).max(0.) / steps as f64;
             seen.max_wait = seen.max_wait.max(self.waiting / link.demand);
@@ -92,6 +108,25 @@ impl Model {
 fn scattered_loss_holds_nothing_back() {
     let seen = Model::on(WIDE).run(Link { loses_one_in: 20, ..WIDE }, 30);
     assert!(seen.max_wait < 2., "{seen:?}");
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    for (demand, round_trip) in [(0.15, 60.), (0.15, 150.), (0.6, 60.), (2., 60.), (2., 150.)] {
+        let calm = Link { demand, round_trip, ..WIDE };
+        let (mut model, uneven) = (Model::on(calm), Link { jitter: 10., ..calm });
+        model.run(uneven, 1);
+        let seen = model.run(uneven, 60);
+        assert!(seen.max_wait < 10., "{demand} {round_trip} {seen:?}");
+    }
+}
+
+#[test]
+fn a_link_so_narrow_that_one_packet_looks_like_a_queue_is_still_filled() {
+    let wide = Link { demand: 0.2, round_trip: 150., ..WIDE };
+    let (mut model, narrow) = (Model::on(wide), Link { capacity: 0.1, ..wide });
+    let seen = model.run(narrow, 20);
+    assert!(seen.rate > 0.85 * narrow.capacity && seen.mean_queue < 30., "{seen:?}");
 }
 
 #[test]
