@@ -38,6 +38,7 @@ Start with the first two.
 | [accepting-a-loss](accepting-a-loss.md) | Going on when every copy is damaged, edits that turn up after all, and a scrub without bursts |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
+| [quic](quic.md) | Six transports on links that lose packets, and a controller that goes by delay |
 | [messages-in-any-order](messages-in-any-order.md) | What the protocol needs of a link that is no stream |
 | [trying-every-way](trying-every-way.md) | Finding a route when heartbeats mislead, or when no neighbour has one |
 | [cluster-identity](cluster-identity.md) | An id for each history, who may draw it, and how nodes find each other when addresses mean nothing |
