@@ -44,4 +44,5 @@ from objects and outcomes alone. So the tool writes no log record, message or ch
 | `upgrades-03` | Each kind of incomplete or damaged source |
 | `upgrades-04` | A lone node and the demo |
 
-Nothing large was migrated, so the time for 40 million lists is unmeasured.
+A demo with 40,104 lists in 1,024 shards took 70 s, on three cores of an overloaded machine and with a debug build of the tool:
+9 s to copy, 8 s to start the old build, 46 s for its backup, 3 s to convert, and the rest to clean up. Nothing larger was migrated.

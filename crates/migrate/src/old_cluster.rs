@@ -124,14 +124,15 @@ impl OldCluster {
         loop {
             eprintln!("the old build is taking a backup");
             let mut backup = self.command("backup");
-            let output = backup.arg(&folder).arg(format!("--nodes={}", self.nodes[0].ports.grpc)).output()?;
-            let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim().to_owned();
+            // It shows its own progress and errors.
+            backup.arg(&folder).arg(format!("--nodes={}", self.nodes[0].ports.grpc)).stdout(Stdio::null());
+            let status = backup.status()?;
             let is_late = Instant::now() >= deadline;
-            match output.status.code() {
+            match status.code() {
                 Some(0) => return Ok(folder),
                 Some(NOT_WHOLE) if is_late || self.lacks_only_missing_members(&folder)? => return Ok(folder),
-                _ if is_late => bail!("the old build takes no backup of these folders: {said}"),
-                _ => eprintln!("its replicas are still catching up: {said}"),
+                _ if is_late => bail!("the old build takes no backup of these folders"),
+                _ => eprintln!("that backup was not whole; its replicas may still be catching up"),
             }
             self.ensure_running()?;
             if folder.exists() {
