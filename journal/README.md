@@ -58,6 +58,7 @@ Start with the first two.
 | [narrow-credentials](narrow-credentials.md) | A signing key that mints no admin, mistakes that fail closed, and keeping web pages from an open node |
 | [watches](watches.md) | A watch as a read that waits, and 50,000 of them on one node |
 | [migration](migration.md) | Opening what format 3 stored, by way of a backup that the old build takes |
+| [ci-in-phases](ci-in-phases.md) | Which suites may run side by side |
 | [backups](backups.md) | Copying one replica, and knowing that it is whole |
 | **Checking** | |
 | [checking-histories](checking-histories.md) | Judging requests and answers from outside, without false alarms |
