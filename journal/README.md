@@ -40,6 +40,7 @@ Start with the first two.
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
 | [quic](quic.md) | Six transports on links that lose packets, and a controller that goes by delay |
 | [messages-in-any-order](messages-in-any-order.md) | What the protocol needs of a link that is no stream |
+| [bad-links](bad-links.md) | Measuring a link's loss, and when a detour pays |
 | [trying-every-way](trying-every-way.md) | Finding a route when heartbeats mislead, or when no neighbour has one |
 | [cluster-identity](cluster-identity.md) | An id for each history, who may draw it, and how nodes find each other when addresses mean nothing |
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |
