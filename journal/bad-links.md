@@ -33,6 +33,7 @@ Loss between west and east, at scale 0.003 with 64 shards and TLS, through the d
 | 100% | 252, 214, 212 | 260, 278, 248 | 120, 110, 108 | 118, 113, 116 |
 
 No claim failed. The 3.1 s was not traced; the machine was at its busiest in that stretch.
+Nor is it known why claims were slower beside the dead link. The two builds were of slightly different commits, so the routing may not be all that differs.
 
 ## What is left
 
