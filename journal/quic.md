@@ -73,7 +73,8 @@ The likely cause, not traced, is the slow path, which the probe lacked. It still
 - **Jitter passed for a queue.** The least delay of a round was 0 to 12 ms over the base, the limit was 8, and so the window was cut every
   second. The probe had sent enough packets in each round for one of them to be quick. A queue never reorders, so the controller now
   excuses twice as much delay as packets are overtaken by. On the tests' model link, the longest wait fell from 6 s to under 10 ms.
-  Jitter that keeps packets in order is still taken for a queue.
+  In the store (scale 0.015, a busy machine) the claims' p50 was then 178 ms, and edits were visible in 122.
+  Jitter that keeps packets in order is still taken for a queue, and on the shortest link 0.6% of packets still pass for lost.
 - **One packet passed for a queue** on a link of 2 Mbit/s, which it takes 6 ms to enter. The time of two is now excused.
 - **The order lane's probes took its stream.** With 5% loss on one link they called it jammed, and 24% of claims left a region
   unheard whose reports were on time. As datagrams, they leave none unheard with 5% on all links.
@@ -82,3 +83,5 @@ The likely cause, not traced, is the slow path, which the probe lacked. It still
 - **A cap below the order lane's needs still stops all claims,** with or without that change. Half of a node's bytes are in that lane:
   Raft's entries 32% and offers 14%, against 33% for edits and 18% for progress (scale 0.02, a busy machine). The probe had assumed 21%.
   Once the lane queues, elections and fetches take what is left. Only sending less can cure that.
+- **An idle node costs more.** In an idle demo the transport's threads took 1.0% of a core against 0.5% before, and a node 3.1% against 2.6%
+  (a busy machine; the `quick` profile against a release build). That has not been traced.
