@@ -13,8 +13,9 @@ MESSAGES = {
     name: {field: (int(number), kind, label) for label, kind, field, number in re.findall(r"(?:(repeated|optional) )?(\w+) (\w+) = (\d+);", body)}
     for name, body in re.findall(r"message (\w+) \{(.*?)\}\n(?!  )", PROTO, re.S)
 }
+MESSAGES["List"] = dict(sorted(MESSAGES["List"].items(), key=lambda pair: pair[0] in ("round", "position")))  # JSON has those last.
 ENUMS = {
-    name: {value.lower(): int(number) for value, number in re.findall(r"(?:SYNC|VERDICT|ERROR_CODE)_(\w+) = (\d+);", body)}
+    name: {value.lower(): int(number) for value, number in re.findall(r"(?:SYNC|VERDICT|ERROR_CODE|OP)_(\w+) = (\d+);", body)}
     for name, body in re.findall(r"enum (\w+) \{(.*?)\}", PROTO, re.S)
 }
 
@@ -25,7 +26,7 @@ def varint(number):
 
 def encode(message, fields):
     out = b""
-    for field, value in fields.items():
+    for field, value in [(field, one) for field, value in fields.items() for one in (value if isinstance(value, list) else [value])]:
         number, kind, _ = MESSAGES[message][field]
         if kind == "string" or kind in MESSAGES:
             value = value.encode() if kind == "string" else encode(kind, value)
@@ -71,7 +72,11 @@ def decode(message, data):
     for field, (number, kind, label) in MESSAGES[message].items():
         if label == "repeated":
             values = [decode_value(kind, value) for value in found.get(number, [])]
-            fields[field] = dict(value.values() for value in values) if kind in ("Item", "Claim") else values
+            if kind == "ItemField":
+                for value in values:
+                    fields.setdefault(field, {}).setdefault(value["item"], {})[value["name"]] = value["text"]
+            elif values or kind != "Field":
+                fields[field] = dict(value.values() for value in values) if kind in ("Item", "Claim", "Field") else values
         elif number in found or not (label or kind in MESSAGES):
             fields[field] = decode_value(kind, found.get(number, [0])[-1])
     return fields

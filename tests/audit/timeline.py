@@ -5,6 +5,7 @@ from record import NEVER
 
 COPIED_WITHIN_S = 3  # Two running nodes that have had a link for this long are taken to have copied each other's new edits.
 REJOINED_WITHIN_S = 6  # A restarted node that has had enough others in reach for this long has to count again.
+BEARABLE_LOSS = 5  # In percent. A link that loses more may work, but nothing is demanded of it.
 CHANGES = {
     "member",
     "gone",
@@ -18,6 +19,9 @@ CHANGES = {
     "cut",
     "heal",
     "reset",
+    "loss",
+    "starve",
+    "feed",
     "disk",
     "page",
     "full",
@@ -51,6 +55,8 @@ class State:
     blocked: frozenset = frozenset()
     wrong_clocks: frozenset = frozenset()
     full: frozenset = frozenset()
+    starved: frozenset = frozenset()
+    flaky: frozenset = frozenset()
 
     def after(self, event):
         what, nodes = event["what"], frozenset(event["nodes"])
@@ -70,13 +76,17 @@ class State:
             return {"blocked": frozenset(map(tuple, event["links"]))}
         if what in ("full", "room"):
             return {"full": self.full | nodes if what == "full" else self.full - nodes}
+        if what in ("starve", "feed"):
+            return {"starved": nodes if what == "starve" else frozenset()}
+        if what == "loss":
+            return {"flaky": frozenset(map(tuple, event["links"] if event["percent"] > BEARABLE_LOSS else []))}
         if what == "clock":
             return {"wrong_clocks": self.wrong_clocks | nodes if event["wrong_s"] else self.wrong_clocks - nodes}
         return {}
 
     @functools.cached_property
     def is_healthy(self):
-        return self.members <= self.serving and not self.paused and not self.blocked and not self.full
+        return self.members <= self.serving and not (self.paused or self.blocked or self.full or self.starved or self.flaky)
 
     @functools.cached_property
     def is_cut_by_regions(self):
@@ -98,7 +108,8 @@ class State:
         return {other for other in self.reached_from(node) if node in self.reached_from(other)}
 
     def are_linked(self, a, b):
-        return {a, b} <= self.serving - self.paused - self.full and (a, b) not in self.blocked and (b, a) not in self.blocked
+        is_clear = not any(link in self.blocked or link in self.flaky for link in ((a, b), (b, a)))
+        return is_clear and {a, b} <= self.serving - self.paused - self.full - self.starved
 
     @functools.cache
     def surely_talks_to(self, node):
@@ -172,6 +183,15 @@ class Timeline:
         """The nodes that need not count yet at this time of this state."""
         words = [word for word in self.between(state.start, time, "vouch") if word["done"] + REJOINED_WITHIN_S < time and not word["answer"]]
         return self.rejoining[state.start] - {node for word in words for node in word["nodes"]}
+
+    def were_all_ahead(self, time):
+        """Whether every node's clock has been ahead at once, by then. If all clocks are wrong alike, that is the time."""
+        wrong_s = {}
+        for event in self.between(0, time, "clock"):
+            wrong_s |= dict.fromkeys(event["nodes"], event["wrong_s"])
+            if all(wrong_s.get(node, 0) > 0 for node in self.state_at(event["at"]).members):
+                return True
+        return False
 
     def is_calm(self, attempt):
         state = self.steady_in(attempt.sent, attempt.ended)

@@ -1,6 +1,7 @@
 """What the shoppers do. It is made so that every answer can be judged exactly. An item's first letter says how:
 
 t  a tally. Its increases are distinct powers of three, so a quantity tells which count, and whether any counts twice. Anybody removes or buys it.
+   Its fields, and the list's, get texts that no other put has.
 s  a script. One writer edits it in every way, so its quantity after each edit is known. Nobody buys it.
 r  a race from the table of concurrent edits. Its name says how many edits it gets, and how it must end.
 m  a sum. Many change it at once, far above zero, so in the end it is the sum of the changes. So is a counter, less what was taken.
@@ -8,12 +9,14 @@ x  ballast, which only makes a list's past large. It is left out of the record, 
 """
 
 import asyncio, os
-from client import Client, code_of
+from client import Client, code_of, token_of
+from record import DOUBTS
 
 RETRY_FOR_S = 45  # An id may be sent again for a minute.
-FINAL = {"token_too_old", "invalid", "id_reused", "too_large", "session_lost"}
+FINAL = {"token_too_old", "invalid", "id_reused", "id_expired", "too_large", "session_lost"}
 
 # The quantity at first; what each of some sessions does, having seen only that; what is added after all of them; and the quantity in the end.
+# A session that begins with `forget` has seen nothing.
 RACES = [
     (5, [[("change", -1)], [("remove", 0), ("add", 1)]], 0, 1),
     (5, [[("change", -1)], [("set", 3)]], 0, 3),
@@ -22,9 +25,12 @@ RACES = [
     (1, [[("change", -1)], [("change", -1)]], 1, 1),
     (9, [[("change", -2)], [("change", -3)]], 0, 4),
     (5, [[("change", -1)], [("remove", 0)]], 2, 2),
+    (5, [[("forget", 0), ("change", -3), ("change", 7)]], 0, 12),
+    (1, [[("change", -1), ("add", 1)], [("change", -1)]], 0, "0|1"),
+    (1, [[("set", 5), ("change", -1)]], 0, 4),
 ]
 
-# The same for items with over 256 edits that stand, which are counted in another way. First several sessions build the item up to 321, in one of two ways.
+# The same for items with hundreds of edits that stand. First several sessions build the item up to 321, in one of two ways.
 BUILDS = [[[("add", 1)] * 80] * 4, [[("add", 3), ("change", -1)] * 40] * 4]
 LONG_RACES = [
     (1, [[("remove", 0)], [("add", 1)] * 270], 0, 270),
@@ -37,6 +43,20 @@ LONG_RACES = [
 ]
 
 
+def takes(verb, body):
+    if verb == "batch":
+        return any(takes(part["op"], part) for part in body["edits"])
+    return verb in ("remove", "set", "put", "unset") or body.get("by", 0) < 0
+
+
+def items_of(body):
+    return {part.get("item") for part in body.get("edits", [body])}
+
+
+def batch(edits):
+    return "batch", {"edits": [{"op": verb, **body} for verb, body in edits]}
+
+
 class Over(Exception):
     """The session cannot go on."""
 
@@ -45,8 +65,9 @@ class Session:
     def __init__(self, shop, name, style=None):
         self.shop, self.client, self.random, self.name = shop, shop.client, shop.client.random, name
         self.node, self.roams = self.client.any_node(), self.random.choice([0, 0.1, 0.6])
-        self.style = style or self.random.choice(["id and writer", "id and writer", "writer", "id"])
+        self.style = style or self.random.choice(["id", "id", "id writer", "id writer number", "writer number"])
         self.writer, self.number, self.tokens, self.shown = self.client.unique(), 0, [], None
+        self.last_read, self.unread = [], []  # The token of the last read that covered the session, and the repeats of its edits since.
 
     def chance(self, share):
         return self.random.random() < share
@@ -68,7 +89,8 @@ class Session:
         if code := code_of(attempt):
             if code == "session_lost":
                 raise Over
-            self.node = self.client.any_node(but=self.node)
+            if code != "stale_token" and not (code == "behind" and "after" in body):
+                self.node = self.client.any_node(but=self.node)
         else:
             self.tokens = [given for given in self.tokens if not any(given is sent for sent in tokens)] + [attempt]
             if "list" in attempt["answer"]:
@@ -77,31 +99,44 @@ class Session:
 
     async def read(self):
         body = {"ordered": "true"} if self.chance(0.08) else {}
-        return await self.send("read", body, [] if self.chance(0.25) and len(self.tokens) < 8 else None)
+        is_bare = self.chance(0.25) and len(self.tokens) < 8
+        if not code_of(attempt := await self.send("read", body, [] if is_bare else None)) and not is_bare:
+            self.last_read, self.unread = [attempt], []
 
     def names(self):
         self.number += 1
-        return ({"id": self.client.new_id()} if "id" in self.style else {}) | (
-            {"writer": self.writer, "number": self.number} if "writer" in self.style else {}
-        )
+        names = {"id": self.client.new_id(), "writer": self.writer, "number": self.number}
+        return {key: names[key] for key in self.style.split()}
 
-    async def edit(self, verb, body, takes=False, plain_first=False, holds_back=0.06):
-        """Sends an edit until it is acknowledged. If it `takes`, only a `plain_first` copy goes without `only_seen`."""
-        body, end = body | self.names(), self.client.now() + RETRY_FOR_S
-        was_just_shown = self.shown and self.shown["after"] and self.client.now() - self.shown["sent"] < 10 and len(self.tokens) < 8
-        seen = [self.shown] if takes and was_just_shown and "writer" in self.style and self.chance(0.5) else list(self.tokens)
-        again = (body | {"only_seen": True}, seen) if takes else (body, seen)
-        copy = (body, list(self.tokens)) if plain_first else again
-        if self.chance(holds_back):  # The first copy is held up on its way, and the repeat overtakes it.
-            self.aside(self.delay(), verb, *copy, self.node)
-            self.node, copy = self.client.any_node(but=self.node), again
-        elif self.chance(0.06):
-            self.aside(self.delay(), verb, *again)
-        while code := code_of(await self.send(verb, *copy)):
+    async def edit(self, verb, body, refreshes=False):
+        """Sends an edit until it is acknowledged. After `stale_token` it keeps its token, unless it `refreshes` and no copy is in doubt."""
+        body, end, tokens, earlier = body | self.names(), self.client.now() + RETRY_FOR_S, list(self.tokens), []
+        if "id" in body and "amount" not in body and len(tokens) < 8 and len(self.unread) < 12 and self.chance(0.3):
+            tokens, earlier = self.last_read, [repeat for repeat in self.unread if items_of(repeat[1]) & items_of(body)]
+            body |= {"after": [repeat[1]["id"] for repeat in earlier]} if earlier else {}
+        again = body | {"only_seen": True} if takes(verb, body) else body
+        copy, retry, is_in_doubt = body if self.chance(0.7) else again, body if self.shop.rush else again, True
+        if self.chance(0.5 if self.shop.late_plain_copies and takes(verb, body) else 0.06):  # The first copy is held up, and the repeat overtakes it.
+            self.aside(self.delay(), verb, copy, tokens, self.node)
+            self.node, copy = self.client.any_node(but=self.node), retry
+        elif is_in_doubt := self.chance(0.06):
+            self.aside(self.delay(), verb, retry, tokens)
+        while code := code_of(attempt := await self.send(verb, copy, tokens)):
             if code in FINAL or self.client.now() > end:
                 raise Over
-            copy = again
-            await asyncio.sleep(0.2)
+            is_in_doubt |= code in DOUBTS
+            if code == "stale_token":
+                retry, tokens = again, [attempt] if refreshes and not is_in_doubt else tokens
+            elif code == "behind" and earlier:
+                for repeat in earlier:
+                    await self.client.send(attempt["node"], self.name, *repeat)
+            await asyncio.sleep(0 if code == "stale_token" else 0.2)
+            copy = retry
+        self.unread.append((verb, again, tokens))
+        return attempt
+
+    def inherit(self, tokens):
+        self.tokens, self.last_read, self.unread = list(tokens), list(tokens), []
 
     async def order(self, verb, **body):
         body |= {"id": self.client.new_id(), "sync": self.random.choice(["reachable"] * 4 + ["all", "session"])}
@@ -130,9 +165,11 @@ class Session:
 class Shop:
     """All the sessions of one process. The lists `hot`, `shop-N`, `ledger-N` and `counter-N` are shared with the other processes."""
 
-    def __init__(self, client, late_plain_copies=False, busy_items=False, ballast=False):
+    def __init__(self, client, late_plain_copies=False, busy_items=False, ballast=False, rush=False):
         self.client, self.random, self.late_plain_copies, self.busy_items = client, client.random, late_plain_copies, busy_items
-        self.ballast = ballast
+        self.ballast, self.rush = ballast, rush
+        if rush:
+            client.timeout_s = 2
         self.is_closed, self.closing, self.asides, self.tallies, self.sums = False, asyncio.Event(), set(), {}, {}
 
     def skewed(self, count):
@@ -157,11 +194,14 @@ class Shop:
         self.tallies[name] = item, power + 1
         return item, 3**power
 
+    def annotation(self, item):
+        """An edit of a field, of this item or of the list."""
+        body = {"field": self.random.choice(["note", "title"])} | ({"item": item} if self.random.random() < 0.6 else {})
+        return ("put", body | {"text": self.client.unique()}) if self.random.random() < 0.7 else ("unset", body)
+
     async def take_from(self, session, verb, body):
-        if self.late_plain_copies:
-            await session.edit(verb, body, takes=True, plain_first=True, holds_back=0.5)
-        elif session.chance(0.5):
-            await session.edit(verb, body, takes=True)
+        if self.late_plain_copies or session.chance(0.6):
+            await session.edit(verb, body, refreshes=session.chance(0.6))
         else:
             await session.send(
                 verb, body | (session.names() if session.chance(0.5) else {}), [] if session.chance(0.4) and len(session.tokens) < 8 else None
@@ -194,10 +234,18 @@ class Shop:
                 await session.send("join", {})
             elif draw < 0.52:
                 await self.take_from(session, "remove", {"item": item})
+            elif draw > 0.92:
+                await self.take_from(session, *self.annotation(item))
+            elif draw > 0.87:
+                adds = [("add", dict(zip(("item", "quantity"), self.increase(name)))) for _ in range(self.random.randint(2, 3))]
+                edits = [("remove", {"item": item})] * session.chance(0.4) + adds + [self.annotation(item)] * session.chance(0.4)
+                await session.edit(*batch(edits), refreshes=session.chance(0.6))
             else:
                 item, amount = self.increase(name)
                 if draw < 0.6:
                     await self.take_from(session, "set", {"item": item, "quantity": amount})
+                elif draw < 0.63:
+                    await session.send("add", {"item": item, "quantity": amount})
                 elif draw < 0.7:
                     await session.edit("change", {"item": item, "by": amount})
                 else:
@@ -207,15 +255,14 @@ class Shop:
         return f"ledger-{int(self.client.now() // 80)}-{self.skewed(24)}"
 
     def scripted(self, item, removals):
-        """An edit for a script, and whether it takes."""
         draw, amount = self.random.random(), self.random.randint(1, 9)
         if draw < removals:
-            return "remove", {"item": item}, True
+            return "remove", {"item": item}
         if draw < 2 * removals:
-            return "set", {"item": item, "quantity": amount}, True
+            return "set", {"item": item, "quantity": amount}
         if draw < 0.5:
-            return "change", {"item": item, "by": -amount}, True
-        return "add", {"item": item, "quantity": amount}, False
+            return "change", {"item": item, "by": -amount}
+        return "add", {"item": item, "quantity": amount}
 
     async def follow_script(self, is_long=False, name=None):
         session, item, removals = Session(self, name or self.ledger()), f"s{self.client.unique()}", self.random.choice([0.005, 0.02, 0.1])
@@ -226,53 +273,82 @@ class Shop:
                 await session.read()
             elif draw < (0.255 if is_long else 0.3):
                 await self.claim(session, item)
+            elif draw > 0.93:
+                await session.edit(*batch(self.scripted(item, removals) for _ in range(self.random.randint(1, 5))))
             else:
-                await session.edit(*self.scripted(item, removals), plain_first="writer" in session.style and session.chance(0.6))
+                await session.edit(*self.scripted(item, removals))
 
     async def come_back_online(self):
         """A device sends what it has queued, in any order and to any nodes, and some of it again minutes later."""
         is_script = self.random.random() < 0.5
-        session = Session(self, self.ledger() if is_script else f"shop-{self.skewed(60)}", "writer")
+        has_ids = is_script or self.random.random() < 0.5  # Numbers order nothing, so without ids it only adds.
+        session = Session(self, self.ledger() if is_script else f"shop-{self.skewed(60)}", "id " * has_ids + "writer number")
         item, queue = f"{'s' if is_script else 't'}{self.client.unique()}", []
         for power in range(self.random.randint(2, 9)):
             if is_script:
-                verb, body, takes = self.scripted(item, 0.1)
+                verb, body = self.scripted(item, 0.1)
             else:
-                verb, body, takes = ("remove", {"item": item}, True) if session.chance(0.25) else ("add", {"item": item, "quantity": 3**power}, False)
-            queue.append((verb, body | session.names() | ({"only_seen": True} if takes else {})))
-        for verb, body in self.random.sample(queue, len(queue)):
+                verb, body = ("remove", {"item": item}) if has_ids and session.chance(0.25) else ("add", {"item": item, "quantity": 3**power})
+            after = {"after": [earlier["id"] for _, earlier in queue]} if has_ids and queue else {}
+            queue.append((verb, body | session.names() | after | {"only_seen": True}))
+        for index in self.random.sample(range(len(queue)), len(queue)):
             for _ in range(100):
-                if not code_of(await self.client.send(self.client.any_node(), session.name, verb, body)):
+                code = code_of(await self.client.send(node := self.client.any_node(), session.name, *queue[index]))
+                for edit in queue[: index + 1] if code == "behind" else []:
+                    code = code_of(await self.client.send(node, session.name, *edit))
+                if not code:
                     break
+                if code in FINAL:
+                    raise Over
                 await asyncio.sleep(0.2)
             if session.chance(0.3):
-                session.aside(self.random.uniform(0, 150), verb, body, [])
+                session.aside(self.random.uniform(0, 150), *queue[index], [])
             await asyncio.sleep(self.random.random() * 0.5)
+
+    async def move_on(self):
+        """A session that has read nothing edits at one node, sends its edits to another with `answered`, and claims there."""
+        session, item = Session(self, self.ledger(), "id"), f"s{self.client.unique()}"
+        session.roams = 0
+        answers = [await session.edit(*self.scripted(item, 0.1)) async for _ in session.steps(1, 6)]
+        session.node, ids, tokens = self.client.any_node(but=session.node), [], []
+        for answer, (verb, body, first_tokens) in zip(answers, session.unread):
+            body = body | {"answered": token_of(answer)} | ({"after": list(ids)} if ids else {})
+            tokens.append(await self.client.send(session.node, session.name, verb, body, first_tokens))
+            ids.append(body["id"])
+            if code_of(tokens[-1]):
+                raise Over
+        session.inherit(tokens)
+        await self.claim(session, item)
+        await session.edit(*self.scripted(item, 0.2))
+        await session.read()
 
     async def race(self, is_long=False):
         (first, branches, last, due), build = self.random.choice(LONG_RACES if is_long else RACES), self.random.choice(BUILDS) if is_long else []
         session, item = (
             Session(self, f"ledger-long-{self.client.unique()}" if is_long else f"ledger-races-{self.client.name}-{int(self.client.now() // 15)}"),
-            f"r{1 + sum(map(len, build + branches)) + bool(last)}:{due}:{self.client.unique()}",
+            f"r{1 + sum(verb != 'forget' for branch in build + branches for verb, _ in branch) + bool(last)}:{due}:{self.client.unique()}",
         )
         await session.edit("add", {"item": item, "quantity": first})
         await asyncio.sleep(self.random.random() ** 2)
 
         async def follow(branch):
             rival = Session(self, session.name)
-            rival.tokens = list(session.tokens)
+            rival.inherit(session.tokens)
             for verb, amount in branch:
+                if verb == "forget":
+                    rival.inherit([])
+                    continue
                 if is_long:
                     await self.pause(rival)
                 body = {"item": item} | {"add": {"quantity": amount}, "set": {"quantity": amount}, "change": {"by": amount}, "remove": {}}[verb]
-                await rival.edit(verb, body, takes=verb in ("remove", "set") or amount < 0)
+                await rival.edit(verb, body)
             return rival.tokens
 
         for rivals in filter(None, (build, branches)):
             ends = await asyncio.gather(*(self.survive(follow(branch)) for branch in rivals))
             if None in ends:
                 return
-            session.tokens = sum(ends, [])
+            session.inherit(sum(ends, []))
         if last:
             await session.edit("add", {"item": item, "quantity": last})
         if session.chance(0.3):
@@ -286,9 +362,11 @@ class Shop:
     async def change_a_sum(self, is_long=False):
         session = Session(self, f"ledger-long-sums-{int(self.client.now() // 100)}" if is_long else f"ledger-sums-{self.skewed(8)}")
         if session.name not in self.sums or session.chance(0 if is_long else 0.15):
-            await session.edit("add", {"item": (item := f"m{self.client.unique()}"), "quantity": 10**9})
-            self.sums[session.name] = item
-        item = self.sums[session.name]
+            first = await session.edit("add", {"item": (item := f"m{self.client.unique()}"), "quantity": 10**9})
+            self.sums[session.name] = item, first
+        item, first = self.sums[session.name]
+        session.inherit([first])  # A decrease that has not seen it takes nothing.
+        await session.read()
         async for draw in session.steps(8, 40, 0.08 if is_long else 0.25):
             by = self.random.randint(1, 10**6) * self.random.choice([1, -1])
             if draw < 0.2:
@@ -296,9 +374,7 @@ class Shop:
             elif draw < (0.205 if is_long else 0.26):
                 await self.claim(session, item)
             else:
-                await session.edit(
-                    "change", {"item": item, "by": by}, takes=by < 0 and session.view()["items"].get(item, 0) > 5 * 10**8 and session.chance(0.3)
-                )
+                await session.edit("change", {"item": item, "by": by}, refreshes=True)
 
     async def count(self):
         session = Session(self, f"counter-{self.skewed(12)}")
@@ -347,9 +423,11 @@ class Shop:
 
         kinds = [lambda: self.shop("hot", claims=0.55, think_s=0.1)] * 8 + [lambda: self.shop(f"shop-{self.skewed(60)}")] * 20 + [self.visit_once] * 8
         kinds += [self.follow_script] * 10 + [self.come_back_online] * 3 + [self.change_a_sum] * 5 + [self.count] * 3 + [self.race] * 3
-        kinds += [self.intrude] * bool(self.client.credentials)
+        kinds += [self.move_on] * 3 + [self.intrude] * bool(self.client.credentials)
         if self.ballast:
             kinds += [self.pour] + [lambda: self.shop("shop-heavy", claims=0.05)] * 5 + [lambda: self.follow_script(name="ledger-heavy")] * 5
+        if self.rush:
+            kinds += [lambda: self.shop(f"rush-{int(self.client.now() // 20)}-{self.skewed(2)}", claims=0.04, think_s=0.04)] * 30
         if self.busy_items:
             kinds += [lambda: self.follow_script(True)] * 2 + [lambda: self.race(True)] * 2 + [lambda: self.change_a_sum(True)] * 4
         parent, keeping_time, sessions = os.getppid(), asyncio.create_task(self.client.keep_time()), asyncio.gather(*map(repeat, kinds))
