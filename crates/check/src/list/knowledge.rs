@@ -64,6 +64,8 @@ struct Walk<'a> {
     judge: Judge<'a>,
     /// What each answer's token covers, for as long as a later visit needs it.
     covered: Vec<Option<Knowledge>>,
+    /// What the answers to repeated ordered operations have shown. Later lists must show it, but no edit has seen it.
+    shown_by_repeats: Vec<Option<Knowledge>>,
     uses_left: Vec<u32>,
     /// What a step showed to the attempt that it answered at first hand.
     shown_first_hand: BTreeMap<usize, Knowledge>,
@@ -85,6 +87,7 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
         timeline,
         judge: Judge::new(timeline, Edits::collect(timeline, run, report), run, report),
         covered: vec![None; timeline.attempts.len()],
+        shown_by_repeats: vec![None; timeline.attempts.len()],
         uses_left: vec![0; timeline.attempts.len()],
         shown_first_hand: BTreeMap::new(),
         unread: BTreeMap::new(),
@@ -98,7 +101,7 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
         for parent in parents(&visit) {
             walk.uses_left[parent] -= 1;
             if walk.uses_left[parent] == 0 {
-                walk.covered[parent] = None;
+                (walk.covered[parent], walk.shown_by_repeats[parent]) = (None, None);
             }
         }
     }
@@ -117,11 +120,22 @@ impl<'a> Walk<'a> {
         past
     }
 
+    fn repeats_before(&self, attempt: usize) -> impl Iterator<Item = &Knowledge> {
+        self.timeline.links[attempt].parents.iter().flat_map(|&at| &self.shown_by_repeats[at])
+    }
+
+    /// What a list must show to this attempt.
+    fn owed_to(&self, attempt: usize) -> Knowledge {
+        let mut owed = self.past_of(attempt);
+        self.repeats_before(attempt).for_each(|shown| owed.join(shown));
+        owed
+    }
+
     fn visit_step(&mut self, step: &'a Step<'a>, report: &mut Report) {
         let attempts = &self.timeline.attempts;
         let first_hand = step.first_hand.map(|at| &attempts[at].answer);
         // Any of the causes may be the one that ran, so only what they all ask for is demanded.
-        let pasts = step.causes.iter().map(|&cause| self.past_of(cause));
+        let pasts = step.causes.iter().map(|&cause| self.owed_to(cause));
         let past = pasts.reduce(Knowledge::meet).unwrap_or_else(|| self.nothing());
         let sources =
             match (step.causes.iter().filter_map(|&at| attempts[at].call.sync()).min(), &step.unheard) {
@@ -210,6 +224,7 @@ impl<'a> Walk<'a> {
     fn visit_attempt(&mut self, index: usize, position: u64, report: &mut Report) {
         let attempt = self.timeline.attempts[index];
         let (mut past, edits) = (self.past_of(index), self.judge.edits.of_attempt[index].clone());
+        let mut shown_by_repeats: Option<Knowledge> = None;
         if !edits.is_empty() {
             edits.for_each(|edit| self.judge.make(edit, index, &mut past));
             if !attempt.answered_token.is_empty() {
@@ -239,18 +254,27 @@ impl<'a> Walk<'a> {
                 contents: Contents::List(list),
             };
             // A repeated ordered operation shows some agreed list, whatever its token covers.
-            let nothing = attempt.call.is_ordered().then(|| self.nothing());
-            let seen = self.judge.examine(&sight, nothing.as_ref().unwrap_or(&past), report);
+            let owed = if attempt.call.is_ordered() { self.nothing() } else { self.owed_to(index) };
+            let seen = self.judge.examine(&sight, &owed, report);
             if attempt.call == Call::Read && !attempt.is_final {
                 self.judge.note_spread(attempt, &seen.shown);
             }
             // Only the first answer to an ordered operation adds to what its session has seen.
-            if !attempt.call.is_ordered() {
+            if attempt.call.is_ordered() {
+                shown_by_repeats = Some(seen.state);
+            } else {
                 past.join(&seen.state);
             }
         }
         if self.uses_left[index] > 0 {
-            self.covered[index] = Some(past);
+            for shown in self.repeats_before(index) {
+                shown_by_repeats.get_or_insert_with(|| self.nothing()).join(shown);
+            }
+            if !attempt.answered_token.is_empty() {
+                // A new copy may escape what had taken the old one.
+                shown_by_repeats.iter_mut().for_each(|shown| shown.gone.clear());
+            }
+            (self.covered[index], self.shown_by_repeats[index]) = (Some(past), shown_by_repeats);
         }
     }
 }

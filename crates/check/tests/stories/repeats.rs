@@ -183,3 +183,15 @@ fn a_number_names_one_edit_for_thirty_days() {
         ],
     );
 }
+
+#[test]
+fn what_a_repeated_claim_shows_stays_shown_though_no_edit_has_seen_it() {
+    judge(
+        "bob west add milk 5 -> ok\nann east claim tea #c sync=session -> unknown\nann east claim tea #c sync=session -> absent milk=5",
+        &[
+            ("ann north read -> milk=5", None),
+            ("ann north read ->", Some(ReadsCoverToken)),
+            ("ann north remove milk #r only_seen -> ok; final -> milk=5", None),
+        ],
+    );
+}

@@ -6,7 +6,7 @@
 //! number, which may be 0, the session is the writer. `and` joins the edits of a batch, and `-` is the item of the
 //! list's own fields. A line that starts with `&` overlaps the one before it.
 //! Lists are written `milk=5 milk:ann milk/note/skim round=1`. An outcome takes the next position and a read
-//! shows the last one, unless `@` says otherwise. `final [REGION] -> LIST` is a final read.
+//! shows the last one, unless `@` says otherwise. `final [REGION] -> LIST` is a final read. A list may follow `absent`.
 //!
 //! `wipe`, `away`, `damage` and `refilled`, each with a region, and `wait SECONDS` stand on lines of their own.
 //! So do `cut REGION`, `stop REGION` and `healthy`, which last for a second.
@@ -170,12 +170,16 @@ impl Script {
             quantity: None,
             receipt: None,
         });
+        let mut list = None;
         match (call, verdict, words.get(1)) {
             (Call::Checkout { .. }, Verdict::Won, _) => {
                 outcome.receipt = Some(Receipt { items, claims, fields, item_fields })
             }
             (_, Verdict::Won, Some(quantity)) => {
                 (outcome.holder, outcome.quantity) = (Some(shopper.into()), quantity.parse().ok())
+            }
+            (_, Verdict::Absent, Some(_)) => {
+                list = Some(List { items, claims, fields, item_fields, round, position })
             }
             (_, Verdict::Lost, Some(&holder)) => outcome.holder = Some(holder.into()),
             _ => {}
@@ -184,7 +188,7 @@ impl Script {
         self.round = self.round.max(round + u64::from(outcome.receipt.is_some()));
         match call {
             Call::GetOutcome => Answer::Recorded { token, outcome },
-            _ => Answer::Decided { token, outcome, unheard, list: None },
+            _ => Answer::Decided { token, outcome, unheard, list },
         }
     }
 }

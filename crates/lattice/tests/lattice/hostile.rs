@@ -97,3 +97,25 @@ fn objects_withstand_damage() {
         }
     }
 }
+
+#[test]
+fn registers_withstand_damage() {
+    let (mut register, r) = (Replica::new(register::KIND, 1), &mut SmallRng::seed_from_u64(0));
+    for expected in 0..5000 {
+        let operation = register::Operation { expected, value: &vec![7; r.random_range(0..40)] }.encode();
+        let mut tried = register.clone();
+        if tried.object.step(&damaged(&operation, r), &mut Vec::new()).is_err() {
+            assert_eq!(tried.bytes(), register.bytes(), "a refusal changed something");
+        }
+        _ = tried.object.merge(&damaged(&register.delta(), r), &register.retired());
+        _ = tried.object.agree(&damaged(&register.delta(), r));
+        let decoded = AnyObject::decode(&register.key, &damaged(&register.bytes(), r));
+        for object in decoded.into_iter().chain([tried.object]) {
+            let mut survivor = Replica { object, ..register.clone() };
+            survivor.object.step(&operation, &mut Vec::new()).unwrap();
+            survivor.reload();
+            register::View::decode(&survivor.view(Point::Merged)).unwrap();
+        }
+        register.object.step(&operation, &mut Vec::new()).unwrap();
+    }
+}

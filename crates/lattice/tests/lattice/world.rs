@@ -691,11 +691,13 @@ impl World {
 
     /// The contract's two limits: a straggler may meet a sum, or a given-up disk's copy an id that is forgotten.
     fn may_miscount(&self, fact: &Fact, turn: u64) -> bool {
+        self.straggles(fact, turn) && (self.may_be_summed() || self.may_be_forgotten(fact))
+    }
+
+    fn may_be_forgotten(&self, fact: &Fact) -> bool {
         let id = fact.copy.id;
         let knows_id = |it: &Copy| it.dot != fact.copy.dot && (it.id == id || it.names.contains(&id));
-        self.straggles(fact, turn)
-            && (self.may_be_summed()
-                || self.given_up.has(fact.copy.dot) && self.facts.iter().any(|it| knows_id(&it.copy)))
+        self.given_up.has(fact.copy.dot) && self.facts.iter().any(|it| knows_id(&it.copy))
     }
 
     fn check(&mut self, at: usize) -> Verdict {
@@ -707,9 +709,8 @@ impl World {
             let oracle =
                 Oracle { copies: facts().map(|it| &it.copy).collect(), bought: &turn.bought, retired };
             let (mut shown, mut due) = (replica.shown_at(point), oracle.shown());
-            for &(item, _) in
-                facts().filter(|it| self.may_miscount(it, replica.turn)).flat_map(|it| &it.copy.parts)
-            {
+            let stragglers = facts().filter(|it| self.may_miscount(it, replica.turn));
+            for (fact, item) in stragglers.flat_map(|it| it.copy.parts.iter().map(move |part| (it, part.0))) {
                 let amount = |part: &Part| match part.1 {
                     Op::Change(by) | Op::Set(by) | Op::Count(by) if part.0 == item => by.max(0),
                     _ => 0,
@@ -718,7 +719,8 @@ impl World {
                 demand!(shown.quantity(item) <= most, "replica {at} shows more than was ever added");
                 for it in [&mut shown, &mut due] {
                     it.items.remove(item);
-                    it.fields.retain(|(of, _), _| of != item);
+                    // Fields are never summed.
+                    it.fields.retain(|(of, _), _| of != item || !self.may_be_forgotten(fact));
                 }
                 is_exact = false;
             }

@@ -637,8 +637,9 @@ fn a_reused_id_is_refused_though_both_claims_have_one_short_fingerprint() {
 }
 
 /// No edit comes after ann's token, but 45 that are not agreed come before it.
-fn a_remove_half_a_minute_after(request: &str) {
-    let adds = "bob@west add milk 1 -> ok\n".repeat(45);
+/// Over 512 adds are summed. A token that has not seen them is good only up to there.
+fn a_remove_half_a_minute_after(adds: usize, request: &str) {
+    let adds = "bob@west add milk 1 -> ok\n".repeat(adds);
     tell(&format!(
         "
         ann@west add tea 1   -> ok
@@ -655,15 +656,15 @@ fn a_remove_half_a_minute_after(request: &str) {
 
 #[test]
 fn the_token_of_a_read_is_good_for_a_minute() {
-    a_remove_half_a_minute_after("ann@west read -> milk 45, tea 1, ann has tea");
+    a_remove_half_a_minute_after(600, "ann@west read -> milk 600, tea 1, ann has tea");
 }
 
 #[test]
 fn so_is_the_token_of_a_lookup() {
-    a_remove_half_a_minute_after("ann@west outcome ann -> ok");
+    a_remove_half_a_minute_after(512, "ann@west outcome ann -> ok");
 }
 
 #[test]
 fn so_is_the_token_of_a_repeated_claim() {
-    a_remove_half_a_minute_after("ann@west again -> won 1");
+    a_remove_half_a_minute_after(512, "ann@west again -> won 1");
 }
