@@ -66,6 +66,7 @@ Start with the first two.
 | [checking-quantities](checking-quantities.md) | Judging decreases and repeated edits, when no answer says what a replica had seen |
 | [checking-a-benchmark](checking-a-benchmark.md) | Checking every answer at over a million a second |
 | [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
+| [audits](audits.md) | Each run of the audit on the first lattice and on holds, and what it found |
 | [widening-the-simulator](widening-the-simulator.md) | The real store and map, rot, leaping clocks and an operator, and what each finds |
 | [narrowing-the-simulators-allowances](narrowing-the-simulators-allowances.md) | Five things that the simulator excused, what fails without each, and what they hid |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
@@ -147,7 +148,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 ### Not tried yet
 
 - Timeouts of ordinary claims for 40 s after a hot list's leader came back from isolation. They were seen once, and [two tries](bug-hot-lists-on-starved-nodes.md) did not reproduce them.
-- One `behind` where `session_lost` was due, which [the audit](../docs/audit.md#where-it-stands) saw once.
+- One `behind` where `session_lost` was due, which [the audit](audits.md#where-it-stood) saw once.
 - [The testers' leads](leads.md), which nobody has had time to run.
 - [The seeds that have failed and are not yet stories](../docs/testing.md#the-simulators-last-long-run).
 - [The first seeds on the new lattice](first-seeds-on-the-new-lattice.md)

@@ -4,7 +4,7 @@ Status: fixed by the new lattice. `token_too_old` now depends on the number of e
 
 ## How it showed
 
-[The audit](../docs/audit.md#the-runs-on-4531b48) found it. A node started behind a cut on a disk that was 80 s old. It gave out a token, and took a decrease with `only_seen` and that token.
+[The audit](audits.md#the-runs-on-4531b48) found it. A node started behind a cut on a disk that was 80 s old. It gave out a token, and took a decrease with `only_seen` and that token.
 Nine seconds later another node answered the repeat with `token_too_old`, which is allowed only after a minute. No quantity was wrong.
 
 ## Cause

@@ -16,7 +16,7 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 ## Edits
 
 - A collection keeps adds for standing decreases that are not settled, but not for [hidden ones](bug-hidden-decrease-outlived-its-add.md).
-- A fresh token from an edit at an empty disk could get `token_too_old` elsewhere. [The audit has since seen that](../docs/audit.md#the-runs-on-4531b48) with an old disk.
+- A fresh token from an edit at an empty disk could get `token_too_old` elsewhere. [The audit has since seen that](audits.md#the-runs-on-4531b48) with an old disk.
 
 ## Clients
 
