@@ -22,7 +22,10 @@ use crate::plan::{Fate, least_id_millis};
 
 pub fn routes() -> Router<Front> {
     let ping = async |State(front): State<Front>, head: Parts| {
-        ask(front.node.http, head, String::new()).await.unwrap_or_else(broken)
+        in_clients_time(
+            &front,
+            ask(front.node.http.clone(), head, String::new()).await.unwrap_or_else(broken),
+        )
     };
     Router::new().route("/livez", get(ping)).route("/v1/calls", post(serve_each)).fallback(serve)
 }
@@ -63,7 +66,7 @@ async fn serve(
     let body = if body.is_empty() { String::new() } else { fields.to_string() };
     let label = head.headers.get(REQUEST_HEADER).cloned();
     let fate = front.plan().fate_of(&front.node.name, &verb, fields);
-    let mut response = match (fate, fate.meet(ask(front.node.http.clone(), head, body)).await) {
+    let response = match (fate, fate.meet(ask(front.node.http.clone(), head, body)).await) {
         (Fate::Pass(_), Some(response)) if verb == "watch" => {
             let end = tokio::time::sleep(front.plan().life_of_watch());
             response.map(|events| Body::from_stream(events.into_data_stream().take_until(end)))
@@ -93,6 +96,10 @@ async fn serve(
         }
         _ => broken(),
     };
+    in_clients_time(&front, response)
+}
+
+fn in_clients_time(front: &Front, mut response: Response) -> Response {
     if let Some(time) = response.headers_mut().get_mut(TIME_HEADER) {
         let millis = time.to_str().unwrap().parse().unwrap();
         *time = front.plan().clocks.time_for_client(&front.node.name, millis).into();
