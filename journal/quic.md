@@ -64,8 +64,11 @@ Two clusters ran side by side, and the second was the noisier: its local edits h
 | 0.1% in bursts of 4 ms | 2 | 163 | 259 | 216 | 0 | 33.3 |
 | West–east gains 40 ms, with no way round | 2 | 164 | 247 | 131 | 0 | 30.3 |
 | 10 ms of jitter, before the fix below | 2 | 399 | 803 | 684 | 0.3% | 57.2 |
+| The same after it, at `1ef34f58` | 1 | 167 | 291 | 102 | 0 | 27.7 |
+| Each link capped at about 60% of its busier direction, at `1ef34f58` | 2 | 227 | 1,532 | lags | 54% | 18.3 |
 
 No request failed and no answer was wrong. The claims' p99 misses its aims of 1.05, 1.08 and 1.7 times the first row: it is 1.07, 1.42 and 2.6.
+With jitter it is 1.6 for an aim of 1.15, and under the cap 1,532 ms for an aim of 450.
 The likely cause, not traced, is the slow path, which the probe lacked. It still takes streams, and late edits send more claims down it.
 
 ## What failed
