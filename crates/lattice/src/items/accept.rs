@@ -49,7 +49,8 @@ struct Terms<'a> {
     /// What its takers have seen by dots, and the highest place of that.
     saw: Seen,
     clock: u64,
-    awaits_unplaced: bool,
+    /// Those in its `after` that only this replica would refuse.
+    unverified: Vec<EditId>,
 }
 
 impl Terms<'_> {
@@ -86,7 +87,7 @@ impl Items {
         if let Some(base) = self.recognise(&terms, parts)? {
             return Ok(Accepted { base, saw_all: false, ..terms.accepted });
         }
-        terms.awaits_unplaced = self.check_order(submission)?;
+        terms.unverified = self.check_order(submission)?;
         if let Age::Numbered(writer, _) = terms.age
             && self.settled().forgotten.other_writers(writer) >= MAX_WRITERS
             && parts.iter().any(|part| part.kind.can_stand())
@@ -127,7 +128,7 @@ impl Items {
         let batch = if parts.len() > 1 { (xxh3_64(&request.edit) as u32).max(1) } else { 0 };
         let name = Name { id, item: Name::ANY_ITEM, body: 0 };
         let accepted = Accepted { name, base, was_current: token.saw.covers(merged), saw_all };
-        let mut terms = Terms { submission, id, age, batch, accepted, saw, clock, awaits_unplaced: false };
+        let mut terms = Terms { submission, id, age, batch, accepted, saw, clock, unverified: Vec::new() };
         terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
         Ok(terms)
     }
@@ -175,19 +176,19 @@ impl Items {
     }
 
     /// A decrease must be placed after the adds that it names, so those come first. One that would be refused here cannot.
-    /// Says whether any is refused only here.
-    fn check_order(&self, submission: &Submission) -> Result<bool, Rejected> {
+    /// Gives those that are refused only here.
+    fn check_order(&self, submission: &Submission) -> Result<Vec<EditId>, Rejected> {
         let EditRequest { after, writer, id: own, .. } = submission.request;
         let is_lacking = |id: &&RequestId| {
             let name = EditId::from(**id);
             !self.has_row_with(name) && submission.token.names().all(|it| it.id != name) && Some(**id) != *own
         };
-        after.iter().filter(is_lacking).try_fold(false, |is_any, id| {
-            match self.judge_unknown(submission, Age::of_id(*id, *writer)) {
-                Ok(false) => Err(Rejected::LacksEarlierEdit),
-                judged => Ok(is_any || judged == Err(Rejected::UnverifiedId)),
-            }
-        })
+        let judge = |id: &RequestId| match self.judge_unknown(submission, Age::of_id(*id, *writer)) {
+            Ok(false) => Some(Err(Rejected::LacksEarlierEdit)),
+            Err(Rejected::UnverifiedId) => Some(Ok(EditId::from(*id))),
+            _ => None,
+        };
+        after.iter().filter(is_lacking).filter_map(judge).collect()
     }
 
     fn write_change(&self, terms: &Terms, parts: &[Part], change: &mut Vec<u8>) -> Result<(), Rejected> {
@@ -229,26 +230,30 @@ impl Items {
         let (Submission { request, token, ahead, .. }, hash) = (terms.submission, Name::hash_of_item(item));
         let in_token = token.names().filter(|it| [hash, Name::ANY_ITEM].contains(&it.item)).map(|it| it.id);
         let in_after = request.after.iter().map(|id| EditId::from(*id));
-        let (mut names, mut clock) = (SmallVec::<[(bool, EditId); 8]>::new(), terms.clock);
+        let (mut names, mut clock) = (SmallVec::<[(Named, EditId); 8]>::new(), terms.clock);
         for (id, is_in_after) in in_token.map(|id| (id, false)).chain(in_after.map(|id| (id, true))) {
             let (mut places, mut is_covered) = (SmallVec::<[(u8, u64); 4]>::new(), false);
             for row in pile.rows_with(id) {
                 places.push((row.part, row.place));
                 is_covered |= terms.saw.has(row.dot);
             }
+            places.sort_unstable();
+            places.dedup_by_key(|(part, _)| *part);
             // Whoever merges this change has all that this replica has. So a dot that is here needs no name.
             let may_yet_come = || (is_in_after || !ahead.is_empty()) && !self.has_row_with(id);
             if id != terms.id && !is_covered && (!places.is_empty() || may_yet_come()) {
-                let is_placed = !places.is_empty() || token.names().any(|name| name.id == id);
-                names.push((is_placed, id));
+                // The token's clock goes by the copy that it saw, and another may be placed higher.
+                let is_placed =
+                    !places.is_empty() && (is_in_after || places.iter().all(|it| it.1 <= terms.clock));
+                let unplaced = if terms.unverified.contains(&id) { Named::Awaited } else { Named::Unplaced };
+                names.push((if is_placed { Named::Placed } else { unplaced }, id));
             }
-            places.sort_unstable();
-            places.dedup_by_key(|(part, _)| *part);
             clock = places.iter().filter(|_| is_in_after).map(|(_, place)| *place).fold(clock, u64::max);
         }
         names.sort_unstable();
         names.dedup();
-        let unplaced = u16::try_from(names.partition_point(|it| !it.0)).unwrap_or(u16::MAX);
+        let counts = [Named::Awaited, Named::Unplaced]
+            .map(|last| u16::try_from(names.partition_point(|it| it.0 <= last)).unwrap_or(u16::MAX));
         let binding = |own: Option<EditId>| {
             NewBinding::new(
                 terms.saw.iter(),
@@ -260,7 +265,7 @@ impl Items {
             plain: binding(None),
             with_own: (terms.batch != 0).then(|| binding(Some(terms.id))),
             clock,
-            unplaced,
+            counts,
         }
     }
 
@@ -304,7 +309,16 @@ struct Bound {
     with_own: Option<NewBinding>,
     /// The highest place of all that, as far as it is known here.
     clock: u64,
-    unplaced: u16,
+    /// [`Row::awaited_names`] and [`Row::unplaced`].
+    counts: [u16; 2],
+}
+
+/// The order of a binding's names.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Named {
+    Awaited,
+    Unplaced,
+    Placed,
 }
 
 /// The rows of one item. A part that a later one removes is left out, so no removal has to take from its own id.
@@ -331,8 +345,7 @@ fn place<'a>(
         }
         if let Some(bound) = bound.filter(|_| part.takes()) {
             row.binding = bound.plain.get();
-            (row.unplaced, row.awaits_unplaced) =
-                (bound.unplaced, terms.awaits_unplaced && bound.unplaced > 0);
+            [row.awaited_names, row.unplaced] = bound.counts;
             if part.kind == Kind::Decrease {
                 row.place = bound.clock.max(own_increase.unwrap_or(0)).min(MAX_PLACE);
                 row.binding =

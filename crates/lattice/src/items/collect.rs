@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::binding::{Binding, NewBinding};
-use super::count::{Context, Fate, place_of};
+use super::count::{Context, Fate};
 use super::forgotten::{Forgotten, Memory};
 use super::pile::Pile;
 use super::row::{Age, Kind, Row, Rows, unpack};
@@ -159,7 +159,7 @@ impl Pass<'_> {
     fn over(&mut self, pile: Pile, out: &mut Vec<u8>) -> bool {
         let (agreed, origins) = (&pile.cx.seen.agreed, pile.cx.seen.origins());
         let mut rows = self.judge(pile);
-        let summed = sum::step(pile.cx, &mut rows, self.turn, self.cut, self.passed);
+        let summed = sum::step(pile, &mut rows, self.turn, self.cut, self.passed);
         let mut standing_numbers = BTreeSet::new();
         for (mut row, fate) in rows {
             let is_old = is_old(&row, self.passed, self.cut);
@@ -188,7 +188,7 @@ impl Pass<'_> {
             // As if it had come after this collection.
             let is_spent =
                 self.forgotten.recall(row.age) == Memory::Taken && !standing_numbers.contains(&row.id);
-            Row { is_spent, ..row }.write(out, origins);
+            row.spent_if(is_spent).write(out, origins);
         }
         self.note_left(Rows { bytes: out, origins }, agreed);
         pile.long.is_some() || out != pile.short.bytes
@@ -200,14 +200,9 @@ impl Pass<'_> {
         let mut rows: Vec<_> =
             pile.rows().filter(|row| agreed.has(row.dot)).map(|row| (row, counted.fate(&row))).collect();
         for (row, _) in rows.iter_mut().filter(|(row, _)| row.unplaced > 0) {
-            row.awaits_unplaced &= !row.unplaced_names().all(|id| self.has_come(pile, id));
-            if row.floats() {
-                let named = row
-                    .unplaced_names()
-                    .filter(|id| self.has_come(pile, *id))
-                    .flat_map(|id| pile.rows_with(id));
-                row.place = place_of(row, &Vec::from_iter(named.filter(|it| agreed.has(it.dot))));
-            }
+            let awaited = row.unplaced_names().take(row.awaited_names.into());
+            row.awaited_names = awaited.filter(|id| !self.has_come(pile, *id)).count() as u16;
+            row.place = pile.agreed_place(row, |id| self.has_come(pile, *id));
         }
         let is_over = |row: &Row| is_old(row, self.passed, self.cut) && !self.waits(row, agreed);
         let edit = |row: &Row| (row.id, row.part, row.batch, row.amount);
@@ -227,7 +222,7 @@ impl Pass<'_> {
     }
 
     fn waits(&self, row: &Row, agreed: &Seen) -> bool {
-        row.awaits_unplaced || self.awaited(row, agreed).next().is_some()
+        row.awaited_names > 0 || self.awaited(row, agreed).next().is_some()
     }
 
     fn awaited(&self, row: &Row, agreed: &Seen) -> impl Iterator<Item = Dot> {

@@ -91,8 +91,8 @@ pub(super) fn judge(cx: Context, rows: &[Row], fates: &mut [Fate]) {
     }
 }
 
-/// Where a row goes in the replay. A decrease that was taken before an increase which it names did not know that one's
-/// place, and would take nothing from it if it stayed below. `named` has at least the rows that it names.
+/// Where a row goes in the replay. A decrease may meet a copy of an increase which it names at a place that it did not
+/// know, and would take nothing from that if it stayed below. `named` has at least the rows that it names.
 pub(super) fn place_of(row: &Row, named: &[Row]) -> u64 {
     let is_named = |it: &&Row| it.kind.is_increase() && row.unplaced_names().any(|id| id == it.id);
     let lowest = |it: &Row| named.iter().filter(|copy| copy.is_copy_of(it)).map(|copy| copy.place).min();

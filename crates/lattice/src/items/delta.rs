@@ -81,16 +81,16 @@ impl Items {
         let (settled, mut retirements) = (Settled::or_nothing(&self.settled), 0);
         let cx = Context { seen: &self.seen, retired: &self.retired, bought: &settled.bought };
         self.piles.extend(cx, item, |pile, out| {
-            for mut row in rows {
+            for row in rows {
                 // A replica on an old or empty disk cannot refuse the repeat of a number whose row is long gone.
-                row.is_spent = matches!(row.age, Age::Numbered(..))
+                let is_late = matches!(row.age, Age::Numbered(..))
                     && settled.forgotten.recall(row.age) == Memory::Taken
                     && !pile.rows_with(row.id).any(|it| !it.is_spent && cx.seen.agreed.has(it.dot));
-                let start = out.len();
+                let (start, place, row) = (out.len(), row.place, row.spent_if(is_late));
                 row.write(out, cx.seen.origins());
                 self.young = self.young.saturating_add(weight_of(out.len() - start));
                 self.unagreed = self.unagreed.saturating_add(1);
-                self.clock = self.clock.max(row.place);
+                self.clock = self.clock.max(place);
                 retirements = retirements.max(row.binding.retirements());
                 self.index.iter_mut().for_each(|index| index.note(item, &row));
             }

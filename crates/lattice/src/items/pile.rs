@@ -42,6 +42,13 @@ impl<'a> Pile<'a> {
         unpack(self.short).filter(move |row| row.id == id).chain(long)
     }
 
+    /// [`count::place_of`], by the agreed copies of the edits that are `chosen`.
+    pub fn agreed_place(&self, row: &Row, chosen: impl Fn(&EditId) -> bool) -> u64 {
+        let named =
+            row.unplaced_names().filter(|id| row.floats() && chosen(id)).flat_map(|id| self.rows_with(id));
+        count::place_of(row, &Vec::from_iter(named.filter(|it| self.cx.seen.agreed.has(it.dot))))
+    }
+
     #[inline]
     pub fn unagreed_rows(&self) -> usize {
         let short = || self.short.filter(|row| !self.cx.seen.agreed.has(row.dot)).count();

@@ -7,7 +7,7 @@ use super::{ITEM_OVERHEAD, MAX_BATCH, MAX_TEXT, is_name};
 use crate::table::Body;
 use crate::token::Name;
 use crate::wire::{Origins, Put, Reader, is_text};
-use crate::{Dot, EditId, MAX_AMOUNT, Malformed, Origin, Recent, RequestId, Writer};
+use crate::{Dot, EditId, MAX_AMOUNT, Malformed, Origin, Recent, RequestId, Seen, Writer};
 
 /// Far beyond any real place, and low enough that no sum with one overflows.
 pub(crate) const MAX_PLACE: u64 = 1 << 60;
@@ -100,10 +100,10 @@ pub(super) struct Row<'a> {
     pub kind: Kind,
     /// What spent it may be forgotten. This never travels: every replica comes to it by itself.
     pub is_spent: bool,
-    /// How many of its first names are of edits that neither its token nor its replica had. See [`place_of`](super::count::place_of).
+    /// How many of its first names are of edits that may turn out to be placed above it. See [`place_of`](super::count::place_of).
     pub unplaced: u16,
-    /// Other replicas may take those edits at any later time, so it is kept until they have come.
-    pub awaits_unplaced: bool,
+    /// How many of the first of those other replicas may take at any later time. It is kept until they have come.
+    pub awaited_names: u16,
     pub age: Age,
     /// Where it goes in the replay of its item. It is a logical number, which no wall clock affects.
     pub place: u64,
@@ -132,7 +132,7 @@ impl<'a> Row<'a> {
             kind,
             is_spent: false,
             unplaced: 0,
-            awaits_unplaced: false,
+            awaited_names: 0,
             age: Age::Old,
             place: 0,
             amount,
@@ -150,6 +150,11 @@ impl<'a> Row<'a> {
             && (self.part, self.batch, self.kind, self.amount)
                 == (other.part, other.batch, other.kind, other.amount)
             && (self.field, self.text) == (other.field, other.text)
+    }
+
+    /// The repeat of a forgotten edit is spent. It has no place either, or a decrease that names it would move.
+    pub fn spent_if(self, is_so: bool) -> Self {
+        Self { is_spent: is_so, place: if is_so { 0 } else { self.place }, ..self }
     }
 
     pub fn floats(&self) -> bool {
@@ -207,7 +212,7 @@ impl<'a> Row<'a> {
         );
         out.put(&self.id.0.to_le_bytes());
         if self.unplaced > 0 {
-            out.put_number(u64::from(self.unplaced) << 1 | u64::from(self.awaits_unplaced));
+            out.put_number(u64::from(self.awaited_names) << 16 | u64::from(self.unplaced));
         }
         if has_part {
             out.put_byte(self.part);
@@ -233,7 +238,7 @@ impl<'a> Row<'a> {
         (row.id, row.is_spent) = (EditId(reader.fixed()?), head & IS_SPENT != 0);
         if head & HAS_UNPLACED != 0 {
             let number = reader.number()?;
-            (row.unplaced, row.awaits_unplaced) = ((number >> 1) as u16, number & 1 != 0);
+            (row.awaited_names, row.unplaced) = ((number >> 16) as u16, number as u16);
         }
         if head & HAS_PART != 0 {
             (row.part, row.batch) = (reader.byte()?, u32::from_le_bytes(reader.array()?));
@@ -340,8 +345,12 @@ impl<'a> Rows<'a> {
         mut self,
         mut check: impl FnMut(Packed, &Row) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
+        let mut last = Seen::default();
         while !self.bytes.is_empty() {
             let packed = self.read()?;
+            if !last.add(packed.dot) && last.get(packed.dot.origin) > packed.dot.number {
+                return Err(Malformed);
+            }
             check(packed, &packed.read()?)?;
         }
         Ok(())

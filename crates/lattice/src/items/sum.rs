@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::binding::NewBinding;
 use super::count::{self, Context, Fate};
+use super::pile::Pile;
 use super::row::{Kind, Packed, Row, Rows};
 use crate::wire::Origins;
 use crate::{Cut, Dot, EditId, Origin, Seen};
@@ -42,7 +43,7 @@ pub(super) struct Summed {
 }
 
 /// Sums what is sealed, and seals more. The rows that it replaces are spent.
-pub(super) fn step(cx: Context, rows: &mut [(Row, Fate)], turn: u64, cut: &Cut, passed: &Seen) -> Summed {
+pub(super) fn step(pile: Pile, rows: &mut [(Row, Fate)], turn: u64, cut: &Cut, passed: &Seen) -> Summed {
     let mut summed = Summed::default();
     let is_counter = rows.iter().all(|(row, _)| row.kind == Kind::Count);
     if is_counter {
@@ -59,13 +60,13 @@ pub(super) fn step(cx: Context, rows: &mut [(Row, Fate)], turn: u64, cut: &Cut, 
     }
     let mut line: Vec<usize> =
         (0..rows.len()).filter(|at| rows[*at].1 == Fate::Counts && rows[*at].0.kind.has_amount()).collect();
-    line.sort_unstable_by_key(|at| {
+    line.sort_by_cached_key(|at| {
         let row = &rows[*at].0;
-        (count::slot(row.place, row.amount), row.dot, row.part)
+        (count::slot(pile.agreed_place(row, |_| true), row.amount), row.dot, row.part)
     });
     if sealed_in > Some(0) {
         let end = line.iter().take_while(|at| sealed.has(rows[**at].0.dot)).count();
-        summed.sum_up(cx, rows, &line[..end], &sealed);
+        summed.sum_up(pile.cx, rows, &line[..end], &sealed);
         line.drain(..end);
     }
     let edits = |line: &[usize]| line.iter().filter(|at| rows[**at].0.part < Role::Subtotal as u8).count();

@@ -111,11 +111,13 @@ impl<'a> Oracle<'a> {
             || edit.copies.iter().any(|it| by.saw.has(it.dot) || retired.has(it.dot))
     }
 
-    /// A decrease that came before an edit in its `after` goes after the increases that it names.
+    /// A decrease goes after the increases that it names.
     fn place(&self, edit: &Edit) -> u64 {
         let (first, mut lowest) = (edit.copies[0], BTreeMap::new());
         let floats = matches!(edit.op, Op::Change(..0));
-        for copy in self.copies.iter().filter(|it| floats && first.lacked.contains(&it.id)) {
+        for copy in
+            self.copies.iter().filter(|it| floats && it.id != first.id && first.names.contains(&it.id))
+        {
             for (part, _) in
                 copy.parts.iter().enumerate().filter(|(_, it)| it.0 == edit.item && it.1.is_increase())
             {

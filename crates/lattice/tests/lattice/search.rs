@@ -123,6 +123,7 @@ fn shrink(world: &World, mut steps: Vec<Step>) -> Vec<Step> {
 #[test]
 fn random_histories_show_what_the_oracle_says() {
     const THREADS: u64 = 4;
+    const FOUND_BUGS: [u64; 7] = [24_497, 25_453, 51_241, 155_028, 243_735, 265_423, 283_601];
     let histories = std::env::var("HISTORIES").map_or(20_000, |it| it.parse().unwrap());
     let (met, failures) = (Mutex::new(Met::new()), Mutex::new(Vec::new()));
     let try_seed = |seed| {
@@ -140,6 +141,7 @@ fn random_histories_show_what_the_oracle_says() {
             }
         }
     };
+    FOUND_BUGS.into_iter().for_each(try_seed);
     std::thread::scope(|scope| {
         for first in 0..THREADS {
             let seeds = (first..histories).step_by(THREADS as usize);

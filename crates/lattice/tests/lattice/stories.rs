@@ -132,7 +132,9 @@ fn a_late_copy_takes_no_later_add_and_brings_nothing_back() {
 fn a_repeated_add_keeps_its_place_among_the_decreases() {
     tell(&[
         ("A0+1 * B1-1 C2-1 2>1 a1+1 @3,0", 1),
-        ("a0+5 c0r c1-3 5#B1o @0,1", 2),
+        ("a0+5 c0r c1-3 5#B1o @0,1 1:2", 2),
+        ("B0o a0+5? @1,1 a0-2p 0:3", 3),
+        ("B0o a0+5? @1,1 a2-2 2>0 0:3", 3),
         // An add comes after the decreases that its session has read, wherever its copies go.
         ("A1+1 1>2 B1-1 C2-1 2>1 a1r a1+1 @3,0", 1),
         // Otherwise it has not seen them, and they may take it.

@@ -321,11 +321,10 @@ impl World {
         let list = &self.replicas[0];
         demand!(self.facts.iter().all(|fact| list.have.has(fact.copy.dot)), "an edit never spread");
         let has_item = list.bytes().windows(4).any(|it| it == b"milk" || it == b"eggs");
-        // A row waits for good for an edit that a restarted replica could not take, unless all that it lacked come after all.
+        // A row waits for good for an edit that a restarted replica could not take, unless that comes after all.
         let never_came = |fact: &Fact, id: &EditId| {
             let is_of = |it: &Copy, item| it.id == *id && it.parts.iter().any(|part| part.0 == item);
             self.had_disk_fault
-                || self.requests[fact.request].request.after.len() > 1
                 || fact.copy.parts.iter().any(|part| !self.facts.iter().any(|it| is_of(&it.copy, part.0)))
         };
         let may_wait = self
@@ -679,8 +678,10 @@ impl World {
     /// A copy that a collection did not wait for. That takes an old, empty or given-up disk.
     fn straggles(&self, fact: &Fact, turn: u64) -> bool {
         let missed = |it: &Fact, cut: &Cut| !it.had.covers(&cut.seen) || it.sent.author.turn < cut.turn;
-        let is_source =
-            |it: &&Rc<Fact>| it.copy.dot == fact.copy.dot || fact.is_resent && it.request == fact.request;
+        let is_source = |it: &&Rc<Fact>| {
+            it.copy.dot == fact.copy.dot
+                || (fact.is_resent || self.given_up.has(it.copy.dot)) && it.request == fact.request
+        };
         let cuts = self.log[..=turn as usize]
             .iter()
             .filter(|it| !it.agreed.has(fact.copy.dot))

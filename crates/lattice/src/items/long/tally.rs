@@ -213,9 +213,9 @@ impl Tally {
         self.counting(source, SEALS..=SEALS)
     }
 
-    /// All parts of all copies.
+    /// All parts of all copies. A sum's rows may share their dots.
     pub fn rows_with<'a>(&self, source: Source<'a>, id: EditId) -> impl Iterator<Item = Row<'a>> {
-        self.dots_of(id).flat_map(move |dot| source.rows_at(dot))
+        self.dots_of(id).flat_map(move |dot| source.rows_at(dot)).filter(move |row| row.id == id)
     }
 
     pub(super) fn dots_of(&self, id: EditId) -> impl Iterator<Item = Dot> {
