@@ -34,10 +34,13 @@ Start with the first two.
 | [disk-stalls](disk-stalls.md) | What the log waited for: small steps, paced rewrites, and a memory budget that counts edit ids |
 | [damage](damage.md) | Parity, holes and provisional objects, so that rot costs a block at most; scrubbing and comparing |
 | [holes-in-logs](holes-in-logs.md) | Parity by pages, piecing Raft logs together, and edits whose predecessor is lost |
+| [importing-a-folder](importing-a-folder.md) | Bringing in the edits of a folder that cannot rejoin |
 | [accepting-a-loss](accepting-a-loss.md) | Going on when every copy is damaged, edits that turn up after all, and a scrub without bursts |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
+| [quic](quic.md) | Six transports on links that lose packets, and a controller that goes by delay |
 | [messages-in-any-order](messages-in-any-order.md) | What the protocol needs of a link that is no stream |
+| [bad-links](bad-links.md) | Measuring a link's loss, and when a detour pays |
 | [trying-every-way](trying-every-way.md) | Finding a route when heartbeats mislead, or when no neighbour has one |
 | [cluster-identity](cluster-identity.md) | An id for each history, who may draw it, and how nodes find each other when addresses mean nothing |
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |
@@ -49,17 +52,21 @@ Start with the first two.
 | **Around it** | |
 | [returning-clients](returning-clients.md) | Going back to a restarted node by degrees |
 | [sealed-edits-in-libraries](sealed-edits-in-libraries.md) | One rule for every copy of an edit, the order of concurrent ones, resending, and keeping to one cluster |
+| [many-calls-from-one-process](many-calls-from-one-process.md) | Gathering calls over HTTP, one logic for blocking and asyncio Python, and leaving a dead node |
+| [outboxes](outboxes.md) | Queuing edits on a device, showing each once, and sharing the queue between tabs |
 | [truthful-clients](truthful-clients.md) | What a client library may call final, and how its watch and its tokens keep up with its session |
 | [security](security.md) | Signed credentials, checked at the door, and one switch for all of it |
 | [narrow-credentials](narrow-credentials.md) | A signing key that mints no admin, mistakes that fail closed, and keeping web pages from an open node |
 | [watches](watches.md) | A watch as a read that waits, and 50,000 of them on one node |
 | [migration](migration.md) | Opening what format 3 stored, by way of a backup that the old build takes |
+| [ci-in-phases](ci-in-phases.md) | Which suites may run side by side |
 | [backups](backups.md) | Copying one replica, and knowing that it is whole |
 | **Checking** | |
 | [checking-histories](checking-histories.md) | Judging requests and answers from outside, without false alarms |
 | [checking-quantities](checking-quantities.md) | Judging decreases and repeated edits, when no answer says what a replica had seen |
 | [checking-a-benchmark](checking-a-benchmark.md) | Checking every answer at over a million a second |
 | [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
+| [audits](audits.md) | Each run of the audit on the first lattice and on holds, and what it found |
 | [widening-the-simulator](widening-the-simulator.md) | The real store and map, rot, leaping clocks and an operator, and what each finds |
 | [narrowing-the-simulators-allowances](narrowing-the-simulators-allowances.md) | Five things that the simulator excused, what fails without each, and what they hid |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
@@ -141,7 +148,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 ### Not tried yet
 
 - Timeouts of ordinary claims for 40 s after a hot list's leader came back from isolation. They were seen once, and [two tries](bug-hot-lists-on-starved-nodes.md) did not reproduce them.
-- One `behind` where `session_lost` was due, which [the audit](../docs/audit.md#where-it-stands) saw once.
+- One `behind` where `session_lost` was due, which [the audit](audits.md#where-it-stood) saw once.
 - [The testers' leads](leads.md), which nobody has had time to run.
 - [The seeds that have failed and are not yet stories](../docs/testing.md#the-simulators-last-long-run).
 - [The first seeds on the new lattice](first-seeds-on-the-new-lattice.md)

@@ -6,10 +6,12 @@ It needs the debug build of `trellis` and of the Rust client's examples, and the
 sees to that.
 """
 
+import asyncio
 import base64
 import contextlib
 import json
 import random
+import sys
 import threading
 import time
 import unittest
@@ -19,9 +21,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import cases
 from demo import PATIENCE, REGIONS, Demo, direct, eventually
-from driver import Driver, Refused, Unknown, answer_of, call
+from driver import HERE, Driver, Refused, Unknown, answer_of, call
 from gateway import Gateway
+from outages import Outages
 from secured import SecuredNode
+
+sys.path.insert(0, str(HERE.parent / "python/src"))
+from trellis_client import AsyncClient
 
 HOUR = 3600
 # For a call that can only end at its deadline.
@@ -56,15 +62,15 @@ def setUpModule():
     demo.mend()
 
 
-class Conformance:
+class Conformance(Outages):
     language: str
 
     def setUp(self):
         self.name = f"list-{uuid.uuid4()}"
 
-    def open(self, *regions, kind="list", token="", deadline=PATIENCE / 2):
+    def open(self, *regions, kind="list", token="", deadline=PATIENCE / 2, **more):
         """A new session on this test's list. Given one region, it uses no other."""
-        return self.open_at([demo.node(region) for region in regions], kind, token, deadline)
+        return self.open_at([demo.node(region) for region in regions], kind, token, deadline, **more)
 
     def open_at(self, nodes, kind="list", token="", deadline=PATIENCE / 2, **more):
         driver = Driver(self.language)
@@ -157,7 +163,7 @@ class Conformance:
         self.assertEqual(self.unknown("not_found", lambda: ann.outcome(added["id"])).id, added["id"])
 
     def test_bad_input_is_refused_and_the_session_carries_on(self):
-        ann = self.open(*REGIONS)
+        ann = self.open(*REGIONS, is_patient=True)
         for order in [call("add", "milk", 0), call("remove", ""), call("add", "milk", 1, id="1")]:
             with self.refused("invalid"):
                 ann.order(order)
@@ -753,7 +759,7 @@ class Conformance:
             with self.subTest(lag=lag):
                 self.name, gateway = f"list-{uuid.uuid4()}", self.gateway()
                 gateway.device_lag(lag)
-                ann = self.open_at(gateway.nodes)
+                ann = self.open_at(gateway.nodes, is_patient=True)
                 self.assertEqual(ann.claim("milk", "ann")["outcome"]["position"], 1)
                 ann.add("milk", 1, id=ann.new_id())
                 self.assertEqual(ann.claim("milk", "ann")["outcome"]["verdict"], "won")
@@ -811,6 +817,40 @@ class Rust(Conformance, unittest.TestCase):
 
 class Python(Conformance, unittest.TestCase):
     language = "python"
+
+    def test_hundreds_of_asyncio_watches_need_no_thread(self):
+        async def watch_and_add():
+            async with AsyncClient(demo.node("west")["http"], deadline=PATIENCE) as client:
+                watches, threads = [client.session(self.name).watch() for _ in range(200)], threading.active_count()
+                await asyncio.gather(*map(anext, watches))
+                waiting = asyncio.gather(*map(anext, watches))
+                await client.session(self.name).add("milk")
+                self.assertEqual([shown.list.items for shown in await waiting], [{"milk": 1}] * len(watches))
+                self.assertLessEqual(threading.active_count(), threads)
+
+        asyncio.run(asyncio.wait_for(watch_and_add(), PATIENCE))
+
+    def test_an_edit_that_is_cancelled_in_doubt_still_comes_before_the_next(self):
+        gateway = self.gateway(["west"])
+
+        async def cancel(ann):
+            edits = [asyncio.create_task(edit) for edit in (ann.add("milk", 5), ann.set("milk", 7))]
+            first, *_ = await asyncio.to_thread(eventually, "the add has left", gateway.log)
+            for edit in reversed(edits):
+                edit.cancel()
+                await asyncio.wait([edit])
+            return first
+
+        async def cancel_and_remove():
+            async with AsyncClient(gateway.nodes[0]["http"], deadline=PATIENCE) as client:
+                gateway.script("dropped…")
+                first = await cancel(ann := client.session(self.name))
+                gateway.script()
+                await ann.remove("milk")
+                self.post("west", "add", item="milk", quantity=5, id=first["id"], token=first["token"])
+                self.assertEqual((await ann.read()).list.items, {})
+
+        asyncio.run(cancel_and_remove())
 
     def test_forked_workers_get_their_own_answers_and_ids(self):
         gateway, shoppers = self.gateway(["west"]), ["ann", "bob", "eve"]

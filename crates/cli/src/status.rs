@@ -73,8 +73,8 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
     } else {
         write_table(&mut out, &nodes)?;
         awaited.iter().try_for_each(|name| writeln!(out, "{}", members::awaiting(name)))?;
-        let mut advice = advice_on_rejoining(&nodes).into_iter().chain(advice_on_losses(&nodes));
-        advice.try_for_each(|advice| writeln!(out, "{advice}"))?;
+        let advice = advice_on_rejoining(&nodes).into_iter().chain(advice_on_losses(&nodes));
+        advice.chain(advice_on_imports(&nodes)).try_for_each(|advice| writeln!(out, "{advice}"))?;
         verdict.iter().try_for_each(|verdict| verdict.write(&mut out))?;
     }
     Ok(if verdict.is_none_or(|verdict| verdict.is_clean()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -149,6 +149,17 @@ fn advice_on_losses(asked: &[Asked]) -> Option<String> {
     })
 }
 
+fn advice_on_imports(asked: &[Asked]) -> impl Iterator<Item = String> {
+    asked.iter().flat_map(|it| &it.status).flat_map(|NodeStatus { name, folders_to_import, .. }| {
+        folders_to_import.iter().map(move |folder| {
+            format!(
+                "{name} has set aside a folder that may have edits which the cluster lacks, so no backup is whole. \
+                 On its machine, run `trellis import {folder}`, or add --dismiss to do without them."
+            )
+        })
+    })
+}
+
 /// Only an operator can end this, if the regions that are missing stay away or cannot write.
 fn advice_on_rejoining(asked: &[Asked]) -> Vec<String> {
     let is_stuck = |status: &NodeStatus| {
@@ -202,7 +213,15 @@ fn notes(status: &NodeStatus) -> Vec<String> {
         }),
         shards(status.moving, "moving"),
     ];
-    notes.into_iter().flatten().collect()
+    notes.into_iter().flatten().chain(status.peers.iter().filter_map(bad_link)).collect()
+}
+
+fn bad_link(peer: &PeerStatus) -> Option<String> {
+    let way = match &peer.via[..] {
+        [] => "still the best way".into(),
+        relays => format!("going round by {}", relays.join(" and ")),
+    };
+    Some(format!("the link to {} {} ({way})", peer.name, peer.bad_link.as_ref()?))
 }
 
 fn age(seconds: u64) -> String {

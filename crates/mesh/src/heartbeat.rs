@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::blockages::Blockage;
 use crate::leading::RoundTrips;
 use crate::route::MOST_RELAYS;
-use crate::{NodeId, Region};
+use crate::{NodeId, Quality, Region};
 
 /// No heartbeat that a [`Mesh`](crate::Mesh) makes or accepts is longer.
 pub const LONGEST_HEARTBEAT: usize = 16 << 10;
@@ -52,6 +52,8 @@ pub(crate) struct Echo {
     pub hearing: bool,
     /// Whether heartbeats have been arriving without stumbles. Loss in one direction shows only at one end.
     pub steady: bool,
+    /// As the sender alone has measured it.
+    pub quality: Quality,
 }
 
 /// The sender's own route to a node that the receiver wants.
@@ -60,6 +62,7 @@ pub(crate) struct Offer {
     pub to: NodeId,
     pub relays: Vec<NodeId>,
     pub round_trip_micros: u32,
+    pub cost_of_loss_millis: u16,
     pub steady: bool,
     pub is_blocked: bool,
     pub pulse: Pulse,

@@ -8,7 +8,7 @@ use anyhow::Result;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::watch;
 use trellis_map::Place;
-use trellis_mesh::{Clock, Condition, NodeId, Peers, Region};
+use trellis_mesh::{Clock, Condition, NodeId, Peers, Quality, Region};
 use trellis_replica::{FilesId, Limits, Settings};
 use trellis_security::Signer;
 use trellis_storage::DataFolder;
@@ -16,6 +16,7 @@ use trellis_transport::{Frame, Shell, Transport};
 
 use crate::admission::{Admission, Budget};
 use crate::disk::Disk;
+use crate::import::SetAside;
 use crate::map::{ClusterMap, SharedMap};
 use crate::membership::{self, Membership, Reception};
 use crate::memory::{MIN_CACHE_SLACK_BYTES, Memory};
@@ -55,6 +56,7 @@ pub struct Node {
     pub signer: Option<Signer>,
     pub inboxes: Arc<Inboxes>,
     pub disk: Disk,
+    pub set_aside: SetAside,
     pub transport: Transport,
     pub admission: Arc<Admission>,
     pub side_threads: SideThreads,
@@ -102,6 +104,7 @@ impl Node {
         hosts.iter_mut().for_each(|host| host.share_copied_bytes(copied.clone()));
         let Place { node: id, map, .. } = place;
         let inboxes = Arc::new(Inboxes::new(config.threads, map.shards.len() as u32, memory.queues));
+        let set_aside = SetAside::find(folder.clone())?;
         let disk = Disk::open(folder, memory.store, &mut hosts, inboxes.clone())?;
 
         let budget = budget_for_clients(config, map.shards.len());
@@ -128,6 +131,7 @@ impl Node {
             demo_control: config.demo_control.clone(),
             map: SharedMap::new(Arc::new(map.clone())),
             membership,
+            set_aside,
             phase: watch::Sender::new(Phase::Serving),
             seal: Seal::new(&secret.derive("tokens", ""), &map.charter),
             signer: tls.is_some().then(|| Signer::new(&secret)),
@@ -250,6 +254,17 @@ impl Shell for PeerListener {
             if self.reach.lock().expect("a panic ends the process").note(&map, node.id, peers) {
                 node.membership.has_lost_a_link.notify_one();
             }
+        }
+    }
+
+    fn link_changed(&self, peer: NodeId, quality: Quality, relays: &[NodeId]) {
+        let Some(map) = self.node.get().map(|node| node.map.borrow().clone()) else { return };
+        let name = |node: &NodeId| map.members.get(node).map(|member| member.name.as_str());
+        let (peer, via) = (name(&peer), Vec::from_iter(relays.iter().filter_map(name)).join(","));
+        match (quality.is_bad(), relays) {
+            (false, _) => tracing::info!(peer, "the link to a peer is sound again"),
+            (true, []) => tracing::warn!(peer, "the link to a peer {quality}, and is still the best way"),
+            (true, _) => tracing::warn!(peer, via, "the link to a peer {quality}, so traffic goes round it"),
         }
     }
 

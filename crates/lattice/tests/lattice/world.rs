@@ -321,11 +321,10 @@ impl World {
         let list = &self.replicas[0];
         demand!(self.facts.iter().all(|fact| list.have.has(fact.copy.dot)), "an edit never spread");
         let has_item = list.bytes().windows(4).any(|it| it == b"milk" || it == b"eggs");
-        // A row waits for good for an edit that a restarted replica could not take, unless all that it lacked come after all.
+        // A row waits for good for an edit that a restarted replica could not take, unless that comes after all.
         let never_came = |fact: &Fact, id: &EditId| {
             let is_of = |it: &Copy, item| it.id == *id && it.parts.iter().any(|part| part.0 == item);
             self.had_disk_fault
-                || self.requests[fact.request].request.after.len() > 1
                 || fact.copy.parts.iter().any(|part| !self.facts.iter().any(|it| is_of(&it.copy, part.0)))
         };
         let may_wait = self
@@ -679,8 +678,10 @@ impl World {
     /// A copy that a collection did not wait for. That takes an old, empty or given-up disk.
     fn straggles(&self, fact: &Fact, turn: u64) -> bool {
         let missed = |it: &Fact, cut: &Cut| !it.had.covers(&cut.seen) || it.sent.author.turn < cut.turn;
-        let is_source =
-            |it: &&Rc<Fact>| it.copy.dot == fact.copy.dot || fact.is_resent && it.request == fact.request;
+        let is_source = |it: &&Rc<Fact>| {
+            it.copy.dot == fact.copy.dot
+                || (fact.is_resent || self.given_up.has(it.copy.dot)) && it.request == fact.request
+        };
         let cuts = self.log[..=turn as usize]
             .iter()
             .filter(|it| !it.agreed.has(fact.copy.dot))
@@ -691,11 +692,13 @@ impl World {
 
     /// The contract's two limits: a straggler may meet a sum, or a given-up disk's copy an id that is forgotten.
     fn may_miscount(&self, fact: &Fact, turn: u64) -> bool {
+        self.straggles(fact, turn) && (self.may_be_summed() || self.may_be_forgotten(fact))
+    }
+
+    fn may_be_forgotten(&self, fact: &Fact) -> bool {
         let id = fact.copy.id;
         let knows_id = |it: &Copy| it.dot != fact.copy.dot && (it.id == id || it.names.contains(&id));
-        self.straggles(fact, turn)
-            && (self.may_be_summed()
-                || self.given_up.has(fact.copy.dot) && self.facts.iter().any(|it| knows_id(&it.copy)))
+        self.given_up.has(fact.copy.dot) && self.facts.iter().any(|it| knows_id(&it.copy))
     }
 
     fn check(&mut self, at: usize) -> Verdict {
@@ -707,9 +710,8 @@ impl World {
             let oracle =
                 Oracle { copies: facts().map(|it| &it.copy).collect(), bought: &turn.bought, retired };
             let (mut shown, mut due) = (replica.shown_at(point), oracle.shown());
-            for &(item, _) in
-                facts().filter(|it| self.may_miscount(it, replica.turn)).flat_map(|it| &it.copy.parts)
-            {
+            let stragglers = facts().filter(|it| self.may_miscount(it, replica.turn));
+            for (fact, item) in stragglers.flat_map(|it| it.copy.parts.iter().map(move |part| (it, part.0))) {
                 let amount = |part: &Part| match part.1 {
                     Op::Change(by) | Op::Set(by) | Op::Count(by) if part.0 == item => by.max(0),
                     _ => 0,
@@ -718,7 +720,8 @@ impl World {
                 demand!(shown.quantity(item) <= most, "replica {at} shows more than was ever added");
                 for it in [&mut shown, &mut due] {
                     it.items.remove(item);
-                    it.fields.retain(|(of, _), _| of != item);
+                    // Fields are never summed.
+                    it.fields.retain(|(of, _), _| of != item || !self.may_be_forgotten(fact));
                 }
                 is_exact = false;
             }

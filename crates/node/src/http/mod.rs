@@ -2,7 +2,9 @@
 
 mod answers;
 mod backup;
+mod calls;
 mod console;
+mod import;
 mod lists;
 mod members;
 mod operator;
@@ -24,10 +26,12 @@ use crate::{cluster_header, guard, listener};
 
 pub fn routes(node: Arc<Node>) -> Router {
     let router = lists::routes()
+        .merge(calls::routes(node.clone()))
         .merge(console::routes())
         .merge(operator::routes())
         .merge(members::routes())
         .merge(backup::routes())
+        .merge(import::routes())
         .fallback(no_such_path)
         .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
         .with_state(node.clone());

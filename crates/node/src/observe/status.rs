@@ -78,6 +78,9 @@ pub struct NodeStatus {
     pub remembered_share: f64,
     /// The shards that have stopped remembering for an absent replica.
     pub given_up: usize,
+    /// The folders that it has set aside, which may have edits that the cluster lacks.
+    #[serde(default)]
+    pub folders_to_import: Vec<String>,
     pub requests_under_way: usize,
     pub cached_objects: usize,
     pub cached_bytes: usize,
@@ -97,8 +100,20 @@ pub struct PeerStatus {
     /// `well`, `ailing` or `down`.
     pub health: String,
     pub round_trip_ms: f64,
-    /// The nodes that carry its traffic around a dead link.
+    /// The nodes that carry its traffic around a dead or bad link.
     pub via: Vec<String>,
+    /// The share of its packets that the direct link has lately lost, in the worse direction.
+    #[serde(default)]
+    pub loss: f64,
+    /// By how much the direct link's round trip is longer than usual.
+    #[serde(default)]
+    pub added_delay_ms: f64,
+    /// What is bad about the direct link, in words.
+    #[serde(default)]
+    pub bad_link: Option<String>,
+    /// Packets go over TCP, through a proxy or because UDP does not get through.
+    #[serde(default)]
+    pub tunnelled: bool,
 }
 
 impl NodeStatus {
@@ -185,6 +200,7 @@ impl NodeStatus {
             remembered_share: held().map(|shard| shard.remembered_share).sum::<f64>()
                 / held().count().max(1) as f64,
             given_up: seated(|shard| !shard.given_up.is_empty()),
+            folders_to_import: node.set_aside.paths(),
             requests_under_way: sum(|report| report.queued + report.under_way),
             cached_objects: sum(|report| report.host.cached_objects),
             cached_bytes: sum(|report| report.host.cached_bytes),
@@ -212,8 +228,8 @@ fn peers(node: &Node) -> Vec<PeerStatus> {
     let (map, peers, traffic) = (node.map.borrow().clone(), node.transport.peers(), node.transport.traffic());
     let status = |peer| {
         let (member, link) = (map.members.get(&peer)?, peers.link(peer));
-        let relays =
-            traffic.iter().filter(|traffic| traffic.node == peer).filter_map(|it| it.relays.as_ref());
+        let (traffic, quality) = (traffic.iter().find(|it| it.node == peer), node.transport.quality(peer));
+        let relays = traffic.iter().filter_map(|it| it.relays.as_ref());
         let health = match link.health {
             Health::Well => "well",
             Health::Ailing => "ailing",
@@ -225,6 +241,10 @@ fn peers(node: &Node) -> Vec<PeerStatus> {
             health: health.into(),
             round_trip_ms: link.round_trip.as_secs_f64() * 1e3,
             via: relays.flatten().filter_map(|relay| Some(map.members.get(relay)?.name.clone())).collect(),
+            loss: quality.loss(),
+            added_delay_ms: quality.added_delay().as_millis() as f64,
+            bad_link: quality.is_bad().then(|| quality.to_string()),
+            tunnelled: traffic.is_some_and(|it| it.is_tunnelled),
         })
     };
     map.neighbours(node.id).into_iter().filter_map(status).collect()

@@ -8,6 +8,7 @@ mod alarms;
 mod backup;
 pub mod context;
 mod expiry;
+pub mod import;
 pub mod long_objects;
 pub mod outbox;
 pub mod paging;

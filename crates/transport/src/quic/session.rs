@@ -21,7 +21,7 @@ use super::streams::Streams;
 use crate::Flow;
 use crate::backlog::Backlog;
 use crate::carrier::Carrier;
-use crate::frame::Envelope;
+use crate::frame::{Envelope, Outgoing};
 use crate::peer::Counters;
 use crate::udp::Path;
 
@@ -77,6 +77,7 @@ pub(crate) struct Session {
     has_leftovers: bool,
     /// Of the library's lost packets, those that have been counted or were probes.
     losses_seen: u64,
+    packets_seen: u64,
     /// Probes that may yet be found lost. That says nothing about the way which packets take.
     unanswered_probes: u64,
     sweeps: u64,
@@ -105,6 +106,7 @@ impl Session {
             beating_until: now,
             has_leftovers: false,
             losses_seen: 0,
+            packets_seen: 0,
             unanswered_probes: 0,
             sweeps: 0,
             idle_sweeps: 0,
@@ -114,6 +116,13 @@ impl Session {
 
     pub fn carrier(&self) -> &Carrier {
         &self.carrier
+    }
+
+    /// Says whether the frame was taken. It leaves with a later `flush`.
+    pub fn push(&mut self, flow: Flow, frame: Outgoing) -> bool {
+        // On a link that cannot even carry the order lane, offers would starve the entries that finish their claims.
+        let is_jammed = self.congestion.is_full() && self.backlog.bytes(Lane::Order) > SHORT_ORDER_BYTES;
+        self.backlog.push(if flow == Flow::Urgent && is_jammed { Lane::Order.into() } else { flow }, frame)
     }
 
     pub fn send_heartbeat(&mut self, now: Instant, heartbeat: &[u8]) {
@@ -140,6 +149,9 @@ impl Session {
     /// Says how many sweeps have passed since it was last used, or `None` if the peer has stopped answering.
     pub fn sweep(&mut self, now: Instant) -> Option<u8> {
         self.sweeps += 1;
+        let waiting = Lane::ALL.map(|lane| self.backlog.bytes(lane));
+        let (round_trip, mtu) = (self.quic.connection.rtt(), self.quic.connection.current_mtu());
+        tracing::trace!(?round_trip, mtu, ?waiting);
         if self.sweeps == WARN_OF_BLOCKED_UDP_AFTER
             && self.carrier.awaits_udp()
             && self.unanswered_sweeps == 0
@@ -376,7 +388,13 @@ impl Session {
             lost = new.saturating_sub(self.unanswered_probes);
             self.unanswered_probes -= new - lost;
         }
-        self.counters.sent_packets.fetch_add(acked + lost, Relaxed);
+        if acked > 0 || has_lost {
+            // Bare acknowledgements count among the lost packets, and so must count here.
+            let all = self.quic.connection.stats().path.sent_packets;
+            self.counters
+                .sent_packets
+                .fetch_add(all - std::mem::replace(&mut self.packets_seen, all), Relaxed);
+        }
         if lost > 0 {
             self.counters.lost_packets.fetch_add(lost, Relaxed);
             self.lossy_until = now + LOSSY_FOR;
