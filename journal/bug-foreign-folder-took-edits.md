@@ -1,6 +1,6 @@
 # Another cluster's folder acknowledged edits behind a cut
 
-Status: open in part
+Status: fixed in part. The rest is [a limit](../docs/faults.md), and [an import](importing-a-folder.md) saves the edits.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The first copy of a remove came last, and took later adds for good
 
-Status: no add is lost any more. That it is missing until the copies meet is open, and cannot be fixed.
+Status: fixed by the new lattice. `a_late_copy_takes_no_later_add_and_brings_nothing_back` has the story; the tests named below went with the old one.
 
 ## How it showed
 

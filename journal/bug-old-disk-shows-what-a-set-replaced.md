@@ -1,6 +1,6 @@
 # An old disk showed what a set had replaced
 
-Status: the wrong list is fixed. The refusal that took its place is open.
+Status: the wrong list is fixed. The refusal that took its place is [a limit](limits.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # One edit or claim can count a much-edited item anew
 
-Status: open.
+Status: open in part. On the new lattice and a busy machine, an item of 600,000 edits took 0.6 s to remove one side's, 1.5 s to agree on and 1.8 s to decode.
 
 ## How it showed
 

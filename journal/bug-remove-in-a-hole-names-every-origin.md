@@ -1,6 +1,6 @@
 # A remove in a hole makes its list as large as its shard is old
 
-Status: open. No fix has been tried. Nothing is lost, and no answer is wrong.
+Status: fixed.
 
 ## How it showed
 
@@ -13,12 +13,12 @@ The row stays until the list is collected, and one row is too little garbage for
 
 ## Fix
 
-None. A shorter vector could leave an add that the replica had shown. The list could instead count such a row as much garbage, which changes when lists are collected.
+A shorter vector could leave an add that the replica had shown. So a row that awaits over 16 dots counts as much garbage, and its list gets a collection of its own.
 
 ## Test
 
-`known_issue_a_remove_in_a_hole_makes_its_list_as_large_as_its_shard_is_old` in `crates/sim/tests/bugs/holes.rs`, beside the same story without the hole.
+`a_remove_in_a_hole_leaves_its_list_small_in_an_old_shard` in `crates/sim/tests/bugs/holes.rs`, beside the same story without the hole.
 
 ## Cost
 
-About 10 bytes for each start of the shard's replicas, for each such edit, until its list is next collected.
+About 10 bytes for each start of the shard's replicas, for each such edit, for the minute or two until that collection.

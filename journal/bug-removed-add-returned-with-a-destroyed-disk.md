@@ -1,6 +1,6 @@
 # A removed add came back with a disk that had been declared destroyed
 
-Status: open. It takes an operator's word that turns out to be false.
+Status: fixed by the new lattice. `the_edits_of_a_disk_that_was_given_up_count_rightly_when_it_returns` has the story; the tests named below went with the old one.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The repeat of a `remove` brings back what its first copy took
 
-Status: open. No rule can cure it in general. A cure for empty disks alone was tried, and lost an add.
+Status: fixed by the new lattice. `a_late_copy_takes_no_later_add_and_brings_nothing_back` has the story; the tests named below went with the old one.
 
 ## How it showed
 

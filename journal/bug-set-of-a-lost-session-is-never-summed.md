@@ -1,6 +1,6 @@
 # An item is never summed after a `set` whose session saw a lost edit
 
-Status: open. No fix has been tried. It costs room and time.
+Status: fixed by the new lattice. `a_set_that_waits_for_a_lost_edit_keeps_neither_sums_nor_checkouts_from_going` has the story; the tests named below went with the old one.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A sum forgets a decrease or a `set` that a returning disk's edit needs
 
-Status: open. A fix was tried for each of the two faults, and neither was kept. All replicas show the same quantity, which is too high.
+Status: fixed by the new lattice. `the_edits_of_a_disk_that_was_given_up_count_rightly_when_it_returns` has the story; the tests named below went with the old one.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A machine that wakes from a suspension takes late copies
 
-Status: open. One fix was tried, and failed.
+Status: fixed by the new lattice. `a_late_copy_takes_no_later_add_and_brings_nothing_back` has the story; the tests named below went with the old one.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A writer that stopped sending ids was taken to have a gap
 
-Status: open. One fix was tried, and dropped an edit. Edits are refused, and none is lost.
+Status: fixed by the new lattice. `numbers_may_begin_anywhere_and_have_any_gaps` has the story; the tests named below went with the old one.
 
 ## How it showed
 

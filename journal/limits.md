@@ -22,7 +22,13 @@ so each pair was reviewed for something that tells the two apart, or one answer 
 Those eleven issues, and what is left of the stamps', are now in [the fault model](../docs/faults.md). Four were not moved with them:
 
 - **Two bad sectors in a small file.** The pair holds only for a sole copy. With a sound peer the node could go on.
-- **Three of old disks and retired edits.** They rest on what a row and a token can hold, which is the lattice's design.
+- **Three of old disks and retired edits.** They rest on what a row and a token can hold, so they were weighed again on the new lattice.
+
+| The issue | The best way out | Result |
+|---|---|---|
+| A fresh token of an old disk is too old | Judge it by the edits that it lacks, and not by its age | Refuted: the new lattice does that, and `edits-32` passes |
+| A removed item returns once every base has rotted | The row has a watermark of forgotten ids, so drop the old disk's edits from before it | An edit that never spread falls below it too, as soon as any later one is collected. That would lose an acknowledged edit. A limit |
+| An old disk shows no list after a removal with a newer token | Compare the edit's place with the token's clock | A higher place proves that the token lacks it, but a lower one proves nothing, and a much newer token has the higher clock. To show the item or to hide it is wrong in one twin. Showing the list as it was before the removal would suit both, but only for readers without a later token, and it would hide every edit that this node has acknowledged since. A limit |
 
 ## The tests
 

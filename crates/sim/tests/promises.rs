@@ -541,7 +541,7 @@ fn a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long() {
         bob@east add tea 1 numbered 2    -> ok
         ann@east remove milk             -> ok
         {stay}
-        sleep 30
+        sleep 33
         {month}
         {stay}
         ann@south add milk 2 numbered 1  -> ok
@@ -549,7 +549,7 @@ fn a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long() {
         bob@south add tea 4 numbered 1   -> ok
         wait 1000
         ann@north read                   -> tea 5
-        sleep 3
+        sleep 33
         {month}
         {stay}
         ann@south add milk 2 numbered 1  -> ok
@@ -582,7 +582,7 @@ fn a_repeat_that_is_acknowledged_after_a_failed_sync_survives_a_loss_of_power() 
 /// Bob's token names the retirement of north's first incarnation, and not its add. East's old disk has only the add.
 #[test]
 #[should_panic(expected = "but it was: behind")]
-fn known_issue_an_old_disk_behind_a_cut_shows_no_list_after_an_edit_that_it_cannot_place() {
+fn limit_an_old_disk_behind_a_cut_shows_no_list_after_an_edit_that_it_cannot_place() {
     tell(
         "
         with tiny limits

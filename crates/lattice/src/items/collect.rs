@@ -19,7 +19,7 @@ use crate::{Cut, Dot, EditId, Garbage, Malformed, Point, Seen};
 /// Up to this many rows are not worth a pass over the whole object.
 const FEW_ROWS: u32 = 32;
 /// Beyond this many, an object does not wait for a claim to collect it.
-const MANY_ROWS: u32 = 64;
+pub(super) const MANY_ROWS: u32 = 64;
 /// A pass reads every row, also those that it must keep. So it waits until one in this many of the young has aged.
 const RIPE_SHARE: u32 = 4;
 
@@ -100,7 +100,7 @@ impl Items {
         });
         of_writers.sort_unstable();
         of_writers.into_iter().chain([newest]).for_each(|age| forgotten.note(age, cut.days.1));
-        forgotten.expire_writers(cut.days.0);
+        forgotten.expire_writers(cut.days);
 
         let (left, in_use) = Default::default();
         let mut pass = Pass { turn, cut, passed, forgotten, left, has_seal: false, young: 0, in_use };

@@ -88,7 +88,8 @@ impl Items {
                     && !pile.rows_with(row.id).any(|it| !it.is_spent && cx.seen.agreed.has(it.dot));
                 let (start, place, row) = (out.len(), row.place, row.spent_if(is_late));
                 row.write(out, cx.seen.origins());
-                self.young = self.young.saturating_add(weight_of(out.len() - start));
+                let weight = weight_of(out.len() - start, || row.binding.awaits().count());
+                self.young = self.young.saturating_add(weight);
                 self.unagreed = self.unagreed.saturating_add(1);
                 self.clock = self.clock.max(place);
                 retirements = retirements.max(row.binding.retirements());

@@ -27,8 +27,9 @@ pub(super) struct Forgotten {
 
 #[derive(Clone, Debug, Default)]
 struct Past {
-    /// When a collection last passed an edit of the writer.
+    /// When a collection last passed an edit of the writer, or found it idle.
     day: u32,
+    is_idle: bool,
     ids_before: u64,
     /// Nothing is known of the numbers below this one.
     numbers_from: u64,
@@ -114,15 +115,26 @@ impl Forgotten {
         let new = Past { ids_before: self.writers_ids_before, ..Past::default() };
         let past =
             (self.other_writers(writer) < max_writers).then(|| self.writers.entry(writer).or_insert(new))?;
-        past.day = past.day.max(today);
+        (past.day, past.is_idle) = (past.day.max(today), false);
         Some(past)
     }
 
-    pub fn expire_writers(&mut self, today: u32) {
-        let is_expired = |past: &Past| today > past.day.saturating_add(REMEMBERED_DAYS);
-        let expired = self.writers.values().filter(|past| is_expired(past));
-        self.writers_ids_before = expired.map(|past| past.ids_before).fold(self.writers_ids_before, u64::max);
-        self.writers.retain(|_, past| !is_expired(past));
+    /// A writer goes once two periods have passed, one after the other, by the least and the most that the date can be.
+    ///
+    /// If all clocks were slow and are put right, the date leaps, and a writer of yesterday may look a month old.
+    /// Its repeats would then count again. One leap can shorten only one of the periods.
+    pub fn expire_writers(&mut self, (earliest, latest): (u32, u32)) {
+        self.writers.retain(|_, past| {
+            if earliest <= past.day.saturating_add(REMEMBERED_DAYS) {
+                true
+            } else if past.is_idle {
+                self.writers_ids_before = self.writers_ids_before.max(past.ids_before);
+                false
+            } else {
+                (past.day, past.is_idle) = (latest.max(earliest), true);
+                true
+            }
+        });
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -132,7 +144,13 @@ impl Forgotten {
         for (writer, past) in &self.writers {
             out.put(&writer.0.to_le_bytes());
             let runs = past.runs.iter().flat_map(|run| [run.0, run.1]);
-            let head = [past.day.into(), past.ids_before, past.numbers_from, past.runs.len() as u64];
+            let head = [
+                past.day.into(),
+                past.is_idle.into(),
+                past.ids_before,
+                past.numbers_from,
+                past.runs.len() as u64,
+            ];
             head.into_iter().chain(runs).for_each(|it| out.put_number(it));
         }
     }
@@ -142,12 +160,13 @@ impl Forgotten {
             Self { ids_before: reader.number()?, writers_ids_before: reader.number()?, ..Self::default() };
         for _ in 0..reader.number()? {
             let (writer, day) = (Writer(reader.fixed()?), reader.number_up_to(u32::MAX.into())? as u32);
+            let is_idle = reader.number_up_to(1)? == 1;
             let (ids_before, numbers_from) = (reader.number()?, reader.number()?);
             let runs =
                 (0..reader.number_up_to(MAX_RUNS as u64)?).map(|_| Ok((reader.number()?, reader.number()?)));
             forgotten.writers.insert(
                 writer,
-                Past { day, ids_before, numbers_from, runs: runs.collect::<Result<_, _>>()? },
+                Past { day, is_idle, ids_before, numbers_from, runs: runs.collect::<Result<_, _>>()? },
             );
         }
         Ok(forgotten)

@@ -3,6 +3,7 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::binding::Binding;
+use super::collect::MANY_ROWS;
 use super::{ITEM_OVERHEAD, MAX_BATCH, MAX_TEXT, is_name};
 use crate::table::Body;
 use crate::token::Name;
@@ -313,12 +314,16 @@ impl<'a> Packed<'a> {
 
     /// How many rows of an ordinary length it counts for as garbage.
     pub fn weight(&self) -> u32 {
-        weight_of(self.bytes.len())
+        weight_of(self.bytes.len(), || self.read().map_or(0, |row| row.binding.awaits().count()))
     }
 }
 
-pub(super) fn weight_of(bytes: usize) -> u32 {
-    1 + (bytes / 128) as u32
+pub(super) fn weight_of(bytes: usize, awaited_dots: impl FnOnce() -> usize) -> u32 {
+    const ROW_BYTES: usize = 128;
+    const FEW_DOTS: usize = 16;
+    // A removal in a hole awaits every origin that its shard has ever had. That is worth a collection of its own.
+    let is_bloated = bytes >= ROW_BYTES && awaited_dots() > FEW_DOTS;
+    1 + (bytes / ROW_BYTES) as u32 + if is_bloated { MANY_ROWS } else { 0 }
 }
 
 /// Rows end to end. Those of one origin are in the order of their dots and parts.

@@ -114,20 +114,44 @@ fn numbered(number: u64) -> EditRequest {
     EditRequest { id: None, writer: Some(Writer(7)), number, ..sealed(0, &[add("milk", 1)]) }
 }
 
-#[test]
-fn a_number_counts_once_for_thirty_days_and_then_leaves_nothing() {
-    let collect = |list: &mut Replica, day| {
-        let cut = Cut { seen: list.have.clone(), ids_before: u64::MAX, days: (day, day), ..Cut::default() };
-        list.take(&Entry { delta: list.delta(), cut: Some(cut), ..Entry::default() });
-        list.bytes().len()
-    };
+/// Returns the list's size.
+fn collect_on(list: &mut Replica, day: u32) -> usize {
+    let cut = Cut { seen: list.have.clone(), ids_before: u64::MAX, days: (day, day), ..Cut::default() };
+    list.take(&Entry { delta: list.delta(), cut: Some(cut), ..Entry::default() });
+    list.reload();
+    list.bytes().len()
+}
+
+fn list_that_has_had_a_number() -> Replica {
     let mut list = Replica::list(1);
     send(&mut list, &numbered(1)).unwrap();
     list.plain(Edit::Remove { item: "milk" });
-    let remembering = collect(&mut list, 100);
-    assert_eq!(collect(&mut list, 131), remembering);
+    list
+}
+
+#[test]
+fn a_number_counts_once_for_two_months_and_then_leaves_nothing() {
+    let mut list = list_that_has_had_a_number();
+    let remembering = collect_on(&mut list, 200);
+    (201..264).for_each(|day| assert_eq!(collect_on(&mut list, day), remembering));
     assert!(send(&mut list, &numbered(1)).unwrap().is_none());
-    assert!(collect(&mut list, 132) < remembering - 8);
+    assert!(collect_on(&mut list, 264) < remembering - 8);
+}
+
+#[test]
+fn a_number_counts_once_for_thirty_days_whenever_slow_clocks_are_put_right() {
+    for (slow_by, put_right_on) in
+        [3, 17, 29, 60, 9000].into_iter().flat_map(|by| (1..30).map(move |on| (by, on)))
+    {
+        let mut list = list_that_has_had_a_number();
+        for day in 0..=30 {
+            collect_on(&mut list, 20_000 + day - if day < put_right_on { slow_by } else { 0 });
+        }
+        assert!(
+            send(&mut list, &numbered(1)).unwrap().is_none(),
+            "{slow_by} days slow until day {put_right_on}"
+        );
+    }
 }
 
 #[test]

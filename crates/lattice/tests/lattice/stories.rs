@@ -211,7 +211,7 @@ fn the_edits_of_a_disk_that_was_given_up_count_rightly_when_it_returns() {
 
 /// These are limits in `docs/faults.md`. With nothing summed or forgotten they would give 100, 62 and 0.
 #[test]
-fn but_not_always_against_a_sum_or_a_forgotten_id() {
+fn limit_they_may_miscount_against_a_sum_or_a_forgotten_id() {
     tell(&[
         ("short A0+5 * B1x !1 A0+5 A0-5 100#A0+1 ~ ^", 105),
         ("short B0+1 * a0r a1+10 a0-9 !1 60#B0+1 ~ ^", 70),
@@ -221,6 +221,6 @@ fn but_not_always_against_a_sum_or_a_forgotten_id() {
 
 /// This is a limit too.
 #[test]
-fn an_add_that_no_token_has_room_to_name_shows_through_its_other_copy_until_they_meet() {
+fn limit_an_add_that_no_token_has_room_to_name_shows_through_its_other_copy_until_they_meet() {
     tell(&[("a1+5? @0,0 7#a0o a1x 1:0", 0), ("a1+5? @0,0 8#a0o a1x 1:5", 0)]);
 }

@@ -411,26 +411,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a writer of 18 days ago looks a month old")]
-    fn known_issue_a_writer_is_forgotten_early_if_all_clocks_were_17_days_slow_at_the_founding() {
-        let mut node = Node::found();
-        node.now -= 17 * 24 * HOUR;
-        node.run(2 * HOUR, 0, 0);
-        let dated = node.expiry.latest();
-        node.now += 17 * 24 * HOUR;
-        node.run(18 * 24 * HOUR, 0, 0);
-        assert!(!looks_a_month_old(&node, dated), "a writer of 18 days ago looks a month old");
-    }
-
-    #[test]
-    #[should_panic(expected = "a writer of yesterday looks a month old")]
-    fn known_issue_a_writer_dated_by_slow_clocks_is_forgotten_early_if_outcomes_are_then_lost() {
-        let (mut node, dated) = founded_under_slow_clocks(600);
-        node.expiry.close_gaps();
-        assert!(!looks_a_month_old(&node, dated), "a writer of yesterday looks a month old");
-    }
-
-    #[test]
     fn a_leap_of_any_clocks_expires_nothing_early() {
         for slowest_ahead in [0, MONTH] {
             let mut node = Node::start(0);

@@ -662,7 +662,7 @@ fn a_removed_item_does_not_come_back_from_an_old_disk_though_the_log_forgets_wha
 /// Nothing is left that tells the eggs from an edit which never left the old disk.
 #[test]
 #[should_panic(expected = "but it was: eggs 6, milk 1")]
-fn known_issue_a_removed_item_comes_back_from_an_old_disk_if_every_base_of_its_row_has_rotted() {
+fn limit_a_removed_item_comes_back_from_an_old_disk_if_every_base_of_its_row_has_rotted() {
     with_a_removed_item_on_a_whole_old_disk("rot-bases west", "");
 }
 
@@ -1233,10 +1233,8 @@ fn a_session_is_not_called_lost_while_its_edit_waits_for_another_at_a_peer() {
 }
 
 /// The hole hides what north had seen of the list, so its remove names all that the shard has: an origin for each restart.
-/// The list has too little garbage to be collected.
 #[test]
-#[should_panic(expected = ") bytes")]
-fn known_issue_a_remove_in_a_hole_makes_its_list_as_large_as_its_shard_is_old() {
+fn a_remove_in_a_hole_leaves_its_list_small_in_an_old_shard() {
     a_remove_in_an_old_shard("rot-rows milk north");
 }
 
