@@ -39,6 +39,8 @@ use crate::{IdTimes, Outcome, RequestId, Seat, Seats};
 pub struct LogCopy {
     committed: LogEnd,
     links: Vec<Link>,
+    /// Committed entries that its lost rows could not take.
+    untaken: Vec<Entry>,
     era: u64,
     holds: Vec<Offer>,
     /// It knows what its seat has promised.
@@ -72,7 +74,14 @@ impl Replica {
         let log = self.group.log();
         let links = Link::of_log(log, 0).chain(self.fragments.to_vec()).collect();
         let (holds, counts) = (self.holds.to_vec(), self.may_promise());
-        LogCopy { committed: log.committed(), links, era: log.era, holds, counts }
+        LogCopy {
+            committed: log.committed(),
+            links,
+            untaken: self.damage.untaken_entries(),
+            era: log.era,
+            holds,
+            counts,
+        }
     }
 
     pub(super) fn on_log_copy(&mut self, from: NodeId, case: Case, copy: LogCopy) {
@@ -144,6 +153,7 @@ impl Replica {
             objects.entry(offer.key.clone()).or_default().1.push(offer);
         }
         let committed = Vec::from_iter(copies.values().map(|copy| copy.committed));
+        let untaken = Vec::from_iter(copies.values_mut().flat_map(|copy| std::mem::take(&mut copy.untaken)));
         for entry in entries_that_stand(copies.into_values().flat_map(|copy| copy.links), &committed) {
             objects.entry(entry.key.clone()).or_default().0.push(entry);
         }
@@ -151,6 +161,7 @@ impl Replica {
         for entry in self.fragments.stranded() {
             objects.entry(entry.key.clone()).or_default().0.push(entry);
         }
+        untaken.into_iter().for_each(|entry| objects.entry(entry.key.clone()).or_default().0.push(entry));
         let mut ids = Ids::new();
         for (key, (entries, offers)) in &objects {
             let row = object_key(self.id, key.as_bytes());

@@ -56,6 +56,7 @@ use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
 use crate::object::task::Task;
+use crate::order::entry::Entry;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::listing::Mark;
@@ -240,6 +241,7 @@ pub struct StoredDamage {
     /// Each provisional object, with the edits of its older row and the changes that it has yet to merge.
     objects: Vec<(Key, Seen, Vec<Bytes>)>,
     orphaned_holes: Vec<u64>,
+    untaken_entries: Vec<Entry>,
 }
 
 impl StoredDamage {
@@ -340,6 +342,11 @@ impl Damage {
         }
     }
 
+    /// The committed entries that wait for lost rows. They count as applied, so the Raft log does not keep them.
+    fn untaken_entries(&self) -> Vec<Entry> {
+        self.objects.values().flat_map(Provisional::untaken_entries).cloned().collect()
+    }
+
     pub fn to_stored(&self) -> StoredDamage {
         let lost = self.objects.iter().filter(|(_, it)| !it.is_intact());
         StoredDamage {
@@ -347,6 +354,7 @@ impl Damage {
                 .map(|(key, it)| (key.clone(), it.older_row().clone(), it.changes().to_vec()))
                 .collect(),
             orphaned_holes: self.orphaned_holes.clone(),
+            untaken_entries: self.untaken_entries(),
         }
     }
 
@@ -356,6 +364,11 @@ impl Damage {
         self.objects.extend(
             stored.objects.into_iter().map(|(key, row, changes)| (key, Provisional::with(row, changes))),
         );
+        for entry in stored.untaken_entries {
+            if let Some(object) = self.objects.get_mut(&entry.key) {
+                object.keep_earlier_entry(entry);
+            }
+        }
         self.orphaned_holes = stored.orphaned_holes;
         Ok(())
     }

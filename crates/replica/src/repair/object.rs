@@ -86,12 +86,22 @@ pub struct Provisional {
     changes: Vec<Bytes>,
     /// Those that Raft has committed meanwhile, with their indexes.
     entries: VecDeque<(u64, Box<Entry>)>,
+    /// Those that waited there before a restart. Only an accepted loss needs them, since a peer's copy would have their turns.
+    earlier_entries: Vec<Entry>,
     waiting: Vec<(Duration, Task)>,
 }
 
 impl Provisional {
     pub(super) fn with(older_row: Seen, changes: Vec<Bytes>) -> Self {
         Self { older_row, changes, ..Self::default() }
+    }
+
+    pub(super) fn keep_earlier_entry(&mut self, entry: Entry) {
+        self.earlier_entries.push(entry);
+    }
+
+    pub(super) fn untaken_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.earlier_entries.iter().chain(self.entries.iter().map(|(_, entry)| &**entry))
     }
 
     pub(super) fn older_row(&self) -> &Seen {

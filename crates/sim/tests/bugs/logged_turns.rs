@@ -232,3 +232,31 @@ fn an_acceptance_and_the_logged_claims_outlast_a_restart_before_the_repair() {
          given-up annie bobby",
     );
 }
+
+/// No row can take the claim's entry, yet it counts as applied everywhere. So Raft lets go of it before the operator comes.
+#[test]
+fn a_claim_that_waits_for_a_row_which_rotted_everywhere_outlasts_the_raft_log() {
+    const ALL: &str = "west central north south east";
+    for restart in [String::new(), format!("checkpoint {ALL}\n wait 2000\n crash {ALL}\n heal\n wait 5000")] {
+        tell(&format!(
+            "
+            with checkpoints every 1000000
+            annie@west add milk 1  -> ok
+            annie@west claim milk  -> won 1
+            wait 1000
+            checkpoint {ALL}
+            bobby@west add eggs 2  -> ok
+            bobby@west claim eggs  -> won 2
+            wait 1500
+            crash {ALL}
+            rot-rows milk {ALL}
+            heal
+            wait 10000
+            {restart}
+            {ACCEPT}
+            eve@east claim eggs    -> lost to bobby
+            given-up annie bobby
+        "
+        ));
+    }
+}
