@@ -22,3 +22,6 @@ A list with more waiting entries than `waiters` still drops them all.
 ## Test
 
 `a_claim_that_waits_for_a_row_which_rotted_everywhere_outlasts_the_raft_log`, with and without a restart before the word.
+
+`a_shard_orders_again_once_the_loss_of_a_list_with_a_held_claim_is_accepted` had relied on the fault: its unanswered claim was dropped, so its history passed the checker.
+With the answer delivered, the same story gave a second winner. It now demands that the claim holds in both, and a story with a held release keeps the check of the history.

@@ -431,16 +431,34 @@ fn a_claim_that_is_held_on_a_lost_list_stands_when_the_list_turns_up() {
     );
 }
 
+const ORDERS_AFTER_THE_WORD: &str = "
+    accept-loss west central north south east
+    wait 8000
+    bob@north claim tea  -> absent
+";
+
+/// The witnesses cannot tell whether ann was answered, so her claim holds either way, though its outcome is lost.
 #[test]
 fn a_shard_orders_again_once_the_loss_of_a_list_with_a_held_claim_is_accepted() {
+    for claim in ["ann@east claim milk -> won 1", "drop Report\nann@east claim milk"] {
+        let then = format!(
+            "{ORDERS_AFTER_THE_WORD}
+            bob@north add milk 1  -> ok
+            bob@north claim milk  -> lost to ann
+            given-up ann"
+        );
+        with_a_claim_held_on_a_lost_list("ann@west read ordered -> eggs 1, milk 1", claim, &then);
+    }
+}
+
+/// It leaves no claim without an outcome, so the whole history is checked.
+#[test]
+fn a_shard_orders_again_once_the_loss_of_a_list_with_a_held_release_is_accepted() {
+    let release = "drop Report\nann@east release milk";
     with_a_claim_held_on_a_lost_list(
         "ann@west read ordered -> eggs 1, milk 1",
-        "drop Report\nann@east claim milk",
-        "
-        accept-loss west central north south east
-        wait 8000
-        bob@north claim tea  -> absent
-        ",
+        release,
+        ORDERS_AFTER_THE_WORD,
     );
 }
 
