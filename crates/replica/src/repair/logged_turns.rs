@@ -36,6 +36,8 @@ use crate::{IdTimes, Outcome, RequestId, Seat, Seats};
 pub struct LogCopy {
     committed: LogEnd,
     links: Vec<Link>,
+    /// Committed entries that its lost rows could not take.
+    untaken: Vec<Entry>,
 }
 
 #[derive(Default)]
@@ -61,7 +63,7 @@ impl Replica {
     pub(super) fn copy_log(&self) -> LogCopy {
         let log = self.group.log();
         let links = Link::of_log(log, 0).chain(self.fragments.to_vec()).collect();
-        LogCopy { committed: log.committed(), links }
+        LogCopy { committed: log.committed(), links, untaken: self.damage.untaken_entries() }
     }
 
     pub(super) fn on_log_copy(&mut self, from: NodeId, case: Case, copy: LogCopy) {
@@ -115,6 +117,7 @@ impl Replica {
         copies.extend(self.tenancy.seat.map(|me| (me, self.copy_log())));
         let mut objects = BTreeMap::<Key, Vec<Entry>>::new();
         let committed = Vec::from_iter(copies.values().map(|copy| copy.committed));
+        let untaken = Vec::from_iter(copies.values_mut().flat_map(|copy| std::mem::take(&mut copy.untaken)));
         for entry in entries_that_stand(copies.into_values().flat_map(|copy| copy.links), &committed) {
             objects.entry(entry.key.clone()).or_default().push(entry);
         }
@@ -122,6 +125,7 @@ impl Replica {
         for entry in self.fragments.stranded() {
             objects.entry(entry.key.clone()).or_default().push(entry);
         }
+        untaken.into_iter().for_each(|entry| objects.entry(entry.key.clone()).or_default().push(entry));
         let mut ids = Ids::new();
         for (key, entries) in &objects {
             let row = object_key(self.id, key.as_bytes());
