@@ -434,19 +434,28 @@ const ORDERS_AFTER_THE_WORD: &str = "
     bob@north claim tea  -> absent
 ";
 
-/// The witnesses cannot tell whether ann was answered, so her claim holds either way, though its outcome is lost.
+/// Nobody can tell whether ann was answered, so her claim holds either way, though its outcome is lost.
 #[test]
 fn a_shard_orders_again_once_the_loss_of_a_list_with_an_undecided_claim_is_accepted() {
+    for claim in ["ann@east claim milk -> won 1", "drop Acked\nann@east claim milk"] {
+        let then = format!(
+            "{ORDERS_AFTER_THE_WORD}
+            bob@north add milk 1  -> ok
+            bob@north claim milk  -> lost to ann
+            given-up ann"
+        );
+        with_an_undecided_claim_on_a_lost_list("ann@west read ordered -> eggs 1, milk 1", claim, &then);
+    }
+}
+
+/// It leaves no claim without an outcome, so the whole history is checked.
+#[test]
+fn a_shard_orders_again_once_the_loss_of_a_list_with_an_undecided_release_is_accepted() {
+    let release = "drop Acked\nann@east release milk";
     with_an_undecided_claim_on_a_lost_list(
         "ann@west read ordered -> eggs 1, milk 1",
-        "drop Acked\nann@east claim milk",
-        "
-        accept-loss west central north south east
-        wait 8000
-        bob@north claim tea  -> absent
-        cat@north claim milk -> lost to ann       # its entry lay behind the lost turn
-        given-up ann
-        ",
+        release,
+        ORDERS_AFTER_THE_WORD,
     );
 }
 
