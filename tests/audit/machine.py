@@ -2,7 +2,7 @@
 
 import contextlib, glob, json, multiprocessing, os, re, time
 
-TIMED_RULES = {"majority_orders", "minority_refuses", "edits_accepted", "errors_justified", "answers_in_time"}
+TIMED_RULES = {"majority_orders", "minority_refuses", "edits_accepted", "errors_justified", "answers_in_time", "stranded_moves_on"}
 
 
 def thread_times(parent):
