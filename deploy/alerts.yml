@@ -1,8 +1,38 @@
-# `page` means that shoppers are affected now. `ticket` means that they are not, but the margin is thinner.
+# `page` means that shoppers are affected now, or are about to be. `ticket` means that they are not, but the margin is thinner.
 
 groups:
   - name: trellis
     rules:
+      - alert: TrellisClusterDown
+        expr: avg(up{job="trellis"}) <= 0.5 or absent(up{job="trellis"})
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Half of the nodes or more give no metrics. They are down, or no other alert can fire for them.
+          action: >-
+            Prometheus's page of targets says why. If all failed together, look for expired certificates, or an expired
+            credential of the monitor's: `trellis credential monitor` makes another.
+
+      - alert: TrellisRefusesEdits
+        expr: avg_over_time(trellis_takes_edits[2m]) < 0.5 and trellis_disk_full == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but takes no edits."
+          action: >-
+            Its /readyz and `trellis status` say why. If its disk hangs, look in the kernel's log, and stop the node if
+            that lasts. If it has been removed, stop it.
+
+      - alert: TrellisFailsCalls
+        expr: >-
+          sum by (instance) (rate(trellis_errors_total{code=~"unknown|no_replica|behind"}[5m]))
+          > 0.1 + 0.01 * sum by (instance) (rate(trellis_wait_seconds_count[5m]))
+        for: 6m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} fails more than 1% of its requests."
+          action: trellis_errors_total says how. Run `trellis status`, and read the node's log.
+
       - alert: TrellisRefusesClaims
         expr: trellis_takes_claims == 0 and trellis_takes_edits == 1
         for: 2m
@@ -126,8 +156,7 @@ groups:
           summary: "{{ $labels.instance }} gives no metrics."
           action: >-
             Read `journalctl -u trellis` there; a node that cannot start says why in its last line. If the disk is
-            lost, start the node on an empty one. If every node is listed, the monitor's credential has probably
-            expired: make another with `trellis credential monitor`.
+            lost, start the node on an empty one.
 
       - alert: TrellisNodeAwaited
         expr: max(trellis_awaited_nodes) > 0
@@ -222,4 +251,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          action: Run `trellis cert node` for it again, copy the new certificate there, and restart the node.
+          action: Run `trellis cert node` for it again, copy the new certificate there, and run `systemctl reload trellis`.
+
+      - alert: TrellisCertificateAboutToExpire
+        expr: trellis_certificate_expiry_seconds - time() < 2 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "In {{ $value | humanizeDuration }} nobody can connect to {{ $labels.instance }}: its certificate or its authority expires."
+          action: Renew it now, and run `systemctl reload trellis`. Those that were made on the same day expire with it.

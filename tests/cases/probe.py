@@ -51,7 +51,7 @@ class Demo:
 
     def start(self, region):
         self.control("start", self.node(region)["name"])
-        eventually(lambda: self.raw(region, "GET", "/livez")[0] == 200, f"{region} does not start")
+        eventually(lambda: self.raw(region, "GET", "/livez") == (200, b"ok\n"), f"{region} does not start")
 
     def cut(self, *regions):
         self.control("cut", *regions)

@@ -108,7 +108,7 @@ class Node:
             self.process = subprocess.Popen([TRELLIS, "serve", *self.words()], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         return not wait or self.serves()
 
-    def serves(self): return bool(within(20, lambda: not self.runs() or self.raw("GET", "/livez")[0] == 200)) and self.runs()
+    def serves(self): return bool(within(20, lambda: not self.runs() or self.raw("GET", "/livez") == (200, b"ok\n"))) and self.runs()
     def runs(self): return self.process is not None and self.process.poll() is None
     def has_crashed(self): return self.process is not None and self.process.poll() is not None
 

@@ -171,7 +171,11 @@ pub struct Draft(PathBuf);
 impl Draft {
     /// It will hold every list, so only its owner may look into it.
     pub fn create(folder: &Path) -> Result<Self> {
-        let is_in_use = fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_some());
+        // A new volume is not quite empty.
+        let is_of_the_volume = |name: &str| name == "lost+found" || name.starts_with('.');
+        let mut entries = fs::read_dir(folder).into_iter().flatten();
+        let is_in_use =
+            entries.any(|it| !it.is_ok_and(|it| is_of_the_volume(&it.file_name().to_string_lossy())));
         ensure!(!is_in_use, "{} is not empty; give each backup a folder of its own", folder.display());
         let created = DirBuilder::new().recursive(true).mode(0o700).create(folder.join(SHARDS));
         created.with_context(|| format!("cannot create {}", folder.display()))?;

@@ -66,7 +66,7 @@ pub fn backup(args: BackupArgs) -> Result<ExitCode> {
             trellis_backup::take(&source, &args.folder, progress)
         })?
     };
-    println!("{} holds {}", args.folder.display(), describe(&manifest));
+    say!("{} holds {}", args.folder.display(), describe(&manifest));
     Ok(if manifest.unheard.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(3) })
 }
 
@@ -75,14 +75,14 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     let restore = Restore::plan(&archive, &config)?;
     verify(&archive)?;
     showing("restoring", restore.shards.len(), |progress| restore.write(progress))?;
-    println!("{} has its {} shards of {}", config.name, restore.shards.len(), describe(archive.manifest()));
+    say!("{} has its {} shards of {}", config.name, restore.shards.len(), describe(archive.manifest()));
     if config.members.len() > 1 {
-        println!("Restore the other founders too, then start them all. They need no `trellis init`.");
+        say!("Restore the other founders too, then start them all. They need no `trellis init`.");
         // The folder is filled, so keys that are not yet in place are no failure.
         let running =
             Vec::from_iter(trellis_node::forgotten_founders(&config).unwrap_or_default()).join(", ");
         if !running.is_empty() {
-            eprintln!(
+            remark!(
                 "warning: a cluster still runs on {running}; before you start any founder, stop those nodes and move their folders aside"
             );
         }
@@ -122,7 +122,7 @@ pub fn showing<T>(doing: &'static str, shards: usize, work: impl FnOnce(Progress
         bar.inc(1);
         let (done, is_slow) = (bar.position(), bar.elapsed() > Duration::from_secs(5));
         if !std::io::stderr().is_terminal() && is_slow && done.is_multiple_of(shards.div_ceil(10) as u64) {
-            eprintln!("{doing}: {done} of {shards} shards");
+            remark!("{doing}: {done} of {shards} shards");
         }
     });
     bar.finish_and_clear();

@@ -60,10 +60,10 @@ pub fn run(args: ImportArgs) -> Result<ExitCode> {
     admin.follow_named_nodes(&args.target)?;
     if args.dismiss {
         ensure!(settle(&admin, fingerprint)?, "no node of this cluster has set {path} aside");
-        println!("Dismissed {path}. Its edits are not imported.");
+        say!("Dismissed {path}. Its edits are not imported.");
         return Ok(ExitCode::SUCCESS);
     }
-    eprintln!("Reading a copy of {path}");
+    remark!("Reading a copy of {path}");
     let folder = StoppedFolder::open(&args.folder, &args.scratch.unwrap_or_else(std::env::temp_dir))?;
     let mut importer = Importer::connect(&admin.map.members, &access)?;
     ensure!(
@@ -82,13 +82,13 @@ pub fn run(args: ImportArgs) -> Result<ExitCode> {
     });
     let Totals { objects, changed, edits, differing } = totals.context(UNFINISHED)?;
     importer.await_replicas().context(UNFINISHED)?;
-    println!(
+    say!(
         "Imported {} into {changed} of {}. Still different: {differing}.",
         counted(edits, "edit"),
         counted(objects, "object")
     );
     if folder.is_damaged() {
-        eprintln!("warning: {path} is damaged, so it may have had more edits than could be read");
+        remark!("warning: {path} is damaged, so it may have had more edits than could be read");
         return Ok(ExitCode::from(3));
     }
     settle(&admin, fingerprint).context(UNFINISHED)?;

@@ -29,7 +29,7 @@ pub fn run(args: InitArgs) -> Result<()> {
     // Every member must answer, so one address is as good as many.
     let Founded { id, members } = runtime.block_on(found(&args.nodes[0], &access))?;
     await_claims(&members, &access).map_err(|error| anyhow!("cluster {id} is founded, but {error}"))?;
-    println!("Founded cluster {id}. Its {} nodes take edits and claims.", members.len());
+    say!("Founded cluster {id}. Its {} nodes take edits and claims.", members.len());
     Ok(())
 }
 

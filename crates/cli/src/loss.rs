@@ -60,7 +60,7 @@ pub fn run(args: LossArgs) -> Result<()> {
         if status.damaged + status.forgetful > 0 {
             is_damaged = true;
             let NodeStatus { damaged, lost, forgetful, damaged_names, .. } = &status;
-            println!(
+            say!(
                 "{}: {damaged} shards damaged, {lost} of them with no copy left, and {forgetful} with a damaged, missing or outdated log. \
                  Lists known so far: {damaged_names:?}",
                 member.name
@@ -68,15 +68,16 @@ pub fn run(args: LossArgs) -> Result<()> {
         }
         if status.lost_edits > 0 {
             is_damaged = true;
-            println!(
+            say!(
                 "{}: {} shards may lack acknowledged edits that no replica has.",
-                member.name, status.lost_edits
+                member.name,
+                status.lost_edits
             );
         }
         statuses.push(Some(status));
     }
     if !is_damaged {
-        println!("No node knows of any damage.");
+        say!("No node knows of any damage.");
         return Ok(());
     }
     if !args.yes {
@@ -110,7 +111,7 @@ pub fn run(args: LossArgs) -> Result<()> {
         let calls = Vec::from_iter(members.map(|member| scope.spawn(|| tell(member))));
         calls.into_iter().try_for_each(|call| call.join().expect("a request does not panic"))
     })?;
-    println!("Accepted. `trellis status` shows when the damage is gone.");
+    say!("Accepted. `trellis status` shows when the damage is gone.");
     Ok(())
 }
 

@@ -1,8 +1,12 @@
 //! The `trellis` binary. It only parses the command line and turns results into exit codes; each
 //! subcommand lives in the crate or module that knows its subject.
 
+#[macro_use]
+mod printing;
+
 mod admin;
 mod backup;
+mod can_stop;
 mod import;
 mod init;
 mod loss;
@@ -42,7 +46,7 @@ enum Command {
     Verb(verbs::Verb),
     /// Show how each node is doing
     Status(status::StatusArgs),
-    /// Add a node to the cluster, or remove one
+    /// Add a node to the cluster, remove one, or ask whether one can stop
     #[command(subcommand)]
     Node(members::NodeCommand),
     /// Copy a running cluster into a folder
@@ -74,7 +78,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Init(args) => init::run(args)?,
         Command::Verb(verb) => return verb.run(),
         Command::Status(args) => return status::run(args),
-        Command::Node(command) => members::run(command)?,
+        Command::Node(command) => return members::run(command),
         Command::Vouch(args) => return vouch::run(args),
         Command::AcceptLoss(args) => return loss::run(args).map(|()| ExitCode::SUCCESS),
         Command::Backup(args) => return backup::backup(args),
@@ -100,7 +104,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     run(Cli::parse().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        remark!("error: {error:#}");
         ExitCode::FAILURE
     })
 }

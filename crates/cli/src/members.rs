@@ -2,6 +2,7 @@
 //!
 //! The cluster does the work, so ending the command ends nothing, and giving it again picks up the progress.
 
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
@@ -9,6 +10,7 @@ use trellis_client::api::Member;
 use trellis_node::{ClusterStatus, MemberCommand, MemberStatus, Standing, split_number};
 
 use crate::admin::{Admin, AskError};
+use crate::can_stop::{self, CanStopArgs};
 use crate::target::Target;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -28,6 +30,8 @@ pub enum NodeCommand {
         #[arg(long)]
         destroyed: bool,
     },
+    /// Say whether the cluster can do without a node now, as for a restart
+    CanStop(CanStopArgs),
 }
 
 #[derive(clap::Args)]
@@ -41,16 +45,22 @@ pub struct Change {
     target: Target,
 }
 
-pub fn run(command: NodeCommand) -> Result<()> {
-    let (NodeCommand::Add(change) | NodeCommand::Remove { change, .. }) = &command;
-    let (name, admin) = (change.name.clone(), Admin::connect(&change.target)?);
-    let mut follower = Follower { admin: &admin, name: &change.name, epoch: 0, said: String::new() };
-    let begun = match command {
-        NodeCommand::Add(_) => follower.add(change.no_wait)?,
-        NodeCommand::Remove { destroyed, .. } => {
-            follower.order(&MemberCommand::Remove { name, destroyed })?
+pub fn run(command: NodeCommand) -> Result<ExitCode> {
+    match command {
+        NodeCommand::Add(change) => follow(&change, |follower| follower.add(change.no_wait))?,
+        NodeCommand::Remove { change, destroyed } => {
+            let command = MemberCommand::Remove { name: change.name.clone(), destroyed };
+            follow(&change, |follower| Ok(follower.order(&command)?))?
         }
-    };
+        NodeCommand::CanStop(args) => return can_stop::run(args),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn follow(change: &Change, begin: impl FnOnce(&mut Follower) -> Result<ClusterStatus>) -> Result<()> {
+    let admin = Admin::connect(&change.target)?;
+    let mut follower = Follower { admin: &admin, name: &change.name, epoch: 0, said: String::new() };
+    let begun = begin(&mut follower)?;
     let mut is_over = follower.show(&begun);
     while !is_over && !change.no_wait {
         std::thread::sleep(LOOK_EVERY);
@@ -123,7 +133,7 @@ impl Follower<'_> {
 
     fn say(&mut self, line: String) {
         if line != self.said {
-            println!("{line}");
+            say!("{line}");
             self.said = line;
         }
     }

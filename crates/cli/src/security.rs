@@ -1,5 +1,6 @@
 //! `trellis cert` and `trellis credential`. Both work on files alone, and need no running cluster.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -73,7 +74,7 @@ pub fn cert(CertArgs { command, dir }: CertArgs) -> Result<()> {
         }
     };
     for (path, purpose) in made {
-        println!("{}  {purpose}", path.display());
+        say!("{}  {purpose}", path.display());
     }
     Ok(())
 }
@@ -81,10 +82,14 @@ pub fn cert(CertArgs { command, dir }: CertArgs) -> Result<()> {
 pub fn credential(args: CredentialArgs) -> Result<()> {
     let secret = Secret::read(&args.secret_file)?;
     let Some(rights) = args.rights else {
-        println!("{}", secret.signing_key());
+        writeln!(std::io::stdout(), "{}", secret.signing_key())?;
         return Ok(());
     };
     let scope = args.prefix.map(Scope::Prefix).or(args.all_lists.then_some(Scope::All));
-    println!("{}", Signer::new(&secret).mint(&Grant::new(rights, scope, args.valid_for)?));
+    writeln!(
+        std::io::stdout(),
+        "{}",
+        Signer::new(&secret).mint(&Grant::new(rights, scope, args.valid_for)?)
+    )?;
     Ok(())
 }

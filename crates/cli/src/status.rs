@@ -44,7 +44,7 @@ struct Asked {
 pub fn run(args: StatusArgs) -> Result<ExitCode> {
     let mut admin = Admin::connect(&args.target)?;
     if let Err(error) = admin.follow_named_nodes(&args.target) {
-        eprintln!("warning: {error}");
+        remark!("warning: {error}");
     }
     let cluster = admin.cluster().inspect(|cluster| admin.follow_swaps(cluster));
     let (in_map, awaited) = cluster.map(|cluster| (cluster.members, cluster.awaited)).unwrap_or_default();
@@ -191,6 +191,7 @@ fn notes(status: &NodeStatus) -> Vec<String> {
     let notes = [
         status.stopping.then(|| "stopping".into()),
         status.disk_full.then(|| "disk full".into()),
+        status.not_ready.clone().filter(|_| !status.stopping && !status.disk_full),
         peers("cannot reach", |peer| peer.health == "down"),
         peers("does not wait for", |peer| peer.health == "ailing"),
         peers("needs a relay to", |peer| !peer.via.is_empty()),

@@ -37,22 +37,22 @@ pub fn run(args: VouchArgs) -> Result<ExitCode> {
     let mut waiting = Vec::new();
     for (member, status) in admin::in_parallel(admin.members().collect(), ASKED_AT_ONCE, ask) {
         match status.as_ref().map(|status| (status, status.obstacle_to_vouching())) {
-            Err(error) => println!("{}: left out, with no answer: {error}", member.name),
-            Ok((_, Some(why))) => println!("{}: left out, since {why}", member.name),
+            Err(error) => say!("{}: left out, with no answer: {error}", member.name),
+            Ok((_, Some(why))) => say!("{}: left out, since {why}", member.name),
             Ok((status, None)) if status.awaiting_word > 0 => {
                 let copy = if status.in_doubt > 0 {
                     ", on a folder that is a copy, or of which a copy has run"
                 } else {
                     ""
                 };
-                println!("{}: {} shards wait{copy}", member.name, status.awaiting_word);
+                say!("{}: {} shards wait{copy}", member.name, status.awaiting_word);
                 waiting.push(member);
             }
             Ok(_) => {}
         }
     }
     if waiting.is_empty() {
-        println!("No node waits for a word that it could take.");
+        say!("No node waits for a word that it could take.");
         return Ok(ExitCode::SUCCESS);
     }
     if !args.yes {
@@ -64,9 +64,9 @@ pub fn run(args: VouchArgs) -> Result<ExitCode> {
     let mut code = ExitCode::SUCCESS;
     for (member, taken) in admin::in_parallel(waiting, ASKED_AT_ONCE, vouch) {
         match taken {
-            Ok(_) => println!("{}: vouched for", member.name),
+            Ok(_) => say!("{}: vouched for", member.name),
             Err(error) => {
-                println!("{}: not vouched for: {error}", member.name);
+                say!("{}: not vouched for: {error}", member.name);
                 code = ExitCode::FAILURE;
             }
         }

@@ -11,7 +11,7 @@ use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{any, post};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
@@ -31,6 +31,7 @@ use crate::membership::{self, Arrival, Reception};
 use crate::node::budget_for_clients;
 use crate::site::Site;
 use crate::tls::Tls;
+use crate::worker::uptime;
 use crate::{Config, grpc, guard};
 
 /// For the first founder's own survey, and for this node to hear of the result.
@@ -41,6 +42,8 @@ const RIVAL_PATIENCE: Duration = Duration::from_millis(500);
 const MAX_SILENCE: Duration = Duration::from_secs(3);
 /// For the answer to `init` to leave.
 const LINGER: Duration = Duration::from_millis(250);
+/// What `/livez` says, with 200, until the node has joined and has read its folder. A supervisor kills whatever fails it.
+const STARTING: &str = "starting\n";
 
 pub struct Ports {
     pub http: TcpListener,
@@ -77,7 +80,7 @@ pub async fn wait(
     let open_doors = async {
         // A node that finds its place at once has turned nobody away.
         let _ = timeout(MAX_SILENCE, lobby.obstacle.clone().wait_for(Option::is_some)).await;
-        doors.open(ports, http_routes(&lobby), grpc_routes(&lobby))?;
+        doors.open(ports, http_routes(&lobby), grpc_routes(&lobby)).await?;
         std::future::pending().await
     };
     let place = tokio::select! {
@@ -97,7 +100,9 @@ pub fn turn_away_during<T>(
     recover: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     let refusal = || Error::new(ErrorCode::NoReplica, "this node is still starting; ask another");
-    let http = Router::new().fallback(async move || refuse_and_close(refusal()));
+    let http = Router::new()
+        .route("/livez", any(async || STARTING))
+        .fallback(async move || refuse_and_close(refusal()));
     let http = crate::http::labelled(http, Arc::new(unix_millis));
     let grpc = Router::new().fallback(async move || -> Response { Status::from(refusal()).into_http() });
     let (is_recovering, has_recovered) = oneshot::channel::<()>();
@@ -106,7 +111,7 @@ pub fn turn_away_during<T>(
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let (mut doors, mut has_recovered) = (Doors::new(config, tls, &is_closing), has_recovered);
             if timeout(MAX_SILENCE.saturating_sub(waited), &mut has_recovered).await.is_err() {
-                doors.open(ports, http, grpc)?;
+                doors.open(ports, http, grpc).await?;
                 let _ = has_recovered.await;
                 doors.close().await;
             }
@@ -141,7 +146,8 @@ impl<'a> Doors<'a> {
         }
     }
 
-    fn open(&mut self, ports: &Ports, http: Router, grpc: Router) -> Result<()> {
+    async fn open(&mut self, ports: &Ports, http: Router, grpc: Router) -> Result<()> {
+        let grpc = grpc::health_while_starting().await.fallback_service(grpc);
         for (port, router) in [(&ports.http, http), (&ports.grpc, grpc)] {
             let listener = Listener {
                 threads: [Handle::current()].into(),
@@ -168,15 +174,16 @@ impl<'a> Doors<'a> {
 }
 
 fn http_routes(lobby: &Lobby) -> Router {
-    let unready = get(async |State(lobby): State<Lobby>| {
+    let unready = any(async |State(lobby): State<Lobby>| {
         (StatusCode::SERVICE_UNAVAILABLE, lobby.refusal().message + "\n")
     });
-    // A founder is live once it waits, since `init` comes after that. One that joins is live only once it has joined.
-    let live = get(async |State(lobby): State<Lobby>| {
-        match lobby.obstacle.borrow().is_some() && lobby.reception.config().intent().way != Way::Joiner {
-            true => (StatusCode::OK, "ok\n"),
-            false => (StatusCode::SERVICE_UNAVAILABLE, "this node has yet to find its cluster\n"),
+    let live = any(async |State(mut lobby): State<Lobby>| {
+        if lobby.obstacle.borrow().is_some() && lobby.reception.config().intent().way != Way::Joiner {
+            return "ok\n";
         }
+        // Scripts go on once this answers, so a join that is settled quickly, either way, comes first.
+        let _ = timeout(MAX_SILENCE.saturating_sub(uptime()), lobby.has_arrived.wait_for(|it| *it)).await;
+        STARTING
     });
     let init = async |State(lobby): State<Lobby>, mut request: Request| {
         let founded = lobby.admit(&mut request).map(|()| lobby.init())?.await?;

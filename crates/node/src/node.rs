@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use rustix::process::{Resource, getrlimit};
 use tokio::sync::watch;
 use trellis_map::Place;
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Quality, Region};
@@ -21,12 +20,13 @@ use crate::map::{ClusterMap, SharedMap};
 use crate::membership::{self, Membership, Reception};
 use crate::memory::{MIN_CACHE_SLACK_BYTES, Memory};
 use crate::observe::{ErrorCounts, MalformedFrames, ReachLog, SharedReports};
+use crate::probes::{self, ReadyChecks};
 use crate::secret::Secret;
 use crate::side_threads::SideThreads;
 use crate::tls::Tls;
 use crate::token::Seal;
 use crate::worker::{Event, Host, Inboxes, SharedUsage, Worker};
-use crate::{Config, frames};
+use crate::{Config, frames, machine};
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
 const OUTCOME_LIFE: Duration = Duration::from_secs(60 * 60);
@@ -37,7 +37,9 @@ const MAX_RESERVED_FILES: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
     Serving,
-    /// Still serving, while peers take over its leaderships and balancers notice.
+    /// Serving as ever, but no longer ready, so that balancers turn away.
+    Unready,
+    /// Still serving, while peers take over its leaderships.
     Leaving,
     /// Takes no new requests from clients.
     Draining,
@@ -50,6 +52,7 @@ pub struct Node {
     pub map: SharedMap,
     pub membership: Membership,
     pub phase: watch::Sender<Phase>,
+    pub ready_checks: ReadyChecks,
     pub seal: Seal,
     /// A secured node has both, and any other has neither.
     pub tls: Option<Tls>,
@@ -72,8 +75,7 @@ fn memory(config: &Config) -> Memory {
 
 pub fn budget_for_clients(config: &Config, shards: usize) -> Budget {
     // A node that cannot open its next log file must stop, so clients never get the last descriptors.
-    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize).min(1 << 30);
-    let spare = files.saturating_sub(shards);
+    let spare = machine::max_open_files().saturating_sub(shards);
     Budget {
         bytes: memory(config).clients,
         connections: (spare - (spare / 2).min(MAX_RESERVED_FILES)).max(MIN_CONNECTIONS),
@@ -95,6 +97,7 @@ impl Node {
     /// Recovers what the data folder holds, and starts every thread but those that face clients.
     pub fn start(config: &Config, admitted: Admitted, peer_listener: TcpListener) -> Result<Arc<Self>> {
         let Admitted { folder, secret, tls, reception, place } = admitted;
+        machine::check_open_files(place.map.shards.len(), config.threads)?;
         let memory = memory(config);
         let files = FilesId(folder.files_id()?);
         let (membership, mailbox) = Membership::new(reception, folder.clone(), files, &place);
@@ -108,12 +111,6 @@ impl Node {
         let disk = Disk::open(folder, memory.store, &mut hosts, inboxes.clone())?;
 
         let budget = budget_for_clients(config, map.shards.len());
-        if budget.connections == MIN_CONNECTIONS {
-            tracing::warn!(
-                "the limit on open files leaves little beside the shards' own; raise it (`ulimit -n`)"
-            );
-        }
-
         let listener = Arc::new(PeerListener::default());
         let transport = trellis_transport::Config {
             cluster: history(&config.cluster, &map),
@@ -133,6 +130,7 @@ impl Node {
             membership,
             set_aside,
             phase: watch::Sender::new(Phase::Serving),
+            ready_checks: ReadyChecks::default(),
             seal: Seal::new(&secret.derive("tokens", ""), &map.charter),
             signer: tls.is_some().then(|| Signer::new(&secret)),
             tls,
@@ -168,11 +166,7 @@ impl Node {
 
     /// A partition does not change this.
     pub fn takes_edits(&self) -> bool {
-        *self.phase.borrow() == Phase::Serving
-            && !self.disk.is_full()
-            && !self.is_removed()
-            && !self.inboxes.has_stuck_worker()
-            && self.membership.why_closed().is_none()
+        probes::obstacle_to_edits(self).is_none()
     }
 
     /// It still passes requests on, for the sake of clients with old maps.
@@ -279,7 +273,7 @@ impl Shell for PeerListener {
                 .map(|inbox| inbox.stuck_for())
                 .fold(node.disk.jobs.longest_read(), Duration::max),
             disk_full: node.disk.is_full(),
-            stopping: *node.phase.borrow() != Phase::Serving,
+            stopping: *node.phase.borrow() >= Phase::Leaving,
         })
     }
 }

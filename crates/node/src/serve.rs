@@ -3,6 +3,7 @@
 //! Whatever was answered is on disk, so a node may be killed at any moment. Stopping gracefully only spares
 //! clients the wait for a failover.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::net::{TcpListener, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -10,22 +11,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tracing::field::display;
 use trellis_map::History;
 use trellis_security::Signer;
 use trellis_storage::{DataFolder, Identity};
 
 use crate::listener::Listener;
 use crate::lobby::{self, Ports};
+use crate::logging::LogFormat;
 use crate::membership::{self, Reception};
 use crate::memory::Memory;
 use crate::node::{Admitted, Node, Phase};
 use crate::secret::{self, Secret};
+use crate::signals::Signals;
 use crate::tls::Tls;
 use crate::worker::uptime;
-use crate::{Config, ServeArgs, door_threads, grpc, http, logging, observe};
+use crate::{Config, ServeArgs, door_threads, grpc, http, logging, machine, observe};
 
 /// Long enough for a heartbeat to tell the farthest peer, and for leaderships to move.
 const LEAVING: Duration = Duration::from_millis(900);
@@ -50,22 +54,39 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     if Memory::new(config.memory_mib, config.threads).is_tight {
         return_freed_memory_sooner()?;
     }
+    logging::start(config.log_format)?;
+    let ended = run(&config);
+    if let (Err(error), LogFormat::Json) = (&ended, config.log_format) {
+        tracing::error!("{error:#}");
+        logging::exit(1);
+    }
+    logging::flush();
+    ended
+}
+
+fn run(config: &Config) -> Result<()> {
     let me = config.me();
-    let http = listen(&config, "HTTP", config.listen.http.as_ref().unwrap_or(&me.http))?;
-    let grpc = listen(&config, "gRPC", config.listen.grpc.as_ref().unwrap_or(&me.grpc))?;
-    let peer = listen(&config, "peers", config.listen.peer.as_ref().unwrap_or(&me.peer))?;
-    logging::start()?;
+    let tls = config.tls.as_ref().map(|files| Tls::load(files, me)).transpose()?;
+    let signals = Signals::listen({
+        let (config, tls) = (config.clone(), tls.clone());
+        move || reload(&config, tls.as_ref())
+    })?;
+    machine::allow_many_files();
+    machine::check_open_files(config.shards as usize, config.threads)?;
+    machine::check_memory(config.memory_mib)?;
+    let http = listen(config, "HTTP", config.listen.http.as_ref().unwrap_or(&me.http))?;
+    let grpc = listen(config, "gRPC", config.listen.grpc.as_ref().unwrap_or(&me.grpc))?;
+    let peer = listen(config, "peers", config.listen.peer.as_ref().unwrap_or(&me.peer))?;
     if config.insecure {
         tracing::warn!("insecure: traffic is in the clear, and clients need no credentials");
     }
     stop_on_panic();
-    allow_many_files();
     let (ports, began) = (Ports { http, grpc, peer }, uptime());
-    let admitted = find_place(&config, &ports)?;
+    let admitted = find_place(config, &ports, tls)?;
     let (waited, peer) = (uptime() - began, ports.peer.try_clone()?);
     let tls = admitted.tls.as_ref().map(|tls| tls.for_clients.clone());
-    let start = || Node::start(&config, admitted, peer);
-    let node = lobby::turn_away_during(&config, (&ports, tls), waited, start)?;
+    let start = || Node::start(config, admitted, peer);
+    let node = lobby::turn_away_during(config, (&ports, tls), waited, start)?;
     let Ports { http, grpc, peer } = ports;
     drop(peer);
     tracing::info!(name = me.name, region = me.region, http = me.http, grpc = me.grpc, took = ?uptime(), "serving");
@@ -79,16 +100,25 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     }
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let served = runtime.block_on(face_clients(node, http, grpc, waited));
+    let served = runtime.block_on(face_clients(node, (http, grpc), waited, signals.requests_to_stop()));
     // Connections that have moved to door threads still use this runtime's timers, which would panic if it were shut down.
     std::mem::forget(runtime);
     served
 }
 
+fn reload(config: &Config, tls: Option<&Tls>) {
+    let Some((tls, files)) = tls.zip(config.tls.as_ref()) else {
+        return tracing::info!("SIGHUP reloads certificates, and this node has none");
+    };
+    match tls.reload(files, config.me()) {
+        Ok(()) => tracing::info!(expires = tls.expires_unix_seconds(), "reloaded the certificates"),
+        Err(error) => tracing::error!("keeping the old certificates: {error:#}"),
+    }
+}
+
 /// If this refuses a folder, the folder's lists and its record of whose they are stay as they were.
-fn find_place(config: &Config, ports: &Ports) -> Result<Admitted> {
+fn find_place(config: &Config, ports: &Ports, tls: Option<Tls>) -> Result<Admitted> {
     let shared_secret = config.secret_file.as_deref().map(Secret::read).transpose()?;
-    let tls = config.tls.as_ref().map(|files| Tls::load(files, &config.me().peer)).transpose()?;
     let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
     let data = Arc::new(DataFolder::open_or_take_over(&config.data, &identity)?);
     if config.give_up_unreadable {
@@ -148,6 +178,7 @@ pub fn start_again_as_a_copy() -> ! {
 
 /// Runs the same command in place of this process. Whatever was answered is on disk.
 fn start_again_with(environment: &[(&str, &str)]) -> ! {
+    logging::flush();
     let program = std::env::current_exe();
     let error = program.map_or_else(
         |error| error,
@@ -161,7 +192,7 @@ fn start_again_with(environment: &[(&str, &str)]) -> ! {
         },
     );
     tracing::error!("stopping, since the node cannot start itself again: {error}");
-    std::process::exit(1)
+    logging::exit(1)
 }
 
 pub fn has_started_after_a_loss() -> bool {
@@ -187,30 +218,37 @@ fn listen(config: &Config, what: &str, address: &str) -> Result<TcpListener> {
     Ok(listener)
 }
 
-async fn face_clients(node: Arc<Node>, http: TcpListener, grpc: TcpListener, waited: Duration) -> Result<()> {
+async fn face_clients(
+    node: Arc<Node>,
+    (http, grpc): (TcpListener, TcpListener),
+    waited: Duration,
+    mut stop: watch::Receiver<()>,
+) -> Result<()> {
     membership::await_news(&node, waited).await;
     let threads = door_threads::start(&node)?;
+    let (mut servers, is_closing) = (JoinSet::new(), watch::Sender::new(false));
     for (socket, router) in [(http, http::routes(node.clone())), (grpc, grpc::routes(node.clone())?)] {
         let (admission, tls) = (node.admission.clone(), node.tls.as_ref().map(|tls| tls.for_clients.clone()));
-        let listener = Listener {
-            threads: threads.clone(),
-            admission,
-            tls,
-            router,
-            is_closing: watch::channel(false).1,
-        };
-        tokio::spawn(listener.serve(socket.try_into()?));
+        let listener =
+            Listener { threads: threads.clone(), admission, tls, router, is_closing: is_closing.subscribe() };
+        servers.spawn(listener.serve(socket.try_into()?));
     }
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
-    tracing::info!("stopping");
+    stop.changed().await?;
+    let drain_s = node.membership.config().drain_s;
+    let drain = drain_s
+        .map_or_else(|| node.ready_checks.default_drain(uptime()), |it| Duration::from_secs(it.into()));
+    tracing::info!(?drain, "stopping");
+    node.phase.send_replace(Phase::Unready);
+    // A second signal cuts this short.
+    let _ = timeout(drain, stop.changed()).await;
     if node.map.borrow().members.len() > 1 {
         node.phase.send_replace(Phase::Leaving);
         sleep(LEAVING).await;
     }
+    // A client that knows only a balancer has no other node to ask. So its connection ends before any call is refused.
+    servers.shutdown().await;
+    is_closing.send_replace(true);
+    sleep(LINGER).await;
     node.phase.send_replace(Phase::Draining);
     if timeout(LONGEST_DRAIN, drained(&node)).await.is_err() {
         tracing::warn!("some requests are left unanswered");
@@ -228,18 +266,11 @@ async fn drained(node: &Node) {
 
 /// A node that has lost a thread would go on sending heartbeats for shards that nobody serves.
 fn stop_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+        let backtrace = (backtrace.status() == BacktraceStatus::Captured).then(|| display(&backtrace));
+        tracing::error!(thread = thread.name(), backtrace, "{panic}");
+        logging::flush();
         std::process::abort();
     }));
-}
-
-/// Each watch over HTTP takes a socket, and the usual soft limit is 1,024.
-fn allow_many_files() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let limit = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
-        tracing::debug!(%error, "the limit on open files stays as it is");
-    }
 }

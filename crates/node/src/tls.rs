@@ -1,16 +1,24 @@
 //! A node's certificate, and the TLS in front of its HTTP and gRPC servers. The transport does its own.
+//!
+//! Files that peers or clients would refuse are refused here, at the start or at a reload. The mistake is this node's,
+//! and would otherwise show only in the logs of the others.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::{RootCertStore, ServerConfig};
 use serde::Deserialize;
 use tokio_rustls::TlsAcceptor;
+use trellis_map::Member;
+use trellis_transport::Pem;
 
 /// PEM files. With them, peers and clients must speak TLS, and clients must show credentials.
 #[derive(Clone, Debug, Deserialize)]
@@ -21,51 +29,129 @@ pub struct TlsFiles {
     pub authority: PathBuf,
 }
 
+/// Clones share what a reload replaces.
+#[derive(Clone)]
 pub struct Tls {
     pub for_peers: trellis_transport::Tls,
-    pub expires_unix_seconds: i64,
     pub for_clients: TlsAcceptor,
+    shown: Arc<Shown>,
+}
+
+#[derive(Debug)]
+struct Shown(RwLock<Certificate>);
+
+#[derive(Debug)]
+struct Certificate {
+    with_key: Arc<CertifiedKey>,
+    expires_unix_seconds: i64,
 }
 
 impl Tls {
-    /// Fails unless a peer that dials `peer_address` would trust the certificate: the mistake is this node's, and
-    /// would otherwise show only in the logs of the others.
-    pub fn load(files: &TlsFiles, peer_address: &str) -> Result<Self> {
-        let pem = trellis_transport::Tls {
-            certificate_pem: read(&files.certificate)?,
-            key_pem: read(&files.key)?,
-            authority_pem: read(&files.authority)?,
-        };
-        let unusable = |path: &Path| format!("cannot use {} for TLS", path.display());
-        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&pem.certificate_pem).collect();
-        let chain = chain.with_context(|| unusable(&files.certificate))?;
-        let (own, above) = chain.split_first().with_context(|| unusable(&files.certificate))?;
-        let key = PrivateKeyDer::from_pem_slice(&pem.key_pem).ok().with_context(|| unusable(&files.key))?;
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem.authority_pem).flatten());
-        #[allow(deprecated, reason = "the transport's choice, for the same reasons")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-
-        let host = peer_address.rsplit_once(':').map_or(peer_address, |it| it.0).trim_matches(['[', ']']);
-        WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone())
-            .build()
-            .with_context(|| unusable(&files.authority))?
-            .verify_server_cert(own, above, &ServerName::try_from(host)?, &[], UnixTime::now())
-            .with_context(|| {
-                let certificate = files.certificate.display();
-                format!("no peer would trust {certificate} for {host}; make another with `trellis cert node`")
-            })?;
-        let expires_unix_seconds =
-            x509_parser::parse_x509_certificate(own)?.1.validity().not_after.timestamp();
-
-        let mut server = ServerConfig::builder_with_provider(provider)
+    pub fn load(files: &TlsFiles, me: &Member) -> Result<Self> {
+        let (pem, certificate) = read_and_check(files, me)?;
+        let shown = Arc::new(Shown(certificate.into()));
+        let mut server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .with_context(|| unusable(&files.key))?;
+            .with_cert_resolver(shown.clone());
         server.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        Ok(Self { for_peers: pem, expires_unix_seconds, for_clients: Arc::new(server).into() })
+        Ok(Self {
+            for_peers: trellis_transport::Tls::new(&pem)?,
+            for_clients: Arc::new(server).into(),
+            shown,
+        })
     }
+
+    /// Holds for new connections. A failure changes nothing.
+    pub fn reload(&self, files: &TlsFiles, me: &Member) -> Result<()> {
+        let (pem, certificate) = read_and_check(files, me)?;
+        self.for_peers.renew(&pem)?;
+        *self.shown.0.write().expect("a panic ends the process") = certificate;
+        Ok(())
+    }
+
+    /// Of the first in the chain to expire, the authority included.
+    pub fn expires_unix_seconds(&self) -> i64 {
+        self.shown.0.read().expect("a panic ends the process").expires_unix_seconds
+    }
+}
+
+impl ResolvesServerCert for Shown {
+    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().expect("a panic ends the process").with_key.clone())
+    }
+}
+
+#[allow(deprecated, reason = "the transport's choice, for the same reasons")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn read_and_check(files: &TlsFiles, me: &Member) -> Result<(Pem, Certificate)> {
+    let pem = Pem {
+        certificate: read(&files.certificate)?,
+        key: read(&files.key)?,
+        authority: read(&files.authority)?,
+    };
+    let (name, now) = (files.certificate.display(), UnixTime::now());
+    let chain = certificates(&pem.certificate).with_context(|| unusable(&files.certificate))?;
+    let authorities = certificates(&pem.authority).with_context(|| unusable(&files.authority))?;
+    let mut roots = RootCertStore::empty();
+    authorities
+        .iter()
+        .try_for_each(|it| roots.add(it.clone()))
+        .with_context(|| unusable(&files.authority))?;
+    let (own, above, roots) = (&chain[0], &chain[1..], Arc::new(roots));
+
+    let as_server = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+    for (who, address) in [("peer", &me.peer), ("client", &me.http), ("client", &me.grpc)] {
+        let host = address.rsplit_once(':').map_or(&**address, |it| it.0).trim_matches(['[', ']']);
+        as_server.verify_server_cert(own, above, &ServerName::try_from(host)?, &[], now).with_context(|| {
+            format!("no {who} would trust {name} for {host}; make another with `trellis cert node`, or append the intermediates that it lacks")
+        })?;
+    }
+    let as_client = WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?;
+    as_client.verify_client_cert(own, above, now).with_context(|| {
+        format!(
+            "no peer would take {name} from a node that dials it; it must allow both server and client use"
+        )
+    })?;
+    // Rustls overlooks the dates of an authority, but OpenSSL's clients do not.
+    let expires_unix_seconds = first_expiry(&[&chain[..], &authorities].concat())?;
+    ensure!(
+        expires_unix_seconds >= now.as_secs() as i64,
+        "the authority in {} that signed {name} has expired",
+        files.authority.display()
+    );
+
+    let key = PrivateKeyDer::from_pem_slice(&pem.key).ok().context("it holds no unencrypted private key");
+    let with_key = CertifiedKey::from_der(chain, key.with_context(|| unusable(&files.key))?, &provider())
+        .with_context(|| format!("{} with {name}", unusable(&files.key)))?;
+    Ok((pem, Certificate { with_key: with_key.into(), expires_unix_seconds }))
+}
+
+fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
+    let all = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
+    ensure!(!all.is_empty(), "it holds no PEM certificate");
+    Ok(all)
+}
+
+/// Follows the issuers up from the first certificate. Of several with one name, the longest-lived counts.
+fn first_expiry(certificates: &[CertificateDer]) -> Result<i64> {
+    let parsed = certificates.iter().map(|it| Ok(x509_parser::parse_x509_certificate(it)?.1));
+    let all = parsed.collect::<Result<Vec<_>>>()?;
+    let path = std::iter::successors(all.first(), |below| {
+        let issuers = all[1..].iter().filter(|it| it.subject() == below.issuer());
+        issuers.max_by_key(|it| it.validity().not_after)
+    });
+    path.take(all.len())
+        .map(|it| it.validity().not_after.timestamp())
+        .min()
+        .context("there is no certificate")
+}
+
+fn unusable(path: &Path) -> String {
+    format!("cannot use {} for TLS", path.display())
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {

@@ -83,7 +83,7 @@ struct Claims {
     exp: u64,
     /// JWT libraries add this unasked.
     #[serde(rename = "iat", default, skip_serializing)]
-    _issued: u64,
+    _issued: f64,
 }
 
 impl Grant {
@@ -169,7 +169,7 @@ impl Signer {
         };
         let all_lists = prefix.is_none() && matches!(grant.rights, Rights::Read | Rights::Write);
         let claims =
-            Claims { rights: grant.rights, prefix, all_lists, exp: grant.expires_unix_seconds, _issued: 0 };
+            Claims { rights: grant.rights, prefix, all_lists, exp: grant.expires_unix_seconds, _issued: 0.0 };
         jsonwebtoken::encode(&Header::default(), &claims, &key.signing).expect("the key is one for HS256")
     }
 

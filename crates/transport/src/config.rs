@@ -19,17 +19,17 @@ pub struct Config {
     pub regions: usize,
     /// Whoever proves that it knows this is a member.
     pub secret: Vec<u8>,
-    pub tls: Option<Tls>,
+    pub tls: Option<crate::Tls>,
     /// Dial every peer through this HTTP `CONNECT` proxy, given as `host:port`.
     pub proxy: Option<String>,
 }
 
-/// Mutual TLS. The certificate must name the host in this node's peer address, for server and client use.
+/// The certificate must name the host in this node's peer address, for server and client use.
 #[derive(Clone)]
-pub struct Tls {
-    pub certificate_pem: Vec<u8>,
-    pub key_pem: Vec<u8>,
-    pub authority_pem: Vec<u8>,
+pub struct Pem {
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+    pub authority: Vec<u8>,
 }
 
 /// The rest of the node. It is called on the transport's threads, and must never block them.

@@ -22,14 +22,14 @@ use crate::handshake::Identity;
 use crate::peer::Peer;
 use crate::quic::Token;
 use crate::threads::Runtimes;
-use crate::tls::Credentials;
+use crate::tls::Tls;
 use crate::udp::Port;
 use crate::{Channel, Config, Flow, Frame, MAX_FRAME, Shell, StartError, door};
 
 pub(crate) struct Hub {
     pub config: Config,
     pub identity: Identity,
-    pub credentials: Option<Credentials>,
+    pub credentials: Option<Tls>,
     pub shell: Arc<dyn Shell>,
     pub runtimes: Runtimes,
     /// Its reader owns it, so that it closes when the threads stop.
@@ -67,7 +67,7 @@ impl Hub {
         port: &Arc<Port>,
     ) -> Result<Self, StartError> {
         let identity = Identity::new(&config)?;
-        let credentials = config.tls.as_ref().map(Credentials::load).transpose()?;
+        let credentials = config.tls.clone();
         let started = Instant::now();
         let Config { node, region, regions, .. } = config;
         let mesh = Mesh::new(Settings { node, region, regions, life: identity.life }, now_since(started));

@@ -12,11 +12,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::Tls;
 use crate::dial;
 use crate::door::MAX_HANDSHAKES;
 use crate::handshake::{Opening, VERSION, mismatch, receive, send};
-use crate::tls::Credentials;
-use crate::{StartError, Tls};
 
 pub(crate) const MAGIC: Opening = *b"TRLQ";
 /// Anyone may send one, so it is short.
@@ -27,14 +26,13 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 pub struct Inquirer {
     name: String,
     proxy: Option<String>,
-    credentials: Option<Credentials>,
+    credentials: Option<Tls>,
 }
 
 impl Inquirer {
     /// The arguments are as in [`Config`](crate::Config).
-    pub fn new(name: &str, proxy: Option<&str>, tls: Option<&Tls>) -> Result<Self, StartError> {
-        let credentials = tls.map(Credentials::load).transpose()?;
-        Ok(Self { name: name.into(), proxy: proxy.map(String::from), credentials })
+    pub fn new(name: &str, proxy: Option<&str>, tls: Option<&Tls>) -> Self {
+        Self { name: name.into(), proxy: proxy.map(String::from), credentials: tls.cloned() }
     }
 
     /// Give it a timeout.

@@ -38,10 +38,11 @@ mod tls;
 mod transport;
 mod udp;
 
-pub use config::{Config, Shell, StartError, Tls};
+pub use config::{Config, Pem, Shell, StartError};
 pub use connection::Writes;
 pub use flow::{EDIT_STREAMS, Flow};
 pub use frame::{Channel, Frame, MAX_FRAME};
 pub use inquiry::Inquirer;
 pub use peer::Traffic;
+pub use tls::Tls;
 pub use transport::Transport;

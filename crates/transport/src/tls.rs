@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use std::task::{Context, Poll, ready};
 
 use rustls::pki_types::pem::PemObject;
@@ -13,14 +13,19 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::{StartError, Tls};
+use crate::{Pem, StartError};
 
 const BINDING_LABEL: &[u8] = b"EXPORTER-trellis-peer";
 
 /// A value that only the two ends of one TLS session share.
 pub(crate) type Binding = [u8; 32];
 
-pub(crate) struct Credentials {
+/// Clones share what a renewal replaces.
+#[derive(Clone)]
+pub struct Tls(Arc<RwLock<Credentials>>);
+
+#[derive(Clone)]
+struct Credentials {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -30,12 +35,12 @@ fn unusable<E: Display>(part: &'static str) -> impl Fn(E) -> StartError {
 }
 
 impl Credentials {
-    pub fn load(tls: &Tls) -> Result<Self, StartError> {
-        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&tls.certificate_pem).collect();
+    fn load(pem: &Pem) -> Result<Self, StartError> {
+        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&pem.certificate).collect();
         let chain = chain.map_err(unusable("certificate"))?;
-        let key = PrivateKeyDer::from_pem_slice(&tls.key_pem).map_err(unusable("key"))?;
+        let key = PrivateKeyDer::from_pem_slice(&pem.key).map_err(unusable("key"))?;
         let mut roots = RootCertStore::empty();
-        for authority in CertificateDer::pem_slice_iter(&tls.authority_pem) {
+        for authority in CertificateDer::pem_slice_iter(&pem.authority) {
             roots.add(authority.map_err(unusable("authority"))?).map_err(unusable("authority"))?;
         }
         let roots = Arc::new(roots);
@@ -60,24 +65,40 @@ impl Credentials {
             .map_err(unusable("certificate or key"))?;
         Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
     }
+}
 
-    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
+impl Tls {
+    pub fn new(pem: &Pem) -> Result<Self, StartError> {
+        Ok(Self(Arc::new(Credentials::load(pem)?.into())))
+    }
+
+    /// Holds for new connections. A failure changes nothing.
+    pub fn renew(&self, pem: &Pem) -> Result<(), StartError> {
+        *self.0.write().expect("nothing panics while holding it") = Credentials::load(pem)?;
+        Ok(())
+    }
+
+    fn current(&self) -> Credentials {
+        self.0.read().expect("nothing panics while holding it").clone()
+    }
+
+    pub(crate) async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         socket: S,
         address: &str,
     ) -> io::Result<(TlsStream<S>, Binding)> {
         let host = address.rsplit_once(':').map_or(address, |(host, _port)| host).trim_matches(['[', ']']);
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        let stream = self.connector.connect(name, socket).await?;
+        let stream = self.current().connector.connect(name, socket).await?;
         let binding = stream.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None);
         Ok((stream.into(), binding.map_err(io::Error::other)?))
     }
 
-    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+    pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         socket: S,
     ) -> io::Result<(TlsStream<S>, Binding)> {
-        let stream = self.acceptor.accept(socket).await?;
+        let stream = self.current().acceptor.accept(socket).await?;
         let binding = stream.get_ref().1.export_keying_material([0; 32], BINDING_LABEL, None);
         Ok((stream.into(), binding.map_err(io::Error::other)?))
     }

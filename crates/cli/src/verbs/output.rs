@@ -52,12 +52,12 @@ impl<'a> Output<'a> {
     pub fn failure(&self, error: &Error) -> ExitCode {
         match error {
             Error::Refused(last) | Error::Unknown { last, .. } if last.code() == ErrorCode::StaleToken => {
-                eprintln!("error: {last}: add --only-seen, or give --token {}", last.token)
+                remark!("error: {last}: add --only-seen, or give --token {}", last.token)
             }
             Error::Unknown { token, .. } if !token.is_empty() => {
-                eprintln!("error: {error}; add --token {token}")
+                remark!("error: {error}; add --token {token}")
             }
-            _ => eprintln!("error: {error}"),
+            _ => remark!("error: {error}"),
         }
         if self.as_json {
             let _ = writeln!(io::stdout(), "{}", json::printable(&json::failure(error)));

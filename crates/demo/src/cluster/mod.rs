@@ -312,7 +312,7 @@ impl LocalCluster {
     fn await_probe(&self, node: &Node, path: &str, deadline: Instant) -> Result<()> {
         let client = Http::new(&self.access, PROBE_TIMEOUT)?;
         let address = node.http.to_string();
-        while !client.get(&address, path).call().is_ok_and(|answer| answer.status().is_success()) {
+        while !client.get(&address, path).call().is_ok_and(has_passed) {
             if self.pid(&node.name)?.is_none() {
                 match self.process(&node.name)?.crash() {
                     Some(status) => bail!(obituary(node, status)),
@@ -354,6 +354,11 @@ impl Drop for LocalCluster {
 
 fn lock(process: &Mutex<Process>) -> MutexGuard<'_, Process> {
     process.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
+
+/// `/livez` succeeds all through a start too, but says so.
+fn has_passed(answer: ureq::http::Response<ureq::Body>) -> bool {
+    answer.status().is_success() && answer.into_body().read_to_vec().is_ok_and(|text| text != b"starting\n")
 }
 
 fn obituary(node: &Node, status: ExitStatus) -> String {

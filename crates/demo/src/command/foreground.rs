@@ -144,6 +144,6 @@ Ctrl-C stops every node.",
 }
 
 /// Unlike `println!`, carries on when nobody reads the output any more.
-fn say(line: std::fmt::Arguments) {
+pub(super) fn say(line: std::fmt::Arguments) {
     let _ = writeln!(std::io::stdout(), "{line}");
 }

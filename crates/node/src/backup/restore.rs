@@ -107,7 +107,7 @@ pub fn forgotten_founders(config: &Config) -> Result<BTreeSet<String>> {
     let Some(secret) = config.secret_file.as_deref().map(Secret::read).transpose()? else {
         return Ok(BTreeSet::new());
     };
-    let tls = config.tls.as_ref().map(|files| Tls::load(files, &config.me().peer)).transpose()?;
+    let tls = config.tls.as_ref().map(|files| Tls::load(files, config.me())).transpose()?;
     let for_peers = tls.as_ref().map(|tls| &tls.for_peers);
     let reception = Reception::new(config, &secret, for_peers, (DiskId(0), Role::Newcomer))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -15,7 +15,8 @@ use trellis_storage::{DataFolder, LogEvent, LogWriter, ObjectStore, Scrubbed, St
 
 use self::jobs::JobThreads;
 pub use self::recovery::recover;
-use crate::worker::{Event, Host, Inboxes};
+use crate::probes::HUNG_AFTER;
+use crate::worker::{Event, Host, Inboxes, uptime};
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// One rewrite that met a stalled disk must not put off the others for hours.
@@ -33,6 +34,8 @@ struct LogNews {
     is_full: AtomicBool,
     /// Zero if no sync has ended since this was last taken.
     slowest_sync_nanos: AtomicU64,
+    /// Until this uptime the disk counts as hung, so that it does not seem well between two very slow syncs.
+    hung_until_millis: AtomicU64,
     times_damaged: AtomicU64,
 }
 
@@ -80,6 +83,11 @@ impl Disk {
         self.news.is_full.load(Relaxed)
     }
 
+    pub fn hangs(&self) -> bool {
+        self.log.stats().waiting_for.max(self.jobs.longest_read()) > HUNG_AFTER
+            || (uptime().as_millis() as u64) < self.news.hung_until_millis.load(Relaxed)
+    }
+
     /// How often the start and the scrub have found wrong bytes in the log, whether parity mended them or not.
     pub fn times_log_was_damaged(&self) -> u64 {
         self.news.times_damaged.load(Relaxed)
@@ -97,6 +105,9 @@ impl LogNews {
         match event {
             LogEvent::Synced { batches, took } => {
                 self.slowest_sync_nanos.fetch_max(took.as_nanos() as u64, Relaxed);
+                if took > HUNG_AFTER {
+                    self.hung_until_millis.store((uptime() + HUNG_AFTER).as_millis() as u64, Relaxed);
+                }
                 inboxes.synced(batches.into_iter().map(|(host, batch)| (host, BatchId(batch))));
             }
             LogEvent::Full(is_full) => {
@@ -131,5 +142,5 @@ impl LogNews {
 /// After a failed write nobody knows what the disk holds, so nothing more may be answered from it.
 fn stop(error: &dyn std::fmt::Display) -> ! {
     tracing::error!("stopping: {error}");
-    std::process::exit(1)
+    crate::logging::exit(1)
 }

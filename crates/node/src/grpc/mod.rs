@@ -26,6 +26,7 @@ use trellis_api::{Error, Overload};
 use self::framing::{Incoming, respond};
 use self::options::GrpcCaller;
 use self::pileup::Pileup;
+pub use self::standard::health_while_starting;
 use crate::admission::{OpenCall, cost};
 use crate::guard::{self, Caller};
 use crate::node::Node;

@@ -40,7 +40,9 @@ pub fn routes(node: Arc<Node>) -> Router {
     let router = cluster_header::check(router, node.clone(), refuse_and_close);
     let clock = node.clone();
     let router = labelled(router, Arc::new(move || clock.clock().wall_micros / 1000));
-    router.layer(console::for_members_pages(node))
+    router
+        .layer(console::for_members_pages(node))
+        .layer(tower::util::MapRequestLayer::new(crate::probes::options_as_get))
 }
 
 /// Gives the time in Unix milliseconds.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use axum::routing::{get, post};
+use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use trellis_api::{Error, ErrorCode, Overload};
@@ -17,7 +17,8 @@ use crate::backup::on_host;
 use crate::errors;
 use crate::node::Node;
 use crate::observe::{self, ListStatus, NodeStatus, Summary};
-use crate::worker::{Event, Host};
+use crate::probes::obstacle_to_edits;
+use crate::worker::{Event, Host, uptime};
 
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PEERS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,9 +28,9 @@ type Shared = State<Arc<Node>>;
 
 pub fn routes() -> Router<Arc<Node>> {
     Router::new()
-        .route("/livez", get(async || "ok\n"))
-        .route("/readyz", get(takes_edits))
-        .route("/readyz/ordered", get(takes_claims))
+        .route("/livez", any(async || "ok\n"))
+        .route("/readyz", any(takes_edits))
+        .route("/readyz/ordered", any(takes_claims))
         .route("/openapi.json", get(async || super::json(trellis_api::OPENAPI)))
         .route("/metrics", get(metrics))
         .route("/v1/status", get(status))
@@ -46,27 +47,25 @@ fn stuck(node: &Node) -> Failure {
     node.door().refuse(Overload::WorkerStuck.into()).into()
 }
 
-fn verdict(obstacle: Option<String>) -> (StatusCode, String) {
+fn verdict(obstacle: Option<&str>) -> (StatusCode, String) {
     obstacle.map_or((StatusCode::OK, "ok\n".into()), |obstacle| {
-        (StatusCode::SERVICE_UNAVAILABLE, obstacle + "\n")
+        (StatusCode::SERVICE_UNAVAILABLE, format!("{obstacle}\n"))
     })
 }
 
-fn obstacle_to_edits(node: &Node) -> Option<String> {
-    let obstacle = match (node.disk.is_full(), node.is_removed()) {
-        (true, _) => "the disk is full",
-        (_, true) => "the node has been removed from the cluster; `trellis node add` takes it back",
-        _ if node.inboxes.has_stuck_worker() => "a worker thread has been stuck for seconds",
-        _ => "the node is stopping",
-    };
-    (!node.takes_edits()).then(|| node.membership.why_closed().unwrap_or(obstacle).into())
-}
-
 async fn takes_edits(State(node): Shared) -> impl IntoResponse {
-    verdict(obstacle_to_edits(&node))
+    let obstacle = obstacle_to_edits(&node);
+    if obstacle.is_none() {
+        node.ready_checks.note(uptime());
+    }
+    verdict(obstacle)
 }
 
 async fn takes_claims(State(node): Shared) -> Result<impl IntoResponse, Failure> {
+    // A stuck worker gives no report.
+    if let Some(obstacle) = obstacle_to_edits(&node) {
+        return Ok(verdict(Some(obstacle)));
+    }
     let NodeStatus { takes_claims, shards, ordering, rejoining, .. } = summary(&node).await?.status;
     let lacking = (!takes_claims).then(|| {
         format!(
@@ -74,7 +73,7 @@ async fn takes_claims(State(node): Shared) -> Result<impl IntoResponse, Failure>
             shards - ordering
         )
     });
-    Ok(verdict(obstacle_to_edits(&node).or(lacking)))
+    Ok(verdict(lacking.as_deref()))
 }
 
 async fn metrics(State(node): Shared) -> Result<impl IntoResponse, Failure> {

@@ -186,7 +186,7 @@ impl Reception {
             config: config.clone(),
             key: hmac::Key::new(hmac::HMAC_SHA256, &secret.derive("inquiries", "")),
             secret_digest: secret.derive("recognising the secret", ""),
-            inquirer: Arc::new(Inquirer::new(&config.name, config.peer_proxy.as_deref(), tls)?),
+            inquirer: Arc::new(Inquirer::new(&config.name, config.peer_proxy.as_deref(), tls)),
             process: rand::random(),
             disk,
             state: Mutex::new(State {

@@ -19,8 +19,9 @@ pub fn metrics(node: &Node, reports: &[Report]) -> String {
     let (mut snapshot, status) = (Snapshot::default(), NodeStatus::of(node, reports));
     snapshot.process(&status);
     if let Some(tls) = &node.tls {
-        let help = "When this node's certificate expires, in seconds since 1970.";
-        snapshot.gauge("trellis_certificate_expiry_seconds", help, tls.expires_unix_seconds as f64);
+        let help =
+            "When this node's certificate expires, or one above it if that is sooner, in seconds since 1970.";
+        snapshot.gauge("trellis_certificate_expiry_seconds", help, tls.expires_unix_seconds() as f64);
     }
     snapshot.requests(node, reports, &status);
     snapshot.admission(node);

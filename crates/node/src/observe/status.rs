@@ -23,6 +23,9 @@ pub struct NodeStatus {
     /// Replaced or removed nodes that have yet to hand over their edits.
     pub awaited_nodes: usize,
     pub takes_edits: bool,
+    /// Why it takes no edits, as `/readyz` says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_ready: Option<String>,
     pub takes_claims: bool,
     pub stopping: bool,
     pub disk_full: bool,
@@ -144,6 +147,7 @@ impl NodeStatus {
         let sum = |part: fn(&Report) -> usize| reports.iter().map(part).sum();
         let (log, stopping) = (node.disk.log.stats(), *node.phase.borrow() != Phase::Serving);
         let (shards, ordering) = (seated(|_| true), seated(|shard| shard.ordering));
+        let not_ready = crate::probes::obstacle_to_edits(node);
         let has_forgotten = |shard: &ShardStatus| shard.has_forgotten || shard.refilling;
         let sound = held().filter(|shard| shard.seat.is_some() && shard.settled && !has_forgotten(shard));
         Self {
@@ -154,8 +158,9 @@ impl NodeStatus {
             uptime_s: uptime().as_secs_f64(),
             epoch: map.epoch,
             awaited_nodes: map.awaited().len(),
-            takes_edits: node.takes_edits(),
-            takes_claims: node.takes_edits()
+            takes_edits: not_ready.is_none(),
+            not_ready: not_ready.map(String::from),
+            takes_claims: not_ready.is_none()
                 && (shards == 0 || ordering > 0)
                 && seated(|shard| shard.stalled) == 0,
             stopping,

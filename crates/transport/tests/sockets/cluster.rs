@@ -32,15 +32,19 @@ pub fn wait_until(mut holds: impl FnMut() -> bool) -> Duration {
 
 /// A certificate for loopback from an authority of its own.
 pub fn certificate() -> Tls {
+    Tls::new(&pem()).unwrap()
+}
+
+pub fn pem() -> trellis_transport::Pem {
     let mut authority = CertificateParams::default();
     authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
     let key = KeyPair::generate().unwrap();
     let certificate = CertificateParams::new(["127.0.0.1".into()]).unwrap().signed_by(&key, &authority);
-    Tls {
-        certificate_pem: certificate.unwrap().pem().into(),
-        key_pem: key.serialize_pem().into(),
-        authority_pem: authority.pem().into(),
+    trellis_transport::Pem {
+        certificate: certificate.unwrap().pem().into(),
+        key: key.serialize_pem().into(),
+        authority: authority.pem().into(),
     }
 }
 

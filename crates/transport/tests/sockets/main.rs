@@ -219,18 +219,20 @@ fn no_frame_arrives_twice_while_links_come_and_go() {
 
 #[test]
 fn a_stranger_can_neither_send_nor_receive() {
+    use trellis_transport::{Pem, Tls};
+    static OURS: std::sync::LazyLock<Pem> = std::sync::LazyLock::new(cluster::pem);
     let strangers: [fn(&mut Config); 5] = [
         |config| config.secret = "a guess".into(),
         |config| config.cluster = "another".into(),
         |config| config.node = id(9),
         |config| config.tls = None,
         |config| {
-            let authority_pem = config.tls.take().unwrap().authority_pem;
-            config.tls = Some(trellis_transport::Tls { authority_pem, ..certificate() });
+            let pem = Pem { authority: OURS.authority.clone(), ..cluster::pem() };
+            config.tls = Some(Tls::new(&pem).unwrap());
         },
     ];
     for (index, stranger) in strangers.into_iter().enumerate() {
-        let mut cluster = Cluster::new(2, None, Some(certificate()));
+        let mut cluster = Cluster::new(2, None, Some(Tls::new(&OURS).unwrap()));
         cluster.start(1, stranger);
         // A member under another number may send as itself, but must not be taken for the one dialled.
         for (from, to) in [(0, 1), (1, 0)].into_iter().take(if index == 2 { 1 } else { 2 }) {

@@ -1,7 +1,9 @@
 //! What an operator tells a node: a TOML file, flags, or both. A flag wins over the file.
 
+mod mistakes;
+
 use std::collections::HashSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -10,7 +12,8 @@ use trellis_map::{Intent, Member, Way, check_name};
 use trellis_replica::Seat;
 use trellis_security::{Access, Grant, Rights, Secret, Signer};
 
-use crate::TlsFiles;
+use crate::logging::LogFormat;
+use crate::{TlsFiles, machine};
 
 const MOST_THREADS: usize = 256;
 const MOST_SHARDS: u32 = 65_536;
@@ -54,7 +57,7 @@ pub struct ServeArgs {
     /// How many threads share the shards [default: two thirds of the cores]
     #[arg(long)]
     pub threads: Option<usize>,
-    /// The memory budget [default: 1024]
+    /// The memory budget [default: 1024, or half of the machine's if that is less]
     #[arg(long, value_name = "MIB")]
     pub memory_mib: Option<usize>,
     /// The work that one household may cause on this node, in percent of a core; 0 lifts all its limits [default: 40]
@@ -104,6 +107,12 @@ pub struct ServeArgs {
     /// Without TLS, other DNS names by which clients reach this node, such as a load balancer's
     #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
     pub allowed_hosts: Vec<String>,
+    /// How long to serve on after SIGTERM while /readyz fails [default: 6.5 if something keeps checking it, or else 0]
+    #[arg(long, value_name = "SECONDS")]
+    pub drain_s: Option<u16>,
+    /// How to write the log [default: text]
+    #[arg(long, value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -146,6 +155,10 @@ pub struct Config {
     // page can point a name of its own at the node. Add a load balancer's name. See journal/narrow-credentials.md,
     // "Web pages", for the check that it widens.
     pub allowed_hosts: Vec<String>,
+    pub drain_s: Option<u16>,
+    // JSON gains lines that a log shipper can parse; there is nothing to measure. Off, since people read text more
+    // easily. See journal/on-call.md.
+    pub log_format: LogFormat,
     pub listen: Listen,
     /// The founders. Once loaded, a node that joins or runs alone has only itself here.
     pub members: Vec<Member>,
@@ -179,7 +192,7 @@ impl Default for Config {
             cluster: "trellis".into(),
             secret_file: None,
             threads: std::thread::available_parallelism().map_or(1, |cores| (2 * cores.get() + 1) / 3),
-            memory_mib: 1024,
+            memory_mib: machine::memory_mib().map_or(1024, |all| (all / 2).min(1024)),
             household_percent: 40,
             household_disk_mib: 64,
             remember_mib: 128 << 10,
@@ -191,6 +204,8 @@ impl Default for Config {
             give_up_unreadable: false,
             insecure: false,
             allowed_hosts: Vec::new(),
+            drain_s: None,
+            log_format: LogFormat::default(),
             listen: Listen::default(),
             members: Vec::new(),
             others: Vec::new(),
@@ -206,13 +221,13 @@ impl Default for Config {
 
 impl Config {
     pub fn load(args: ServeArgs) -> Result<Self> {
-        let file = match &args.config {
-            None => Self::default(),
+        let (file, keys) = match &args.config {
+            None => Default::default(),
             Some(path) => {
-                let context = || format!("cannot use the config file {}", path.display());
-                Self::parse(&std::fs::read_to_string(path).with_context(context)?).with_context(context)?
+                Self::read(path).with_context(|| format!("cannot use the config file {}", path.display()))?
             }
         };
+        mistakes::check_variables(&keys)?;
         let mut config = Self {
             name: args.name.unwrap_or(file.name),
             data: args.data.unwrap_or(file.data),
@@ -240,6 +255,8 @@ impl Config {
             } else {
                 args.allowed_hosts
             },
+            drain_s: args.drain_s.or(file.drain_s),
+            log_format: args.log_format.unwrap_or(file.log_format),
             listen: Listen {
                 http: args.listen_http.or(file.listen.http),
                 grpc: args.listen_grpc.or(file.listen.grpc),
@@ -270,6 +287,14 @@ impl Config {
             .with_context(|| format!("cannot read {} for TLS", tls.authority.display()))?;
         let grant = Grant::new(Rights::Admin, None, Duration::from_secs(24 * 60 * 60))?;
         Ok(Access::secured(authority, &Signer::new(&Secret::read(secret)?).mint(&grant)))
+    }
+
+    fn read(path: &Path) -> Result<(Self, toml::Table)> {
+        let text = std::fs::read_to_string(path)?;
+        let (config, keys) = (Self::parse(&text)?, text.parse::<toml::Table>()?);
+        // A template that failed, or a full disk, would otherwise start a lone node without TLS.
+        ensure!(!keys.is_empty(), "it is empty; for a lone node with the defaults, leave out --config");
+        Ok((config, keys))
     }
 
     fn parse(text: &str) -> Result<Self> {
@@ -341,6 +366,7 @@ impl Config {
         ensure!(self.memory_mib >= LEAST_MEMORY_MIB, "memory_mib must be at least {LEAST_MEMORY_MIB}");
         ensure!(self.members.len() <= usize::from(u16::MAX), "a cluster has at most {} members", u16::MAX);
         ensure!(self.moves_per_s > 0, "moves_per_s must be at least 1");
+        ensure!(!self.data.as_os_str().is_empty(), "`data` is empty; name a folder");
         check_name("cluster", &self.cluster)?;
         ensure!(self.tls.is_none() || !self.insecure, "`insecure` and [tls] contradict each other; drop one");
         ensure!(
@@ -360,6 +386,7 @@ impl Config {
             "a cluster of one region has one copy of each list, and can have only one node; \
              put the members in three or five regions, which may be racks or zones"
         );
+        mistakes::check_addresses(self)?;
         ensure!(regions.len() <= Seat::MOST, "a cluster has at most {} regions", Seat::MOST);
         ensure!(!self.name.is_empty(), "say which member this node is, with `name` or --name");
         ensure!(names.contains(&self.name), "{} is not among the members; check `name`", self.name);
@@ -398,7 +425,7 @@ mod tests {
 
     #[test]
     fn the_example_is_valid_with_and_without_its_comments() {
-        let example = include_str!("../../../deploy/trellis.toml");
+        let example = include_str!("../../../../deploy/trellis.toml");
         Config::parse(example).unwrap().validate().unwrap();
         let settings =
             example.lines().filter_map(|line| line.strip_prefix("# ")).filter(|it| it.contains(" = "));
