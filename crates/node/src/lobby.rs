@@ -1,9 +1,10 @@
 //! A node's ports while it has no place in a cluster. It answers other nodes' inquiries and `trellis init`, and gives
 //! every client `no_replica`. Clients get that during a slow recovery too.
 
-use std::convert::Infallible;
+use std::future::pending;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -76,27 +77,28 @@ pub async fn wait(
         Lobby { reception: reception.clone(), signer, obstacle, has_arrived: has_arrived.subscribe() };
     let reply = move |question: &[u8]| answerer.answer(question).map(|it| it.0).unwrap_or_default();
 
-    let mut doors = Doors::new(reception.config(), tls.map(|tls| tls.for_clients.clone()), &has_arrived);
-    let open_doors = async {
-        // A node that finds its place at once has turned nobody away.
-        let _ = timeout(MAX_SILENCE, lobby.obstacle.clone().wait_for(Option::is_some)).await;
-        doors.open(ports, http_routes(&lobby), grpc_routes(&lobby)).await?;
-        std::future::pending().await
+    // A node that finds its place at once has turned nobody away.
+    let mut obstacle = lobby.obstacle.clone();
+    let must_wait = async move {
+        if obstacle.wait_for(Option::is_some).await.is_err() {
+            pending().await
+        }
     };
+    let (tls, routes) = (tls.map(|tls| tls.for_clients.clone()), [http_routes(&lobby), grpc_routes(&lobby)]);
+    let doors = Doors::open(reception.config(), (ports, tls), routes, must_wait, has_arrived)?;
     let place = tokio::select! {
         place = arrival.run(folder) => place?,
-        failed = open_doors => return failed,
         () = reception.inquirer.clone().serve(ports.peer.try_clone()?.try_into()?, reply) => unreachable!(),
     };
-    doors.close().await;
+    // Answers to other nodes are still leaving on this thread.
+    tokio::task::spawn_blocking(|| doors.close()).await?;
     Ok(place)
 }
 
-/// Runs `recover`, and turns clients away if that keeps them waiting for long. They have `waited` already.
+/// Runs `recover`, and turns clients away if that keeps them waiting for long.
 pub fn turn_away_during<T>(
     config: &Config,
     (ports, tls): (&Ports, Option<TlsAcceptor>),
-    waited: Duration,
     recover: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     let refusal = || Error::new(ErrorCode::NoReplica, "this node is still starting; ask another");
@@ -105,71 +107,72 @@ pub fn turn_away_during<T>(
         .fallback(async move || refuse_and_close(refusal()));
     let http = crate::http::labelled(http, Arc::new(unix_millis));
     let grpc = Router::new().fallback(async move || -> Response { Status::from(refusal()).into_http() });
-    let (is_recovering, has_recovered) = oneshot::channel::<()>();
-    let turn_away = || {
-        let is_closing = watch::Sender::new(false);
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let (mut doors, mut has_recovered) = (Doors::new(config, tls, &is_closing), has_recovered);
-            if timeout(MAX_SILENCE.saturating_sub(waited), &mut has_recovered).await.is_err() {
-                doors.open(ports, http, grpc).await?;
-                let _ = has_recovered.await;
-                doors.close().await;
-            }
-            anyhow::Ok(())
-        })
-    };
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            turn_away().inspect_err(|error| tracing::warn!("clients must wait for the start: {error}"))
-        });
-        let recovered = recover();
-        drop(is_recovering);
-        recovered
-    })
+    let doors = Doors::open(config, (ports, tls), [http, grpc], pending(), watch::Sender::new(false))?;
+    let recovered = recover()?;
+    doors.close();
+    Ok(recovered)
 }
 
-/// The clients' ports, lent until the node proper takes them.
-struct Doors<'a> {
-    servers: JoinSet<Infallible>,
-    admission: Arc<Admission>,
-    tls: Option<TlsAcceptor>,
-    is_closing: &'a watch::Sender<bool>,
+/// The clients' ports, lent until the node proper takes them. They have a thread of their own, since the start waits for the disk.
+struct Doors {
+    close: oneshot::Sender<()>,
+    thread: JoinHandle<()>,
 }
 
-impl<'a> Doors<'a> {
-    fn new(config: &Config, tls: Option<TlsAcceptor>, is_closing: &'a watch::Sender<bool>) -> Self {
-        Self {
-            servers: JoinSet::new(),
-            admission: Admission::new(budget_for_clients(config, 0)),
-            tls,
-            is_closing,
-        }
-    }
-
-    async fn open(&mut self, ports: &Ports, http: Router, grpc: Router) -> Result<()> {
-        let grpc = grpc::health_while_starting().await.fallback_service(grpc);
-        for (port, router) in [(&ports.http, http), (&ports.grpc, grpc)] {
-            let listener = Listener {
-                threads: [Handle::current()].into(),
-                admission: self.admission.clone(),
-                tls: self.tls.clone(),
-                router,
-                is_closing: self.is_closing.subscribe(),
-            };
-            self.servers.spawn(listener.serve(port.try_clone()?.try_into()?));
-        }
-        Ok(())
-    }
-
-    async fn close(mut self) {
-        self.servers.shutdown().await;
-        self.is_closing.send_replace(true);
-        let all_have_left = async {
-            while self.admission.usage().connections > 0 {
-                sleep(Duration::from_millis(1)).await;
-            }
+impl Doors {
+    /// Clients get answers once `must_wait` ends, or the process has kept them waiting for [`MAX_SILENCE`].
+    fn open(
+        config: &Config,
+        (ports, tls): (&Ports, Option<TlsAcceptor>),
+        [http, grpc]: [Router; 2],
+        must_wait: impl Future<Output = ()> + Send + 'static,
+        is_closing: watch::Sender<bool>,
+    ) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let sockets = {
+            let _inside = runtime.enter();
+            [ports.http.try_clone()?.try_into()?, ports.grpc.try_clone()?.try_into()?]
         };
-        let _ = timeout(LINGER, all_have_left).await;
+        let admission = Admission::new(budget_for_clients(config, 0));
+        let (close, mut closed) = oneshot::channel();
+        let serve = async move {
+            tokio::select! {
+                _ = timeout(MAX_SILENCE.saturating_sub(uptime()), must_wait) => {}
+                _ = &mut closed => return,
+            }
+            let routers = [http, grpc::health_while_starting().await.fallback_service(grpc)];
+            let mut servers = JoinSet::new();
+            for (socket, router) in sockets.into_iter().zip(routers) {
+                let listener = Listener {
+                    threads: [Handle::current()].into(),
+                    admission: admission.clone(),
+                    tls: tls.clone(),
+                    router,
+                    is_closing: is_closing.subscribe(),
+                };
+                servers.spawn(listener.serve(socket));
+            }
+            // The start has failed, and nobody may take that for an arrival.
+            let Ok(()) = closed.await else { return };
+            servers.shutdown().await;
+            is_closing.send_replace(true);
+            let all_have_left = async {
+                while admission.usage().connections > 0 {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let _ = timeout(LINGER, all_have_left).await;
+        };
+        let thread = std::thread::Builder::new().name("lobby".into()).spawn(move || {
+            runtime.block_on(serve);
+            runtime.shutdown_background();
+        })?;
+        Ok(Self { close, thread })
+    }
+
+    fn close(self) {
+        let _ = self.close.send(());
+        self.thread.join().expect("a panic ends the process");
     }
 }
 

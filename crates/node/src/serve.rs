@@ -86,7 +86,7 @@ fn run(config: &Config) -> Result<()> {
     let (waited, peer) = (uptime() - began, ports.peer.try_clone()?);
     let tls = admitted.tls.as_ref().map(|tls| tls.for_clients.clone());
     let start = || Node::start(config, admitted, peer);
-    let node = lobby::turn_away_during(config, (&ports, tls), waited, start)?;
+    let node = lobby::turn_away_during(config, (&ports, tls), start)?;
     let Ports { http, grpc, peer } = ports;
     drop(peer);
     tracing::info!(name = me.name, region = me.region, http = me.http, grpc = me.grpc, took = ?uptime(), "serving");
@@ -120,15 +120,20 @@ fn reload(config: &Config, tls: Option<&Tls>) {
 fn find_place(config: &Config, ports: &Ports, tls: Option<Tls>) -> Result<Admitted> {
     let shared_secret = config.secret_file.as_deref().map(Secret::read).transpose()?;
     let identity = Identity { cluster: config.cluster.clone(), node: config.name.clone() };
-    let data = Arc::new(DataFolder::open_or_take_over(&config.data, &identity)?);
-    if config.give_up_unreadable {
-        tracing::warn!(
-            "whatever cannot be read in this run is given up; leave --give-up-unreadable out of the next start"
-        );
-        data.unreadable().give_up_all();
-    }
-    crate::backup::refuse_unfinished(&config.data)?;
-    let (folder, intent) = (membership::disk::load(&data)?, config.intent());
+    let open = || {
+        let data = Arc::new(DataFolder::open_or_take_over(&config.data, &identity)?);
+        if config.give_up_unreadable {
+            tracing::warn!(
+                "whatever cannot be read in this run is given up; leave --give-up-unreadable out of the next start"
+            );
+            data.unreadable().give_up_all();
+        }
+        crate::backup::refuse_unfinished(&config.data)?;
+        Ok((membership::disk::load(&data)?, data))
+    };
+    let for_clients = tls.as_ref().map(|tls| tls.for_clients.clone());
+    let (folder, data) = lobby::turn_away_during(config, (ports, for_clients), open)?;
+    let intent = config.intent();
     folder.check(&intent).map_err(|unfit| anyhow!("the data folder {} {unfit}", config.data.display()))?;
     let secret = match (shared_secret, &folder.history) {
         (Some(secret), _) => secret,

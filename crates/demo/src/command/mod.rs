@@ -43,7 +43,9 @@ pub struct DemoArgs {
 
 pub fn demo(args: DemoArgs) -> Result<()> {
     match &args.order {
-        Some(order) => control::send(&args.dir, order).map(|report| foreground::say(format_args!("{report}"))),
+        Some(order) => {
+            control::send(&args.dir, order).map(|report| foreground::say(format_args!("{report}")))
+        }
         None => foreground::run(&args),
     }
 }
