@@ -43,8 +43,8 @@ pub fn check_addresses(config: &Config) -> Result<()> {
     if config.is_alone {
         return Ok(());
     }
-    let mut taken = HashSet::new();
     for member in &config.members {
+        let mut taken = HashSet::new();
         for address in [&member.http, &member.grpc, &member.peer] {
             let is_anywhere = |host: &str| host.parse::<IpAddr>().is_ok_and(|it| it.is_unspecified());
             ensure!(
@@ -52,7 +52,7 @@ pub fn check_addresses(config: &Config) -> Result<()> {
                 "nobody could reach {} at {address:?}; give the HOST:PORT that others dial, and say under [listen] where to listen",
                 member.name
             );
-            ensure!(taken.insert(address), "the members have the address {address} twice; change one");
+            ensure!(taken.insert(address), "{} has the address {address} twice; change one", member.name);
         }
     }
     Ok(())
