@@ -9,8 +9,7 @@ use std::time::Duration;
 use prost::Message;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
-use trellis_api::response::Answer;
-use trellis_api::{Error, ErrorCode, Joined, Overload, Request, Responses, request};
+use trellis_api::{Error, ErrorCode, Joined, Overload, Request, request};
 use trellis_security::Grant;
 
 use crate::admission::{Account, HouseholdId, cost};
@@ -33,18 +32,22 @@ pub struct Rendered {
     /// A `Responses` message that ends with it.
     responses: Part,
     message_bytes: usize,
+    field: u64,
 }
 
 impl Rendered {
     /// `None` if the answer is empty.
     fn of(responses: Part) -> Result<Option<Self>, Error> {
-        const ERROR_FIELD: u8 = 2;
-        let (_, answer) = render::take_response(&mut &responses[..]).ok_or_else(errors::unknown)?;
-        let Some((&key, mut message)) = answer.split_first() else { return Ok(None) };
+        const ERROR_FIELD: u64 = 2;
+        let (_, mut message) = render::take_response(&mut &responses[..]).ok_or_else(errors::unknown)?;
+        if message.is_empty() {
+            return Ok(None);
+        }
+        let key = prost::encoding::decode_varint(&mut message).map_err(|_| errors::unknown())?;
         prost::encoding::decode_varint(&mut message).map_err(|_| errors::unknown())?;
         match key >> 3 {
             ERROR_FIELD => Err(Error::decode(message).unwrap_or_else(|_| errors::unknown())),
-            _ => Ok(Some(Self { message_bytes: message.len(), responses })),
+            field => Ok(Some(Self { message_bytes: message.len(), field, responses })),
         }
     }
 
@@ -61,9 +64,9 @@ impl Rendered {
         self.responses.tail(self.message_bytes)
     }
 
-    pub fn decode(&self) -> Result<Answer, Error> {
-        let response = Responses::decode(&*self.responses).ok().and_then(|mut batch| batch.responses.pop());
-        response.and_then(|it| it.answer).ok_or_else(errors::unknown)
+    /// Which field of a `Response` it is, and that field's message.
+    pub fn as_field(&self) -> (u64, &[u8]) {
+        (self.field, &self.responses[self.responses.len() - self.message_bytes..])
     }
 }
 

@@ -1,18 +1,15 @@
 //! Who may ask what of a secured node.
 //!
-//! A credential's signature is checked once, as an HTTP request or gRPC call arrives. What it grants is then held
+//! A credential's signature is checked when a connection first shows it. What it grants is then held
 //! against every operation at the door, which costs two comparisons and a prefix: so a pipeline or a watch loses
 //! its rights the moment that they expire. A path that is not named here is for admins alone.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use axum::Router;
-use axum::extract::{FromRequestParts, Request, State};
+use axum::extract::{FromRequestParts, Request};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
 use tokio::time::Instant;
 use trellis_api::{Error, ErrorCode, request};
 use trellis_security::{Grant, Rights, Signer};
@@ -48,40 +45,44 @@ fn audience(path: &str) -> Audience {
     }
 }
 
-/// Words an error in the server's protocol.
-pub type Refusal = fn(Error) -> Response;
+/// The latest genuine credential of one connection, and what it grants.
+#[derive(Default)]
+pub struct Verified(Mutex<Option<(Box<str>, Arc<Grant>)>>);
 
-/// Puts the guard before every route. A node that is not secured only keeps web pages out.
-pub fn protect(router: Router, node: Arc<Node>, refusal: Refusal) -> Router {
-    if node.signer.is_none() {
-        return crate::site::Site::of_node(node).keep_pages_out(router, refusal);
-    }
-    router.layer(from_fn_with_state((node, refusal), guard))
-}
-
-async fn guard(
-    State((node, refusal)): State<(Arc<Node>, Refusal)>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let signer = node.signer.as_ref().expect("only a secured node has a guard");
-    match admit(signer, node.clock().wall_micros / 1000, &mut request) {
-        Ok(()) => next.run(request).await,
-        Err(error) => refusal(node.door().refuse(error)),
+impl Verified {
+    fn open(&self, signer: &Signer, credential: &str, now_unix_millis: u64) -> Result<Arc<Grant>, Error> {
+        let mut latest = self.0.lock().expect("a panic ends the process");
+        if let Some((_, grant)) = latest.as_ref().filter(|(known, _)| is_same_secret(known, credential)) {
+            return Ok(grant.clone());
+        }
+        let grant =
+            signer.open(credential, now_unix_millis).map_err(|it| unauthenticated(&it.to_string()))?;
+        Ok(latest.insert((credential.into(), Arc::new(grant))).1.clone())
     }
 }
 
-pub fn admit(signer: &Signer, now_unix_millis: u64, request: &mut Request) -> Result<(), Error> {
+/// Takes as long wherever they differ. Behind a gateway, the known one may be another user's.
+fn is_same_secret(known: &str, shown: &str) -> bool {
+    let differences = known.bytes().zip(shown.bytes()).fold(0, |bits, (one, other)| bits | (one ^ other));
+    known.len() == shown.len() && std::hint::black_box(differences) == 0
+}
+
+/// What the request's credential grants. `None` for a path that needs none.
+pub fn admit(
+    signer: &Signer,
+    verified: &Verified,
+    now_unix_millis: u64,
+    request: &Request,
+) -> Result<Option<Arc<Grant>>, Error> {
     let audience = audience(request.uri().path());
     if audience == Audience::Anyone {
-        return Ok(());
+        return Ok(None);
     }
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let bearer =
         header.and_then(|text| text.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
     let (_, credential) = bearer.ok_or_else(missing)?;
-    let grant =
-        signer.open(credential.trim(), now_unix_millis).map_err(|it| unauthenticated(&it.to_string()))?;
+    let grant = verified.open(signer, credential.trim(), now_unix_millis)?;
     if audience != Audience::Operations && grant.has_expired(now_unix_millis) {
         return Err(expired());
     }
@@ -90,25 +91,17 @@ pub fn admit(signer: &Signer, now_unix_millis: u64, request: &mut Request) -> Re
     {
         return Err(lacking(rights));
     }
-    request.extensions_mut().insert(Arc::new(grant));
-    Ok(())
+    Ok(Some(grant))
 }
 
-/// Who pays for a request that the guard has let in. `None` if it has no credential that is still good.
-pub fn household(node: &Node, request: &Request) -> Option<HouseholdId> {
-    let unlimited = match audience(request.uri().path()) {
-        Audience::Operations | Audience::Clients => HouseholdId::UNLIMITED,
-        Audience::Anyone | Audience::Holders(_) => HouseholdId::OPERATORS,
-    };
-    if node.signer.is_none() {
-        return Some(unlimited);
+/// Who pays for a request that was let in with this grant, or by a node that asks for none.
+pub fn household(grant: Option<&Grant>, request: &Request) -> HouseholdId {
+    match (grant, audience(request.uri().path())) {
+        (Some(grant), _) if !grant.prefix().is_empty() => HouseholdId::of_prefix(grant.prefix()),
+        (Some(grant), _) if grant.rights() == Rights::Monitor => HouseholdId::MONITORS,
+        (_, Audience::Operations | Audience::Clients) => HouseholdId::UNLIMITED,
+        (_, Audience::Anyone | Audience::Holders(_)) => HouseholdId::OPERATORS,
     }
-    let grant = request.extensions().get::<Arc<Grant>>()?;
-    (!grant.has_expired(node.clock().wall_micros / 1000)).then(|| match grant.prefix() {
-        "" if grant.rights() == Rights::Monitor => HouseholdId::MONITORS,
-        "" => unlimited,
-        prefix => HouseholdId::of_prefix(prefix),
-    })
 }
 
 /// The client behind one HTTP request or gRPC call, at the node that it asked.
@@ -122,6 +115,10 @@ pub struct Caller {
 }
 
 impl Caller {
+    pub fn new(node: Arc<Node>, account: Account, grant: Option<Arc<Grant>>) -> Self {
+        Self { node, account, deadline: None, grant }
+    }
+
     /// Counts the error, if the request could not be read.
     pub async fn ask(&self, request: Result<request::Call, Error>) -> Result<Rendered, Error> {
         let door = self.door();
@@ -136,9 +133,8 @@ impl Caller {
 impl FromRequestParts<Arc<Node>> for Caller {
     type Rejection = Infallible;
 
-    async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self, Infallible> {
-        let account = parts.extensions.remove().expect("the listener has admitted the call");
-        Ok(Self { node: node.clone(), account, deadline: None, grant: parts.extensions.remove() })
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Node>) -> Result<Self, Infallible> {
+        Ok(parts.extensions.remove().expect("the gate has admitted the call"))
     }
 }
 

@@ -13,7 +13,6 @@
 mod admission;
 mod backup;
 mod call;
-mod cluster_header;
 mod config;
 mod digests;
 mod disk;
@@ -21,6 +20,7 @@ mod door;
 mod door_threads;
 mod errors;
 mod frames;
+mod gate;
 mod grpc;
 mod guard;
 mod http;

@@ -27,7 +27,7 @@ use trellis_storage::DataFolder;
 use crate::admission::Admission;
 use crate::errors::invalid;
 use crate::http::{Failure, refuse_and_close};
-use crate::listener::Listener;
+use crate::listener::{Listener, Threads};
 use crate::membership::{self, Arrival, Reception};
 use crate::node::budget_for_clients;
 use crate::site::Site;
@@ -105,7 +105,7 @@ pub fn turn_away_during<T>(
     let http = Router::new()
         .route("/livez", any(async || STARTING))
         .fallback(async move || refuse_and_close(refusal()));
-    let http = crate::http::labelled(http, Arc::new(unix_millis));
+    let http = crate::http::labelled(http, unix_millis);
     let grpc = Router::new().fallback(async move || -> Response { Status::from(refusal()).into_http() });
     let doors = Doors::open(config, (ports, tls), [http, grpc], pending(), watch::Sender::new(false))?;
     let recovered = recover()?;
@@ -144,10 +144,10 @@ impl Doors {
             let mut servers = JoinSet::new();
             for (socket, router) in sockets.into_iter().zip(routers) {
                 let listener = Listener {
-                    threads: [Handle::current()].into(),
+                    threads: Threads::new(Handle::current(), 1),
                     admission: admission.clone(),
                     tls: tls.clone(),
-                    router,
+                    service: Arc::new(router),
                     is_closing: is_closing.subscribe(),
                 };
                 servers.spawn(listener.serve(socket));
@@ -188,8 +188,8 @@ fn http_routes(lobby: &Lobby) -> Router {
         let _ = timeout(MAX_SILENCE.saturating_sub(uptime()), lobby.has_arrived.wait_for(|it| *it)).await;
         STARTING
     });
-    let init = async |State(lobby): State<Lobby>, mut request: Request| {
-        let founded = lobby.admit(&mut request).map(|()| lobby.init())?.await?;
+    let init = async |State(lobby): State<Lobby>, request: Request| {
+        let founded = lobby.admit(&request).map(|()| lobby.init())?.await?;
         Ok::<_, Failure>(axum::Json(serde_json::json!({"id": founded.id})))
     };
     let router = Router::new()
@@ -200,7 +200,7 @@ fn http_routes(lobby: &Lobby) -> Router {
         .fallback(async |State(lobby): State<Lobby>| refuse_and_close(lobby.refusal()))
         .with_state(lobby.clone());
     let router = lobby.protect(router, |error| Failure::from(error).into_response());
-    crate::http::labelled(router, Arc::new(unix_millis))
+    crate::http::labelled(router, unix_millis)
 }
 
 fn unix_millis() -> u64 {
@@ -209,8 +209,8 @@ fn unix_millis() -> u64 {
 
 fn grpc_routes(lobby: &Lobby) -> Router {
     let refuse = |error: Error| -> Response { Status::from(error).into_http() };
-    let init = move |State(lobby): State<Lobby>, mut request: Request| async move {
-        match lobby.admit(&mut request) {
+    let init = move |State(lobby): State<Lobby>, request: Request| async move {
+        match lobby.admit(&request) {
             Ok(()) => grpc::answer(lobby.init().await),
             Err(error) => refuse(error),
         }
@@ -223,7 +223,7 @@ fn grpc_routes(lobby: &Lobby) -> Router {
 }
 
 impl Lobby {
-    fn protect(&self, router: Router, refusal: guard::Refusal) -> Router {
+    fn protect(&self, router: Router, refusal: crate::site::Refusal) -> Router {
         if self.signer.is_some() {
             return router;
         }
@@ -237,8 +237,10 @@ impl Lobby {
         Error::new(ErrorCode::NoReplica, obstacle.unwrap_or(usual.into()))
     }
 
-    fn admit(&self, request: &mut Request) -> Result<(), Error> {
-        self.signer.as_ref().map_or(Ok(()), |signer| guard::admit(signer, unix_millis(), request))
+    fn admit(&self, request: &Request) -> Result<(), Error> {
+        self.signer.as_ref().map_or(Ok(()), |signer| {
+            guard::admit(signer, &Default::default(), unix_millis(), request).map(drop)
+        })
     }
 
     async fn init(&self) -> Result<Founded, Error> {

@@ -232,10 +232,15 @@ async fn face_clients(
     membership::await_news(&node, waited).await;
     let threads = door_threads::start(&node)?;
     let (mut servers, is_closing) = (JoinSet::new(), watch::Sender::new(false));
-    for (socket, router) in [(http, http::routes(node.clone())), (grpc, grpc::routes(node.clone())?)] {
+    for (socket, service) in [(http, http::service(node.clone())), (grpc, grpc::service(node.clone())?)] {
         let (admission, tls) = (node.admission.clone(), node.tls.as_ref().map(|tls| tls.for_clients.clone()));
-        let listener =
-            Listener { threads: threads.clone(), admission, tls, router, is_closing: is_closing.subscribe() };
+        let listener = Listener {
+            threads: threads.clone(),
+            admission,
+            tls,
+            service,
+            is_closing: is_closing.subscribe(),
+        };
         servers.spawn(listener.serve(socket.try_into()?));
     }
     stop.changed().await?;

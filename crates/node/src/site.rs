@@ -5,17 +5,22 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::Request;
+use axum::http::HeaderValue;
+use axum::http::header::ORIGIN;
 use axum::middleware::{Next, from_fn};
 use trellis_api::{Error, ErrorCode};
-use trellis_security::{OwnSite, name_in, refuse_pages};
+use trellis_security::{FromAPage, OwnSite, name_in, refuse_pages};
 
 use crate::Config;
-use crate::guard::Refusal;
 use crate::map::ClusterMap;
 use crate::node::Node;
 
+/// Words an error in the server's protocol.
+pub type Refusal = fn(Error) -> axum::response::Response;
+
 pub struct Site {
     names: Vec<String>,
+    origins: Vec<String>,
     /// Once it has a place in a cluster.
     node: Option<Arc<Node>>,
 }
@@ -24,11 +29,12 @@ impl Site {
     pub fn of_config(config: &Config) -> Self {
         let members = config.members.iter().chain(&config.others).map(|member| &member.http);
         let addresses = members.chain(&config.join).chain(&config.listen.http).chain(&config.allowed_hosts);
-        Self { names: addresses.map(|address| name_in(address)).collect(), node: None }
+        let names = addresses.map(|address| name_in(address)).collect();
+        Self { names, origins: config.allowed_origins.clone(), node: None }
     }
 
     pub fn of_node(node: Arc<Node>) -> Self {
-        Self { names: Self::of_config(node.membership.config()).names, node: Some(node) }
+        Self { node: Some(node.clone()), ..Self::of_config(node.membership.config()) }
     }
 
     pub fn keep_pages_out(self, router: Router, refusal: Refusal) -> Router {
@@ -44,12 +50,29 @@ impl Site {
         }))
     }
 
-    fn admit(&self, request: &Request) -> Result<(), Error> {
-        refuse_pages(request, self).map_err(|reason| {
-            let error = Error::new(ErrorCode::Forbidden, reason.to_string());
-            if let Some(node) = &self.node { node.door().refuse(error) } else { error }
-        })
+    pub fn admit(&self, request: &Request) -> Result<(), Error> {
+        let is_invited = || request.headers().get(ORIGIN).is_some_and(|it| is_among(&self.origins, it));
+        match refuse_pages(request, self) {
+            Err(FromAPage::ForeignPage) if is_invited() => Ok(()),
+            verdict => verdict.map_err(|reason| Error::new(ErrorCode::Forbidden, reason.to_string())),
+        }
     }
+}
+
+pub fn is_among(allowed: &[String], origin: &HeaderValue) -> bool {
+    allowed.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(origin.as_bytes()))
+}
+
+/// Whether a browser could name a page's origin so.
+pub fn is_origin(text: &str) -> bool {
+    text.split_once("://").is_some_and(|(scheme, address)| {
+        let has_usual_port = matches!(
+            (scheme, address.rsplit_once(':')),
+            ("http", Some((_, "80"))) | ("https", Some((_, "443")))
+        );
+        let is_host = address.parse::<axum::http::uri::Authority>().is_ok() && !address.contains(['*', '@']);
+        !scheme.is_empty() && is_host && !has_usual_port
+    })
 }
 
 impl OwnSite for Site {

@@ -107,6 +107,9 @@ pub struct ServeArgs {
     /// Without TLS, other DNS names by which clients reach this node, such as a load balancer's
     #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
     pub allowed_hosts: Vec<String>,
+    /// Sites whose pages may call this node from a browser, such as https://app.example [default: none]
+    #[arg(long, value_name = "ORIGIN,…", value_delimiter = ',')]
+    pub allowed_origins: Vec<String>,
     /// How long to serve on after SIGTERM while /readyz fails [default: 6.5 if something keeps checking it, or else 0]
     #[arg(long, value_name = "SECONDS")]
     pub drain_s: Option<u16>,
@@ -155,6 +158,9 @@ pub struct Config {
     // page can point a name of its own at the node. Add a load balancer's name. See journal/narrow-credentials.md,
     // "Web pages", for the check that it widens.
     pub allowed_hosts: Vec<String>,
+    // Lets these sites' pages call the node from a browser; there is nothing to measure. Empty, since on a node
+    // without TLS such a page can read and change every list. Add your web app's. See journal/lean-door.md.
+    pub allowed_origins: Vec<String>,
     pub drain_s: Option<u16>,
     // JSON gains lines that a log shipper can parse; there is nothing to measure. Off, since people read text more
     // easily. See journal/on-call.md.
@@ -204,6 +210,7 @@ impl Default for Config {
             give_up_unreadable: false,
             insecure: false,
             allowed_hosts: Vec::new(),
+            allowed_origins: Vec::new(),
             drain_s: None,
             log_format: LogFormat::default(),
             listen: Listen::default(),
@@ -250,6 +257,11 @@ impl Config {
             },
             give_up_unreadable: args.give_up_unreadable,
             insecure: args.insecure || file.insecure,
+            allowed_origins: if args.allowed_origins.is_empty() {
+                file.allowed_origins
+            } else {
+                args.allowed_origins
+            },
             allowed_hosts: if args.allowed_hosts.is_empty() {
                 file.allowed_hosts
             } else {
@@ -368,6 +380,13 @@ impl Config {
         ensure!(self.moves_per_s > 0, "moves_per_s must be at least 1");
         ensure!(!self.data.as_os_str().is_empty(), "`data` is empty; name a folder");
         check_name("cluster", &self.cluster)?;
+        for origin in &self.allowed_origins {
+            ensure!(
+                crate::site::is_origin(origin),
+                "allowed_origins has {origin:?}; write each as a browser does, such as https://app.example or \
+                 http://localhost:3000, with no path, wildcard or default port"
+            );
+        }
         ensure!(self.tls.is_none() || !self.insecure, "`insecure` and [tls] contradict each other; drop one");
         ensure!(
             self.tls.is_none() || self.secret_file.is_some(),

@@ -114,7 +114,9 @@ fn split_message(bytes: &[u8]) -> Result<Option<Split<'_>>, Error> {
 pub fn respond(messages: impl Stream<Item = Result<Vec<Part>, Error>> + Send + 'static) -> Response {
     let mut response =
         Response::new(Body::new(Outgoing { messages: Some(Box::pin(messages)), parts: VecDeque::new() }));
-    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+    response
+        .headers_mut()
+        .insert(header::CONTENT_TYPE, const { HeaderValue::from_static("application/grpc") });
     response
 }
 
@@ -140,8 +142,13 @@ impl<S: Stream<Item = Result<Vec<Part>, Error>>> HttpBody for Outgoing<S> {
             Some(Ok(parts)) => Frame::data(self.begin(parts).into()),
             end => {
                 self.messages = None;
-                let (status, mut trailers) = (end.and_then(Result::err).map(Status::from), HeaderMap::new());
-                status.unwrap_or_else(|| Status::ok("")).add_header(&mut trailers).expect("it is escaped");
+                let mut trailers = HeaderMap::new();
+                match end.and_then(Result::err) {
+                    Some(error) => Status::from(error).add_header(&mut trailers).expect("it is escaped"),
+                    None => {
+                        drop(trailers.insert(Status::GRPC_STATUS, const { HeaderValue::from_static("0") }))
+                    }
+                }
                 Frame::trailers(trailers)
             }
         };

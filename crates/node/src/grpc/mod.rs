@@ -11,53 +11,71 @@ mod standard;
 use std::sync::Arc;
 use std::task::Poll;
 
+use axum::Router;
 use axum::body::Body;
-use axum::extract::State;
-use axum::response::Response;
-use axum::routing::{MethodRouter, post};
-use axum::{Extension, Router};
+use axum::extract::{Request, State};
+use axum::http::{Method, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, stream};
 use prost::Message;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
+use tower::ServiceExt;
 use trellis_api::request::Call;
 use trellis_api::{Error, Overload};
 
 use self::framing::{Incoming, respond};
-use self::options::GrpcCaller;
 use self::pileup::Pileup;
 pub use self::standard::health_while_starting;
 use crate::admission::{OpenCall, cost};
-use crate::guard::{self, Caller};
+use crate::gate::Gate;
+use crate::guard::Caller;
+use crate::listener::{Arrival, Service};
 use crate::node::Node;
 use crate::outlet::{Outlet, Part};
 use crate::watch::Watch;
 use crate::worker::uptime;
-use crate::{cluster_header, door, errors, listener};
+use crate::{door, errors};
 
-pub fn routes(node: Arc<Node>) -> anyhow::Result<Router> {
-    let router = Router::new()
-        .route("/trellis.v1.Lists/Add", single(Call::Add))
-        .route("/trellis.v1.Lists/Change", single(Call::Change))
-        .route("/trellis.v1.Lists/Set", single(Call::Set))
-        .route("/trellis.v1.Lists/Remove", single(Call::Remove))
-        .route("/trellis.v1.Lists/Put", single(Call::Put))
-        .route("/trellis.v1.Lists/Unset", single(Call::Unset))
-        .route("/trellis.v1.Lists/Batch", single(Call::Batch))
-        .route("/trellis.v1.Lists/Claim", single(Call::Claim))
-        .route("/trellis.v1.Lists/Release", single(Call::Release))
-        .route("/trellis.v1.Lists/Checkout", single(Call::Checkout))
-        .route("/trellis.v1.Lists/Read", single(Call::Read))
-        .route("/trellis.v1.Lists/GetOutcome", single(Call::Outcome))
-        .route("/trellis.v1.Lists/Join", single(Call::Join))
-        .route("/trellis.v1.Lists/Watch", post(watch))
-        .route("/trellis.v1.Lists/Pipeline", post(pipeline))
-        .route("/trellis.v1.Counters/Add", single(Call::CounterAdd))
-        .route("/trellis.v1.Counters/Take", single(Call::CounterTake))
-        .route("/trellis.v1.Counters/Reset", single(Call::CounterReset))
-        .route("/trellis.v1.Counters/Read", single(Call::CounterRead))
-        .route("/trellis.v1.Counters/GetOutcome", single(Call::CounterOutcome))
-        .route("/trellis.v1.Counters/Join", single(Call::CounterJoin))
+type Decode<T> = fn(&[u8]) -> Result<T, Error>;
+
+/// How to read the request of a method that takes one call and gives one answer.
+fn single(path: &str) -> Option<Decode<Call>> {
+    Some(match path.strip_prefix("/trellis.v1.")? {
+        "Lists/Add" => |bytes| door::decode(bytes).map(Call::Add),
+        "Lists/Change" => |bytes| door::decode(bytes).map(Call::Change),
+        "Lists/Set" => |bytes| door::decode(bytes).map(Call::Set),
+        "Lists/Remove" => |bytes| door::decode(bytes).map(Call::Remove),
+        "Lists/Put" => |bytes| door::decode(bytes).map(Call::Put),
+        "Lists/Unset" => |bytes| door::decode(bytes).map(Call::Unset),
+        "Lists/Batch" => |bytes| door::decode(bytes).map(Call::Batch),
+        "Lists/Claim" => |bytes| door::decode(bytes).map(Call::Claim),
+        "Lists/Release" => |bytes| door::decode(bytes).map(Call::Release),
+        "Lists/Checkout" => |bytes| door::decode(bytes).map(Call::Checkout),
+        "Lists/Read" => |bytes| door::decode(bytes).map(Call::Read),
+        "Lists/GetOutcome" => |bytes| door::decode(bytes).map(Call::Outcome),
+        "Lists/Join" => |bytes| door::decode(bytes).map(Call::Join),
+        "Counters/Add" => |bytes| door::decode(bytes).map(Call::CounterAdd),
+        "Counters/Take" => |bytes| door::decode(bytes).map(Call::CounterTake),
+        "Counters/Reset" => |bytes| door::decode(bytes).map(Call::CounterReset),
+        "Counters/Read" => |bytes| door::decode(bytes).map(Call::CounterRead),
+        "Counters/GetOutcome" => |bytes| door::decode(bytes).map(Call::CounterOutcome),
+        "Counters/Join" => |bytes| door::decode(bytes).map(Call::CounterJoin),
+        _ => return None,
+    })
+}
+
+struct Grpc {
+    gate: Gate,
+    /// The methods that are about no list or counter.
+    others: Router,
+}
+
+pub fn service(node: Arc<Node>) -> anyhow::Result<Arc<dyn Service>> {
+    let others = Router::new()
         .route("/trellis.v1.Cluster/GetMap", post(get_map))
         .route("/trellis.v1.Cluster/Init", post(init))
         .merge(standard::routes(node.clone())?)
@@ -65,8 +83,59 @@ pub fn routes(node: Arc<Node>) -> anyhow::Result<Router> {
             Status::unimplemented("this node has no such method").into_http::<axum::body::Body>()
         })
         .with_state(node.clone());
-    let router = guard::protect(listener::charge_calls(router, node.clone(), refusal), node.clone(), refusal);
-    Ok(cluster_header::check(router, node, refusal))
+    Ok(Arc::new(Grpc { gate: Gate::new(node), others }))
+}
+
+impl Service for Grpc {
+    fn answer<'a>(&'a self, request: Request, arrival: &'a Arrival) -> BoxFuture<'a, Response> {
+        let admitted = self.gate.check_cluster(&request).and_then(|()| {
+            let mut caller = self.gate.admit(&request, arrival)?;
+            caller.deadline = options::deadline(request.headers()).map_err(|it| caller.door().refuse(it))?;
+            Ok(caller)
+        });
+        let at_once = |response| self.finish(arrival, || std::future::ready(response));
+        let caller = match admitted {
+            Ok(caller) => caller,
+            Err(error) => return at_once(refusal(error)),
+        };
+        if request.method() != Method::POST {
+            return at_once(StatusCode::METHOD_NOT_ALLOWED.into_response());
+        }
+        if let Some(refusal) = options::refuse_compression(request.headers()) {
+            return at_once(refusal);
+        }
+        let (head, body) = request.into_parts();
+        match (single(head.uri.path()), head.uri.path()) {
+            (Some(decode), _) => self.finish(arrival, move || async move {
+                let request = receive(&caller, body, decode).await;
+                respond_once(caller.ask(request).await.map(|answer| answer.into_message()))
+            }),
+            (_, "/trellis.v1.Lists/Pipeline") => at_once(pipeline(caller, arrival, body)),
+            (_, "/trellis.v1.Lists/Watch") => self.finish(arrival, || watch(caller, body)),
+            _ => self.finish(arrival, move || async move {
+                let mut request = Request::from_parts(head, body);
+                request.extensions_mut().insert(caller);
+                let Ok(response) = self.others.clone().oneshot(request).await;
+                response
+            }),
+        }
+    }
+}
+
+impl Grpc {
+    /// Each kind of call gets a future of its own size.
+    fn finish<'a, F: Future<Output = Response> + Send>(
+        &'a self,
+        arrival: &'a Arrival,
+        serve: impl FnOnce() -> F + Send + 'a,
+    ) -> BoxFuture<'a, Response> {
+        Box::pin(async move {
+            arrival.settle().await;
+            let mut response = serve().await;
+            self.gate.name_cluster(&mut response);
+            response
+        })
+    }
 }
 
 fn refusal(error: Error) -> Response {
@@ -74,11 +143,11 @@ fn refusal(error: Error) -> Response {
 }
 
 /// The one message of a call that is no stream.
-async fn receive<M: Message + Default>(caller: &Caller, body: Body) -> Result<M, Error> {
+async fn receive<T>(caller: &Caller, body: Body, decode: Decode<T>) -> Result<T, Error> {
     let mut incoming = Incoming::new(body, &caller.account, cost::CALL_BYTES / 4);
     let arrival = door::until(caller.deadline, incoming.next());
     let messages = timeout(door::BODY_TIMEOUT, arrival).await.map_err(|_| errors::cut_short())??;
-    door::decode(messages.front().ok_or_else(errors::cut_short)?)
+    decode(messages.front().ok_or_else(errors::cut_short)?)
 }
 
 fn respond_once(answer: Result<Part, Error>) -> Response {
@@ -97,14 +166,7 @@ fn respond_until(
     }))
 }
 
-fn single<M: Message + Default + 'static>(call: fn(M) -> Call) -> MethodRouter<Arc<Node>> {
-    post(async move |GrpcCaller(caller), body: Body| {
-        let request = receive(&caller, body).await.map(call);
-        respond_once(caller.ask(request).await.map(|answer| answer.into_message()))
-    })
-}
-
-async fn get_map(GrpcCaller(Caller { node, .. }): GrpcCaller) -> Response {
+async fn get_map(State(node): State<Arc<Node>>) -> Response {
     let map = node.map.borrow().clone();
     // A client would follow the map of a stray folder into another cluster.
     let refusal = node.membership.why_closed().map(errors::closed);
@@ -121,8 +183,8 @@ pub fn answer(answer: Result<impl Message, Error>) -> Response {
     respond_once(answer.map(|message| Part::free(message.encode_to_vec())))
 }
 
-async fn watch(GrpcCaller(caller): GrpcCaller, body: Body) -> Response {
-    let open = async { Watch::open(caller.clone(), receive(&caller, body).await?).await };
+async fn watch(caller: Caller, body: Body) -> Response {
+    let open = async { Watch::open(caller.clone(), receive(&caller, body, door::decode).await?).await };
     let next = |watch: Option<Watch>| async {
         let mut watch = watch?;
         let shown = watch.next().await.map(|shown| vec![shown.into_message()]);
@@ -133,14 +195,12 @@ async fn watch(GrpcCaller(caller): GrpcCaller, body: Body) -> Response {
 }
 
 /// Ends once every request that was taken has its answer, with an error if the requests ended in one.
-async fn pipeline(
-    GrpcCaller(caller): GrpcCaller,
-    Extension(call): Extension<Arc<OpenCall>>,
-    body: Body,
-) -> Response {
+fn pipeline(caller: Caller, arrival: &Arrival, body: Body) -> Response {
     let (outlet, mut outflow) = Outlet::new(caller.account.for_stream());
     let deadline = caller.deadline;
-    let mut reading = Some(tokio::spawn(take_requests(caller, call, body, outlet)));
+    let (call, (report, ended)) = (arrival.call.clone(), oneshot::channel());
+    arrival.spawn(async { drop(report.send(take_requests(caller, call, body, outlet).await)) });
+    let mut reading = Some(ended);
     respond_until(
         deadline,
         stream::poll_fn(move |context| {

@@ -1,40 +1,29 @@
 //! What the headers of a gRPC call ask for: a deadline, or a compression.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::FromRequestParts;
-use axum::http::HeaderValue;
-use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use axum::response::Response;
 use tokio::time::Instant;
 use tonic::Status;
+use trellis_api::Error;
 
 use crate::errors;
-use crate::guard::Caller;
-use crate::node::Node;
 
-/// A caller with the deadline of its `grpc-timeout`.
-pub struct GrpcCaller(pub Caller);
+const ENCODING: HeaderName = HeaderName::from_static("grpc-encoding");
+const TIMEOUT: HeaderName = HeaderName::from_static("grpc-timeout");
 
-impl FromRequestParts<Arc<Node>> for GrpcCaller {
-    type Rejection = Response;
+pub fn refuse_compression(headers: &HeaderMap) -> Option<Response> {
+    headers.get(ENCODING).filter(|encoding| *encoding != "identity")?;
+    let mut refusal = Status::unimplemented(errors::compressed().message).into_http();
+    refusal.headers_mut().insert("grpc-accept-encoding", HeaderValue::from_static("identity"));
+    Some(refusal)
+}
 
-    async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self, Response> {
-        if parts.headers.get("grpc-encoding").is_some_and(|encoding| encoding != "identity") {
-            let mut refusal = Status::unimplemented(errors::compressed().message).into_http();
-            refusal.headers_mut().insert("grpc-accept-encoding", HeaderValue::from_static("identity"));
-            return Err(refusal);
-        }
-        let Ok(mut caller) = Caller::from_request_parts(parts, node).await;
-        if let Some(text) = parts.headers.get("grpc-timeout") {
-            let malformed = || errors::invalid("grpc-timeout is malformed; send up to 8 digits and a unit");
-            let timeout = text.to_str().ok().and_then(parse_timeout);
-            let timeout = timeout.ok_or_else(|| super::refusal(caller.door().refuse(malformed())))?;
-            caller.deadline = Instant::now().checked_add(timeout);
-        }
-        Ok(Self(caller))
-    }
+pub fn deadline(headers: &HeaderMap) -> Result<Option<Instant>, Error> {
+    let Some(text) = headers.get(TIMEOUT) else { return Ok(None) };
+    let malformed = || errors::invalid("grpc-timeout is malformed; send up to 8 digits and a unit");
+    Ok(Instant::now().checked_add(text.to_str().ok().and_then(parse_timeout).ok_or_else(malformed)?))
 }
 
 fn parse_timeout(text: &str) -> Option<Duration> {

@@ -1,29 +1,111 @@
-//! Answers as JSON. Fields and names keep one order, so equal answers are equal byte for byte.
+//! Answers as JSON, written straight from their protobuf bytes by the tables here. Fields and names keep one order,
+//! so equal answers are equal byte for byte.
 
-use serde::ser::{Serialize, SerializeMap, Serializer};
-use trellis_api::response::Answer;
-use trellis_api::{
-    Claim, Counter, CounterOutcome, Error, Field, Item, ItemField, List, Outcome, Receipt, Shown,
-};
+use std::io::Write;
 
-/// Gives a message of the API its shape in JSON.
-pub struct Json<'a, T: ?Sized>(pub &'a T);
+use trellis_api::Error;
 
-pub fn text<T>(message: &T) -> String
-where
-    for<'a> Json<'a, T>: Serialize,
-{
-    serde_json::to_string(&Json(message)).expect("every key is a string")
+use super::transcode::Kind::{Flag, Map, Name, NestedMap, Number, Object, Signed, Text, Texts, Zigzag};
+use super::transcode::{Shape, always, if_any, write_object};
+use crate::door::Rendered;
+use crate::errors;
+
+const DECIDED_FIELD: u64 = 4;
+
+/// Of this field of a `Response`.
+fn shape_of(field: u64) -> Option<Shape> {
+    Some(match field {
+        3 => EDITED,
+        DECIDED_FIELD => DECIDED,
+        5 => SHOWN,
+        6 => RECORDED,
+        7 => COUNTER_DECIDED,
+        8 => COUNTER_SHOWN,
+        9 => COUNTER_RECORDED,
+        10 => JOINED,
+        _ => return None,
+    })
 }
 
-pub fn write(out: impl std::io::Write, answer: &Answer) {
-    serde_json::to_writer(out, &Json(answer)).expect("every key is a string");
+const EDITED: Shape = &[if_any(1, "id", Text), always(2, "token", Text)];
+const JOINED: Shape = &[always(1, "token", Text)];
+const RECORDED: Shape = &[always(1, "token", Text), if_any(2, "outcome", Object(OUTCOME))];
+const DECIDED: Shape = &[
+    always(1, "id", Text),
+    always(2, "token", Text),
+    if_any(3, "outcome", Object(OUTCOME)),
+    always(4, "unheard", Texts),
+    if_any(5, "list", Object(LIST)),
+];
+const SHOWN: Shape = &[
+    always(1, "token", Text),
+    if_any(2, "list", Object(LIST)),
+    if_any(3, "unverified", Flag),
+    if_any(4, "unheard", Texts),
+];
+const LIST: Shape = &[
+    always(1, "items", Map(&Signed)),
+    always(2, "claims", Map(&Text)),
+    if_any(5, "fields", Map(&Text)),
+    if_any(6, "item_fields", NestedMap),
+    always(3, "round", Number),
+    always(4, "position", Number),
+];
+const RECEIPT: Shape = &[
+    always(1, "items", Map(&Signed)),
+    always(2, "claims", Map(&Text)),
+    if_any(5, "fields", Map(&Text)),
+    if_any(6, "item_fields", NestedMap),
+];
+const OUTCOME: Shape = &[
+    always(1, "verdict", Name(verdict)),
+    always(2, "position", Number),
+    always(3, "round", Number),
+    always(4, "stamp", Text),
+    if_any(5, "holder", Text),
+    if_any(6, "quantity", Signed),
+    if_any(7, "receipt", Object(RECEIPT)),
+];
+
+const COUNTER_RECORDED: Shape = &[always(1, "token", Text), if_any(2, "outcome", Object(COUNTER_OUTCOME))];
+const COUNTER_DECIDED: Shape = &[
+    always(1, "id", Text),
+    always(2, "token", Text),
+    if_any(3, "outcome", Object(COUNTER_OUTCOME)),
+    always(4, "unheard", Texts),
+];
+const COUNTER_SHOWN: Shape = &[
+    always(1, "token", Text),
+    if_any(2, "counter", Object(COUNTER)),
+    if_any(3, "unverified", Flag),
+    if_any(4, "unheard", Texts),
+];
+const COUNTER: Shape = &[always(1, "value", Zigzag), always(2, "position", Number)];
+const COUNTER_OUTCOME: Shape = &[
+    always(1, "taken", Zigzag),
+    always(2, "left", Zigzag),
+    always(3, "position", Number),
+    always(4, "stamp", Text),
+];
+
+fn verdict(number: i32) -> String {
+    let verdict = trellis_api::Verdict::try_from(number).unwrap_or_default();
+    verdict.as_str_name().trim_start_matches("VERDICT_").to_lowercase()
+}
+
+pub fn is_decided(answer: &Rendered) -> bool {
+    answer.as_field().0 == DECIDED_FIELD
+}
+
+pub fn write(out: &mut impl Write, answer: &Rendered) -> Result<(), Error> {
+    let (field, message) = answer.as_field();
+    shape_of(field).and_then(|shape| write_object(out, shape, message)).ok_or_else(errors::unknown)
 }
 
 /// What [`write`] would write, so that a long answer is allocated once, and can be refused before.
-pub fn length(answer: &Answer) -> usize {
+pub fn length(answer: &Rendered) -> Result<usize, Error> {
     struct Counter(usize);
-    impl std::io::Write for Counter {
+    impl Write for Counter {
         fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
             self.0 += bytes.len();
             Ok(bytes.len())
@@ -34,193 +116,69 @@ pub fn length(answer: &Answer) -> usize {
         }
     }
     let mut counter = Counter(0);
-    write(&mut counter, answer);
-    counter.0
+    write(&mut counter, answer).map(|()| counter.0)
 }
 
-fn entry_if_any<M: SerializeMap>(
-    map: &mut M,
-    key: &str,
-    value: Option<impl Serialize>,
-) -> Result<(), M::Error> {
-    value.map_or(Ok(()), |value| map.serialize_entry(key, &value))
+pub fn error(error: &Error) -> String {
+    let mut fields = serde_json::json!({"code": error.code().name(), "message": error.message});
+    if !error.id.is_empty() {
+        fields["id"] = error.id.as_str().into();
+    }
+    if !error.token.is_empty() {
+        fields["token"] = error.token.as_str().into();
+    }
+    if error.unix_millis != 0 {
+        fields["unix_millis"] = error.unix_millis.into();
+    }
+    format!(r#"{{"error":{fields}}}"#)
 }
 
-fn fields_if_any<M: SerializeMap>(
-    map: &mut M,
-    own: &[Field],
-    of_items: &[ItemField],
-) -> Result<(), M::Error> {
-    entry_if_any(map, "fields", (!own.is_empty()).then_some(Json(own)))?;
-    entry_if_any(map, "item_fields", (!of_items.is_empty()).then_some(Json(of_items)))
-}
+#[cfg(test)]
+mod tests {
+    use proptest::collection::btree_map;
+    use proptest::prelude::*;
+    use prost::Message;
+    use serde_json::{Value, json};
+    use trellis_api::{Counter, Item, ItemField, List, Shown};
 
-impl Serialize for Json<'_, Answer> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.0 {
-            Answer::Error(error) => Json(error).serialize(serializer),
-            Answer::Joined(joined) => serializer.collect_map([("token", &joined.token)]),
-            Answer::Shown(shown) => Json(shown).serialize(serializer),
-            Answer::Edited(edited) if edited.id.is_empty() => {
-                serializer.collect_map([("token", &edited.token)])
-            }
-            Answer::Edited(edited) => serializer.collect_map([("id", &edited.id), ("token", &edited.token)]),
-            Answer::Decided(decided) => {
-                let mut map = serializer.serialize_map(None)?;
-                map.serialize_entry("id", &decided.id)?;
-                map.serialize_entry("token", &decided.token)?;
-                entry_if_any(&mut map, "outcome", decided.outcome.as_ref().map(Json))?;
-                map.serialize_entry("unheard", &decided.unheard)?;
-                entry_if_any(&mut map, "list", decided.list.as_ref().map(Json))?;
-                map.end()
-            }
-            Answer::Recorded(recorded) => {
-                let mut map = serializer.serialize_map(None)?;
-                map.serialize_entry("token", &recorded.token)?;
-                entry_if_any(&mut map, "outcome", recorded.outcome.as_ref().map(Json))?;
-                map.end()
-            }
-            Answer::CounterDecided(decided) => {
-                let mut map = serializer.serialize_map(None)?;
-                map.serialize_entry("id", &decided.id)?;
-                map.serialize_entry("token", &decided.token)?;
-                entry_if_any(&mut map, "outcome", decided.outcome.as_ref().map(Json))?;
-                map.serialize_entry("unheard", &decided.unheard)?;
-                map.end()
-            }
-            Answer::CounterShown(shown) => {
-                let mut map = serializer.serialize_map(None)?;
-                map.serialize_entry("token", &shown.token)?;
-                entry_if_any(&mut map, "counter", shown.counter.as_ref().map(Json))?;
-                entry_if_any(&mut map, "unverified", shown.unverified.then_some(true))?;
-                entry_if_any(&mut map, "unheard", (!shown.unheard.is_empty()).then_some(&shown.unheard))?;
-                map.end()
-            }
-            Answer::CounterRecorded(recorded) => {
-                let mut map = serializer.serialize_map(None)?;
-                map.serialize_entry("token", &recorded.token)?;
-                entry_if_any(&mut map, "outcome", recorded.outcome.as_ref().map(Json))?;
-                map.end()
-            }
+    use super::*;
+
+    fn json_of(shape: Shape, message: impl Message) -> Value {
+        let mut text = Vec::new();
+        write_object(&mut text, shape, &message.encode_to_vec()).unwrap();
+        serde_json::from_slice(&text).unwrap()
+    }
+
+    proptest! {
+        #[test]
+        fn any_text_and_number_comes_out_as_it_went_in(
+            items in btree_map("(?s).{0,40}", any::<i64>(), 0..5),
+            notes in btree_map("(?s).{0,4}", btree_map("(?s).{0,4}", "(?s).{0,4}", 1..3), 1..4),
+            round: u64,
+            value: i64,
+        ) {
+            let item_fields = notes.iter().flat_map(|(item, fields)| {
+                fields.clone().into_iter().map(|(name, text)| ItemField { item: item.clone(), name, text })
+            });
+            let list = List {
+                items: items.clone().into_iter().map(|(name, quantity)| Item { name, quantity }).collect(),
+                item_fields: item_fields.collect(),
+                round,
+                ..Default::default()
+            };
+            let unheard = vec!["east".into(), "west".into()];
+            let shown = Shown { list: Some(list), unverified: true, unheard, ..Default::default() };
+            let list = json!({"items": items, "claims": {}, "item_fields": notes, "round": round, "position": 0});
+            let expected = json!({"token": "", "list": list, "unverified": true, "unheard": ["east", "west"]});
+            prop_assert_eq!(json_of(SHOWN, shown), expected);
+            prop_assert_eq!(json_of(COUNTER, Counter { value, position: 1 }), json!({"value": value, "position": 1}));
         }
-    }
-}
 
-impl Serialize for Json<'_, Error> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut error = serde_json::json!({"code": self.0.code().name(), "message": self.0.message});
-        if !self.0.id.is_empty() {
-            error["id"] = self.0.id.as_str().into();
+        #[test]
+        fn any_bytes_give_json_or_nothing(bytes in prop::collection::vec(0..60u8, 0..12)) {
+            let mut text = Vec::new();
+            let written = write_object(&mut text, DECIDED, &bytes);
+            prop_assert!(written.is_none() || serde_json::from_slice::<Value>(&text).is_ok());
         }
-        if !self.0.token.is_empty() {
-            error["token"] = self.0.token.as_str().into();
-        }
-        if self.0.unix_millis != 0 {
-            error["unix_millis"] = self.0.unix_millis.into();
-        }
-        serializer.collect_map([("error", error)])
-    }
-}
-
-impl Serialize for Json<'_, Shown> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Shown { token, list, unverified, unheard } = self.0;
-        let mut map = serializer.serialize_map(None)?;
-        map.serialize_entry("token", token)?;
-        entry_if_any(&mut map, "list", list.as_ref().map(Json))?;
-        entry_if_any(&mut map, "unverified", unverified.then_some(true))?;
-        entry_if_any(&mut map, "unheard", (!unheard.is_empty()).then_some(unheard))?;
-        map.end()
-    }
-}
-
-impl Serialize for Json<'_, List> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut map = serializer.serialize_map(None)?;
-        map.serialize_entry("items", &Json(&*self.0.items))?;
-        map.serialize_entry("claims", &Json(&*self.0.claims))?;
-        fields_if_any(&mut map, &self.0.fields, &self.0.item_fields)?;
-        map.serialize_entry("round", &self.0.round)?;
-        map.serialize_entry("position", &self.0.position)?;
-        map.end()
-    }
-}
-
-impl Serialize for Json<'_, Outcome> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let outcome = self.0;
-        let verdict = outcome.verdict().as_str_name().trim_start_matches("VERDICT_").to_lowercase();
-        let mut map = serializer.serialize_map(None)?;
-        map.serialize_entry("verdict", &verdict)?;
-        map.serialize_entry("position", &outcome.position)?;
-        map.serialize_entry("round", &outcome.round)?;
-        map.serialize_entry("stamp", &outcome.stamp)?;
-        entry_if_any(&mut map, "holder", outcome.holder.as_ref())?;
-        entry_if_any(&mut map, "quantity", outcome.quantity)?;
-        entry_if_any(&mut map, "receipt", outcome.receipt.as_ref().map(Json))?;
-        map.end()
-    }
-}
-
-impl Serialize for Json<'_, Receipt> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut map = serializer.serialize_map(None)?;
-        map.serialize_entry("items", &Json(&*self.0.items))?;
-        map.serialize_entry("claims", &Json(&*self.0.claims))?;
-        fields_if_any(&mut map, &self.0.fields, &self.0.item_fields)?;
-        map.end()
-    }
-}
-
-impl Serialize for Json<'_, [Item]> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.0.iter().map(|item| (&item.name, item.quantity)))
-    }
-}
-
-impl Serialize for Json<'_, [Claim]> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.0.iter().map(|claim| (&claim.item, &claim.shopper)))
-    }
-}
-
-impl Serialize for Json<'_, [Field]> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.0.iter().map(|field| (&field.name, &field.text)))
-    }
-}
-
-impl Serialize for Json<'_, [ItemField]> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let items = self.0.chunk_by(|one, other| one.item == other.item);
-        serializer.collect_map(items.map(|fields| (&fields[0].item, OfOneItem(fields))))
-    }
-}
-
-struct OfOneItem<'a>(&'a [ItemField]);
-
-impl Serialize for OfOneItem<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.0.iter().map(|field| (&field.name, &field.text)))
-    }
-}
-
-impl Serialize for Json<'_, Counter> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut map = serializer.serialize_map(None)?;
-        map.serialize_entry("value", &self.0.value)?;
-        map.serialize_entry("position", &self.0.position)?;
-        map.end()
-    }
-}
-
-impl Serialize for Json<'_, CounterOutcome> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut map = serializer.serialize_map(None)?;
-        map.serialize_entry("taken", &self.0.taken)?;
-        map.serialize_entry("left", &self.0.left)?;
-        map.serialize_entry("position", &self.0.position)?;
-        map.serialize_entry("stamp", &self.0.stamp)?;
-        map.end()
     }
 }

@@ -7,8 +7,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::{Body, to_bytes};
-use axum::http::{Extensions, Method, Request, header};
+use axum::body::Body;
+use axum::http::Uri;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
@@ -16,12 +16,12 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tower::ServiceExt;
-use trellis_api::Error;
+use trellis_api::{Error, request};
 
-use super::{Failure, answers, lists};
+use super::lists::Asked;
+use super::{Failure, UNBUFFERED, answers, lists};
 use crate::admission::{Account, cost};
-use crate::errors::{self, invalid};
+use crate::errors::invalid;
 use crate::guard::Caller;
 use crate::node::Node;
 use crate::outlet::Part;
@@ -43,19 +43,11 @@ struct Call {
     body: Option<Box<RawValue>>,
 }
 
-pub fn routes(node: Arc<Node>) -> Router<Arc<Node>> {
-    let refuse = async || Failure(no_such_call());
-    let single = lists::routes().fallback(refuse).method_not_allowed_fallback(refuse).with_state(node);
-    let handler = move |extensions, caller, body| answer_all(single, extensions, caller, body);
-    Router::new().route("/v1/calls", post(handler))
+pub fn routes() -> Router<Arc<Node>> {
+    Router::new().route("/v1/calls", post(answer_all))
 }
 
-async fn answer_all(
-    single: Router,
-    extensions: Extensions,
-    caller: Caller,
-    body: Body,
-) -> Result<Response, Failure> {
+async fn answer_all(caller: Caller, body: Body) -> Result<Response, Failure> {
     let calls = lists::receive(body, &caller.account).await.and_then(|body| parse(&body));
     let calls = calls.map_err(|error| caller.door().refuse(error))?;
     caller.account.charge_intake(cost::CALL * calls.len() as u64, uptime());
@@ -63,19 +55,19 @@ async fn answer_all(
     for (index, call) in calls.into_iter().enumerate() {
         let bytes = cost::CALL_BYTES + call.path.len() + call.body.as_ref().map_or(0, |it| it.get().len());
         let memory = caller.account.try_hold(bytes).map_err(Error::from);
-        let admitted = memory.and_then(|memory| Ok((memory, call.into_request(&extensions)?)));
-        let (single, admitted) = (single.clone(), admitted.map_err(|error| caller.door().refuse(error)));
+        let admitted = memory.and_then(|memory| Ok((memory, call.parse()?)));
+        let (caller, admitted) = (caller.clone(), admitted.map_err(|error| caller.door().refuse(error)));
         answers.push(async move {
             let answer = match admitted {
-                Ok((_memory, request)) => answer(single, request).await,
+                Ok((_memory, request)) => lists::ask(&caller, request).await,
                 Err(error) => Err(error),
             };
-            (index, answer.unwrap_or_else(|error| answers::text(&error).into()))
+            (index, answer.unwrap_or_else(|error| Part::free(answers::error(&error).into())))
         });
     }
     let lines =
         answers.ready_chunks(MAX_CALLS).map(move |ready| Ok::<_, Infallible>(lines(ready, &caller.account)));
-    let headers = [("content-type", "application/x-ndjson"), ("x-accel-buffering", "no")];
+    let headers = [("content-type", "application/x-ndjson"), UNBUFFERED];
     Ok((headers, Body::from_stream(lines)).into_response())
 }
 
@@ -89,29 +81,17 @@ fn parse(body: &[u8]) -> Result<Vec<Call>, Error> {
 }
 
 impl Call {
-    fn into_request(self, extensions: &Extensions) -> Result<Request<Body>, Error> {
-        // The guard has let the request in only for what the door judges.
-        if !["/v1/lists/", "/v1/counters/"].iter().any(|root| self.path.starts_with(root)) {
-            return Err(no_such_call());
+    fn parse(self) -> Result<request::Call, Error> {
+        let uri = Some(self.path).filter(|path| lists::has_path(path)).and_then(|it| Uri::try_from(it).ok());
+        match lists::parse(&uri.ok_or_else(no_such_call)?, self.body.as_ref().map(|it| it.get().as_bytes()))?
+        {
+            Asked::Call(call) => Ok(call),
+            Asked::Watch(_) => Err(invalid("a watch needs a request of its own")),
         }
-        let method = if self.body.is_some() { Method::POST } else { Method::GET };
-        let body = self.body.map_or_else(Body::empty, |body| String::from(Box::<str>::from(body)).into());
-        let mut request =
-            Request::builder().method(method).uri(self.path).body(body).map_err(|_| no_such_call())?;
-        request.extensions_mut().clone_from(extensions);
-        Ok(request)
     }
 }
 
-async fn answer(single: Router, request: Request<Body>) -> Result<Bytes, Error> {
-    let Ok(response) = single.oneshot(request).await;
-    if response.headers().get(header::CONTENT_TYPE).is_none_or(|kind| kind != "application/json") {
-        return Err(invalid("a watch needs a request of its own"));
-    }
-    to_bytes(response.into_body(), usize::MAX).await.map_err(|_| errors::unknown())
-}
-
-fn lines(answers: Vec<(usize, Bytes)>, account: &Account) -> Bytes {
+fn lines(answers: Vec<(usize, Part)>, account: &Account) -> Bytes {
     let mut text =
         Vec::with_capacity(answers.iter().map(|(_, answer)| answer.len() + "[255,]\n".len()).sum());
     for (index, answer) in answers {

@@ -1,7 +1,7 @@
 //! The console: the files of `console/`, built into the binary, and what they must know to begin.
 //!
 //! The page has no powers of its own. It uses the public routes of every member, straight from the browser, so
-//! a node lets pages of its cluster's members read its answers, and no other pages.
+//! a node lets pages of its cluster's members read its answers, and no other pages but those of `allowed_origins`.
 
 use std::sync::Arc;
 
@@ -73,16 +73,22 @@ async fn describe(State(node): State<Arc<Node>>) -> Json<Value> {
 }
 
 /// It goes outside the guard, since a browser's preflight carries no credential.
-pub fn for_members_pages(node: Arc<Node>) -> CorsLayer {
-    let is_member = move |origin: &HeaderValue, _: &_| {
+pub fn for_pages(node: Arc<Node>) -> CorsLayer {
+    let is_allowed = move |origin: &HeaderValue, _: &_| {
         let scheme = if node.tls.is_some() { "https://" } else { "http://" };
         let address = origin.to_str().ok().and_then(|origin| origin.strip_prefix(scheme));
         address.is_some_and(|address| crate::site::is_a_members_page(&node.map.borrow(), address))
+            || crate::site::is_among(&node.membership.config().allowed_origins, origin)
     };
     CorsLayer::new()
-        .allow_origin(AllowOrigin::predicate(is_member))
+        .allow_origin(AllowOrigin::predicate(is_allowed))
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers(["authorization", CLUSTER_HEADER, REQUEST_HEADER].map(HeaderName::from_static))
-        .expose_headers([CLUSTER_HEADER, REQUEST_HEADER, TIME_HEADER].map(HeaderName::from_static))
+        .allow_headers(
+            ["authorization", "content-type", "last-event-id", CLUSTER_HEADER, REQUEST_HEADER]
+                .map(HeaderName::from_static),
+        )
+        .expose_headers(
+            ["retry-after", CLUSTER_HEADER, REQUEST_HEADER, TIME_HEADER].map(HeaderName::from_static),
+        )
         .max_age(std::time::Duration::from_secs(600))
 }

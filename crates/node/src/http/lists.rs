@@ -1,32 +1,30 @@
 //! The routes under `/v1/lists`, and their twins under `/v1/counters`.
+//!
+//! They are matched by hand, since a router and its extractors cost more than the read that they lead to.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query};
-use axum::http::{HeaderMap, header};
+use axum::extract::Query;
+use axum::http::{HeaderName, HeaderValue, Method, Uri};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 use trellis_api::request::Call;
-use trellis_api::response::Answer;
 use trellis_api::{
-    CounterOutcomeRequest, CounterReadRequest, Error, OutcomeRequest, ReadRequest, WatchRequest,
+    CounterOutcomeRequest, CounterReadRequest, Error, ErrorCode, OutcomeRequest, ReadRequest, WatchRequest,
 };
 
-use super::{Failure, answers, json, requests};
+use super::{Failure, UNBUFFERED, answers, json, no_such_path, requests, wrong_method};
 use crate::admission::{Account, cost};
 use crate::door::{self, BODY_TIMEOUT, MOST_REQUEST_BYTES, Rendered};
 use crate::errors::{self, cut_short, invalid};
 use crate::guard::Caller;
-use crate::node::Node;
 use crate::outlet::Part;
 use crate::watch::Watch;
 use crate::worker::uptime;
@@ -38,8 +36,7 @@ const KEEP_ALIVE: Duration = Duration::from_secs(15);
 /// A body is read this far beyond its limit, since a client that is still sending would not see the answer.
 const MOST_DISCARDED_BYTES: usize = 32 << 20;
 
-type Names<T> = Result<Path<T>, PathRejection>;
-type Options<T> = Result<Query<T>, QueryRejection>;
+const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -57,24 +54,104 @@ struct TokenOnly {
     token: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct NoOptions {}
 
-pub fn routes() -> Router<Arc<Node>> {
-    Router::new()
-        .route("/v1/lists/{list}", get(read))
-        .route("/v1/lists/{list}/watch", get(follow))
-        .route("/v1/lists/{list}/outcomes/{id}", get(outcome))
-        .route("/v1/lists/{list}/{verb}", axum::routing::post(write))
-        .route("/v1/counters/{counter}", get(read_counter))
-        .route("/v1/counters/{counter}/outcomes/{id}", get(counter_outcome))
-        .route("/v1/counters/{counter}/{verb}", axum::routing::post(write_counter))
+/// What these routes need of a request.
+pub struct Request {
+    method: Method,
+    uri: Uri,
+    last_event: Option<HeaderValue>,
+    body: Body,
 }
 
-async fn answer(caller: &Caller, request: Result<Call, Error>) -> Result<Response, Failure> {
-    let text = to_json(caller, caller.ask(request).await?, String::new(), "").await?;
-    Ok(json(text.into_bytes()))
+impl Request {
+    pub fn of(request: axum::extract::Request) -> Self {
+        let (mut head, body) = request.into_parts();
+        Self { method: head.method, uri: head.uri, last_event: head.headers.remove(LAST_EVENT_ID), body }
+    }
+}
+
+pub enum Asked {
+    Call(Call),
+    Watch(WatchRequest),
+}
+
+pub fn has_path(path: &str) -> bool {
+    path.starts_with("/v1/lists/") || path.starts_with("/v1/counters/")
+}
+
+/// A GET has no body, and a POST has one.
+pub fn parse(uri: &Uri, body: Option<&[u8]>) -> Result<Asked, Error> {
+    let segments: smallvec::SmallVec<[&str; 7]> = uri.path().splitn(7, '/').collect();
+    let (["", "v1", route @ ..], false) = (&segments[..], uri.path().ends_with('/')) else {
+        return Err(no_such_path(ErrorCode::Invalid));
+    };
+    Ok(Asked::Call(match (route, body) {
+        (["lists", list], None) => {
+            let (list, ReadOptions { token, ordered }) = (decode(list)?, options(uri)?);
+            Call::Read(ReadRequest { list, token, ordered })
+        }
+        (["lists", list, "watch"], None) => {
+            let (list, TokenOnly { token }) = (decode(list)?, options(uri)?);
+            return Ok(Asked::Watch(WatchRequest { list, token }));
+        }
+        (["lists", list, "outcomes", id], None) => {
+            let (list, id, TokenOnly { token }) = (decode(list)?, decode(id)?, options(uri)?);
+            Call::Outcome(OutcomeRequest { list, id, token })
+        }
+        (["lists", list, verb], Some(body)) if *verb != "watch" => {
+            let (list, NoOptions {}) = (decode(list)?, options(uri)?);
+            requests::request(list, &decode(verb)?, body)?
+        }
+        (["counters", counter], None) => {
+            let (counter, ReadOptions { token, ordered }) = (decode(counter)?, options(uri)?);
+            Call::CounterRead(CounterReadRequest { counter, token, ordered })
+        }
+        (["counters", counter, "outcomes", id], None) => {
+            let (counter, id, TokenOnly { token }) = (decode(counter)?, decode(id)?, options(uri)?);
+            Call::CounterOutcome(CounterOutcomeRequest { counter, id, token })
+        }
+        (["counters", counter, verb], Some(body)) => {
+            let (counter, NoOptions {}) = (decode(counter)?, options(uri)?);
+            requests::counter_request(counter, &decode(verb)?, body)?
+        }
+        ([_, _] | [_, _, _] | [_, _, "outcomes", _], _) => return Err(wrong_method()),
+        _ => return Err(no_such_path(ErrorCode::Invalid)),
+    }))
+}
+
+fn decode(segment: &str) -> Result<String, Error> {
+    let text = percent_decode_str(segment).decode_utf8();
+    Ok(text.map_err(|_| invalid("write the name in the path as percent-encoded UTF-8"))?.into_owned())
+}
+
+fn options<T: DeserializeOwned + Default>(uri: &Uri) -> Result<T, Error> {
+    let parsed = if uri.query().is_some() { Query::try_from_uri(uri) } else { Ok(Query::default()) };
+    Ok(parsed.map_err(|error| invalid(format!("mend the query: {:.300}", error.body_text())))?.0)
+}
+
+pub async fn answer(caller: Caller, request: Request) -> Result<Response, Failure> {
+    let asked = match request.method {
+        Method::GET | Method::HEAD => parse(&request.uri, None),
+        Method::POST => {
+            receive(request.body, &caller.account).await.and_then(|body| parse(&request.uri, Some(&body)))
+        }
+        _ => Err(wrong_method()),
+    };
+    // It keeps the buffer that it was read into, and HTTP would need another.
+    drop(request.uri);
+    let response = match asked.map_err(|error| caller.door().refuse(error))? {
+        Asked::Call(call) => json(ask(&caller, call).await?.into_bytes()),
+        Asked::Watch(watch) => Box::pin(follow(caller, watch, request.last_event)).await?,
+    };
+    Ok(if request.method == Method::HEAD { response.map(|_| Body::empty()) } else { response })
+}
+
+pub async fn ask(caller: &Caller, call: Call) -> Result<Part, Error> {
+    let rendered = caller.ask(Ok(call)).await?;
+    to_json(caller, rendered, String::new(), "").await
 }
 
 /// The answer as JSON, between `before` and `after`.
@@ -86,90 +163,20 @@ async fn to_json(
 ) -> Result<Part, Error> {
     let (bytes, account) = (rendered.len(), caller.account.clone());
     let write = move || {
-        let answer = rendered.decode()?;
-        drop(rendered);
-        let length = if bytes < SHORT_BYTES { bytes + bytes / 4 } else { answers::length(&answer) };
+        let length = if bytes < SHORT_BYTES { 64 + bytes + bytes / 4 } else { answers::length(&rendered)? };
         // Control characters take six bytes each, which is more than was set aside.
-        if length > 2 * bytes {
+        if bytes >= SHORT_BYTES && length > 2 * bytes {
             account.charge_work(cost::of_answer(length - bytes), uptime());
             let room = account.check_room();
-            room.map_err(|reason| errors::unsent(matches!(answer, Answer::Decided(_)), reason))?;
+            room.map_err(|reason| errors::unsent(answers::is_decided(&rendered), reason))?;
         }
         let mut text = Vec::with_capacity(before.len() + length + after.len());
         text.extend_from_slice(before.as_bytes());
-        answers::write(&mut text, &answer);
+        answers::write(&mut text, &rendered)?;
         text.extend_from_slice(after.as_bytes());
         Ok(Part::charged(text, &account))
     };
     caller.node.side_threads.run(bytes, write).await.map_err(|error| caller.door().refuse(error))
-}
-
-fn target<N, O>(names: Names<N>, options: Options<O>) -> Result<(N, O), Error> {
-    let Path(names) = names.map_err(|_| invalid("write the name in the path as percent-encoded UTF-8"))?;
-    let Query(options) =
-        options.map_err(|error| invalid(format!("mend the query: {:.300}", error.body_text())))?;
-    Ok((names, options))
-}
-
-async fn read(caller: Caller, list: Names<String>, options: Options<ReadOptions>) -> impl IntoResponse {
-    let request = target(list, options)
-        .map(|(list, ReadOptions { token, ordered })| Call::Read(ReadRequest { list, token, ordered }));
-    answer(&caller, request).await
-}
-
-async fn outcome(
-    caller: Caller,
-    names: Names<(String, String)>,
-    options: Options<TokenOnly>,
-) -> impl IntoResponse {
-    let request = target(names, options)
-        .map(|((list, id), TokenOnly { token })| Call::Outcome(OutcomeRequest { list, id, token }));
-    answer(&caller, request).await
-}
-
-async fn write(
-    caller: Caller,
-    names: Names<(String, String)>,
-    options: Options<NoOptions>,
-    body: Body,
-) -> impl IntoResponse {
-    let body = receive(body, &caller.account).await;
-    let request = target(names, options).and_then(|((list, verb), _)| requests::request(list, &verb, &body?));
-    answer(&caller, request).await
-}
-
-async fn read_counter(
-    caller: Caller,
-    counter: Names<String>,
-    options: Options<ReadOptions>,
-) -> impl IntoResponse {
-    let request = target(counter, options).map(|(counter, ReadOptions { token, ordered })| {
-        Call::CounterRead(CounterReadRequest { counter, token, ordered })
-    });
-    answer(&caller, request).await
-}
-
-async fn counter_outcome(
-    caller: Caller,
-    names: Names<(String, String)>,
-    options: Options<TokenOnly>,
-) -> impl IntoResponse {
-    let request = target(names, options).map(|((counter, id), TokenOnly { token })| {
-        Call::CounterOutcome(CounterOutcomeRequest { counter, id, token })
-    });
-    answer(&caller, request).await
-}
-
-async fn write_counter(
-    caller: Caller,
-    names: Names<(String, String)>,
-    options: Options<NoOptions>,
-    body: Body,
-) -> impl IntoResponse {
-    let body = receive(body, &caller.account).await;
-    let request = target(names, options)
-        .and_then(|((counter, verb), _)| requests::counter_request(counter, &verb, &body?));
-    answer(&caller, request).await
 }
 
 pub(super) async fn receive(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
@@ -200,12 +207,10 @@ async fn read_body(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
 /// An event's id is its token, so a browser that reconnects resumes by itself.
 async fn follow(
     caller: Caller,
-    list: Names<String>,
-    options: Options<TokenOnly>,
-    headers: HeaderMap,
-) -> Result<impl IntoResponse, Failure> {
-    let (list, TokenOnly { token }) = target(list, options)?;
-    let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()).unwrap_or_default();
+    WatchRequest { list, token }: WatchRequest,
+    last_event: Option<HeaderValue>,
+) -> Result<Response, Error> {
+    let resumed = last_event.as_ref().and_then(|id| id.to_str().ok()).unwrap_or_default();
     let token = format!("{token},{resumed}").trim_matches(',').to_owned();
     let watch = Watch::open(caller, WatchRequest { list, token }).await?;
     let events = stream::unfold(Some(watch), |watch| async {
@@ -219,12 +224,12 @@ async fn follow(
         };
         Some(match event {
             Ok(event) => (event.into_bytes(), Some(watch)),
-            Err(error) => (format!("event: error\ndata: {}\n\n", answers::text(&error)).into(), None),
+            Err(error) => (format!("event: error\ndata: {}\n\n", answers::error(&error)).into(), None),
         })
     });
     let kept_alive = stream::unfold(Box::pin(events), |mut events| async {
         let event = timeout(KEEP_ALIVE, events.next()).await.unwrap_or(Some(Bytes::from_static(b":\n\n")))?;
         Some((Ok::<_, Infallible>(event), events))
     });
-    Ok(([(header::CONTENT_TYPE, "text/event-stream")], Body::from_stream(kept_alive)))
+    Ok(([("content-type", "text/event-stream"), UNBUFFERED], Body::from_stream(kept_alive)).into_response())
 }

@@ -9,64 +9,123 @@ mod lists;
 mod members;
 mod operator;
 mod requests;
+mod transcode;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use trellis_api::{Error, ErrorCode, REQUEST_HEADER, TIME_HEADER};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use tower::{Layer, ServiceExt, service_fn};
+use tower_http::cors::CorsLayer;
+use trellis_api::{Error, ErrorCode};
 
 pub use self::requests::batch_from_json;
 use crate::errors::invalid;
+use crate::gate::Gate;
+use crate::listener::{Arrival, Service};
 use crate::node::Node;
-use crate::{cluster_header, guard, listener};
 
-pub fn routes(node: Arc<Node>) -> Router {
-    let router = lists::routes()
-        .merge(calls::routes(node.clone()))
+const REQUEST_HEADER: HeaderName = HeaderName::from_static(trellis_api::REQUEST_HEADER);
+const TIME_HEADER: HeaderName = HeaderName::from_static(trellis_api::TIME_HEADER);
+/// For an answer that comes bit by bit. Without it, nginx holds the bits back until it has a buffer full.
+const UNBUFFERED: (&str, &str) = ("x-accel-buffering", "no");
+
+struct Http {
+    gate: Gate,
+    pages: CorsLayer,
+    /// The routes that are not under one list or counter.
+    others: Router,
+}
+
+pub fn service(node: Arc<Node>) -> Arc<dyn Service> {
+    let others = calls::routes()
         .merge(console::routes())
         .merge(operator::routes())
         .merge(members::routes())
         .merge(backup::routes())
         .merge(import::routes())
-        .fallback(no_such_path)
-        .method_not_allowed_fallback(async || Failure(invalid("use GET to read and POST to change")))
+        .fallback(async || Failure(no_such_path(ErrorCode::NotFound)))
+        .method_not_allowed_fallback(async || Failure(wrong_method()))
         .with_state(node.clone());
-    let refusal = |error| Failure(error).into_response();
-    let router = guard::protect(listener::charge_calls(router, node.clone(), refusal), node.clone(), refusal);
-    let router = cluster_header::check(router, node.clone(), refuse_and_close);
-    let clock = node.clone();
-    let router = labelled(router, Arc::new(move || clock.clock().wall_micros / 1000));
-    router
-        .layer(console::for_members_pages(node))
-        .layer(tower::util::MapRequestLayer::new(crate::probes::options_as_get))
+    Arc::new(Http { pages: console::for_pages(node.clone()), gate: Gate::new(node), others })
 }
 
-/// Gives the time in Unix milliseconds.
-type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
+impl Service for Http {
+    fn answer<'a>(&'a self, request: Request, arrival: &'a Arrival) -> BoxFuture<'a, Response> {
+        let request = crate::probes::options_as_get(request);
+        if !request.headers().contains_key(header::ORIGIN) && request.method() != Method::OPTIONS {
+            return self.route(request, arrival);
+        }
+        let route = service_fn(move |request| self.route(request, arrival).map(Ok::<_, Infallible>));
+        self.pages.layer(route).oneshot(request).map(|Ok(response)| response).boxed()
+    }
+}
 
-pub fn labelled(router: Router, clock: WallClock) -> Router {
-    router.layer(from_fn_with_state(clock, label))
+impl Http {
+    fn route<'a>(&'a self, mut request: Request, arrival: &'a Arrival) -> BoxFuture<'a, Response> {
+        let echo = request.headers().get(REQUEST_HEADER).cloned();
+        let caller = match self.gate.check_cluster(&request).map(|()| self.gate.admit(&request, arrival)) {
+            Ok(Ok(caller)) => caller,
+            Ok(Err(error)) => return self.finish(arrival, echo, || async { Failure(error) }),
+            Err(error) => return self.finish(arrival, echo, || async { refuse_and_close(error) }),
+        };
+        if lists::has_path(request.uri().path()) {
+            let request = lists::Request::of(request);
+            return self.finish(arrival, echo, || lists::answer(caller, request));
+        }
+        request.extensions_mut().insert(caller);
+        self.finish(arrival, echo, || self.others.clone().oneshot(request))
+    }
+
+    /// Each kind of request gets a future of its own size.
+    fn finish<'a, F: Future<Output: IntoResponse> + Send>(
+        &'a self,
+        arrival: &'a Arrival,
+        echo: Option<HeaderValue>,
+        serve: impl FnOnce() -> F + Send + 'a,
+    ) -> BoxFuture<'a, Response> {
+        Box::pin(async move {
+            arrival.settle().await;
+            let mut response = serve().await.into_response();
+            self.gate.name_cluster(&mut response);
+            label(&mut response, echo, self.gate.node.clock().wall_micros / 1000);
+            response
+        })
+    }
+}
+
+/// For a node that serves no lists yet. `clock` gives the time in Unix milliseconds.
+pub fn labelled(router: Router, clock: fn() -> u64) -> Router {
+    router.layer(from_fn_with_state(
+        clock,
+        async |State(clock): State<fn() -> u64>, request: Request, next: Next| {
+            let echo = request.headers().get(REQUEST_HEADER).cloned();
+            let mut response = next.run(request).await;
+            label(&mut response, echo, clock());
+            response
+        },
+    ))
 }
 
 /// Adds the headers that every answer has, the guard's refusals included.
 ///
 /// Whatever stands between a client and its node can give an error of its own, or an old or a stranger's answer.
 /// Only an answer that repeats the request's label is known to be none of these.
-async fn label(State(clock): State<WallClock>, request: Request, next: Next) -> Response {
-    let label = request.headers().get(REQUEST_HEADER).cloned();
-    let mut response = next.run(request).await;
+fn label(response: &mut Response, echo: Option<HeaderValue>, unix_millis: u64) {
     let headers = response.headers_mut();
-    if let Some(label) = label {
-        headers.insert(REQUEST_HEADER, label);
+    if let Some(echo) = echo {
+        headers.insert(REQUEST_HEADER, echo);
     }
-    headers.insert(TIME_HEADER, clock().into());
+    headers.insert(TIME_HEADER, unix_millis.into());
     // A list from a cache could lack what its reader has since been told.
-    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    response
+    headers.insert(header::CACHE_CONTROL, const { HeaderValue::from_static("no-store") });
 }
 
 /// An unread body may end the connection. A client that reused it could not tell whether its next request was taken.
@@ -74,15 +133,21 @@ pub fn refuse_and_close(refusal: Error) -> Response {
     ([(header::CONNECTION, "close")], Failure(refusal)).into_response()
 }
 
-async fn no_such_path(uri: axum::http::Uri) -> Failure {
+fn no_such_path(code: ErrorCode) -> Error {
     let hint = "use /v1/lists/{list} or /v1/counters/{counter}, with the name percent-encoded and not empty";
-    let names_an_object = ["/v1/lists/", "/v1/counters/"].iter().any(|root| uri.path().starts_with(root));
-    let code = if names_an_object { ErrorCode::Invalid } else { ErrorCode::NotFound };
-    Failure(Error::new(code, format!("there is no such path; {hint}")))
+    Error::new(code, format!("there is no such path; {hint}"))
 }
 
-fn json(text: impl IntoResponse) -> Response {
-    ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], text).into_response()
+fn wrong_method() -> Error {
+    invalid("use GET to read and POST to change")
+}
+
+fn json(text: impl Into<Body>) -> Response {
+    let mut response = Response::new(text.into());
+    response
+        .headers_mut()
+        .insert(header::CONTENT_TYPE, const { HeaderValue::from_static("application/json") });
+    response
 }
 
 pub struct Failure(Error);
@@ -96,7 +161,7 @@ impl From<Error> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let code = self.0.code();
-        let mut response = json(answers::text(&self.0));
+        let mut response = json(answers::error(&self.0));
         *response.status_mut() = StatusCode::from_u16(code.http_status()).expect("every code has a status");
         if code == ErrorCode::Overloaded {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));

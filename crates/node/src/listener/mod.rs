@@ -3,6 +3,7 @@
 //! This is the only code that knows both the accounts and the HTTP library.
 
 mod body;
+mod cork;
 mod sips;
 mod socket;
 mod usher;
@@ -14,28 +15,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{Request, State};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::body::Body;
+use axum::extract::Request;
 use axum::response::Response;
+use futures_util::future::BoxFuture;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
+use trellis_api::Overload;
 
 use self::body::ChargedBody;
+use self::cork::Cork;
 use self::sips::Sips;
 use self::socket::ChargedSocket;
+pub use self::usher::Threads;
 use self::usher::{CallExecutor, Usher};
-use crate::admission::{Admission, Connection, Fate, OpenCall, cost};
-use crate::guard::{self, Refusal};
-use crate::node::Node;
+use crate::admission::{Account, Admission, Connection, Fate, HouseholdId, OpenCall, cost};
+use crate::guard::Verified;
 use crate::worker::uptime;
 
 /// What a client may send on one stream before the node reads any of it.
@@ -58,11 +61,68 @@ trait Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Stream for T {}
 
+/// What is served on a port.
+pub trait Service: Send + Sync {
+    fn answer<'a>(&'a self, request: Request, arrival: &'a Arrival) -> BoxFuture<'a, Response>;
+}
+
+/// It admits no call, so all its clients stay strangers.
+impl Service for Router {
+    fn answer<'a>(&'a self, request: Request, _: &'a Arrival) -> BoxFuture<'a, Response> {
+        Box::pin(async {
+            let Ok(response) = self.clone().oneshot(request).await;
+            response
+        })
+    }
+}
+
+/// What the calls of one connection share.
+struct Client {
+    service: Arc<dyn Service>,
+    usher: Arc<Usher>,
+    verified: Verified,
+}
+
+/// A call that has come, and the connection that it came on.
+pub struct Arrival {
+    pub call: Arc<OpenCall>,
+    client: Arc<Client>,
+    head_bytes: usize,
+}
+
+impl Arrival {
+    pub fn verified(&self) -> &Verified {
+        &self.client.verified
+    }
+
+    /// `household` is that of its credential, if that is good.
+    pub fn admit(&self, household: Option<HouseholdId>, request: &Request) -> Result<Account, Overload> {
+        let buffers = match request.uri().path() {
+            "/trellis.v1.Lists/Pipeline" => cost::PIPELINE_BYTES,
+            path if path.starts_with("/grpc.") => cost::STANDARD_SERVICE_BYTES,
+            _ => 0,
+        };
+        self.call.admit(household, self.head_bytes + buffers, uptime())
+    }
+
+    /// Lets an admitted call leave the strangers' thread before it is served.
+    pub async fn settle(&self) {
+        if self.call.was_stranger() {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Runs a task on whichever thread serves the connection.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.client.usher.spawn(Box::pin(task));
+    }
+}
+
 pub struct Listener {
-    pub threads: Arc<[Handle]>,
+    pub threads: Arc<Threads>,
     pub admission: Arc<Admission>,
     pub tls: Option<TlsAcceptor>,
-    pub router: Router,
+    pub service: Arc<dyn Service>,
     /// Once it is true, connections finish their calls and end.
     pub is_closing: watch::Receiver<bool>,
 }
@@ -91,12 +151,12 @@ impl Listener {
         let usher = Usher::new(connection, self.threads.clone());
         let socket = ChargedSocket::new(stream, usher.clone());
         let Some(tls) = &self.tls else {
-            usher.spawn(self.attend(socket, usher.clone()));
+            usher.spawn(Box::pin(self.attend(socket, usher.clone())));
             return Some(());
         };
         let handshake = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket));
         let stream = self.supervise(&usher.connection, &Notify::new(), handshake).await?.ok()?.ok()?;
-        usher.spawn(self.attend(Box::new(stream), usher.clone()));
+        usher.spawn(Box::pin(self.attend(Box::new(stream), usher.clone())));
         Some(())
     }
 
@@ -137,20 +197,18 @@ impl Listener {
     }
 
     async fn speak_http(&self, stream: impl Stream, usher: &Arc<Usher>, drain: &Notify) {
-        let connection = &usher.connection;
-        let answer = service_fn(|mut request: Request<Incoming>| {
-            let opened = connection.open_call(head_bytes(&request), uptime()).map(Arc::new).map(|call| {
-                request.extensions_mut().insert(call.clone());
-                (call, request)
-            });
-            let router = self.router.clone();
+        let (service, verified) = (self.service.clone(), Verified::default());
+        let client = Arc::new(Client { service, usher: usher.clone(), verified });
+        let answer = service_fn(|request: Request<Incoming>| {
+            let (client, head_bytes) = (client.clone(), head_bytes(&request));
+            let call = usher.connection.open_call(head_bytes, uptime()).map(Arc::new);
             async move {
-                let Some((call, request)) = opened else { return Err(ErrorKind::ConnectionAborted.into()) };
-                if !call.delay().is_zero() {
-                    let _ = Box::pin(timeout(call.delay(), call.excused())).await;
+                let arrival = Arrival { call: call.ok_or(ErrorKind::ConnectionAborted)?, client, head_bytes };
+                if !arrival.call.delay().is_zero() {
+                    let _ = Box::pin(timeout(arrival.call.delay(), arrival.call.excused())).await;
                 }
-                let Ok(response) = Box::pin(router.oneshot(request)).await;
-                std::io::Result::Ok(response.map(|body| ChargedBody::new(body, call)))
+                let response = arrival.client.service.answer(request.map(Body::new), &arrival).await;
+                std::io::Result::Ok(response.map(|body| ChargedBody::new(body, arrival.call)))
             }
         });
         let mut builder = Builder::new(CallExecutor(usher.clone()));
@@ -164,38 +222,18 @@ impl Listener {
             .max_pending_accept_reset_streams(MAX_STREAMS as usize)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES);
-        let mut served =
-            pin!(builder.serve_connection(TokioIo::new(Sips::new(stream, usher.clone())), answer));
-        tokio::select! {
-            biased;
-            _ = &mut served => return,
-            () = drain.notified() => served.as_mut().graceful_shutdown(),
-        }
-        let _ = served.await;
+        let (stream, cork) = Cork::pair(Sips::new(stream, usher.clone()));
+        let mut served = pin!(builder.serve_connection(TokioIo::new(stream), answer));
+        cork.run(async {
+            tokio::select! {
+                biased;
+                _ = &mut served => return,
+                () = drain.notified() => served.as_mut().graceful_shutdown(),
+            }
+            let _ = served.await;
+        })
+        .await;
     }
-}
-
-/// Admits each call, and gives its handler the account. It must come after the guard, which says who asks.
-pub fn charge_calls(router: Router, node: Arc<Node>, refusal: Refusal) -> Router {
-    router.layer(from_fn_with_state((node, refusal), charge_call))
-}
-
-async fn charge_call(
-    State((node, refusal)): State<(Arc<Node>, Refusal)>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let call = request.extensions().get::<Arc<OpenCall>>().expect("the listener has put it there");
-    let was_stranger = call.was_stranger();
-    match call.admit(guard::household(&node, &request), extra_bytes(&request), uptime()) {
-        Ok(account) => request.extensions_mut().insert(account),
-        Err(reason) => return refusal(node.door().refuse(reason.into())),
-    };
-    if was_stranger {
-        // Lets the usher move this task first, or the tasks that its handler spawns would stay among the strangers.
-        tokio::task::yield_now().await;
-    }
-    next.run(request).await
 }
 
 /// What its head keeps beyond a usual one's memory.
@@ -206,14 +244,4 @@ fn head_bytes<B>(request: &Request<B>) -> usize {
     let headers =
         request.headers().iter().map(|(name, value)| HEADER_OVERHEAD + name.as_str().len() + value.len());
     (target.len() + headers.sum::<usize>()).saturating_sub(USUAL_HEAD_BYTES)
-}
-
-/// What a call keeps beyond a usual one's memory.
-fn extra_bytes(request: &Request) -> usize {
-    let head = head_bytes(request);
-    head + match request.uri().path() {
-        "/trellis.v1.Lists/Pipeline" => cost::PIPELINE_BYTES,
-        path if path.starts_with("/grpc.") => cost::STANDARD_SERVICE_BYTES,
-        _ => 0,
-    }
 }

@@ -24,7 +24,7 @@ const OUTPUT_AT_A_TIME: usize = 128 << 10;
 pub struct ChargedSocket {
     stream: TcpStream,
     usher: Arc<Usher>,
-    is_on_door_thread: bool,
+    door_thread: Option<usize>,
     pause: Option<Pin<Box<Sleep>>>,
     backoff: Duration,
     /// What has been read since a write had to wait.
@@ -37,7 +37,7 @@ impl ChargedSocket {
         Self {
             stream,
             usher,
-            is_on_door_thread: false,
+            door_thread: None,
             pause: None,
             backoff: Duration::ZERO,
             input_while_blocked: None,
@@ -46,17 +46,22 @@ impl ChargedSocket {
     }
 
     /// A socket wakes the runtime that it was registered with, and so does a timer.
-    fn follow_task(&mut self, context: &mut Context) -> io::Result<()> {
-        if !self.is_on_door_thread
-            && let Some(thread) = self.usher.door_thread()
+    fn follow_task(&mut self, context: &mut Context) {
+        let Some(thread) = self.usher.door_thread().filter(|it| Some(*it) != self.door_thread) else {
+            return;
+        };
+        let _runtime = self.usher.threads.get(thread).enter();
+        // With no file to spare it stays where it is, which only costs a second thread's wake-up.
+        if let Ok(moved) =
+            self.stream.as_fd().try_clone_to_owned().and_then(|it| TcpStream::from_std(it.into()))
         {
-            let _runtime = thread.enter();
-            self.stream = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
-            (self.is_on_door_thread, self.pause, self.input_while_blocked) = (true, None, None);
-            // A read or a write may be waiting on the old registration.
-            context.waker().wake_by_ref();
+            self.stream = moved;
         }
-        Ok(())
+        if self.door_thread.replace(thread).is_none() {
+            (self.pause, self.input_while_blocked) = (None, None);
+        }
+        // A read or a write may be waiting on the old registration.
+        context.waker().wake_by_ref();
     }
 
     fn is_choked(&self) -> bool {
@@ -88,7 +93,7 @@ impl AsyncRead for ChargedSocket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        self.follow_task(context)?;
+        self.follow_task(context);
         if self.is_choked() {
             // The task that reads also writes, and the write that gets through wakes it.
             return Poll::Pending;
@@ -112,7 +117,7 @@ impl AsyncWrite for ChargedSocket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.follow_task(context)?;
+        self.follow_task(context);
         if self.output >= OUTPUT_AT_A_TIME {
             self.output = 0;
             // Unlike a plain wake, this lets the runtime look at its other sockets first.

@@ -1,0 +1,66 @@
+//! What every HTTP request and gRPC call passes before it is routed, in this order: is it meant for this cluster, who
+//! asks, and has that household room for it.
+
+use std::sync::Arc;
+
+use axum::extract::Request;
+use axum::http::{HeaderName, HeaderValue};
+use axum::response::Response;
+use trellis_api::Error;
+
+use crate::errors;
+use crate::guard::{self, Caller};
+use crate::listener::Arrival;
+use crate::node::Node;
+use crate::site::Site;
+
+const CLUSTER_HEADER: HeaderName = HeaderName::from_static(trellis_api::CLUSTER_HEADER);
+
+pub struct Gate {
+    pub node: Arc<Node>,
+    cluster: HeaderValue,
+    site: Site,
+}
+
+impl Gate {
+    pub fn new(node: Arc<Node>) -> Self {
+        // A process stays in one cluster for life. A static value has no count of references for threads to fight over.
+        let cluster = HeaderValue::from_static(node.map.borrow().charter.id.to_string().leak());
+        Self { cluster, site: Site::of_node(node.clone()), node }
+    }
+
+    /// An address can pass to a node of another cluster, such as a rehearsed restore. A token would be refused there, but
+    /// a call without one would be acknowledged, and then be missing from the cluster that its client meant.
+    ///
+    /// It comes before [`Self::admit`]. Another cluster's credential would get `unauthenticated` there, and its client
+    /// would give up instead of asking the next node.
+    pub fn check_cluster(&self, request: &Request) -> Result<(), Error> {
+        if request.headers().get_all(CLUSTER_HEADER).iter().all(|it| it.is_empty() || it == self.cluster) {
+            return Ok(());
+        }
+        let cluster = self.node.map.borrow().charter.id;
+        Err(self.node.door().refuse(errors::other_cluster(cluster)))
+    }
+
+    pub fn name_cluster(&self, response: &mut Response) {
+        response.headers_mut().insert(CLUSTER_HEADER, self.cluster.clone());
+    }
+
+    /// A node that is not secured only keeps web pages out.
+    pub fn admit(&self, request: &Request, arrival: &Arrival) -> Result<Caller, Error> {
+        let admit = || {
+            let (grant, household) = match &self.node.signer {
+                Some(signer) => {
+                    let now = self.node.clock().wall_micros / 1000;
+                    let grant = guard::admit(signer, arrival.verified(), now, request)?;
+                    let good = grant.as_deref().filter(|grant| !grant.has_expired(now));
+                    let household = good.map(|grant| guard::household(Some(grant), request));
+                    (grant, household)
+                }
+                None => self.site.admit(request).map(|()| (None, Some(guard::household(None, request))))?,
+            };
+            Ok(Caller::new(self.node.clone(), arrival.admit(household, request)?, grant))
+        };
+        admit().map_err(|error| self.node.door().refuse(error))
+    }
+}
