@@ -31,6 +31,8 @@ pub struct Args {
     /// Threads that send load [default: enough for the rate]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub(crate) threads: Option<u32>,
+    #[command(flatten)]
+    pub(crate) wires: crate::Wires,
     /// Print the report as one JSON object
     #[arg(long)]
     pub(crate) json: bool,

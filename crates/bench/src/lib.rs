@@ -28,6 +28,8 @@ mod scenario;
 mod scene;
 mod seats;
 mod traffic;
+mod wires;
 
 pub use args::Args;
 pub use run::run;
+pub use wires::{Protocol, Wires};

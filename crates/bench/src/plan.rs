@@ -6,12 +6,13 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use trellis_api::Member;
-use trellis_client::{Access, Options, Pipeline, Route};
+use trellis_client::{Access, Carrier, Options, Pipeline, Route};
 
 use crate::faults::LostDisks;
 use crate::history::Recorder;
 use crate::population::{Population, Purpose, Region, Side};
 use crate::scenario::Scenario;
+use crate::wires::Wires;
 
 /// How long the client keeps trying a call before it counts as failed.
 pub const CALL_DEADLINE: Duration = Duration::from_secs(10);
@@ -54,6 +55,7 @@ pub struct Plan {
     pub doomed_disks: Vec<String>,
     /// Whoever does the damage also notes it for the history.
     pub own_notes: bool,
+    pub wires: Wires,
 }
 
 /// When the traffic runs.
@@ -81,6 +83,7 @@ impl Plan {
             lost_disks,
             doomed_disks,
             own_notes,
+            wires: Wires::default(),
         })
     }
 
@@ -144,7 +147,12 @@ impl Plan {
     }
 
     pub async fn connect<T>(&self) -> Result<Pipeline<T>> {
-        Pipeline::connect(&self.nodes, self.recorded()).await.context("cannot reach the cluster")
+        self.connect_by(None).await
+    }
+
+    pub async fn connect_by<T>(&self, carrier: Option<Carrier>) -> Result<Pipeline<T>> {
+        let options = Options { carrier, ..self.recorded() };
+        Pipeline::connect(&self.nodes, options).await.context("cannot reach the cluster")
     }
 }
 

@@ -125,6 +125,7 @@ fn plan(args: &Args, seed: u64) -> Result<Plan> {
         plan.region =
             Some(plan.region_named(name).with_context(|| format!("the scenario has no region {name}"))?);
     }
+    plan.wires = args.wires;
     ensure!(plan.most_threads() > 0, "this part has too few lists; use fewer parts or a larger scale");
     ensure!(plan.is_whole() || args.load_only || args.start_at.is_some(), "parts need a common --start-at");
     Ok(plan)
@@ -188,7 +189,10 @@ fn identity(scenario: &Scenario, map: &Map, scale: f64, seed: u64) -> Identity {
 fn threads(args: &Args, plan: &Plan) -> u32 {
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     let surge = plan.scenario.surges.iter().map(|surge| surge.times).fold(1.0, f64::max);
-    let needed = (plan.scenario.per_second.total() * surge * plan.share() / CALLS_PER_THREAD).ceil() as u32;
+    // A request of its own for each call takes about three times as long.
+    let per_thread =
+        CALLS_PER_THREAD / if plan.wires.protocol == crate::Protocol::Stream { 1.0 } else { 3.0 };
+    let needed = (plan.scenario.per_second.total() * surge * plan.share() / per_thread).ceil() as u32;
     args.threads.unwrap_or(needed.min(cores)).clamp(1, plan.most_threads())
 }
 

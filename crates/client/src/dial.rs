@@ -13,10 +13,10 @@ use trellis_api::{Access, CLUSTER_HEADER, ErrorCode};
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const WINDOW_BYTES: u32 = 16 << 20;
 
-pub(crate) type Channel = InterceptedService<tonic::transport::Channel, Headers>;
+pub type Channel = InterceptedService<tonic::transport::Channel, Headers>;
 
 #[derive(Clone, Default)]
-pub(crate) struct Headers {
+pub struct Headers {
     bearer: Option<AsciiMetadataValue>,
     cluster: Option<AsciiMetadataValue>,
 }

@@ -19,6 +19,7 @@
 //! timer or lock on a call. [`Client`] runs a pipeline in the background and offers [`Session`]s on top of it.
 
 mod call;
+mod carrier;
 mod client;
 mod clock;
 mod counter;
@@ -43,10 +44,14 @@ mod tokens;
 mod watch;
 
 pub use call::CallExt;
+#[doc(hidden)]
+pub use carrier::{Carrier, Consignment, Destination};
 pub use client::Client;
 pub use clock::new_id;
 pub use counter::Counter;
 pub use credentials::CredentialSource;
+#[doc(hidden)]
+pub use dial::Channel;
 pub use discovery::{fetch_map, init};
 pub use error::Error;
 pub use operation::Operation;

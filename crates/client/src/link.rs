@@ -6,11 +6,13 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 use trellis_api::lists_client::ListsClient;
 use trellis_api::{Access, ErrorCode, Map, Member, Request, Requests, Response};
 
+use crate::carrier::{Carrier, Consignment, Destination, divert};
 use crate::dial::{Channel, dial};
 use crate::discovery::map_at;
 use crate::health::Health;
@@ -123,24 +125,31 @@ impl Link {
     }
 
     /// Drops the connection, if there is one, and makes a new one.
-    pub fn redial(&mut self, link: usize, access: Access, cluster: String, events: mpsc::Sender<Event>) {
+    pub fn redial(
+        &mut self,
+        link: usize,
+        access: Access,
+        cluster: String,
+        carrier: Option<Carrier>,
+        events: mpsc::Sender<Event>,
+    ) {
         self.close();
         let has_failed = self.dial != self.untroubled_dial;
         let pause = if has_failed { DIAL_PAUSE } else { Duration::ZERO };
         if has_failed {
             self.ramp.restart();
         }
-        let (dial, address) = (self.dial, self.member.grpc.clone());
+        let (dial, to) = (self.dial, Destination { member: self.member.clone(), access, cluster });
         let task = tokio::spawn(async move {
             tokio::time::sleep(pause).await;
             let events = &events;
             let tell = |news| async move { drop(events.send(Event::Link { link, dial, news }).await) };
-            let Err(status) = relay(&address, &access, &cluster, &tell).await;
+            let Err(status) = relay(&to, carrier, &tell).await;
             let foreign = match trellis_api::Error::from(status.clone()).code() {
-                ErrorCode::NoReplica => map_at(&address, &access).await.ok(),
+                ErrorCode::NoReplica => map_at(&to.member.grpc, &to.access).await.ok(),
                 _ => None,
             };
-            let foreign = foreign.filter(|map| !map.cluster.is_empty() && map.cluster != cluster);
+            let foreign = foreign.filter(|map| !map.cluster.is_empty() && map.cluster != to.cluster);
             tell(News::Broken { status, foreign }).await;
         });
         self.task = Some(task.abort_handle());
@@ -177,15 +186,35 @@ pub(crate) fn lists_client(channel: Channel) -> ListsClient<Channel> {
 }
 
 async fn relay<F: Future<Output = ()>>(
-    address: &str,
-    access: &Access,
-    cluster: &str,
+    to: &Destination,
+    carrier: Option<Carrier>,
     tell: impl Fn(News) -> F,
 ) -> Result<std::convert::Infallible, Status> {
-    let channel = dial(address, access, Some(cluster)).await?;
+    let channel = dial(&to.member.grpc, &to.access, Some(&to.cluster)).await?;
     let (batches, outgoing) = mpsc::channel(QUEUED_BATCHES);
     tell(News::Connected(Stream { channel: channel.clone(), batches })).await;
-    let mut answers = lists_client(channel).pipeline(ReceiverStream::new(outgoing)).await?.into_inner();
+    let outgoing = ReceiverStream::new(outgoing);
+    let Some(carrier) = carrier else { return stream(channel, outgoing, &tell).await };
+    let ((diverted, calls), (answers, mut carried)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let pass_on = async {
+        let mut batch = Vec::new();
+        while carried.recv_many(&mut batch, usize::MAX).await > 0 {
+            tell(News::Answers(std::mem::take(&mut batch))).await;
+        }
+    };
+    let carry = async { tokio::join!(carrier(Consignment { to: to.clone(), calls, answers }), pass_on).0 };
+    tokio::select! {
+        broken = stream(channel, outgoing.filter_map(move |batch| divert(batch, &diverted)), &tell) => broken,
+        reason = carry => Err(Status::unavailable(reason)),
+    }
+}
+
+async fn stream<F: Future<Output = ()>>(
+    channel: Channel,
+    outgoing: impl tokio_stream::Stream<Item = Requests> + Send + 'static,
+    tell: impl Fn(News) -> F,
+) -> Result<std::convert::Infallible, Status> {
+    let mut answers = lists_client(channel).pipeline(outgoing).await?.into_inner();
     while let Some(batch) = answers.message().await? {
         tell(News::Answers(batch.responses)).await;
     }

@@ -29,6 +29,10 @@ pub struct Options {
     // Shows every attempt, retries included; its cost was not measured. Off, since it runs on the pipeline's task.
     // Set it to record a history or to count refusals, as the benchmark does. No journal entry covers it.
     pub observer: Option<Observer>,
+    // Gains figures for a node's other interfaces. Off, since the stream is the cheapest; only benchmarks set it. See
+    // journal/lean-door.md.
+    #[doc(hidden)]
+    pub carrier: Option<crate::Carrier>,
 }
 
 impl Default for Options {
@@ -41,6 +45,7 @@ impl Default for Options {
             patience: Duration::from_millis(100),
             max_in_flight: 1 << 16,
             observer: None,
+            carrier: None,
         }
     }
 }

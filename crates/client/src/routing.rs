@@ -49,15 +49,26 @@ pub(crate) struct Router {
     regions: Vec<String>,
     home: Option<String>,
     access: Access,
+    carrier: Option<crate::Carrier>,
     pub events: mpsc::Sender<Event>,
 }
 
 impl Router {
     pub fn new(map: Map, options: &Options, events: mpsc::Sender<Event>) -> Self {
         let (links, member_links, shard_links, regions) = Default::default();
-        let (home, access) = (options.region.clone(), options.access.clone());
-        let mut router =
-            Self { links, map: Map::default(), member_links, shard_links, regions, home, access, events };
+        let (home, access, carrier) =
+            (options.region.clone(), options.access.clone(), options.carrier.clone());
+        let mut router = Self {
+            links,
+            map: Map::default(),
+            member_links,
+            shard_links,
+            regions,
+            home,
+            access,
+            carrier,
+            events,
+        };
         router.adopt(map);
         router
     }
@@ -169,7 +180,8 @@ impl Router {
     }
 
     pub fn redial(&mut self, link: usize) {
-        self.links[link].redial(link, self.access.clone(), self.map.cluster.clone(), self.events.clone());
+        let (access, cluster) = (self.access.clone(), self.map.cluster.clone());
+        self.links[link].redial(link, access, cluster, self.carrier.clone(), self.events.clone());
     }
 
     fn open(&mut self, link: usize) {

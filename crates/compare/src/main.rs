@@ -49,6 +49,8 @@ enum Command {
     },
     /// One node on 1, 2, 4 and 8 cores
     Cores,
+    /// One node on 8 cores with TLS, through the stream, unary gRPC and HTTP/1.1
+    Interfaces,
     /// The disk that a list takes once nobody touches it
     AtRest,
 }
@@ -64,6 +66,7 @@ fn main() -> Result<()> {
         Command::Peers => peers::compare(&setup)?,
         Command::LongList { periods } => sizes::long_list(&setup, periods)?,
         Command::Cores => sizes::cores(&setup)?,
+        Command::Interfaces => sizes::interfaces(&setup)?,
         Command::AtRest => sizes::at_rest(&setup)?,
     };
     ratio::print(&ratios, args.json);

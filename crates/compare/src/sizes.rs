@@ -1,8 +1,9 @@
-//! Trellis beside itself: with longer lists, with more cores, and with nothing to do.
+//! Trellis beside itself: with longer lists, with more cores, through other interfaces, and with nothing to do.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use trellis_bench::Protocol;
 
 use crate::drive::{Pace, Run};
 use crate::machine::{Setup, folder_bytes};
@@ -55,7 +56,7 @@ pub fn cores(setup: &Setup) -> Result<Vec<Ratio>> {
     const CONNECTIONS: [usize; 16] = [0; 16];
     ensure!(setup.server_cores.len() >= 8, "this needs 16 cores: half for the node, half for its load");
     let per_s = |cores: usize| {
-        let trellis = Trellis::alone(setup, cores)?;
+        let trellis = Trellis::alone(setup, cores, false)?;
         let lists =
             Lists { set: 0, connection: 0, count: (6000.0 * setup.scale).ceil() as u64, items: SHORT };
         trellis.fill(&CONNECTIONS, lists)?;
@@ -69,6 +70,28 @@ pub fn cores(setup: &Setup) -> Result<Vec<Ratio>> {
     };
     let rounds = (0..setup.rounds).map(round).collect::<Result<Vec<_>>>()?;
     Ok(vec![Ratio::new("eight_cores_vs_one", AtLeast(6.0), rounds)])
+}
+
+/// The same mix and lists, with 2,000 calls under way: on 16 connections of gRPC, or on 2,000 of HTTP/1.1.
+pub fn interfaces(setup: &Setup) -> Result<Vec<Ratio>> {
+    const THREADS: [usize; 16] = [0; 16];
+    ensure!(setup.server_cores.len() >= 8, "this needs 16 cores: half for the node, half for its load");
+    let thousands_per_s = |protocol: Protocol| {
+        let mut trellis = Trellis::alone(setup, 8, true)?;
+        let lists =
+            Lists { set: 0, connection: 0, count: (6000.0 * setup.scale).ceil() as u64, items: SHORT };
+        trellis.fill(&THREADS, lists)?;
+        trellis.wires.protocol = protocol;
+        let pace = Pace::Closed { window: 2000 / THREADS.len(), seconds: 10.0 };
+        let run = trellis.metered(|| trellis.send(&THREADS, Kind::ReadsAndAdds, lists, pace))?;
+        anyhow::Ok(run.told(&format!("{protocol:?}").to_lowercase()).per_s() / 1000.0)
+    };
+    let round =
+        |_| [Protocol::Stream, Protocol::Unary, Protocol::Http].into_iter().map(thousands_per_s).collect();
+    let rounds = (0..setup.rounds).map(round).collect::<Result<Vec<Vec<f64>>>>()?;
+    let rate =
+        |name, least, index: usize| Ratio::new(name, AtLeast(least), rounds.iter().map(|it| it[index]));
+    Ok(vec![rate("unary_thousands_per_s", 300.0, 1), rate("http_thousands_per_s", 400.0, 2)])
 }
 
 /// The fullest node's store for each list, against twice the bytes of the list's names plus 100.

@@ -132,7 +132,7 @@ pub async fn drive(scene: &Scene<'_>, thread: Part) -> Result<Driven> {
         plan,
         start,
         end,
-        pipeline: plan.connect().await?,
+        pipeline: plan.connect_by(plan.wires.carrier(thread.of)).await?,
         routes: plan.routes(if plan.scenario.sessions.stay_in_region { Route::Region } else { Route::Near }),
         overlaps: crate::cast::overlaps(scene),
         session_prefix: plan.population.hash(Purpose::Traffic, key) << 48 >> 16,

@@ -35,9 +35,15 @@ pub struct Calls {
 }
 
 impl Calls {
-    pub async fn connect(nodes: &[String], region: &str, kind: Kind, lists: Lists) -> Result<Self> {
+    pub async fn connect(
+        nodes: &[String],
+        options: Options,
+        region: &str,
+        kind: Kind,
+        lists: Lists,
+    ) -> Result<Self> {
         Ok(Self {
-            pipeline: Pipeline::connect(nodes, Options::default()).await?,
+            pipeline: Pipeline::connect(nodes, options).await?,
             route: Route::Region(region.into()),
             kind,
             lists,

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use trellis_bench::Wires;
 use trellis_client::{Client, Options, Route};
 use trellis_demo::{ClusterConfig, LocalCluster, REGIONS};
 use trellis_security::Http;
@@ -25,6 +26,7 @@ pub struct Trellis {
     cluster: LocalCluster,
     addresses: Vec<String>,
     pids: Vec<u32>,
+    pub wires: Wires,
 }
 
 impl Trellis {
@@ -33,8 +35,9 @@ impl Trellis {
     }
 
     /// One node, which chooses its own threads for this many cores.
-    pub fn alone(setup: &Setup, cores: usize) -> Result<Self> {
+    pub fn alone(setup: &Setup, cores: usize, secured: bool) -> Result<Self> {
         let mut config = ClusterConfig::new(&setup.binary);
+        config.secured = secured;
         config.regions.truncate(1);
         config.settings.remove("threads");
         Self::launch(setup, config, Some(cores))
@@ -46,7 +49,11 @@ impl Trellis {
         cluster.wait_until_ready()?;
         let addresses = cluster.nodes().iter().map(|node| node.grpc.to_string()).collect();
         let pids = cluster.manifest().nodes.iter().filter_map(|node| node.pid).collect();
-        Ok(Self { cluster, addresses, pids })
+        Ok(Self { cluster, addresses, pids, wires: Wires::default() })
+    }
+
+    fn options(&self) -> Options {
+        Options { access: self.cluster.access().clone(), ..Options::default() }
     }
 
     pub fn data(&self) -> impl Iterator<Item = &Path> {
@@ -77,9 +84,10 @@ impl Trellis {
 
     /// A connection for each of `regions`, to that region's node.
     pub fn send(&self, regions: &[usize], kind: Kind, lists: Lists, pace: Pace) -> Result<Run> {
-        let addresses = &self.addresses;
+        let (addresses, carrier) = (&self.addresses, self.wires.carrier(regions.len() as u32));
+        let options = Options { carrier, ..self.options() };
         drive(regions.len(), pace, async |index| {
-            Calls::connect(addresses, REGIONS[regions[index]], kind, lists.of(index)).await
+            Calls::connect(addresses, options.clone(), REGIONS[regions[index]], kind, lists.of(index)).await
         })
     }
 
@@ -102,7 +110,7 @@ impl Trellis {
     }
 
     async fn audit(&self, lists: Lists, earlier: i64, sent: &[u64]) -> Result<()> {
-        let client = Client::connect(&self.addresses, Options::default()).await?;
+        let client = Client::connect(&self.addresses, self.options()).await?;
         let mut reads = tokio::task::JoinSet::new();
         for (index, sent) in sent.iter().enumerate() {
             for (list, added) in lists.of(index).audit(*sent) {

@@ -1,0 +1,44 @@
+//! For measuring a node's other interfaces: calls travel by the owner's own means, and only pings by the stream.
+
+use std::pin::Pin;
+use std::sync::Arc;
+
+use tokio::sync::mpsc;
+use tonic::Status;
+use trellis_api::lists_client::ListsClient;
+use trellis_api::{Access, Member, Request, Requests, Response};
+
+use crate::dial::{Channel, dial};
+use crate::link::lists_client;
+
+/// Called for each connection to a node. What it returns is dropped with that connection, and breaks it by ending,
+/// with the reason.
+pub type Carrier = Arc<dyn Fn(Consignment) -> Pin<Box<dyn Future<Output = String> + Send>> + Send + Sync>;
+
+/// The pipeline's limit on calls under way bounds both channels.
+pub struct Consignment {
+    pub to: Destination,
+    pub calls: mpsc::UnboundedReceiver<Request>,
+    pub answers: mpsc::UnboundedSender<Response>,
+}
+
+#[derive(Clone)]
+pub struct Destination {
+    pub member: Arc<Member>,
+    pub access: Access,
+    /// The id of the cluster that it must belong to.
+    pub cluster: String,
+}
+
+impl Destination {
+    pub async fn dial(&self) -> Result<ListsClient<Channel>, Status> {
+        dial(&self.member.grpc, &self.access, Some(&self.cluster)).await.map(lists_client)
+    }
+}
+
+/// Gives a batch's calls to a carrier, and leaves its pings. `None` if it has none.
+pub(crate) fn divert(mut batch: Requests, calls: &mpsc::UnboundedSender<Request>) -> Option<Requests> {
+    // If the carrier has ended, so will the stream.
+    batch.requests.extract_if(.., |request| request.call.is_some()).for_each(|call| drop(calls.send(call)));
+    Some(batch).filter(|batch| !batch.requests.is_empty())
+}
