@@ -17,10 +17,14 @@ static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
 
 /// The report of a run in which nothing was violated.
 fn run(scenario: &str, duration_s: u32, settings: &[&str]) -> Value {
+    run_with(&[], scenario, duration_s, settings)
+}
+
+fn run_with(flags: &[&str], scenario: &str, duration_s: u32, settings: &[&str]) -> Value {
     let _room = tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(ROOM.acquire());
     let mut command = Command::new(env!("CARGO_BIN_EXE_trellis"));
     command.arg("bench").arg(format!("{}/../../scenarios/{scenario}.toml", env!("CARGO_MANIFEST_DIR")));
-    command.args(SMALL.split(' ')).args(["--duration", &duration_s.to_string()]);
+    command.args(SMALL.split(' ')).args(flags).args(["--duration", &duration_s.to_string()]);
     command.args(["history_sample = 1.0"].iter().chain(settings).flat_map(|line| ["--set", line]));
     let output = command.stdin(Stdio::null()).output().unwrap();
     let told = String::from_utf8_lossy(&output.stderr);
@@ -45,6 +49,17 @@ fn expect(report: &Value, figure: &str, range: impl std::ops::RangeBounds<f64>) 
 fn the_peak_is_answered_rightly() {
     let report = run("peak", 5, &[]);
     assert!(report["checked"]["exact_share"].as_f64() > Some(0.5), "{report:#}");
+}
+
+#[test]
+fn the_peak_is_answered_rightly_through_every_interface() {
+    for (protocol, connections) in [("http", "32"), ("unary", "2"), ("stream", "4")] {
+        let report = run_with(&["--protocol", protocol, "--connections", connections], "peak", 5, &[]);
+        assert!(report["checked"]["exact_share"].as_f64() > Some(0.5), "{protocol}: {report:#}");
+        for op in ["edit", "read", "claim"] {
+            assert!(report["ops"][op]["p50_ms"].as_f64() > Some(0.0), "{protocol}: {report:#}");
+        }
+    }
 }
 
 #[test]

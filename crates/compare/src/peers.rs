@@ -23,7 +23,6 @@ const EDITED_LISTS: f64 = 250_000.0;
 const EDITS_PER_S: f64 = 200_000.0;
 /// A whole period of Trellis's checkpoints.
 const EDIT_SECONDS: f64 = 30.0;
-const REDIS_SECONDS: f64 = 5.0;
 const REDIS_WINDOW: usize = 1024;
 
 const LIGHT_CLAIMS_PER_S: f64 = 2000.0;
@@ -34,7 +33,7 @@ const KILL_AFTER: Duration = Duration::from_secs(1);
 
 const CAVEATS: &str = "\
 Redis takes writes at one primary, merges nothing, and may lose answered edits when a replica takes over.
-  It ran without delays, ids for retries, snapshots or rewrites of its log, flat out, where it is cheapest.
+  It ran without delays, ids for retries, snapshots or rewrites of its log, at the same rate as Trellis.
 etcd has no edits that merge or outlive a partition, and its compare-and-swap gathers none, checks no item,
   and keeps no outcome for a retry. It is one group with one leader, and it ran without compaction.
 Trellis has no transactions, ranges or leases, and none of their years in production.
@@ -100,19 +99,21 @@ fn edited_lists(setup: &Setup) -> Lists {
     Lists { set: 0, connection: 0, count, items: ITEMS }
 }
 
-/// As fast as it goes, since the deepest pipelines cost it least.
+/// The same for both, since either is far cheaper flat out, with deep pipelines.
+fn edit_pace(setup: &Setup) -> Pace {
+    Pace::Open { per_s: EDITS_PER_S * setup.scale, seconds: EDIT_SECONDS }
+}
+
 fn redis_edit_cpu_us(setup: &Setup) -> Result<f64> {
     let (redis, lists, connections) = (Redis::start(setup)?, edited_lists(setup), EVERY_REGION.len());
     redis.edit(lists, 0, connections, Pace::Counted { window: REDIS_WINDOW, count: lists.count * ITEMS })?;
-    let pace = Pace::Closed { window: REDIS_WINDOW, seconds: REDIS_SECONDS };
-    Ok(redis.edit(lists, 1, connections, pace)?.told("redis edits").cpu_us())
+    Ok(redis.edit(lists, 1, connections, edit_pace(setup))?.told("redis edits").cpu_us())
 }
 
 fn trellis_edit_cpu_us(setup: &Setup) -> Result<f64> {
     let (trellis, lists) = (Trellis::start(setup)?, edited_lists(setup));
     trellis.fill(&EVERY_REGION, lists)?;
-    let pace = Pace::Open { per_s: EDITS_PER_S * setup.scale, seconds: EDIT_SECONDS };
-    Ok(trellis.edit(&EVERY_REGION, lists, pace)?.told("trellis edits").cpu_us())
+    Ok(trellis.edit(&EVERY_REGION, lists, edit_pace(setup))?.told("trellis edits").cpu_us())
 }
 
 /// The p99 of claims at a rate that is easy for both, and then the gap when `central` is killed.

@@ -177,3 +177,22 @@ fn a_path_that_nobody_thought_of_is_for_admins() {
         assert_eq!(audience(path), Audience::Holders(Rights::Admin), "{path}");
     }
 }
+
+#[test]
+fn a_verified_credential_vouches_for_no_other() {
+    use std::time::{Duration, SystemTime};
+
+    use trellis_security::{Scope, Secret};
+
+    let (signer, verified) = (Signer::new(&Secret::new(vec![7; 32])), Verified::default());
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let open = |text: &str| verified.open(&signer, text, now).ok().map(|grant| grant.covers("ann/home"));
+    let [ann, bob] = ["ann/", "bob/"].map(|prefix| {
+        let scope = Some(Scope::Prefix(prefix.into()));
+        signer.mint(&Grant::new(Rights::Write, scope, Duration::from_secs(60)).unwrap())
+    });
+    assert_eq!([&ann, &ann, &bob, &ann].map(|it| open(it)), [true, true, false, true].map(Some));
+    for other in ["", &ann[..ann.len() - 1], &format!("{ann}A"), &ann.replacen('e', "f", 1)] {
+        assert_eq!(open(other), None);
+    }
+}

@@ -92,3 +92,13 @@ pub fn is_a_members_page(map: &ClusterMap, typed: &str) -> bool {
         |own: &str| typed == own || (local_port.is_some() && local_port == own.strip_prefix("127.0.0.1:"));
     map.members.values().any(|member| is_same(&member.http))
 }
+
+#[test]
+fn an_allowed_origin_is_written_as_a_browser_sends_it() {
+    assert!(
+        ["https://app.example", "http://localhost:3000", "capacitor://localhost"].into_iter().all(is_origin)
+    );
+    let others =
+        ["*", "null", "app.example", "https://app.example/", "https://*.example", "https://a:443", "http://"];
+    assert!(!others.into_iter().any(is_origin));
+}

@@ -170,6 +170,28 @@ fn no_web_page_can_use_a_node_that_asks_for_no_credentials() {
 }
 
 #[test]
+fn only_an_allowed_origin_may_call_from_a_browser() {
+    const APP: &str = "https://app.example";
+    let cluster = Cluster::launch(Cluster::config().with("allowed_origins", vec![APP]));
+    let list = cluster.list();
+    let add = cluster.url(WEST, &format!("/v1/lists/{}/add", list.name));
+    for origin in [APP, "http://app.example", "https://app.example.evil.example", "null"] {
+        let preflight =
+            ureq::options(&add).header("origin", origin).config().proxy(None).build().call().unwrap();
+        assert!(
+            preflight.headers()["access-control-allow-headers"].to_str().unwrap().contains("content-type")
+        );
+        let answer = post_with(&add, &[("origin", origin)], r#"{"item": "milk"}"#);
+        for headers in [preflight.headers(), answer.headers()] {
+            let allowed = headers.get("access-control-allow-origin").map(|it| it.to_str().unwrap());
+            assert_eq!(allowed, (origin == APP).then_some(APP));
+        }
+        assert_eq!(answer.status(), if origin == APP { 200 } else { 403 });
+    }
+    list.reaches(WEST, &json!({"milk": 1}));
+}
+
+#[test]
 fn a_stranger_gets_nothing_and_leaves_no_secret_in_the_logs() {
     let cluster =
         Cluster::launch(ClusterConfig { env: vec![("TRELLIS_LOG".into(), "debug".into())], ..config() });
