@@ -1,7 +1,7 @@
 //! The rules of `trellis-replica` on which safety rests, restated small enough to search.
 //!
 //! - [`rejoin`]: Raft among five seats whose disks forget, with votes and acknowledgements in flight.
-//! - [`offers`]: ordering in one round trip, over a Raft log that is taken on trust from the first model.
+//! - [`tentative`]: confirming, withdrawing and settling entries, over a Raft log that is taken on trust from the first model.
 //! - [`harm`]: when holes, old disks and moves stop a shard, and when they must not.
 //!
 //! Each model takes bounds and, optionally, a *mistake*: one rule left out. A rule is known to be needed,
@@ -9,10 +9,10 @@
 //! with the replica, so whoever changes a rule there must change it here. Each names the files it follows.
 
 pub mod harm;
-pub mod offers;
 pub mod rejoin;
 pub mod search;
 mod set;
+pub mod tentative;
 
 pub use set::Set;
 

@@ -12,8 +12,8 @@ impl Set {
         members.into_iter().collect()
     }
 
-    pub fn below(count: u8) -> Self {
-        (0..count).collect()
+    pub const fn below(count: u8) -> Self {
+        Self(((1u16 << count) - 1) as u8)
     }
 
     pub fn has(self, member: u8) -> bool {

@@ -2,7 +2,7 @@
 
 use clap::ValueEnum;
 
-use super::{Bounds, Disk, Step, Subject};
+use super::{Bounds, Disk, Step};
 use crate::{SEATS, Set};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -18,10 +18,6 @@ pub enum Mistake {
     /// Such a disk passes for sound once it has rejoined, though no log meets its bar.
     TrustAnUnmetBar,
     TrustAnUnmetBarUnlessEmpty,
-
-    NameNoHolds,
-    /// One lost hold casts doubt on a restarted witness, if two others cannot tell.
-    DoubtAfterOneLostHold,
 
     /// A founder or an heir that has yet to be a full member counts as harmed, though it has lost nothing.
     CountNewcomersAsHarmed,
@@ -57,22 +53,20 @@ impl Mistake {
     /// Small bounds within which it breaks a promise.
     pub fn bounds(self) -> Bounds {
         use Mistake::*;
-        let (subject, faults, moves) = match self {
-            NameNoHolds => (Subject::Offer, 4, 0),
-            DoubtAfterOneLostHold => (Subject::Offer, 1, 2),
-            TakeNoLateWordForALastTenant | CreditNoBarredLog => (Subject::Entry, 2, 1),
+        let (faults, moves) = match self {
+            TakeNoLateWordForALastTenant | CreditNoBarredLog => (2, 1),
             StopForOneHarmedDisk | CountNewcomersAsHarmed | DoubtABarredNewcomer | LowerNoBarOnAWord => {
-                (Subject::Entry, 2, 0)
+                (2, 0)
             }
-            InheritFromARestartedTenant | OneWordForTwoDisks => (Subject::Entry, 1, 1),
+            InheritFromARestartedTenant | OneWordForTwoDisks => (1, 1),
             OverlookOutrunNewcomers
             | ForgetThatANewcomerIsOutrun
             | InheritNoLostEntries
             | CreditAnOutrunLog
-            | CreditAnyInheritedLog => (Subject::Entry, 3, 1),
-            _ => (Subject::Entry, 3, 0),
+            | CreditAnyInheritedLog => (3, 1),
+            _ => (3, 0),
         };
-        Bounds { subject, faults, moves }
+        Bounds { faults, moves }
     }
 
     /// The way there, if it is too narrow for a random walk.

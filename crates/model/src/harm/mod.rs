@@ -1,11 +1,11 @@
-//! When harmed disks stop a shard. Follows `replica/src/life/{doubt,rejoin,succession,vouch}.rs` and `disk/lost_holds.rs`.
+//! When harmed disks stop a shard. Follows `replica/src/life/{doubt,rejoin,succession,vouch}.rs`.
 //!
-//! The other two models have messages, terms and rivals. This one has a single entry or offer, and every kind of disk, move
+//! The other two models have messages, terms and rivals. This one has a single entry, of which seat 0 is the leader, and every kind of disk, move
 //! and word. A seat reads its peers' answers in one step, and an heir gets its log in one.
 //! It is held to two opposite promises:
 //!
 //! - What was decided is never passed over, even if all its disks lose it, as long as they [leave a sign](State::leaves_a_sign).
-//! - With all five connected, one fault never stops the shard. Nor do two, unless a hole names the subject, and then
+//! - With all five connected, one fault never stops the shard. Nor do two, unless a hole names the entry, and then
 //!   true words for the other disks are enough.
 
 mod mistake;
@@ -16,22 +16,10 @@ pub use mistake::Mistake;
 use crate::search::{Broken, Rules};
 use crate::{MAJORITY, SEATS, Set};
 
-const WITNESSES: u8 = 4;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Subject {
-    /// Seat 0 is its leader.
-    Entry,
-    /// Seat 0 is its asker, and seat 4 is no witness.
-    Offer,
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
-    pub subject: Subject,
     /// How often a disk may be harmed. Restarts on good disks have no limit.
     pub faults: u8,
-    /// At most two. Three heirs can rule out no offer, so beside them one hole does stop a shard.
     pub moves: u8,
 }
 
@@ -59,11 +47,10 @@ pub enum Disk {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Seat {
     is_leader: bool,
-    is_witness: bool,
-    /// Whether the subject ever was on the seat's disk, and whether it is now.
+    /// Whether the entry ever was on the seat's disk, and whether it is now.
     had: bool,
     has: bool,
-    /// It knows that it has lost the subject.
+    /// It knows that it has lost the entry.
     names: bool,
     /// Sound again once the seat has settled.
     disk: Disk,
@@ -136,16 +123,11 @@ impl State {
         self.seats.iter().any(|it| it.has)
     }
 
-    /// Whether the replicas must notice that every disk with the subject has lost it. Beyond this, an item can get a second winner.
-    fn leaves_a_sign(&self, subject: Subject) -> bool {
+    /// Whether the replicas must notice that every disk with the entry has lost it. Beyond this, an item can get a second winner.
+    fn leaves_a_sign(&self) -> bool {
         let count = |test: fn(&Seat) -> bool| self.seats_where(|it| it.had && test(it)).len();
         let (names, old) = (count(|it| it.names), count(|it| it.disk == Disk::Old));
-        let is_named = match subject {
-            Subject::Entry => names > 0 && old <= 1 || count(|it| it.names && !it.is_leader) > 0,
-            Subject::Offer => {
-                names > 0 && (old == 0 || old == 1 && count(|it| it.disk == Disk::OpenEnded) <= 1)
-            }
-        };
+        let is_named = names > 0 && old <= 1 || count(|it| it.names && !it.is_leader) > 0;
         is_named || count(|it| matches!(it.disk, Disk::Outrun | Disk::OpenEnded | Disk::Empty)) >= MAJORITY
     }
 
@@ -167,28 +149,15 @@ impl Harm {
     fn begin(&self, state: &mut State, holders: u8, with_founder: bool) {
         for at in 0..SEATS {
             let (has, is_new) = (at < holders, with_founder && at + 1 == SEATS);
-            let is_witness = self.bounds.subject == Subject::Offer && at < WITNESSES;
-            *state.at_mut(at) = Seat {
-                is_leader: at == 0,
-                is_witness,
-                had: has,
-                has,
-                is_new,
-                counts: !is_new,
-                ..Seat::default()
-            };
+            *state.at_mut(at) =
+                Seat { is_leader: at == 0, had: has, has, is_new, counts: !is_new, ..Seat::default() };
         }
-        let quorum = if self.bounds.subject == Subject::Entry { MAJORITY } else { usize::from(WITNESSES) };
-        (state.has_begun, state.is_decided) = (true, usize::from(holders) >= quorum);
+        (state.has_begun, state.is_decided) = (true, usize::from(holders) >= MAJORITY);
     }
 
-    /// Three seats that could elect a leader without the entry, or one witness whose word would refute the offer.
+    /// Three seats that could elect a leader without the entry.
     fn could_pass_over(&self, state: &State) -> bool {
-        let lacking = state.seats_where(|it| it.counts && !it.has && !it.is_barred);
-        match self.bounds.subject {
-            Subject::Entry => lacking.len() >= MAJORITY,
-            Subject::Offer => lacking.iter().any(|seat| state.at(seat).is_witness),
-        }
+        state.seats_where(|it| it.counts && !it.has && !it.is_barred).len() >= MAJORITY
     }
 
     fn orders_once_healed(&self, mut state: State) -> bool {
@@ -231,15 +200,14 @@ impl Rules for Harm {
         use Disk::*;
         if !state.has_begun {
             let begin = |holders| [false, true].map(|with_founder| Step::Begin { holders, with_founder });
-            return steps.extend((1..=WITNESSES).flat_map(begin));
+            return steps.extend((1..SEATS).flat_map(begin));
         }
         for seat in 0..SEATS {
             // A disk suffers one fault at a time.
             let disks = [Sound, Old, Outrun, Holed, OpenEnded, Empty].into_iter().filter(|disk| {
                 let mut after = state.clone();
                 after.restart(seat, *disk);
-                let is_promised =
-                    !state.is_decided || after.is_anywhere() || after.leaves_a_sign(self.bounds.subject);
+                let is_promised = !state.is_decided || after.is_anywhere() || after.leaves_a_sign();
                 let may_fail = state.at(seat).disk == Sound && state.faults < self.bounds.faults;
                 *disk == Sound || may_fail && (is_promised || self.errs(Mistake::LeaveNoSign))
             });
@@ -251,8 +219,7 @@ impl Rules for Harm {
             let answers = Set::below(SEATS).without(seat).subsets().filter(|it| it.len() >= MAJORITY);
             steps.extend(answers.map(|heard| Step::Weigh { seat, heard }));
         }
-        let has_source =
-            self.bounds.subject == Subject::Entry && state.seats.iter().any(|it| it.counts && it.has);
+        let has_source = state.seats.iter().any(|it| it.counts && it.has);
         let behind = state.seats_where(|it| has_source && it.is_barred);
         steps.extend(behind.iter().map(|seat| Step::CatchUp { seat }));
         // An heir's own disk is sound, whatever the last tenant's was.

@@ -1,6 +1,6 @@
 //! What a seat concludes from its peers' answers, from its last tenant's promises and from an operator's word.
 
-use super::{Disk, Harm, Mistake, Seat, State, Subject, WITNESSES};
+use super::{Disk, Harm, Mistake, Seat, State};
 use crate::{MAJORITY, SEATS, Set};
 
 impl Seat {
@@ -23,13 +23,6 @@ impl Harm {
             return;
         }
         let is_heard_of = heard.iter().any(|seat| state.at(seat).has);
-        if self.bounds.subject == Subject::Offer {
-            let is_refuted = !counted.and(state.seats_where(|it| it.is_witness && !it.has)).is_empty();
-            let seat = state.at_mut(me);
-            seat.has |= !seat.counts && seat.is_witness && is_heard_of && !is_refuted;
-            seat.had |= seat.has;
-            return seat.take_up(false);
-        }
         let is_low_by_enough =
             counted.and(state.seats_where(|it| !it.has && !it.is_barred)).len() >= MAJORITY;
         let is_low_by_everyone = is_complete && !is_heard_of && !self.may_entry_be_lost(state);
@@ -42,10 +35,10 @@ impl Harm {
         seat.disk == Disk::Outrun && !is_overlooked
     }
 
-    fn may_be_lost(&self, harmed: usize, quorum: usize) -> bool {
+    fn may_be_lost(&self, harmed: usize) -> bool {
         let least = 2 - usize::from(self.errs(Mistake::StopForOneHarmedDisk));
         let old = if self.errs(Mistake::AllowForNoOldDisk) { 0 } else { 3 - least };
-        harmed >= quorum || harmed >= least && harmed + old >= quorum
+        harmed >= MAJORITY || harmed >= least && harmed + old >= MAJORITY
     }
 
     fn may_entry_be_lost(&self, state: &State) -> bool {
@@ -57,8 +50,7 @@ impl Harm {
         let (harmed, names) = (state.seats_where(is_harmed).len(), state.seats_where(|it| it.names));
         let has_leader_lost_it =
             names.iter().any(|seat| !state.at(seat).is_leader) && !self.errs(Mistake::OverlookTheLeadersLoss);
-        !names.is_empty()
-            && self.may_be_lost(if has_leader_lost_it { harmed.max(2) } else { harmed }, MAJORITY)
+        !names.is_empty() && self.may_be_lost(if has_leader_lost_it { harmed.max(2) } else { harmed })
     }
 
     fn awaits_acceptance(&self, state: &State, me: u8) -> bool {
@@ -75,20 +67,7 @@ impl Harm {
                 || it.is_new && is_unmet(it) && self.errs(Mistake::DoubtABarredNewcomer)
         });
         let is_majority = cannot_tell.len() >= MAJORITY && !self.errs(Mistake::GoOnFromAMinority);
-        (!state.at(me).counts || cannot_tell.has(me)) && (is_majority || self.is_hold_lost_everywhere(state))
-    }
-
-    fn is_hold_lost_everywhere(&self, state: &State) -> bool {
-        let witnesses = |test: &dyn Fn(&Seat) -> bool| state.seats_where(|it| it.is_witness && test(it));
-        let bereft = witnesses(&|it| it.names || it.disk == Disk::Empty || self.is_outrun(it));
-        let harmed = witnesses(&|it| it.disk == Disk::OpenEnded || it.is_new).or(bereft).len();
-        let (all, is_doubted) =
-            (usize::from(WITNESSES), bereft.len() > 1 || self.errs(Mistake::DoubtAfterOneLostHold));
-        !witnesses(&|it| it.names).is_empty()
-            && (harmed == all || is_doubted && self.may_be_lost(harmed, all))
-            && witnesses(&|it| it.counts).is_empty()
-            && !state.is_anywhere()
-            && !self.errs(Mistake::NameNoHolds)
+        (!state.at(me).counts || cannot_tell.has(me)) && is_majority
     }
 
     /// The heir counts at once if the last tenant did. It gets the credit for a log only if that is whole, and meets its bar or is a full member's.
@@ -102,7 +81,7 @@ impl Harm {
         let is_whole = matches!(seat.disk, Disk::Sound | Disk::Old) && !is_short;
         let loses_credit = seat.disk == Disk::Sound && seat.is_barred && seat.is_new;
         seat.takes_no_word |= seat.is_barred && seat.disk == Disk::Sound && !loses_credit;
-        seat.names &= self.bounds.subject == Subject::Entry && !self.errs(Mistake::InheritNoLostEntries);
+        seat.names &= !self.errs(Mistake::InheritNoLostEntries);
         (seat.is_new, seat.lacks_last_tenants_word) = (true, is_whole);
         if !is_whole {
             let is_credited = self.errs(Mistake::CreditAnyInheritedLog)
@@ -115,7 +94,7 @@ impl Harm {
         state.faults += u8::from(loses_credit);
     }
 
-    /// With no peer in reach, which leaves the lowest bar and the fewest holds.
+    /// With no peer in reach, which leaves the lowest bar.
     pub(super) fn vouch(&self, state: &mut State, seat: u8) {
         let seat = state.at_mut(seat);
         let is_whole = !seat.lacks_last_tenants_word || self.errs(Mistake::OneWordForTwoDisks);

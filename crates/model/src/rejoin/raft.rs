@@ -13,9 +13,10 @@ impl Node {
 
     pub fn follow(&mut self, term: u8) {
         if term > self.term {
-            (self.term, self.vote) = (term, None);
+            (self.term, self.vote, self.leader, self.acks) = (term, None, None, Default::default());
         }
         (self.role, self.tally, self.commit) = (Role::Follower, Default::default(), 0);
+        self.acked_before = 0;
     }
 
     fn allows(&self, log: LogEnd) -> bool {
@@ -51,9 +52,25 @@ impl State {
         Ok(())
     }
 
-    fn commit(&mut self, leader: u8, len: u8) -> Result<(), Broken> {
-        self.at_mut(leader).commit = self.at(leader).commit.max(len);
-        let mut log = Log { len, ..self.at(leader).log };
+    /// The coordinator counts itself and its leader as far as its own log goes.
+    fn count_acks(&mut self, coordinator: u8) -> Result<(), Broken> {
+        let Node { term, log, leader: Some(leader), mut acks, .. } = *self.at(coordinator) else {
+            return Ok(());
+        };
+        for seat in [leader, self.seat(coordinator)] {
+            acks[usize::from(seat)] = log.len;
+        }
+        acks.sort_unstable();
+        let len = acks[acks.len() - MAJORITY].min(log.len);
+        if log.entries()[..usize::from(len)].last() == Some(&term) {
+            self.commit(coordinator, len)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn commit(&mut self, node: u8, len: u8) -> Result<(), Broken> {
+        let mut log = Log { len, ..self.at(node).log };
         log.terms[usize::from(len)..].fill(0);
         if log.extends(&self.committed) {
             self.committed = log;
@@ -75,6 +92,7 @@ impl Rejoin {
         match message.body {
             Body::Rejoin | Body::Rejoined(_) => true,
             Body::RequestVote { .. } | Body::Append { .. } => !outlived,
+            Body::Acked { term, .. } => !outlived && term >= to.term,
             Body::Vote { term, .. } | Body::Appended { term, .. } => {
                 !outlived && (term > to.term || term == to.term && to.role != Role::Follower)
             }
@@ -82,12 +100,14 @@ impl Rejoin {
     }
 
     pub(super) fn on_raft(&self, state: &mut State, message: Message) -> Result<Option<Body>, Broken> {
+        let coordinates = state.coordinator == Some(state.seat(message.to));
         let (node, from) = (state.at_mut(message.to), usize::from(message.seat));
         let (term, unguarded) = match message.body {
             Body::RequestVote { term, .. } | Body::Append { term, .. } | Body::Vote { term, .. } => {
                 (term, Mistake::NoDigest)
             }
             Body::Appended { term, .. } => (term, Mistake::CountLateAcknowledgements),
+            Body::Acked { term, .. } => (term, Mistake::CoordinatorCountsLateOnes),
             Body::Rejoin | Body::Rejoined(_) => unreachable!("not Raft's"),
         };
         let current = message.lives == node.lives || self.errs(unguarded) || self.errs(Mistake::NoDigest);
@@ -110,6 +130,8 @@ impl Rejoin {
             Body::Append { log, .. } if timely => {
                 node.follow(term);
                 node.log = if node.log.extends(&log) { node.log } else { log };
+                node.leader = coordinates.then_some(message.seat);
+                state.count_acks(message.to)?;
                 return Ok(Some(Body::Appended { term, len: log.len }));
             }
             Body::Append { .. } => return Ok(Some(Body::Appended { term: node.term, len: 0 })),
@@ -123,8 +145,13 @@ impl Rejoin {
                 node.tally[from] = node.tally[from].max(len);
                 let of_this_term = |len: &u8| node.log.terms[usize::from(*len) - 1] == term;
                 if let Some(len) = (1..=len).filter(of_this_term).rfind(|len| node.has_majority_at(*len)) {
+                    node.commit = node.commit.max(len);
                     state.commit(message.to, len)?;
                 }
+            }
+            Body::Acked { len, .. } if timely && node.role == Role::Follower => {
+                node.acks[from] = node.acks[from].max(len);
+                state.count_acks(message.to)?;
             }
             _ => {}
         }

@@ -85,12 +85,13 @@ impl Gather {
     /// `is_agreed` says whether an earlier entry has agreed on an edit.
     pub fn decide(&mut self, now: Duration, is_agreed: impl Fn(Dot) -> bool) -> Option<Decision> {
         let &Tentative { at, turn, ref seen, awaits, .. } = self.tentative.as_ref()?;
-        let missed = awaits.and(self.reported).minus(self.heard(|dot| seen.has(dot) || is_agreed(dot)));
+        let missed = self.reported.minus(self.heard(|dot| seen.has(dot) || is_agreed(dot)));
         let silent = awaits.minus(self.reported);
         if now > self.cutoff + OWN_STALL && !self.extension.is_zero() {
             self.cutoff = now + std::mem::take(&mut self.extension);
         }
-        let decision = if !missed.is_empty() {
+        let decision = if !missed.and(awaits).is_empty() {
+            // Also what the leader gave up on for this entry: the next one must have it too, or name its witness.
             let unseen = self.unseen.iter().filter(|(seat, _)| missed.has(*seat)).cloned().collect();
             Decision::Withdraw { turn, unseen, awaits: silent }
         } else if silent.is_empty() || now >= self.cutoff {
@@ -150,6 +151,20 @@ mod tests {
         assert_eq!(decide(&mut gather, 180), None);
         gather.on_committed(entry(2, 6, second));
         assert_eq!(decide(&mut gather, 180), Some(Decision::Confirm { at: AT, late: second }));
+    }
+
+    #[test]
+    fn a_second_withdrawal_names_the_edit_that_the_leader_could_not_fetch_for_the_first() {
+        let mut gather = gather();
+        gather.on_report(Seat(0), &edits(6));
+        decide(&mut gather, 100).unwrap();
+        gather.on_committed(entry(2, 5, Seats::NONE.with(Seat(1))));
+        gather.on_report(Seat(1), &edits(7));
+        let unseen = Unseen::from_iter([(Seat(0), edits(6)), (Seat(1), edits(7))]);
+        assert_eq!(
+            decide(&mut gather, 150),
+            Some(Decision::Withdraw { turn: 2, unseen, awaits: Seats::NONE })
+        );
     }
 
     #[test]
