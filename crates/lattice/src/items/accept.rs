@@ -114,7 +114,7 @@ impl Items {
             (clock, saw) = (base, merged.iter().chain(ahead.iter()).collect());
         } else if let Some(answered) = &request.answered {
             let first = answered.answer.filter(|it| it.is_to(id)).ok_or(Rejected::NotItsAnswer)?;
-            base = first.base;
+            base = first.base.max(self.last_place_of(&request.after, parts));
             if first.saw_all {
                 (clock, saw) = (answered.clock, answered.saw.clone());
             }
@@ -131,6 +131,15 @@ impl Items {
         let mut terms = Terms { submission, id, age, batch, accepted, saw, clock, unverified: Vec::new() };
         terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
         Ok(terms)
+    }
+
+    /// An edit that is sent again keeps its first place. But the edits before it may stand higher here, as other copies.
+    fn last_place_of(&self, earlier: &[RequestId], parts: &[Part]) -> u64 {
+        let places = |part: &Part| {
+            let pile = self.piles.get(self.context(), part.item);
+            earlier.iter().flat_map(move |id| places_of(pile, EditId::from(*id)))
+        };
+        parts.iter().flat_map(places).map(|(_, place)| place).max().unwrap_or(0)
     }
 
     /// For a repeat, the clock above which it was placed. None for an edit that is to be taken.
@@ -232,13 +241,8 @@ impl Items {
         let in_after = request.after.iter().map(|id| EditId::from(*id));
         let (mut names, mut clock) = (SmallVec::<[(Named, EditId); 8]>::new(), terms.clock);
         for (id, is_in_after) in in_token.map(|id| (id, false)).chain(in_after.map(|id| (id, true))) {
-            let (mut places, mut is_covered) = (SmallVec::<[(u8, u64); 4]>::new(), false);
-            for row in pile.rows_with(id) {
-                places.push((row.part, row.place));
-                is_covered |= terms.saw.has(row.dot);
-            }
-            places.sort_unstable();
-            places.dedup_by_key(|(part, _)| *part);
+            let (places, is_covered) =
+                (places_of(pile, id), pile.rows_with(id).any(|row| terms.saw.has(row.dot)));
             // Whoever merges this change has all that this replica has. So a dot that is here needs no name.
             let may_yet_come = || (is_in_after || !ahead.is_empty()) && !self.has_row_with(id);
             if id != terms.id && !is_covered && (!places.is_empty() || may_yet_come()) {
@@ -300,6 +304,14 @@ impl Items {
         let is_overtaken = || rows.iter().any(|row| row.kind.can_stand() && tried.fate(row) == Fate::Spent);
         if differs && !is_overtaken() { Err(Rejected::StaleToken) } else { Ok(()) }
     }
+}
+
+/// The parts of an edit, each with the place of its lowest copy.
+fn places_of(pile: Pile, id: EditId) -> SmallVec<[(u8, u64); 4]> {
+    let mut places: SmallVec<_> = pile.rows_with(id).map(|row| (row.part, row.place)).collect();
+    places.sort_unstable();
+    places.dedup_by_key(|(part, _)| *part);
+    places
 }
 
 /// What the parts that take from one item have seen.

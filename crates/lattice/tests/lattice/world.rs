@@ -509,25 +509,29 @@ impl World {
         if request.is_first_copy {
             (saw, clock) = (replica.have.iter().chain(then.token.dots()).collect(), base);
         }
+        let lowest =
+            |id: &EditId, nth| here().filter(|it| it.id == *id).map(|it: &Copy| it.places[nth]).min();
+        let named = |item| {
+            here().filter(|it| after.contains(&it.id)).flat_map(move |copy| {
+                (0..copy.parts.len())
+                    .filter(move |it| copy.parts[*it].0 == item)
+                    .filter_map(move |it: usize| lowest(&copy.id, it))
+            })
+        };
         if let Some(answered) = &request.answered {
-            base = Sight::of(answered).answer.unwrap().1;
+            base =
+                parts.iter().flat_map(|it| named(it.0)).fold(Sight::of(answered).answer.unwrap().1, u64::max);
         }
         saw.join(&self.whole(&saw).meet(&self.log[replica.turn as usize].agreed));
         let mut places = Vec::<u64>::new();
         for (nth, &(item, op)) in parts.iter().enumerate() {
-            let lowest = |id: &EditId, nth| here().filter(|it| it.id == *id).map(|it| it.places[nth]).min();
-            let named = here().filter(|it| after.contains(&it.id)).flat_map(|copy| {
-                (0..copy.parts.len())
-                    .filter(|it| copy.parts[*it].0 == item)
-                    .filter_map(|it| lowest(&copy.id, it))
-            });
             let own =
                 (0..nth).filter(|it| parts[*it].0 == item && parts[*it].1.is_increase()).map(|it| places[it]);
             let is_replaced = parts[nth + 1..].iter().any(|later| later.0 == item && later.1.removes(op));
             places.push(match op {
                 Op::Remove | Op::Unset(_) | Op::Count(_) => 0,
                 _ if is_replaced => 0,
-                Op::Change(..0) => named.chain(own).fold(clock, u64::max),
+                Op::Change(..0) => named(item).chain(own).fold(clock, u64::max),
                 _ => base + 1 + nth as u64,
             });
         }
