@@ -27,6 +27,8 @@ impl Stamped {
             stamp: stamp.clone(),
             holder: None,
             quantity: None,
+            quantities: Default::default(),
+            item: None,
             receipt: None,
         };
         let attempt = Attempt {

@@ -84,6 +84,7 @@ fn each_planted_mistake_breaks_its_promise() {
         (Mistake::CheckoutTakesListFields, Promise::EditsSurvive),
         (Mistake::ResendForgetsWhatWasRead, Promise::ReadsCoverToken),
         (Mistake::RepeatHeardAll, Promise::ClaimsSeeSynced),
+        (Mistake::FailedClaimKeepsSome, Promise::OutcomesNeverChange),
         (Mistake::TokenTooOldAtOnce, Promise::ErrorsJustified),
         (Mistake::MinoritySaysNotFound, Promise::MinorityRefuses),
     ];

@@ -135,6 +135,17 @@ impl Session {
         Operation::new(self, Call::Claim(ClaimRequest { list, item, shopper, ..Default::default() }))
     }
 
+    /// Wins all of up to 100 items, or none. The outcome has their `quantities`, or else the first `item` in the way.
+    pub fn claim_all(
+        &self,
+        items: impl IntoIterator<Item: Into<String>>,
+        shopper: impl Into<String>,
+    ) -> Operation<Decided> {
+        let (list, items, shopper) =
+            (self.list(), items.into_iter().map(Into::into).collect(), shopper.into());
+        Operation::new(self, Call::Claim(ClaimRequest { list, items, shopper, ..Default::default() }))
+    }
+
     pub fn release(&self, item: impl Into<String>, shopper: impl Into<String>) -> Operation<Decided> {
         let (list, item, shopper) = (self.list(), item.into(), shopper.into());
         Operation::new(self, Call::Release(ReleaseRequest { list, item, shopper, ..Default::default() }))

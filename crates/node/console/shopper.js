@@ -5,6 +5,7 @@ import { html, milliseconds, setPill } from "./dom.js";
 import { drawItems } from "./items.js";
 
 const LOG_LINES = 3;
+const MAX_CLAIMED = 100;
 const EDITS = ["add", "change", "remove"];
 const REFUSALS = {
   no_majority: "Refused: no majority on this side of the cut",
@@ -15,6 +16,7 @@ const IN_DOUBT = "No answer: it may yet take effect";
 export class Shopper {
   #tokens = new Set();
   #round = 0;
+  #free = [];
   #watching;
 
   /** `onDone` hears of each request that has ended: `"edit"` or `"ordered"`. */
@@ -30,6 +32,7 @@ export class Shopper {
       form.reset();
       this.#send("add", { item }, () => `Added ${item}`);
     });
+    form.all.addEventListener("click", () => this.#claimTheRest());
     form.checkout.addEventListener("click", () => this.#checkOut());
     this.#watchAnew();
   }
@@ -52,6 +55,8 @@ export class Shopper {
 
   #show(list) {
     this.#round = list.round;
+    this.#free = Object.keys(list.items).filter((item) => !Object.hasOwn(list.claims, item));
+    this.card.querySelector("form").all.disabled = this.#free.length === 0;
     drawItems(this.card.querySelector(".items"), list, ({ name: item, quantity, holder }) => {
       const button = (text, label, kind, click) => html("button", { class: kind, "aria-label": label, click }, text);
       const change = (by, words) => () => this.#send("change", { item, by }, () => `${words} ${item}`);
@@ -76,6 +81,13 @@ export class Shopper {
         not_held: `You do not hold ${item}`,
       })[verdict];
     this.#send(verb, { item, shopper: this.name }, tell);
+  }
+
+  #claimTheRest() {
+    const items = this.#free.slice(0, MAX_CLAIMED);
+    const tell = ({ verdict, item, holder }) =>
+      ({ won: `Won ${items.join(", ")}`, lost: `Won nothing: ${holder} has ${item}`, absent: `Won nothing: there is no ${item}` })[verdict];
+    this.#send("claim", { items, shopper: this.name }, tell);
   }
 
   #checkOut() {

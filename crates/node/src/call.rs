@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_api::{BatchEdit, Error, Op, Sync, request};
-use trellis_lattice::list::{self, Edit, MAX_BATCH, MAX_TEXT, Operation};
+use trellis_api::{BatchEdit, ClaimRequest, Error, Op, Sync, request};
+use trellis_lattice::list::{self, Edit, MAX_BATCH, MAX_CLAIMED, MAX_TEXT, Names, Operation};
 use trellis_lattice::{EditRequest, Key, MAX_AMOUNT, Token, Writer, counter};
 use trellis_mesh::NodeId;
 use trellis_replica::{Action, EditBytes, RequestId, SyncLevel};
@@ -132,15 +132,7 @@ impl Rules<'_> {
                 return self.list_edit(&it.list, envelope!(it), &[unset(it.item.as_deref(), &it.field)?]);
             }
             Batch(it) => return self.list_edit(&it.list, envelope!(it), &each_of_batch(&it.edits, part)?),
-            Claim(claim) => {
-                let (item, shopper) = (name("item", &claim.item)?, name("shopper", &claim.shopper)?);
-                let operation = Operation::Claim { item, shopper };
-                (
-                    &claim.list,
-                    &claim.token,
-                    self.order(&claim.id, operation.encode(), claim.sync, claim.brief)?,
-                )
-            }
+            Claim(it) => (&it.list, &it.token, self.order(&it.id, claim(it)?, it.sync, it.brief)?),
             Release(release) => {
                 let (item, shopper) = (name("item", &release.item)?, name("shopper", &release.shopper)?);
                 let operation = Operation::Release { item, shopper };
@@ -241,6 +233,29 @@ impl Rules<'_> {
         }
         parse_id("the id", text)
     }
+}
+
+fn claim(ClaimRequest { item, items, shopper, .. }: &ClaimRequest) -> Result<Vec<u8>, Error> {
+    if items.is_empty() {
+        return Ok(
+            Operation::Claim { item: name("item", item)?, shopper: name("shopper", shopper)? }.encode()
+        );
+    }
+    if !item.is_empty() || items.len() > MAX_CLAIMED {
+        return Err(item_or_items());
+    }
+    for (index, item) in items.iter().enumerate() {
+        name("item", item)?;
+        if items[..index].contains(item) {
+            return Err(invalid(format!("items[{index}] repeats an earlier one; name each item once")));
+        }
+    }
+    Ok(Operation::ClaimAll { items: Names::pack(items, &mut Vec::new()), shopper: name("shopper", shopper)? }
+        .encode())
+}
+
+pub fn item_or_items() -> Error {
+    invalid(format!("give a claim either an `item`, or 1 to {MAX_CLAIMED} `items`"))
 }
 
 /// Reads the edits of a batch. An error says which of them it is about.

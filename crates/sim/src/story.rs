@@ -250,7 +250,16 @@ impl Teller {
         let item = words.get(1).copied().unwrap_or_default().to_owned();
         let (shopper, sync, brief) = (name.to_owned(), sync.into(), false);
         Ok(match words {
-            ["claim", _] => Call::Claim(api::ClaimRequest { list, id, token, item, shopper, sync, brief }),
+            ["claim", _] => Call::Claim(api::ClaimRequest {
+                list,
+                id,
+                token,
+                item,
+                shopper,
+                sync,
+                brief,
+                ..Default::default()
+            }),
             ["release", _] => {
                 Call::Release(api::ReleaseRequest { list, id, token, item, shopper, sync, brief })
             }
@@ -268,7 +277,16 @@ impl Teller {
             }
             ["claim", _, "under", of] => {
                 let id = self.id_of_claim(of)?;
-                Call::Claim(api::ClaimRequest { list, id, token, item, shopper, sync, brief })
+                Call::Claim(api::ClaimRequest {
+                    list,
+                    id,
+                    token,
+                    item,
+                    shopper,
+                    sync,
+                    brief,
+                    ..Default::default()
+                })
             }
             ["outcome", of] => Call::Outcome(api::OutcomeRequest { list, id: self.id_of_claim(of)?, token }),
             ["again"] => {

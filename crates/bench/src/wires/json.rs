@@ -120,7 +120,16 @@ impl From<Outcome> for api::Outcome {
             claims,
             ..Default::default()
         });
-        Self { verdict: verdict.into(), position, round, stamp, holder, quantity, receipt }
+        Self {
+            verdict: verdict.into(),
+            position,
+            round,
+            stamp,
+            holder,
+            quantity,
+            receipt,
+            ..Default::default()
+        }
     }
 }
 

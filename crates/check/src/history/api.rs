@@ -31,7 +31,15 @@ impl Attempt {
         let (list, id, token, call) = match request {
             ApiCall::Claim(claim) => {
                 let (item, shopper, sync) = (text(&claim.item), text(&claim.shopper), claim.sync().into());
-                (&claim.list, claim.id.as_str(), &claim.token, Call::Claim { item, shopper, sync })
+                let call = match &claim.items[..] {
+                    [] => Call::Claim { item, shopper, sync },
+                    items if item.is_empty() => {
+                        Call::ClaimAll { items: items.iter().map(Text::from).collect(), shopper, sync }
+                    }
+                    // Invalid, as a claim of nothing is.
+                    _ => Call::ClaimAll { items: Vec::new(), shopper, sync },
+                };
+                (&claim.list, claim.id.as_str(), &claim.token, call)
             }
             ApiCall::Release(release) => {
                 let (item, shopper) = (text(&release.item), text(&release.shopper));
@@ -151,6 +159,8 @@ fn outcome(outcome: Option<&api::Outcome>) -> Result<Box<Outcome>, Flaw> {
         stamp: text(&outcome.stamp),
         holder: outcome.holder.as_deref().map(text),
         quantity: outcome.quantity,
+        quantities: contents(&outcome.quantities, &[], &[], &[])?.items,
+        item: outcome.item.as_deref().map(text),
         receipt: receipt.transpose()?,
     }))
 }

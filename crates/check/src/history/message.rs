@@ -43,6 +43,11 @@ pub enum Call {
         shopper: Text,
         sync: SyncLevel,
     },
+    ClaimAll {
+        items: Vec<Text>,
+        shopper: Text,
+        sync: SyncLevel,
+    },
     Release {
         item: Text,
         shopper: Text,
@@ -71,6 +76,7 @@ impl Call {
             Self::Unset { .. } => "unset",
             Self::Batch(_) => "batch",
             Self::Claim { .. } => "claim",
+            Self::ClaimAll { .. } => "claim_all",
             Self::Release { .. } => "release",
             Self::Checkout { .. } => "checkout",
             Self::Read => "read",
@@ -94,9 +100,10 @@ impl Call {
 
     pub fn sync(&self) -> Option<SyncLevel> {
         match self {
-            Self::Claim { sync, .. } | Self::Release { sync, .. } | Self::Checkout { sync, .. } => {
-                Some(*sync)
-            }
+            Self::Claim { sync, .. }
+            | Self::ClaimAll { sync, .. }
+            | Self::Release { sync, .. }
+            | Self::Checkout { sync, .. } => Some(*sync),
             _ => None,
         }
     }
@@ -113,6 +120,10 @@ impl Call {
                 Self::Checkout { shopper, round, .. },
                 Self::Checkout { shopper: its_shopper, round: its_round, .. },
             ) => shopper == its_shopper && round == its_round,
+            (
+                Self::ClaimAll { items, shopper, .. },
+                Self::ClaimAll { items: its_items, shopper: its_shopper, .. },
+            ) => items == its_items && shopper == its_shopper,
             _ => self == other,
         }
     }
@@ -133,7 +144,7 @@ impl Call {
     }
 
     pub fn is_ordered(&self) -> bool {
-        matches!(self, Self::Claim { .. } | Self::Release { .. } | Self::Checkout { .. })
+        self.sync().is_some()
     }
 }
 
@@ -285,6 +296,10 @@ pub struct Outcome {
     pub holder: Option<Text>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub quantity: Option<i64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub quantities: BTreeMap<Text, i64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub item: Option<Text>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub receipt: Option<Receipt>,
 }

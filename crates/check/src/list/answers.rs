@@ -3,7 +3,7 @@
 use super::refusals::Causes;
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
-use crate::history::{Answer, Attempt, Call, Code, Numbered, Outcome, SyncLevel, Verdict};
+use crate::history::{Answer, Attempt, Call, Code, Numbered, Outcome, SyncLevel, Text, Verdict};
 use crate::{Promise, Report};
 
 const LONGEST_NAME: usize = 256;
@@ -12,6 +12,7 @@ const NUMBERS: std::ops::Range<u64> = 1..1 << 53;
 const LARGEST_AMOUNT: i64 = 1_000_000_000;
 const MAX_TEXT: usize = 4096;
 const MAX_BATCH: usize = 100;
+const MAX_CLAIMED: usize = 100;
 const MAX_AFTER: usize = 1000;
 
 pub fn check(timeline: &Timeline, run: &Circumstances, report: &mut Report) {
@@ -77,6 +78,12 @@ fn is_valid_call(call: &Call) -> bool {
                 let is_part = |it: &Call| it.is_edit() && !matches!(it, Call::Batch(_)) && is_valid_call(it);
                 (1..=MAX_BATCH).contains(&parts.len()) && parts.iter().all(is_part)
             }
+            Call::ClaimAll { items, shopper, .. } => {
+                let is_new_name = |(at, item): (usize, &Text)| is_name(item) && !items[..at].contains(item);
+                is_name(shopper)
+                    && (1..=MAX_CLAIMED).contains(&items.len())
+                    && items.iter().enumerate().all(is_new_name)
+            }
             Call::Claim { shopper, .. } | Call::Release { shopper, .. } | Call::Checkout { shopper, .. } => {
                 is_name(shopper)
             }
@@ -115,8 +122,18 @@ fn flaw(attempt: &Attempt) -> Option<&str> {
 }
 
 fn outcome_fits(call: &Call, outcome: &Outcome) -> bool {
-    let Outcome { verdict, position, stamp, holder, quantity, receipt, .. } = outcome;
+    let Outcome { verdict, position, stamp, holder, quantity, quantities, item, receipt, .. } = outcome;
+    let blames_one_of =
+        |items: &[Text]| item.as_ref().is_some_and(|it| items.contains(it)) && quantities.is_empty();
     let fields_fit = match (call, verdict) {
+        (Call::ClaimAll { items, shopper, .. }, Verdict::Won) => {
+            let has_each =
+                quantities.len() == items.len() && items.iter().all(|it| quantities.get(it) > Some(&0));
+            holder.as_ref() == Some(shopper) && has_each && item.is_none()
+        }
+        (Call::ClaimAll { items, .. }, Verdict::Lost) => holder.is_some() && blames_one_of(items),
+        (Call::ClaimAll { items, .. }, Verdict::Absent) => holder.is_none() && blames_one_of(items),
+        _ if item.is_some() || !quantities.is_empty() => false,
         (Call::Claim { shopper, .. }, Verdict::Won) => {
             holder.as_ref() == Some(shopper) && *quantity > Some(0)
         }

@@ -151,6 +151,10 @@ impl<'a> Walk<'a> {
                 Contents::Item(item, step.outcome.quantity)
             }
             (None, None, Call::Claim { item, .. }, Verdict::Absent) => Contents::Item(item, None),
+            (None, None, Call::ClaimAll { .. }, Verdict::Won) => Contents::Items(&step.outcome.quantities),
+            (None, None, Call::ClaimAll { .. }, Verdict::Absent) => {
+                step.outcome.item.as_ref().map_or(Contents::Nothing, |item| Contents::Item(item, None))
+            }
             _ => Contents::Nothing,
         };
         let sight = Sight {

@@ -12,7 +12,7 @@ use smallvec::{SmallVec, smallvec};
 use super::steps::{Step, Steps};
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
-use crate::history::{Attempt, Call, List, Text, Verdict};
+use crate::history::{Attempt, Call, List, Outcome, Text, Verdict};
 use crate::{Promise, Report};
 
 /// Who may hold an item. `None` is no one.
@@ -118,6 +118,12 @@ fn check_list_after(step: &Step, timeline: &Timeline, report: &mut Report) {
     let agrees = match (step.call, step.outcome.verdict) {
         (Call::Claim { item, .. }, Verdict::Won) => list.items.get(item) == step.outcome.quantity.as_ref(),
         (Call::Claim { item, .. }, Verdict::Absent) => !list.items.contains_key(item),
+        (Call::ClaimAll { items, .. }, verdict) => {
+            let Outcome { quantities, item, .. } = step.outcome;
+            claimable(items, step.outcome).all(|item| list.items.contains_key(item))
+                && quantities.iter().all(|(item, quantity)| list.items.get(item) == Some(quantity))
+                && (verdict != Verdict::Absent || item.iter().all(|item| !list.items.contains_key(item)))
+        }
         (Call::Checkout { .. }, Verdict::Won) => {
             let keeps_fields = step.outcome.receipt.as_ref().is_none_or(|it| it.fields == list.fields);
             list.items.is_empty() && list.item_fields.is_empty() && keeps_fields
@@ -127,6 +133,11 @@ fn check_list_after(step: &Step, timeline: &Timeline, report: &mut Report) {
     report.demand(Promise::OneWinner, agrees && list.position == step.outcome.position, || {
         ("the list is not the one right after this outcome", [attempt])
     });
+}
+
+/// Those that a claim of several found free and on the list: all before the one that it failed on.
+fn claimable<'a>(items: &'a [Text], outcome: &'a Outcome) -> impl Iterator<Item = &'a Text> {
+    items.iter().take_while(|item| outcome.item.as_ref() != Some(item))
 }
 
 impl<'a> Ledger<'a> {
@@ -181,10 +192,10 @@ impl<'a> Ledger<'a> {
             left = gap.saturating_sub(1);
             self.open(round, witness);
         }
-        // A release and then a claim reach every holder that any longer run of them could.
+        // Releases and then a claim reach every holder that any longer run of them could.
         for _ in 0..left.min(2) {
             let widenings: Vec<_> =
-                in_doubt.iter().filter_map(|attempt| self.effect_of(&attempt.call)).collect();
+                in_doubt.iter().flat_map(|attempt| self.effects_of(&attempt.call)).collect();
             for (item, holder) in widenings {
                 let holders = self.holders.entry(item).or_insert_with(|| smallvec![None]);
                 if !holders.contains(&holder) {
@@ -194,11 +205,14 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    fn effect_of(&self, call: &'a Call) -> Option<(&'a Text, Option<&'a Text>)> {
+    fn effects_of(&self, call: &'a Call) -> Vec<(&'a Text, Option<&'a Text>)> {
         match call {
-            Call::Claim { item, shopper, .. } if self.may_hold(item, None) => Some((item, Some(shopper))),
-            Call::Release { item, shopper, .. } if self.may_hold(item, Some(shopper)) => Some((item, None)),
-            _ => None,
+            Call::Claim { item, shopper, .. } if self.may_hold(item, None) => vec![(item, Some(shopper))],
+            Call::ClaimAll { items, shopper, .. } if items.iter().all(|item| self.may_hold(item, None)) => {
+                items.iter().map(|item| (item, Some(shopper))).collect()
+            }
+            Call::Release { item, shopper, .. } if self.may_hold(item, Some(shopper)) => vec![(item, None)],
+            _ => Vec::new(),
         }
     }
 
@@ -207,6 +221,12 @@ impl<'a> Ledger<'a> {
         let (item, before, after) = match (step.call, outcome.verdict) {
             (Call::Claim { item, shopper, .. }, Verdict::Won) => (item, None, Some(shopper)),
             (Call::Claim { item, .. }, Verdict::Lost) => {
+                (item, outcome.holder.as_ref(), outcome.holder.as_ref())
+            }
+            (Call::ClaimAll { items, shopper, .. }, verdict) => {
+                let winner = (verdict == Verdict::Won).then_some(shopper);
+                claimable(items, outcome).for_each(|item| self.pass(item, None, winner, answer, report));
+                let Some(item) = &outcome.item else { return };
                 (item, outcome.holder.as_ref(), outcome.holder.as_ref())
             }
             (Call::Release { item, shopper, .. }, Verdict::Released) => (item, Some(shopper), None),
@@ -235,6 +255,17 @@ impl<'a> Ledger<'a> {
             }
             _ => return,
         };
+        self.pass(item, before, after, answer, report);
+    }
+
+    fn pass(
+        &mut self,
+        item: &'a Text,
+        before: Option<&Text>,
+        after: Option<&'a Text>,
+        answer: &'a Attempt,
+        report: &mut Report,
+    ) {
         report.demand(Promise::OneWinner, self.may_hold(item, before), || {
             (format!("this verdict cannot be, as {}", self.describe(item)), self.proof(item, answer))
         });

@@ -47,6 +47,8 @@ pub enum Sources<'a> {
 pub enum Contents<'a> {
     Nothing,
     Item(&'a Text, Option<i64>),
+    /// Some of the items that show.
+    Items(&'a BTreeMap<Text, i64>),
     List(&'a List),
     Receipt(&'a Receipt),
 }
@@ -64,6 +66,7 @@ impl<'a> Contents<'a> {
         match self {
             Self::Nothing | Self::Item(_, None) => Vec::new(),
             Self::Item(item, Some(quantity)) => vec![of_item(item, quantity)],
+            Self::Items(items) => items.iter().map(|(item, &quantity)| of_item(item, quantity)).collect(),
             Self::List(List { items, fields, item_fields, .. })
             | Self::Receipt(Receipt { items, fields, item_fields, .. }) => {
                 let owners =
@@ -303,6 +306,9 @@ impl<'a> Judge<'a> {
             Contents::Item(item, _) => {
                 open.retain(|&at| self.edits.slots[all[at].slot].key == Key::quantity(item))
             }
+            Contents::Items(items) => open.retain(|&at| {
+                items.keys().any(|item| self.edits.slots[all[at].slot].key == Key::quantity(item))
+            }),
             Contents::List(_) | Contents::Receipt(_) => {}
         }
         // An item that does not show is worth a question only if the answer can teach something.

@@ -78,6 +78,8 @@ pub struct Mix {
     pub hold_back: f64,
     /// Of a session keeping its token even when no replica in reach can cover it. Others `forget` now and then.
     pub stranded: f64,
+    /// Of a claim naming several items.
+    pub several: f64,
 }
 
 impl Default for Mix {
@@ -107,6 +109,7 @@ impl Default for Mix {
             numbered: 0.3,
             hold_back: 0.08,
             stranded: 0.25,
+            several: 0.2,
         }
     }
 }
@@ -437,7 +440,16 @@ impl Session {
         };
         let ((list, id, token), (shopper, sync, brief)) = (self.heading(unix_ms), self.manner());
         self.last_ordered_id.clone_from(&id);
-        self.write(Call::Claim(api::ClaimRequest { list, id, token, item, shopper, sync, brief }))
+        let mut claim =
+            api::ClaimRequest { list, id, token, item, shopper, sync, brief, ..Default::default() };
+        if chance(&mut self.random, self.mix.several) {
+            claim.items.push(std::mem::take(&mut claim.item));
+            for _ in 0..self.random.random_range(1..MAX_PARTS) {
+                let other = Some(self.known_item(unix_ms)).filter(|it| !claim.items.contains(it));
+                claim.items.extend(other);
+            }
+        }
+        self.write(Call::Claim(claim))
     }
 
     fn release(&mut self, unix_ms: u64) -> Call {

@@ -48,6 +48,7 @@ pub enum Mistake {
     TokenTooOldAtOnce,
     MinoritySaysNotFound,
     RepeatHeardAll,
+    FailedClaimKeepsSome,
 }
 
 #[derive(Default)]
@@ -339,6 +340,8 @@ impl Store {
             stamp,
             holder: None,
             quantity: None,
+            quantities: Default::default(),
+            item: None,
             receipt: None,
         };
         match &request.call {
@@ -350,6 +353,22 @@ impl Store {
                 claims.insert(item.clone(), shopper.clone());
                 (outcome.verdict, outcome.holder, outcome.quantity) =
                     (Verdict::Won, Some(shopper.clone()), Some(items[item]));
+            }
+            Call::ClaimAll { items: wanted, shopper, .. } => {
+                let free = wanted
+                    .iter()
+                    .take_while(|it| items.contains_key(*it) && !claims.contains_key(*it))
+                    .count();
+                if let Some(item) = wanted.get(free) {
+                    (outcome.item, outcome.holder) = (Some(item.clone()), claims.get(item).cloned());
+                    outcome.verdict = if outcome.holder.is_some() { Verdict::Lost } else { Verdict::Absent };
+                } else {
+                    (outcome.verdict, outcome.holder) = (Verdict::Won, Some(shopper.clone()));
+                    outcome.quantities = wanted.iter().map(|item| (item.clone(), items[item])).collect();
+                }
+                if free == wanted.len() || self.makes(Mistake::FailedClaimKeepsSome) {
+                    claims.extend(wanted[..free].iter().map(|item| (item.clone(), shopper.clone())));
+                }
             }
             Call::Release { item, shopper, .. } if claims.get(item) == Some(shopper) => {
                 claims.remove(item);

@@ -168,6 +168,8 @@ impl Script {
             stamp,
             holder: None,
             quantity: None,
+            quantities: Default::default(),
+            item: None,
             receipt: None,
         });
         let mut list = None;

@@ -102,6 +102,8 @@ fn outcome(outcome: &Outcome) -> Value {
         "stamp": outcome.stamp,
         "holder": outcome.holder,
         "quantity": outcome.quantity,
+        "quantities": (!outcome.quantities.is_empty()).then(|| items(&outcome.quantities)),
+        "item": outcome.item,
         "receipt": receipt.map(|it| contents(&it.items, &it.claims, &it.fields, &it.item_fields)),
     }))
 }

@@ -96,6 +96,9 @@ pub enum Verb {
         ordered: Ordered,
         item: String,
         shopper: String,
+        /// Claim this item too, and win all or none. May be given up to 99 times
+        #[arg(long, value_name = "ITEM")]
+        and: Vec<String>,
     },
     /// Give up a shopper's claim
     #[command(after_help = EXIT_CODES)]
@@ -293,7 +296,13 @@ impl Verb {
             Self::Show { ordered: false, .. } => Answer::Shown(session.read().await?),
             Self::Show { ordered: true, .. } => Answer::Shown(session.read_ordered().await?),
             Self::Watch { .. } => return watch(session, output).await,
-            Self::Claim { ordered, item, shopper } => ordered.send(session.claim(item, shopper)).await?,
+            Self::Claim { ordered, item, shopper, and } => {
+                let claim = match and.is_empty() {
+                    true => session.claim(item, shopper),
+                    false => session.claim_all([item].into_iter().chain(and), shopper),
+                };
+                ordered.send(claim).await?
+            }
             Self::Release { ordered, item, shopper } => ordered.send(session.release(item, shopper)).await?,
             Self::Checkout { ordered, shopper, round } => {
                 let round = match round {

@@ -103,8 +103,13 @@ fn write_outcome(out: &mut impl Write, verb: &Verb, outcome: &Outcome, served: &
         }
         _ => ("the item".to_owned(), "the shopper".to_owned()),
     };
-    let round = outcome.round;
+    let (item, round) = (outcome.item.as_deref().map_or(item, printable), outcome.round);
     let (style, story) = match (outcome.verdict(), outcome.holder.as_deref().map(printable)) {
+        (Verdict::Won, Some(holder)) if !outcome.quantities.is_empty() => {
+            let each =
+                outcome.quantities.iter().map(|it| format!("{} ({})", printable(&it.name), it.quantity));
+            (GOOD, format!("{holder} holds {}", each.collect::<Vec<_>>().join(", ")))
+        }
         (Verdict::Won, Some(holder)) => (GOOD, format!("{holder} holds {item} ({})", outcome.quantity())),
         (Verdict::Won, None) => (GOOD, format!("round {round} is bought")),
         (Verdict::Lost, Some(holder)) => (BEWARE, format!("{holder} already holds {item}")),

@@ -13,6 +13,7 @@ mod bad_input;
 mod batches;
 #[cfg(target_os = "linux")]
 mod catching_up;
+mod claims;
 mod cluster_header;
 mod concurrent;
 mod counters;

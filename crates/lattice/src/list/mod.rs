@@ -8,9 +8,11 @@ mod operation;
 mod restore;
 mod view;
 
+use std::collections::BTreeMap;
+
 pub use edit::Edit;
 use operation::tag;
-pub use operation::{Operation, Outcome, Verdict};
+pub use operation::{Names, Operation, Outcome, Quantities, Verdict};
 pub use view::{Claims, Fields, Items, View};
 
 use crate::edited::{Edited, Ordered};
@@ -27,6 +29,8 @@ use crate::{Malformed, Point, Seen};
 pub const KIND: char = 'l';
 /// A list whose claims take this many bytes, with their items' and shoppers' names, takes no new one.
 pub const MAX_CLAIM_BYTES: usize = 4 << 20;
+/// How many items one claim may name.
+pub const MAX_CLAIMED: usize = 100;
 
 pub type List = Edited<Round>;
 
@@ -56,6 +60,30 @@ impl Round {
         self.start_outcome(tag::CLAIM_WON, outcome);
         outcome.put_sized(shopper);
         outcome.put_signed(quantity);
+    }
+
+    fn claim_all(&mut self, items: &items::Items, names: Names, shopper: &[u8], outcome: &mut Vec<u8>) {
+        let mut quantities = BTreeMap::new();
+        for item in names.map(str::as_bytes) {
+            if let Some(holder) = self.claims.get(item) {
+                self.start_outcome(tag::ONE_LOST, outcome);
+                outcome.put_sized(item);
+                return outcome.put_sized(holder);
+            }
+            let quantity = items.quantity(item, Point::Agreed);
+            if quantity <= 0 {
+                self.start_outcome(tag::ONE_ABSENT, outcome);
+                return outcome.put_sized(item);
+            }
+            quantities.insert(item, quantity);
+        }
+        self.start_outcome(tag::ALL_WON, outcome);
+        outcome.put_sized(shopper);
+        for (item, quantity) in quantities {
+            self.set_holder(item, Some(shopper));
+            outcome.put_sized(item);
+            outcome.put_signed(quantity);
+        }
     }
 
     fn release(&mut self, item: &[u8], shopper: &[u8], outcome: &mut Vec<u8>) {
@@ -137,6 +165,9 @@ impl Ordered for Round {
             Operation::Claim { item, shopper } => {
                 self.claim(items, item.as_bytes(), shopper.as_bytes(), outcome)
             }
+            Operation::ClaimAll { items: names, shopper } => {
+                self.claim_all(items, names, shopper.as_bytes(), outcome)
+            }
             Operation::Release { item, shopper } => {
                 self.release(item.as_bytes(), shopper.as_bytes(), outcome)
             }
@@ -160,7 +191,10 @@ impl Ordered for Round {
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {
-        let is_new_claim = || matches!(Operation::decode(operation), Ok(Operation::Claim { item, .. }) if self.claims.get(item.as_bytes()).is_none());
+        let is_new_claim = || {
+            Operation::decode(operation)
+                .is_ok_and(|it| it.claimed().any(|item| self.claims.get(item.as_bytes()).is_none()))
+        };
         self.claims.bytes() < MAX_CLAIM_BYTES || !is_new_claim()
     }
 

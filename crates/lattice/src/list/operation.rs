@@ -6,35 +6,103 @@ use crate::wire::{Put, Reader};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation<'a> {
-    Claim { item: &'a str, shopper: &'a str },
-    Release { item: &'a str, shopper: &'a str },
-    Checkout { shopper: &'a str, round: u64 },
+    Claim {
+        item: &'a str,
+        shopper: &'a str,
+    },
+    /// All of them, or none.
+    ClaimAll {
+        items: Names<'a>,
+        shopper: &'a str,
+    },
+    Release {
+        item: &'a str,
+        shopper: &'a str,
+    },
+    Checkout {
+        shopper: &'a str,
+        round: u64,
+    },
+}
+
+/// The items of one claim, in the caller's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Names<'a>(&'a [u8]);
+
+impl<'a> Names<'a> {
+    pub fn pack(names: &[impl AsRef<str>], buffer: &'a mut Vec<u8>) -> Self {
+        buffer.clear();
+        names.iter().for_each(|name| buffer.put_sized(name.as_ref().as_bytes()));
+        Self(buffer)
+    }
+
+    fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let mut rest = Self(bytes);
+        (rest.by_ref().count() > 0 && rest.0.is_empty()).then_some(Self(bytes)).ok_or(Malformed)
+    }
+}
+
+impl<'a> Iterator for Names<'a> {
+    type Item = &'a str;
+
+    fn next(&mut self) -> Option<&'a str> {
+        let mut reader = Reader(self.0);
+        reader.text().ok().inspect(|_| self.0 = reader.0)
+    }
+}
+
+/// The items that one claim has won, with their quantities, in the byte order of their names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Quantities<'a>(&'a [u8]);
+
+impl<'a> Iterator for Quantities<'a> {
+    type Item = (&'a str, i64);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut reader = Reader(self.0);
+        let next = (reader.text().ok()?, reader.signed().ok()?);
+        self.0 = reader.0;
+        Some(next)
+    }
 }
 
 impl<'a> Operation<'a> {
+    /// The items that it claims.
+    pub(super) fn claimed(self) -> impl Iterator<Item = &'a str> {
+        let (one, several) = match self {
+            Self::Claim { item, .. } => (Some(item), Names(&[])),
+            Self::ClaimAll { items, .. } => (None, items),
+            _ => (None, Names(&[])),
+        };
+        one.into_iter().chain(several)
+    }
+
     /// The bytes for `step`, which accepts them whatever the names are.
     pub fn encode(self) -> Vec<u8> {
         let (tag, item, shopper, round) = match self {
-            Self::Claim { item, shopper } => (0, item, shopper, 0),
-            Self::Release { item, shopper } => (1, item, shopper, 0),
-            Self::Checkout { shopper, round } => (2, "", shopper, round),
+            Self::Claim { item, shopper } => (0, item.as_bytes(), shopper, 0),
+            Self::Release { item, shopper } => (1, item.as_bytes(), shopper, 0),
+            Self::Checkout { shopper, round } => (2, &[][..], shopper, round),
+            Self::ClaimAll { items, shopper } => (3, items.0, shopper, 0),
         };
         let mut bytes = Vec::with_capacity(8 + item.len() + shopper.len());
         bytes.put_byte(tag);
         bytes.put_number(round);
-        bytes.put_sized(item.as_bytes());
+        bytes.put_sized(item);
         bytes.put_sized(shopper.as_bytes());
         bytes
     }
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
-        let (tag, round, item, shopper) = (reader.byte()?, reader.number()?, reader.text()?, reader.text()?);
+        let (tag, round, item, shopper) = (reader.byte()?, reader.number()?, reader.sized()?, reader.text()?);
         reader.finish()?;
+        let name = || str::from_utf8(item).map_err(|_| Malformed);
         match tag {
-            0 => Ok(Self::Claim { item, shopper }),
-            1 => Ok(Self::Release { item, shopper }),
+            0 => Ok(Self::Claim { item: name()?, shopper }),
+            1 => Ok(Self::Release { item: name()?, shopper }),
             2 => Ok(Self::Checkout { shopper, round }),
+            3 => Ok(Self::ClaimAll { items: Names::decode(item)?, shopper }),
             _ => Err(Malformed),
         }
     }
@@ -58,6 +126,10 @@ pub struct Outcome<'a> {
     pub holder: Option<&'a str>,
     /// Of a claim that was won.
     pub quantity: Option<i64>,
+    /// Of a claim of several items that was won.
+    pub quantities: Quantities<'a>,
+    /// Of a claim of several items that was not: the first that is held or absent.
+    pub item: Option<&'a str>,
     /// Of a checkout that was won: the list as it was bought.
     pub receipt: Option<View<'a>>,
 }
@@ -71,13 +143,24 @@ pub(super) mod tag {
     pub const NOT_HELD: u8 = 4;
     pub const CHECKOUT_WON: u8 = 5;
     pub const CHECKOUT_LOST: u8 = 6;
+    pub const ALL_WON: u8 = 7;
+    pub const ONE_LOST: u8 = 8;
+    pub const ONE_ABSENT: u8 = 9;
 }
 
 impl<'a> Outcome<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
         let (tag, round) = (reader.byte()?, reader.number()?);
-        let plain = |verdict| Self { verdict, round, holder: None, quantity: None, receipt: None };
+        let plain = |verdict| Self {
+            verdict,
+            round,
+            holder: None,
+            quantity: None,
+            quantities: Quantities::default(),
+            item: None,
+            receipt: None,
+        };
         let outcome = match tag {
             tag::CLAIM_WON => {
                 Self { holder: Some(reader.text()?), quantity: Some(reader.signed()?), ..plain(Verdict::Won) }
@@ -90,6 +173,17 @@ impl<'a> Outcome<'a> {
                 return Ok(Self { receipt: Some(View::decode(reader.0)?), ..plain(Verdict::Won) });
             }
             tag::CHECKOUT_LOST => plain(Verdict::Lost),
+            tag::ALL_WON => {
+                let (holder, quantities) = (Some(reader.text()?), Quantities(reader.0));
+                let mut rest = quantities;
+                rest.by_ref().for_each(drop);
+                reader.0 = rest.0;
+                Self { holder, quantities, ..plain(Verdict::Won) }
+            }
+            tag::ONE_LOST => {
+                Self { item: Some(reader.text()?), holder: Some(reader.text()?), ..plain(Verdict::Lost) }
+            }
+            tag::ONE_ABSENT => Self { item: Some(reader.text()?), ..plain(Verdict::Absent) },
             _ => return Err(Malformed),
         };
         reader.finish().map(|()| outcome)

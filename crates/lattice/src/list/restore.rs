@@ -25,13 +25,19 @@ impl Round {
             self.round = round;
         }
         match (decoded, outcome) {
-            (Operation::Claim { item, .. }, Some(outcome)) => {
-                in_doubt.retain(|it| claim_of(it).0 != item);
-                self.set_holder(item.as_bytes(), outcome.holder.map(str::as_bytes));
+            (Operation::Claim { item, .. }, Some(outcome)) => self.settle(item, outcome.holder, in_doubt),
+            // One that failed tells only of the item that it names.
+            (Operation::ClaimAll { .. }, Some(outcome)) => {
+                for item in outcome.quantities.map(|(item, _)| item).chain(outcome.item) {
+                    self.settle(item, outcome.holder, in_doubt);
+                }
             }
-            (Operation::Claim { .. }, None) => {
-                in_doubt.push(operation.to_vec());
-                self.hold_if_free(operation);
+            // The lost step may have freed any item that is held here, so one that is held excuses none of the others.
+            (Operation::Claim { shopper, .. } | Operation::ClaimAll { shopper, .. }, None) => {
+                for claim in decoded.claimed().map(|item| Operation::Claim { item, shopper }.encode()) {
+                    self.hold_if_free(&claim);
+                    in_doubt.push(claim);
+                }
             }
             // Whatever its outcome, this shopper does not hold the item afterwards.
             (Operation::Release { item, shopper }, outcome) => {
@@ -57,6 +63,11 @@ impl Round {
             (Operation::Checkout { .. }, Some(_)) => {}
         }
         Ok(())
+    }
+
+    fn settle(&mut self, item: &str, holder: Option<&str>, in_doubt: &mut Vec<Vec<u8>>) {
+        in_doubt.retain(|it| claim_of(it).0 != item);
+        self.set_holder(item.as_bytes(), holder.map(str::as_bytes));
     }
 
     fn open_round(&mut self, round: u64, in_doubt: &[Vec<u8>]) {
@@ -87,9 +98,13 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
     use crate::{Dot, EditRequest, Object, Origin, Point, RequestId, Seen, Submission, Token};
 
     fn stock(list: &mut List) {
+        ["milk", "tea"].into_iter().for_each(|item| add(list, item));
+    }
+
+    fn add(list: &mut List, item: &str) {
         let (origin, seen, mut change) = (Origin(1 << 40), list.seen(Point::Merged).clone(), Vec::new());
         let number = seen.get(origin) + 1;
-        let edit = super::Edit::Add { item: "milk", quantity: 1 }.encode();
+        let edit = super::Edit::Add { item, quantity: 1 }.encode();
         let request =
             &EditRequest { edit, id: Some(RequestId([number as u8; 16])), ..EditRequest::default() };
         let token = &Token::default();
@@ -105,18 +120,23 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
     let item = "milk";
     let by = |shopper| [Operation::Claim { item, shopper }, Operation::Release { item, shopper }];
     let checkouts = [0, 1].map(|round| Operation::Checkout { shopper: "cy", round });
-    let choices = [by("ann"), by("bob"), checkouts].concat();
-    for history in 0..7usize.pow(5) {
+    let buffer = &mut Vec::new();
+    let both = Operation::ClaimAll { items: super::Names::pack(&["tea", item], buffer), shopper: "bob" };
+    let with_tea = [both, Operation::Release { item: "tea", shopper: "bob" }];
+    let choices = [by("ann"), by("bob"), checkouts, with_tea].concat();
+    let ways = choices.len() + 1;
+    for history in 0..ways.pow(5) {
         let (mut truth, mut steps, mut won_at) = (List::default(), Vec::new(), None);
         stock(&mut truth);
         for place in 0..5 {
-            let Some(operation) = choices.get(history / 7usize.pow(place) % 7) else {
+            let Some(operation) = choices.get(history / ways.pow(place) % ways) else {
                 stock(&mut truth);
                 continue;
             };
             let (before, mut outcome) = (truth.clone(), Vec::new());
             truth.step(&operation.encode(), &mut outcome).unwrap();
-            won_at = Outcome::decode(&outcome).unwrap().quantity.map(|_| steps.len()).or(won_at);
+            let Outcome { verdict, holder, .. } = Outcome::decode(&outcome).unwrap();
+            won_at = holder.filter(|_| verdict == Verdict::Won).map(|_| steps.len()).or(won_at);
             steps.push((before, operation.encode(), outcome));
         }
         let holder = truth.ordered.claims.get(b"milk");

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use trellis_lattice::Point;
-use trellis_lattice::list::{Edit, Operation, Outcome, Verdict, View};
+use trellis_lattice::list::{Edit, Names, Operation, Outcome, Verdict, View};
 
 use crate::replica::{Entry, Replica, Shown};
 
@@ -20,8 +20,15 @@ fn claims_of(view: View) -> BTreeMap<String, String> {
 
 impl Decided {
     fn step(&mut self, operation: Operation, shown: Shown, outcome: Outcome) {
-        let plain =
-            |verdict| Outcome { verdict, round: self.round, holder: None, quantity: None, receipt: None };
+        let plain = |verdict| Outcome {
+            verdict,
+            round: self.round,
+            holder: None,
+            quantity: None,
+            quantities: Default::default(),
+            item: None,
+            receipt: None,
+        };
         match operation {
             Operation::Claim { item, shopper } => {
                 match (self.claims.get(item), shown.items.get(item).copied()) {
@@ -37,6 +44,19 @@ impl Decided {
                         self.claims.insert(item.to_owned(), shopper.to_owned());
                     }
                 }
+            }
+            Operation::ClaimAll { items, shopper } => {
+                let is_in_the_way =
+                    |item: &&str| self.claims.contains_key(*item) || !shown.items.contains_key(*item);
+                if let Some(item) = { items }.find(is_in_the_way) {
+                    let holder = self.claims.get(item).map(String::as_str);
+                    let verdict = if holder.is_some() { Verdict::Lost } else { Verdict::Absent };
+                    return assert_eq!(outcome, Outcome { item: Some(item), holder, ..plain(verdict) });
+                }
+                let quantities = outcome.quantities;
+                assert_eq!(outcome, Outcome { holder: Some(shopper), quantities, ..plain(Verdict::Won) });
+                assert!(quantities.eq(BTreeMap::from_iter(items.map(|item| (item, shown.items[item])))));
+                self.claims.extend(items.map(|item| (item.to_owned(), shopper.to_owned())));
             }
             Operation::Release { item, shopper }
                 if self.claims.get(item).is_some_and(|held| held == shopper) =>
@@ -69,9 +89,14 @@ fn verdicts_follow_from_the_log_and_no_edit_ends_a_claim() {
         // The edit comes after the entry was made, so the step does not see it.
         let (delta, agreed) = (list.delta(), list.shown());
         list.plain(*edits.choose(r).unwrap());
+        let buffer = &mut Vec::new();
         let operation = match r.random_range(0..10) {
             0 => Operation::Checkout { shopper, round: decided.round + r.random_range(0..2) },
             1..4 => Operation::Release { item, shopper },
+            4 => Operation::ClaimAll {
+                items: Names::pack(&[item, if item == "tea" { "eggs" } else { "tea" }], buffer),
+                shopper,
+            },
             _ => Operation::Claim { item, shopper },
         };
         let outcome = list.take(&Entry { delta, operation: Some(operation.encode()), ..Entry::default() });

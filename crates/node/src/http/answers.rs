@@ -64,6 +64,8 @@ const OUTCOME: Shape = &[
     always(4, "stamp", Text),
     if_any(5, "holder", Text),
     if_any(6, "quantity", Signed),
+    if_any(8, "quantities", Map(&Signed)),
+    if_any(9, "item", Text),
     if_any(7, "receipt", Object(RECEIPT)),
 ];
 

@@ -97,9 +97,17 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
             Call::Batch(read_edit!(body => BatchRequest, list, edits: Vec<Box<RawValue>> = batch(&edits)?))
         }
         "claim" => {
-            read_body!(body => id, token, item: String, shopper: String, sync: Option<Sync>, brief: Option<bool>);
+            read_body!(
+                body => id, token, item: Option<String>, items: Option<Vec<String>>, shopper: String,
+                sync: Option<Sync>, brief: Option<bool>
+            );
+            let (item, items) = match (item, items) {
+                (Some(item), None) => (item, Vec::new()),
+                (None, Some(items)) if !items.is_empty() => (String::new(), items),
+                _ => return Err(call::item_or_items()),
+            };
             let (sync, brief) = manner(sync, brief);
-            Call::Claim(ClaimRequest { list, id, token, item, shopper, sync, brief })
+            Call::Claim(ClaimRequest { list, id, token, item, items, shopper, sync, brief })
         }
         "release" => {
             read_body!(body => id, token, item: String, shopper: String, sync: Option<Sync>, brief: Option<bool>);

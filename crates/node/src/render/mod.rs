@@ -167,6 +167,15 @@ impl Renderer<'_> {
             if let Some(receipt) = &step.receipt {
                 fields.message(7, |fields| write_contents(fields, receipt));
             }
+            for (name, quantity) in step.quantities {
+                fields.message(8, |item| {
+                    item.bytes(1, name.as_bytes());
+                    item.number(2, quantity as u64);
+                });
+            }
+            if let Some(item) = step.item {
+                fields.bytes(9, item.as_bytes());
+            }
         });
         Ok(())
     }

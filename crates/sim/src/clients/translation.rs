@@ -30,7 +30,11 @@ pub fn request_of(call: &Call, new_id: impl FnOnce() -> RequestId) -> (Key, Toke
     };
     let (list, token, action) = match call {
         Call::Claim(it) => {
-            let claim = Operation::Claim { item: &it.item, shopper: &it.shopper };
+            let (shopper, buffer) = (&it.shopper, &mut Vec::new());
+            let claim = match it.items.is_empty() {
+                true => Operation::Claim { item: &it.item, shopper },
+                false => Operation::ClaimAll { items: list::Names::pack(&it.items, buffer), shopper },
+            };
             (&it.list, &it.token, order(&it.id, claim, it.sync(), it.brief))
         }
         Call::Release(it) => {
@@ -198,7 +202,8 @@ fn receipt_from(list: list::View) -> api::Receipt {
 }
 
 fn outcome_from(key: &Key, outcome: &Outcome) -> Result<api::Outcome, Malformed> {
-    let list::Outcome { verdict, round, holder, quantity, receipt } = list::Outcome::decode(&outcome.bytes)?;
+    let list::Outcome { verdict, round, holder, quantity, quantities, item, receipt } =
+        list::Outcome::decode(&outcome.bytes)?;
     let verdict = match verdict {
         list::Verdict::Won => api::Verdict::Won,
         list::Verdict::Lost => api::Verdict::Lost,
@@ -213,6 +218,8 @@ fn outcome_from(key: &Key, outcome: &Outcome) -> Result<api::Outcome, Malformed>
         stamp: format!("{:017}-{}", outcome.stamp, key.name()),
         holder: holder.map(Into::into),
         quantity,
+        quantities: quantities.map(|(name, quantity)| api::Item { name: name.into(), quantity }).collect(),
+        item: item.map(Into::into),
         receipt: receipt.map(receipt_from),
     })
 }
