@@ -85,6 +85,8 @@ fn each_planted_mistake_breaks_its_promise() {
         (Mistake::ResendForgetsWhatWasRead, Promise::ReadsCoverToken),
         (Mistake::RepeatHeardAll, Promise::ClaimsSeeSynced),
         (Mistake::FailedClaimKeepsSome, Promise::OutcomesNeverChange),
+        (Mistake::ReceiptNamesAnother, Promise::OutcomesNeverChange),
+        (Mistake::OnlyLastReceiptIsKept, Promise::ErrorsJustified),
         (Mistake::TokenTooOldAtOnce, Promise::ErrorsJustified),
         (Mistake::MinoritySaysNotFound, Promise::MinorityRefuses),
     ];

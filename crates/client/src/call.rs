@@ -107,6 +107,7 @@ macro_rules! with_request {
             Call::Checkout($request) => $with_id,
             Call::Outcome($request) => $with_id,
             Call::Read($read) => $without_id,
+            Call::Receipt($read) => $without_id,
             Call::CounterAdd($request) => $with_id,
             Call::CounterTake($request) => $with_id,
             Call::CounterReset($request) => $with_id,
@@ -128,6 +129,7 @@ impl CallExt for Call {
             Call::Checkout(request) => &request.list,
             Call::Outcome(request) => &request.list,
             Call::Read(request) => &request.list,
+            Call::Receipt(request) => &request.list,
             Call::CounterAdd(request) => &request.counter,
             Call::CounterTake(request) => &request.counter,
             Call::CounterReset(request) => &request.counter,
@@ -188,7 +190,7 @@ pub(crate) fn fits(call: &Call, answer: &Answer) -> bool {
             matches!(call, Call::Claim(_) | Call::Release(_) | Call::Checkout(_)) && is_own(&decided.id)
         }
         Answer::Shown(_) => matches!(call, Call::Read(_)),
-        Answer::Recorded(_) => matches!(call, Call::Outcome(_)),
+        Answer::Recorded(_) => matches!(call, Call::Outcome(_) | Call::Receipt(_)),
         Answer::CounterDecided(decided) => {
             matches!(call, Call::CounterTake(_) | Call::CounterReset(_)) && is_own(&decided.id)
         }

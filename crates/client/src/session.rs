@@ -7,7 +7,7 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{
     BatchEdit, BatchRequest, CheckoutRequest, ClaimRequest, CounterJoinRequest, Decided, Edited, ErrorCode,
-    JoinRequest, OutcomeRequest, ReadRequest, Recorded, ReleaseRequest, Shown,
+    JoinRequest, OutcomeRequest, ReadRequest, ReceiptRequest, Recorded, ReleaseRequest, Shown,
 };
 
 use crate::client::Ended;
@@ -177,6 +177,12 @@ impl Session {
             self,
             Call::Outcome(OutcomeRequest { list: self.list(), id: id.into(), ..Default::default() }),
         )
+    }
+
+    /// The checkout that ended this round, with its shopper. It is refused with `not_found` while the round has not
+    /// ended, and with `id_expired` once the receipt is no longer kept, which is after a day.
+    pub fn receipt(&self, round: u64) -> Operation<Recorded> {
+        Operation::new(self, Call::Receipt(ReceiptRequest { list: self.list(), round, ..Default::default() }))
     }
 
     /// The list now, and again whenever it changes.

@@ -17,6 +17,11 @@ pub enum AnyObject {
     Unknown(Seen),
 }
 
+/// The round that an outcome has ended, if any. Such an outcome is a *receipt*.
+pub fn round_of_receipt(key: &Key, outcome: &[u8]) -> Option<u64> {
+    list::Outcome::round_bought(outcome).filter(|_| key.kind() == Some(list::KIND))
+}
+
 macro_rules! dispatch {
     ($self:ident, $object:ident => $known:expr, $unknown:pat => $refusal:expr) => {
         match $self {
@@ -148,6 +153,10 @@ impl Object for AnyObject {
             (Self::List(own), Self::List(other)) => own.gone_from(other),
             _ => Vec::new(),
         }
+    }
+
+    fn round(&self) -> u64 {
+        dispatch!(self, object => object.round(), Self::Unknown(_) => 0)
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {

@@ -29,6 +29,9 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
     fn holds(&self, _item: &[u8]) -> bool {
         false
     }
+    fn round(&self) -> u64 {
+        0
+    }
     fn has_room_for(&self, _operation: &[u8]) -> bool {
         true
     }
@@ -171,6 +174,10 @@ impl<T: Ordered> Object for Edited<T> {
 
     fn gone_from(&self, other: &Self) -> Vec<Vec<u8>> {
         self.items.gone_from(&other.items)
+    }
+
+    fn round(&self) -> u64 {
+        self.ordered.round()
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {

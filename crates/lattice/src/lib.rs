@@ -20,7 +20,7 @@ mod token;
 mod version;
 mod wire;
 
-pub use any::AnyObject;
+pub use any::{AnyObject, round_of_receipt};
 pub use items::{changes_of_delta, id_of_change, seen_of_delta, shadow_of_change};
 pub use key::Key;
 pub use object::{Accepted, Cut, Garbage, Lacked, Malformed, Object, Point, Rejected, Submission};

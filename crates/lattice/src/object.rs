@@ -111,6 +111,10 @@ pub trait Object: Clone + Send + 'static {
         Vec::new()
     }
 
+    /// Each round before this one has ended with a [receipt](crate::round_of_receipt).
+    fn round(&self) -> u64 {
+        0
+    }
     /// Whether the object has room for what the operation would store. A step itself never refuses.
     fn has_room_for(&self, _operation: &[u8]) -> bool {
         true

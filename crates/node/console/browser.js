@@ -1,6 +1,6 @@
-// Any list, live, as any one node has it.
+// Any list, live, as any one node has it, or one of its receipts.
 
-import { watch } from "./api.js";
+import { get, listUrl, watch } from "./api.js";
 import { html } from "./dom.js";
 import { drawItems, note } from "./items.js";
 
@@ -21,13 +21,22 @@ export function mountBrowser(card, members, firstList) {
     summary.textContent = `round ${list.round}, position ${list.position}`;
     drawItems(rows, list, ({ quantity }) => [quantity]);
   };
+  const showReceipt = ({ shopper, outcome }) => {
+    summary.textContent = `round ${outcome.round}, checked out by ${shopper}`;
+    drawItems(rows, outcome.receipt, ({ quantity }) => [quantity]);
+  };
   const open = () => {
     watching?.abort();
     watching = new AbortController();
     const member = members().find(({ name }) => name === form.node.value);
     if (!member) return say("That node has left the cluster");
     const fail = (error) => say(error.code ? error.message : `No answer from ${member.name}`);
-    watch(member, form.list.value, { show, fail, signal: watching.signal });
+    const { signal } = watching;
+    if (form.round.value === "") return watch(member, form.list.value, { show, fail, signal });
+    get(`${listUrl(member, form.list.value)}/receipts/${form.round.value}`)
+      .then((response) => response.json())
+      .then((answer) => signal.aborted || showReceipt(answer))
+      .catch((error) => signal.aborted || fail(error));
   };
 
   form.addEventListener("submit", (event) => {

@@ -7,7 +7,7 @@ use trellis_api::{BatchEdit, ClaimRequest, Error, Op, Sync, request};
 use trellis_lattice::list::{self, Edit, MAX_BATCH, MAX_CLAIMED, MAX_TEXT, Names, Operation};
 use trellis_lattice::{EditRequest, Key, MAX_AMOUNT, Token, Writer, counter};
 use trellis_mesh::NodeId;
-use trellis_replica::{Action, EditBytes, RequestId, SyncLevel};
+use trellis_replica::{Action, EditBytes, RequestId, SyncLevel, receipts};
 use uuid::{Uuid, Variant, Version};
 
 use crate::errors::{invalid, session_lost};
@@ -99,8 +99,19 @@ impl Call {
         matches!(self.action, Action::Read | Action::OrderedRead | Action::Order { brief: false, .. })
     }
 
+    pub fn asks_for_receipt(&self) -> bool {
+        matches!(self.action, Action::Outcome { id } if receipts::round_of_alias(id).is_some())
+    }
+
+    pub fn is_checkout(&self) -> bool {
+        let Action::Order { operation, .. } = &self.action else { return false };
+        self.key.kind() == Some(list::KIND)
+            && matches!(Operation::decode(operation), Ok(Operation::Checkout { .. }))
+    }
+
     pub fn id(&self) -> Option<RequestId> {
         match self.action {
+            _ if self.asks_for_receipt() => None,
             Action::Edit(EditRequest { id, .. }) => id,
             Action::Order { id, .. } | Action::Outcome { id } => Some(id),
             Action::Read | Action::OrderedRead => None,
@@ -154,6 +165,7 @@ impl Rules<'_> {
             Outcome(outcome) => {
                 (&outcome.list, &outcome.token, Action::Outcome { id: parse_id("the id", &outcome.id)? })
             }
+            Receipt(it) => (&it.list, &it.token, Action::Outcome { id: receipts::alias(it.round) }),
             CounterAdd(add) => {
                 let edit = counter::Edit::Add(amount("amount", add.amount.unwrap_or(1), -MAX_AMOUNT)?);
                 let key = Key::new(counter::KIND, name("counter", &add.counter)?);

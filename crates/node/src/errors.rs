@@ -81,6 +81,14 @@ pub fn refused(refusal: Refusal) -> Error {
             ErrorCode::NotFound,
             "no outcome is recorded under this id so far; to settle it, send the operation again under the same id",
         ),
+        Refusal::NoReceipt => (
+            ErrorCode::NotFound,
+            "this round has not been checked out so far; read the list to see its round",
+        ),
+        Refusal::ReceiptExpired => (
+            ErrorCode::IdExpired,
+            "this round has ended, but its receipt is no longer kept; ask for receipts within a day",
+        ),
         Refusal::IdReused => {
             (ErrorCode::IdReused, "this id belongs to a different request; make a new id for each operation")
         }

@@ -24,6 +24,7 @@ mod message;
 mod object;
 mod order;
 mod placement;
+pub mod receipts;
 mod repair;
 mod replica;
 mod request;

@@ -51,6 +51,7 @@ pub enum Action {
         brief: bool,
     },
     OrderedRead,
+    /// By its id, or by its [alias](crate::receipts::alias).
     Outcome {
         id: RequestId,
     },
@@ -130,6 +131,10 @@ pub enum Refusal {
     NotHere,
     Invalid,
     NotFound,
+    /// The round has not ended.
+    NoReceipt,
+    /// It has, and its receipt is no longer kept.
+    ReceiptExpired,
     IdReused,
     IdExpired,
     TooLarge,

@@ -155,7 +155,7 @@ fn decided(body: &[u8]) -> serde_json::Result<Answer> {
 
 fn recorded(body: &[u8]) -> serde_json::Result<Answer> {
     let Fields { token, outcome, .. } = from_slice(body)?;
-    Ok(Answer::Recorded(api::Recorded { token, outcome: outcome.map(Into::into) }))
+    Ok(Answer::Recorded(api::Recorded { token, outcome: outcome.map(Into::into), shopper: None }))
 }
 
 pub fn error(body: &[u8]) -> serde_json::Result<Answer> {

@@ -55,6 +55,7 @@ impl Attempt {
                 (&read.list, "", &read.token, if read.ordered { Call::OrderedRead } else { Call::Read })
             }
             ApiCall::Outcome(ask) => (&ask.list, ask.id.as_str(), &ask.token, Call::GetOutcome),
+            ApiCall::Receipt(ask) => (&ask.list, "", &ask.token, Call::GetReceipt { round: ask.round }),
             other => panic!("a history is of lists, and {other:?} is not about one"),
         };
         Self { id: text(id), token: text(token), ..Self::new(route, sent_us, text(list), call) }
@@ -130,6 +131,9 @@ fn convert(answer: &ApiAnswer) -> Result<Answer, Flaw> {
             unverified: shown.unverified,
             unheard: regions(&shown.unheard),
         },
+        ApiAnswer::Recorded(api::Recorded { token, outcome: bought, shopper: Some(shopper) }) => {
+            Answer::Bought { token: text(token), shopper: text(shopper), outcome: outcome(bought.as_ref())? }
+        }
         ApiAnswer::Recorded(recorded) => {
             Answer::Recorded { token: text(&recorded.token), outcome: outcome(recorded.outcome.as_ref())? }
         }

@@ -63,6 +63,9 @@ pub enum Call {
     OrderedRead,
     /// Asks for the outcome that is recorded under the attempt's id.
     GetOutcome,
+    GetReceipt {
+        round: u64,
+    },
 }
 
 impl Call {
@@ -82,6 +85,7 @@ impl Call {
             Self::Read => "read",
             Self::OrderedRead => "ordered_read",
             Self::GetOutcome => "get_outcome",
+            Self::GetReceipt { .. } => "get_receipt",
         }
     }
 
@@ -134,7 +138,8 @@ impl Call {
     }
 
     pub fn is_edit(&self) -> bool {
-        !self.is_ordered() && !matches!(self, Self::Read | Self::OrderedRead | Self::GetOutcome)
+        !self.is_ordered()
+            && !matches!(self, Self::Read | Self::OrderedRead | Self::GetOutcome | Self::GetReceipt { .. })
     }
 
     /// Whether what it does depends on what it has seen.
@@ -186,6 +191,11 @@ pub enum Answer {
         token: Text,
         outcome: Box<Outcome>,
     },
+    Bought {
+        token: Text,
+        shopper: Text,
+        outcome: Box<Outcome>,
+    },
     /// An answer that breaks the API's own rules, such as one with items out of order. Says how.
     Malformed(String),
 }
@@ -202,6 +212,7 @@ impl Answer {
             Self::Edited { token }
             | Self::Decided { token, .. }
             | Self::Shown { token, .. }
+            | Self::Bought { token, .. }
             | Self::Recorded { token, .. } => Some(token),
             Self::None | Self::Error(_) | Self::Malformed(_) => None,
         }
@@ -209,7 +220,9 @@ impl Answer {
 
     pub fn outcome(&self) -> Option<&Outcome> {
         match self {
-            Self::Decided { outcome, .. } | Self::Recorded { outcome, .. } => Some(outcome),
+            Self::Decided { outcome, .. } | Self::Recorded { outcome, .. } | Self::Bought { outcome, .. } => {
+                Some(outcome)
+            }
             _ => None,
         }
     }

@@ -87,7 +87,11 @@ fn is_valid_call(call: &Call) -> bool {
             Call::Claim { shopper, .. } | Call::Release { shopper, .. } | Call::Checkout { shopper, .. } => {
                 is_name(shopper)
             }
-            Call::Remove { .. } | Call::Read | Call::OrderedRead | Call::GetOutcome => true,
+            Call::Remove { .. }
+            | Call::Read
+            | Call::OrderedRead
+            | Call::GetOutcome
+            | Call::GetReceipt { .. } => true,
         }
 }
 
@@ -99,6 +103,11 @@ fn flaw(attempt: &Attempt) -> Option<&str> {
         Answer::Decided { .. } => call.is_ordered(),
         Answer::Shown { .. } => matches!(call, Call::Read | Call::OrderedRead),
         Answer::Recorded { .. } => *call == Call::GetOutcome,
+        Answer::Bought { outcome, .. } => {
+            *call == Call::GetReceipt { round: outcome.round }
+                && outcome.verdict == Verdict::Won
+                && outcome.receipt.is_some()
+        }
         Answer::None | Answer::Error(_) => true,
     };
     let url_safe = |byte: u8| byte.is_ascii_alphanumeric() || b"-._~".contains(&byte);

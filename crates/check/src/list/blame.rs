@@ -230,7 +230,7 @@ fn about(item: &Text, attempt: &Attempt) -> Attempt {
     let (list, outcome) = match &mut attempt.answer {
         Answer::Decided { list, outcome, .. } => (list.as_mut(), Some(outcome)),
         Answer::Shown { list, .. } => (Some(list), None),
-        Answer::Recorded { outcome, .. } => (None, Some(outcome)),
+        Answer::Recorded { outcome, .. } | Answer::Bought { outcome, .. } => (None, Some(outcome)),
         _ => (None, None),
     };
     let receipt =

@@ -13,6 +13,7 @@ mod knowledge;
 mod ledger;
 mod order;
 mod quantity;
+mod receipts;
 mod refusals;
 mod staleness;
 mod steps;
@@ -38,6 +39,7 @@ pub fn check(attempts: Vec<&Attempt>, run: &Circumstances, report: &mut Report, 
     cuts::check_unheard(&timeline, &steps, run, report);
     waits::count(&timeline, run, &mut report.waits);
     ledger::check(&timeline, &steps, run, report);
+    receipts::check(&timeline, &steps, run, report);
     knowledge::check(&timeline, &steps, run, report);
     emptiness::check(&timeline, run, report);
     finals::check(&timeline, report);

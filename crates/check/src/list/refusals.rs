@@ -163,6 +163,9 @@ impl<'a> Causes<'a> {
     pub fn objection(&self, index: usize, code: ErrorCode) -> Option<&'static str> {
         let (attempt, link) = (self.timeline.attempts[index], &self.timeline.links[index]);
         let (call, same_id) = (&attempt.call, self.under_id(attempt));
+        if let (Call::GetReceipt { round }, ErrorCode::NotFound | ErrorCode::IdExpired) = (call, code) {
+            return super::receipts::objection(self.timeline, self.run, attempt, *round, code);
+        }
         let through_library = attempt.route.through_library;
         let plain_token = link.traced && attempt.token.len() <= MODEST_TOKEN;
         let (unjustified, why) = match code {

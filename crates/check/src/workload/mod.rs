@@ -56,6 +56,8 @@ pub struct Mix {
     pub ordered_read: u32,
     /// Asking for the outcome of the session's last ordered operation.
     pub get_outcome: u32,
+    /// Asking for the receipt of any round up to the present one.
+    pub get_receipt: u32,
     /// Sending the last edit or ordered operation again, although it was answered.
     pub repeat: u32,
     /// Of moving to a random node before a request.
@@ -98,6 +100,7 @@ impl Default for Mix {
             read: 26,
             ordered_read: 3,
             get_outcome: 3,
+            get_receipt: 2,
             repeat: 5,
             roam: 0.15,
             retry: 0.9,
@@ -242,7 +245,7 @@ impl Session {
             return self.next_edit();
         }
         let mix = &self.mix;
-        let makers: [(u32, Maker); 9] = [
+        let makers: [(u32, Maker); 10] = [
             (self.part_makers().iter().map(|maker| maker.0).sum(), |session, unix_ms| {
                 session.edit(unix_ms, 1)
             }),
@@ -253,6 +256,7 @@ impl Session {
             (mix.read, |session, _| session.read(false)),
             (mix.ordered_read, |session, _| session.read(true)),
             (mix.get_outcome, Self::get_outcome),
+            (mix.get_receipt, Self::get_receipt),
             (mix.repeat, Self::repeat),
         ];
         match makers.choose_weighted(&mut self.random, |maker| maker.0) {
@@ -481,6 +485,11 @@ impl Session {
         Call::Outcome(api::OutcomeRequest { list, id, token })
     }
 
+    fn get_receipt(&mut self, _: u64) -> Call {
+        let round = self.random.random_range(0..=self.known.round);
+        Call::Receipt(api::ReceiptRequest { list: self.list.clone(), token: self.token.clone(), round })
+    }
+
     fn repeat(&mut self, _: u64) -> Call {
         let recent = self.sender.recent();
         let is_late = !recent.is_empty() && chance(&mut self.random, self.mix.late_repeat);
@@ -563,6 +572,7 @@ fn token_of(call: &Call) -> &str {
         Call::Checkout(request) => &request.token,
         Call::Read(request) => &request.token,
         Call::Outcome(request) => &request.token,
+        Call::Receipt(request) => &request.token,
         _ => unreachable!("the workload is all lists"),
     }
 }

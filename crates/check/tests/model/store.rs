@@ -49,6 +49,8 @@ pub enum Mistake {
     MinoritySaysNotFound,
     RepeatHeardAll,
     FailedClaimKeepsSome,
+    ReceiptNamesAnother,
+    OnlyLastReceiptIsKept,
 }
 
 #[derive(Default)]
@@ -65,6 +67,8 @@ pub struct Store {
     /// The claims and the round after each position.
     log: Vec<(BTreeMap<Text, Text>, u64)>,
     outcomes: HashMap<Text, Outcome>,
+    /// By round, with their shoppers.
+    receipts: Vec<(Text, Outcome)>,
     unheard: HashMap<Text, Vec<Text>>,
     tokens: HashMap<Text, State>,
     /// The edit whose answer gave a token.
@@ -115,6 +119,7 @@ impl Store {
             }
             Call::OrderedRead => self.ordered_read(node, session),
             Call::GetOutcome => self.recorded(request, session),
+            Call::GetReceipt { round } => self.receipt(*round as usize, session),
             _ => self.order(node, request, session, stamp),
         };
         served.unwrap_or_else(|code| Answer::Error(Code(code)))
@@ -265,6 +270,17 @@ impl Store {
         Ok(Answer::Recorded { token: self.token(session), outcome })
     }
 
+    fn receipt(&mut self, round: usize, mut session: State) -> Result<Answer, ErrorCode> {
+        let outcome = Box::new(self.receipts.get(round).ok_or(ErrorCode::NotFound)?.1.clone());
+        if self.makes(Mistake::OnlyLastReceiptIsKept) && round + 1 < self.receipts.len() {
+            return Err([ErrorCode::NotFound, ErrorCode::IdExpired][round % 2]);
+        }
+        let shopper =
+            self.receipts[if self.makes(Mistake::ReceiptNamesAnother) { 0 } else { round }].0.clone();
+        session.join(&self.agreed);
+        Ok(Answer::Bought { token: self.token(session), shopper, outcome })
+    }
+
     fn order(
         &mut self,
         node: usize,
@@ -375,10 +391,11 @@ impl Store {
                 outcome.verdict = Verdict::Released;
             }
             Call::Release { .. } => outcome.verdict = Verdict::NotHeld,
-            Call::Checkout { round: named, .. } if *named == round => {
+            Call::Checkout { round: named, shopper, .. } if *named == round => {
                 outcome.verdict = Verdict::Won;
                 outcome.receipt =
                     Some(Receipt { items, fields, item_fields, claims: std::mem::take(&mut claims) });
+                self.receipts.push((shopper.clone(), outcome.clone()));
                 let spared =
                     self.agreed.arrived.maximum().filter(|_| self.makes(Mistake::ReceiptLeavesItems));
                 self.edits.buy(&mut self.agreed, spared);

@@ -22,7 +22,7 @@ pub fn answer(answer: &Answer) -> Value {
             "unheard": (!shown.unheard.is_empty()).then_some(&shown.unheard),
         }),
         Answer::Recorded(recorded) => {
-            json!({"token": recorded.token, "outcome": recorded.outcome.as_ref().map(outcome)})
+            json!({"token": recorded.token, "outcome": recorded.outcome.as_ref().map(outcome), "shopper": recorded.shopper})
         }
         Answer::CounterDecided(decided) => json!({
             "id": decided.id,

@@ -125,6 +125,12 @@ pub enum Verb {
         on: Subject,
         id: String,
     },
+    /// Show who checked a round out, and what was bought. Receipts are kept for a day
+    Receipt {
+        #[command(flatten)]
+        on: Subject,
+        round: u64,
+    },
     /// Add to, take from, reset or show a counter
     #[command(subcommand)]
     Counter(counter::CounterVerb),
@@ -258,7 +264,7 @@ impl Verb {
                 ordered.id.as_deref()
             }
             Self::Outcome { id, .. } => Some(id),
-            Self::Show { .. } | Self::Watch { .. } => None,
+            Self::Show { .. } | Self::Watch { .. } | Self::Receipt { .. } => None,
             Self::Counter(verb) => verb.id(),
         }
     }
@@ -272,7 +278,10 @@ impl Verb {
             | Self::Put { edit, .. }
             | Self::Unset { edit, .. }
             | Self::Batch { edit, .. } => &edit.on,
-            Self::Show { on, .. } | Self::Watch { on } | Self::Outcome { on, .. } => on,
+            Self::Show { on, .. }
+            | Self::Watch { on }
+            | Self::Outcome { on, .. }
+            | Self::Receipt { on, .. } => on,
             Self::Claim { ordered, .. } | Self::Release { ordered, .. } | Self::Checkout { ordered, .. } => {
                 &ordered.on
             }
@@ -312,6 +321,7 @@ impl Verb {
                 ordered.send(session.checkout(shopper, round)).await?
             }
             Self::Outcome { id, .. } => Answer::Recorded(session.outcome(id).await?),
+            Self::Receipt { round, .. } => Answer::Recorded(session.receipt(*round).await?),
             Self::Counter(verb) => verb.perform(session.clone().into()).await?,
         };
         // The operation has happened, whether or not anyone reads about it.

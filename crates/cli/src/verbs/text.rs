@@ -38,7 +38,11 @@ pub fn write(out: &mut impl Write, verb: &Verb, answer: &Answer, served: Option<
             writeln!(out, "  {DIM}id {}{DIM:#}", decided.id)
         }
         Answer::Recorded(recorded) => {
-            recorded.outcome.iter().try_for_each(|outcome| write_outcome(out, verb, outcome, &served))
+            recorded.outcome.iter().try_for_each(|outcome| write_outcome(out, verb, outcome, &served))?;
+            recorded
+                .shopper
+                .iter()
+                .try_for_each(|it| writeln!(out, "  {DIM}checked out by{DIM:#} {}", printable(it)))
         }
         Answer::CounterShown(shown) => {
             let (name, counter) = (printable(&verb.on().name), shown.counter.unwrap_or_default());

@@ -87,7 +87,7 @@ fn every_described_route_takes_just_what_is_described_and_answers_as_described()
         let (list, id) = (cluster.list(), new_id());
         let url = |path: &str| {
             let path = path.replace("{list}", &list.name).replace("{counter}", &list.name);
-            cluster.url(WEST, &path.replace("{id}", &id))
+            cluster.url(WEST, &path.replace("{id}", &id).replace("{round}", "0"))
         };
         let patiently =
             |ask: &dyn Fn() -> Reply| eventually("it answers", || when(ask(), |it| !it.may_pass()));
@@ -103,6 +103,9 @@ fn every_described_route_takes_just_what_is_described_and_answers_as_described()
             let event = list.watch(WEST, "").next().unwrap();
             assert!(api.allows(&json!({"$ref": "#/components/schemas/Shown"}), &event), "{event}");
         } else {
+            if path.contains("{round}") {
+                list.checkout(WEST, 0);
+            }
             if path.contains("{id}") {
                 list.decide(WEST, "claim", json!({"item": "milk", "shopper": "ann", "id": id}));
                 let reset = json!({"id": id}).to_string();

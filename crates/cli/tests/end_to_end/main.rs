@@ -33,6 +33,7 @@ mod members;
 mod operating;
 mod ordered;
 mod partitions;
+mod receipts;
 mod restarts;
 mod rust_client;
 mod security;

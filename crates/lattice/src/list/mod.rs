@@ -94,11 +94,12 @@ impl Round {
         self.start_outcome(tag::RELEASED, outcome);
     }
 
-    fn checkout(&mut self, items: &mut items::Items, round: u64, outcome: &mut Vec<u8>) {
+    fn checkout(&mut self, items: &mut items::Items, shopper: &str, round: u64, outcome: &mut Vec<u8>) {
         if round != self.round {
             return self.start_outcome(tag::CHECKOUT_LOST, outcome);
         }
         self.start_outcome(tag::CHECKOUT_WON, outcome);
+        outcome.put_sized(shopper.as_bytes());
         self.view(items, Point::Agreed, outcome);
         items.check_out();
         *self = Self::new(round.wrapping_add(1));
@@ -171,7 +172,7 @@ impl Ordered for Round {
             Operation::Release { item, shopper } => {
                 self.release(item.as_bytes(), shopper.as_bytes(), outcome)
             }
-            Operation::Checkout { round, .. } => self.checkout(items, round, outcome),
+            Operation::Checkout { shopper, round } => self.checkout(items, shopper, round, outcome),
         }
         Ok(())
     }
@@ -188,6 +189,10 @@ impl Ordered for Round {
 
     fn holds(&self, item: &[u8]) -> bool {
         self.claims.get(item).is_some()
+    }
+
+    fn round(&self) -> u64 {
+        self.round
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {

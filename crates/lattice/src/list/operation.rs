@@ -132,6 +132,8 @@ pub struct Outcome<'a> {
     pub item: Option<&'a str>,
     /// Of a checkout that was won: the list as it was bought.
     pub receipt: Option<View<'a>>,
+    /// Who bought it. Outcomes that the migration has carried over do not say.
+    pub buyer: Option<&'a str>,
 }
 
 /// The first byte of an outcome. The round follows it, then whatever that kind of outcome names.
@@ -141,14 +143,20 @@ pub(super) mod tag {
     pub const ABSENT: u8 = 2;
     pub const RELEASED: u8 = 3;
     pub const NOT_HELD: u8 = 4;
-    pub const CHECKOUT_WON: u8 = 5;
+    pub const MIGRATED_CHECKOUT_WON: u8 = 5;
     pub const CHECKOUT_LOST: u8 = 6;
     pub const ALL_WON: u8 = 7;
     pub const ONE_LOST: u8 = 8;
     pub const ONE_ABSENT: u8 = 9;
+    pub const CHECKOUT_WON: u8 = 10;
 }
 
 impl<'a> Outcome<'a> {
+    /// The round that these bytes are the receipt of. It costs the same however long they are.
+    pub fn round_bought(bytes: &[u8]) -> Option<u64> {
+        Reader(bytes.strip_prefix(&[tag::CHECKOUT_WON])?).number().ok()
+    }
+
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
         let (tag, round) = (reader.byte()?, reader.number()?);
@@ -160,6 +168,7 @@ impl<'a> Outcome<'a> {
             quantities: Quantities::default(),
             item: None,
             receipt: None,
+            buyer: None,
         };
         let outcome = match tag {
             tag::CLAIM_WON => {
@@ -169,8 +178,9 @@ impl<'a> Outcome<'a> {
             tag::ABSENT => plain(Verdict::Absent),
             tag::RELEASED => plain(Verdict::Released),
             tag::NOT_HELD => plain(Verdict::NotHeld),
-            tag::CHECKOUT_WON => {
-                return Ok(Self { receipt: Some(View::decode(reader.0)?), ..plain(Verdict::Won) });
+            tag::CHECKOUT_WON | tag::MIGRATED_CHECKOUT_WON => {
+                let buyer = (tag == tag::CHECKOUT_WON).then(|| reader.text()).transpose()?;
+                return Ok(Self { buyer, receipt: Some(View::decode(reader.0)?), ..plain(Verdict::Won) });
             }
             tag::CHECKOUT_LOST => plain(Verdict::Lost),
             tag::ALL_WON => {

@@ -28,6 +28,7 @@ impl Decided {
             quantities: Default::default(),
             item: None,
             receipt: None,
+            buyer: None,
         };
         match operation {
             Operation::Claim { item, shopper } => {
@@ -65,9 +66,12 @@ impl Decided {
                 self.claims.remove(item);
             }
             Operation::Release { .. } => assert_eq!(outcome, plain(Verdict::NotHeld)),
-            Operation::Checkout { round, .. } if round == self.round => {
+            Operation::Checkout { round, shopper } if round == self.round => {
                 let receipt = outcome.receipt.unwrap();
-                assert_eq!(outcome, Outcome { receipt: Some(receipt), ..plain(Verdict::Won) });
+                assert_eq!(
+                    outcome,
+                    Outcome { receipt: Some(receipt), buyer: Some(shopper), ..plain(Verdict::Won) }
+                );
                 assert_eq!(
                     (Shown::of(receipt), claims_of(receipt)),
                     (shown, std::mem::take(&mut self.claims))

@@ -3,7 +3,7 @@
 //! Prices are fixed rather than measured. That saves two readings of the clock for each request, covers what a request
 //! costs the other replicas, and does not bill a household for a moment in which the machine was slow.
 
-use trellis_replica::Action;
+use trellis_replica::{Action, Presence};
 
 use crate::call::Call;
 
@@ -62,11 +62,17 @@ pub fn stored_bytes(call: &Call) -> Option<usize> {
     }
 }
 
+const OUTCOME_ROWS_BYTES: usize = 512;
+
+/// What a checkout may leave on the disk for a day.
+pub fn receipt_bytes(list: Presence) -> usize {
+    OUTCOME_ROWS_BYTES + if let Presence::Cached { view_bytes, .. } = list { view_bytes } else { 0 }
+}
+
 /// The bytes of its outcome, if those must be paid for. An outcome is free for an hour, but that hour begins at the
 /// time in its id.
 pub fn lasting_bytes(action: &Action, now_unix_millis: impl FnOnce() -> u64) -> Option<usize> {
     const FREE_LEAD_MILLIS: u64 = 5 * 60 * 1000;
-    const OUTCOME_ROWS_BYTES: usize = 512;
     let Action::Order { id, operation, .. } = action else { return None };
     (id.unix_millis() > now_unix_millis() + FREE_LEAD_MILLIS).then_some(OUTCOME_ROWS_BYTES + operation.len())
 }

@@ -57,6 +57,7 @@ fn single(path: &str) -> Option<Decode<Call>> {
         "Lists/Checkout" => |bytes| door::decode(bytes).map(Call::Checkout),
         "Lists/Read" => |bytes| door::decode(bytes).map(Call::Read),
         "Lists/GetOutcome" => |bytes| door::decode(bytes).map(Call::Outcome),
+        "Lists/GetReceipt" => |bytes| door::decode(bytes).map(Call::Receipt),
         "Lists/Join" => |bytes| door::decode(bytes).map(Call::Join),
         "Counters/Add" => |bytes| door::decode(bytes).map(Call::CounterAdd),
         "Counters/Take" => |bytes| door::decode(bytes).map(Call::CounterTake),

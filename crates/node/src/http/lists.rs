@@ -17,7 +17,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 use trellis_api::request::Call;
 use trellis_api::{
-    CounterOutcomeRequest, CounterReadRequest, Error, ErrorCode, OutcomeRequest, ReadRequest, WatchRequest,
+    CounterOutcomeRequest, CounterReadRequest, Error, ErrorCode, OutcomeRequest, ReadRequest, ReceiptRequest,
+    WatchRequest,
 };
 
 use super::{Failure, UNBUFFERED, answers, json, no_such_path, requests, wrong_method};
@@ -101,6 +102,11 @@ pub fn parse(uri: &Uri, body: Option<&[u8]>) -> Result<Asked, Error> {
             let (list, id, TokenOnly { token }) = (decode(list)?, decode(id)?, options(uri)?);
             Call::Outcome(OutcomeRequest { list, id, token })
         }
+        (["lists", list, "receipts", round], None) => {
+            let (list, TokenOnly { token }) = (decode(list)?, options(uri)?);
+            let round = round.parse().map_err(|_| invalid("give the round as a whole number, from 0 up"))?;
+            Call::Receipt(ReceiptRequest { list, token, round })
+        }
         (["lists", list, verb], Some(body)) if *verb != "watch" => {
             let (list, NoOptions {}) = (decode(list)?, options(uri)?);
             requests::request(list, &decode(verb)?, body)?
@@ -117,7 +123,9 @@ pub fn parse(uri: &Uri, body: Option<&[u8]>) -> Result<Asked, Error> {
             let (counter, NoOptions {}) = (decode(counter)?, options(uri)?);
             requests::counter_request(counter, &decode(verb)?, body)?
         }
-        ([_, _] | [_, _, _] | [_, _, "outcomes", _], _) => return Err(wrong_method()),
+        ([_, _] | [_, _, _] | [_, _, "outcomes", _] | ["lists", _, "receipts", _], _) => {
+            return Err(wrong_method());
+        }
         _ => return Err(no_such_path(ErrorCode::Invalid)),
     }))
 }

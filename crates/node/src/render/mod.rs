@@ -109,7 +109,11 @@ impl Renderer<'_> {
             }),
             Answer::Recorded { token, outcome } if of_list => response.message(6, |recorded| {
                 self.token(recorded, 1, token);
-                self.outcome(recorded, 2, outcome)
+                let buyer = self.outcome(recorded, 2, outcome)?.buyer;
+                if let Some(buyer) = buyer.filter(|_| self.call.asks_for_receipt()) {
+                    recorded.bytes(3, buyer.as_bytes());
+                }
+                Ok(())
             }),
             Answer::Decided { token, outcome, .. } => self.counter_decided(response, token, outcome),
             Answer::Shown { token, view, unverified, unheard } => {
@@ -144,7 +148,12 @@ impl Renderer<'_> {
         }
     }
 
-    fn outcome(&self, fields: &mut Fields, field: u8, outcome: &Outcome) -> Result<(), Error> {
+    fn outcome<'a>(
+        &self,
+        fields: &mut Fields,
+        field: u8,
+        outcome: &'a Outcome,
+    ) -> Result<list::Outcome<'a>, Error> {
         let step = list::Outcome::decode(&outcome.bytes).map_err(unreadable)?;
         let verdict = match step.verdict {
             list::Verdict::Won => Verdict::Won,
@@ -177,7 +186,7 @@ impl Renderer<'_> {
                 fields.bytes(9, item.as_bytes());
             }
         });
-        Ok(())
+        Ok(step)
     }
 }
 

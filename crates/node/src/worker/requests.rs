@@ -128,6 +128,12 @@ impl Worker {
         {
             return self.fail(&pending, &reason.into());
         }
+        if account.is_limited()
+            && call.is_checkout()
+            && let Err(reason) = account.try_keep(cost::receipt_bytes(presence), self.now)
+        {
+            return self.fail(&pending, &reason.into());
+        }
         if call.awaits_change && self.waiting.expect(shard, &call.key, self.now) {
             self.host.watch(shard, call.key.clone(), true);
         }

@@ -190,7 +190,7 @@ impl Founding {
                     value: Some(value),
                 }])
             }
-            Item::Outcome(key, kept) => Ok(outcome_rows(self.shard, &key, &kept).into()),
+            Item::Outcome(key, kept) => Ok(outcome_rows(self.shard, &key, &kept).collect()),
             Item::Retired(retired) => {
                 self.have.join(&retired);
                 Ok(Vec::new())

@@ -25,7 +25,7 @@ use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::spread::history::LoggedRuns;
 use crate::store::{Row, Store, Table};
-use crate::{BatchId, IdTimes, PREFETCHED, ShardId, wire};
+use crate::{BatchId, IdTimes, PREFETCHED, ShardId, receipts, wire};
 
 /// However short of memory or disk, a shard is not written more often than this.
 const LEAST_INTERVAL: Duration = Duration::from_millis(500);
@@ -132,6 +132,8 @@ pub struct Checkpoints {
     first_batch: Option<BatchId>,
     /// The latest time in the id of a stored outcome, until the store has been told that it may drop that one.
     newest_outcome: Option<u64>,
+    /// The same for receipts, whose times are a day later.
+    newest_receipt: Option<u64>,
     draft: Option<Draft>,
     writing: Option<Writing>,
     last: Duration,
@@ -173,6 +175,7 @@ impl Checkpoints {
             first_batch: None,
             // The store may have some from an earlier run.
             newest_outcome: Some(cx.clock.wall_micros / 1000),
+            newest_receipt: Some(cx.clock.wall_micros / 1000 + receipts::LIFE_MILLIS),
             draft: None,
             writing: None,
             last: cx.now(),
@@ -252,7 +255,10 @@ impl<O: Object> Shard<O> {
         if cx.now() >= self.replica.checkpoints.due() || cx.disk_full || cx.log_crowded {
             // Only a checkpoint lets the store drop outcomes, so a shard that has fallen quiet needs one more.
             let has_expired = |newest: &mut u64| cx.expiry.is_droppable(*newest);
-            if cx.can_write() && self.replica.checkpoints.newest_outcome.take_if(has_expired).is_some() {
+            let Checkpoints { newest_outcome, newest_receipt, .. } = &mut self.replica.checkpoints;
+            if cx.can_write()
+                && newest_outcome.take_if(has_expired).or(newest_receipt.take_if(has_expired)).is_some()
+            {
                 self.replica.want_checkpoint(cx);
             }
             self.checkpoint(cx);
@@ -340,6 +346,11 @@ impl<O: Object> Shard<O> {
                 let newest = &mut self.replica.checkpoints.newest_outcome;
                 *newest =
                     (*newest).max((slot.head.position > 0).then_some(slot.head.used_ids.newest() >> 16));
+                if slot.object.round() > 0 {
+                    let expires = newest.map(|millis| millis + receipts::LIFE_MILLIS);
+                    self.replica.checkpoints.newest_receipt =
+                        self.replica.checkpoints.newest_receipt.max(expires);
+                }
             }
         }
         if self.cache.lists.dirty.is_empty() {

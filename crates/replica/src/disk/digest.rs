@@ -10,9 +10,7 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object, Point};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::job::{
-    OutcomeRow, decode_outcome, object_key, outcome_key, outcome_rows, outcomes_end, shard_end,
-};
+use super::job::{OutcomeRow, decode_outcome, index_key, object_key, outcome_key, outcomes_end, shard_end};
 use crate::host::context::Context;
 use crate::object::history::Kept;
 use crate::object::slot::{Head, Slot, decode_row};
@@ -74,8 +72,8 @@ impl Digest {
             unstored.into_iter().filter(|it| wanted(&it.key))
         {
             for kept in recent.iter().filter(|kept| id_millis.contains(&kept.outcome.id.unix_millis())) {
-                let [_, index] = outcome_rows(shard, &key, kept);
-                digest.outcomes ^= outcome_hash(kept) ^ index_hash(&index.key, kept.outcome.position);
+                let index = index_key(shard, &key, kept.outcome.id);
+                digest.outcomes ^= outcome_hash(kept) ^ index_hash(&index, kept.outcome.position);
             }
             objects.insert(key, (digest, stored_through));
         }
@@ -145,16 +143,15 @@ pub fn sum_outcomes<S: Store>(
             current = Key::from_bytes(row.owner).map(|key| (key.clone(), through.get(&key).copied()));
             summed.clear();
         }
-        let (key, _) = current
-            .as_ref()
-            .filter(|(_, through)| Some(row.position) <= *through && id_millis.contains(&row.id_millis))?;
+        let (key, _) = current.as_ref().filter(|(_, through)| Some(row.position) <= *through)?;
         let hash = if row.is_index {
             // One that is left of a turn which was lost and given up finds nothing, so replicas may differ in it.
             let (_, id) =
                 summed[summed.binary_search_by_key(&row.position, |(position, _)| *position).ok()?];
             row_key.ends_with(&id.0).then(|| index_hash(row_key, row.position))?
         } else {
-            let kept = decode_outcome(value);
+            let kept =
+                Some(decode_outcome(value)).filter(|it| id_millis.contains(&it.outcome.id.unix_millis()))?;
             summed.push((row.position, kept.outcome.id));
             outcome_hash(&kept)
         };

@@ -15,7 +15,7 @@ use crate::spread::backlog::Finished;
 use crate::spread::history::Run;
 use crate::spread::listing::{Page, Scan};
 use crate::store::{Hole, Row, Store, Table};
-use crate::{IdTimes, Outcome, RequestId, ShardId, wire};
+use crate::{IdTimes, Outcome, RequestId, ShardId, receipts, wire};
 
 pub struct Job {
     pub(crate) shard: ShardId,
@@ -147,7 +147,7 @@ pub fn outcome_key(shard: ShardId, key: &Key, position: u64) -> Vec<u8> {
 /// No position begins with this byte, so an object's index follows its outcomes and no scan of those meets it.
 const INDEX_MARK: u8 = 0xff;
 
-fn index_key(shard: ShardId, key: &Key, id: RequestId) -> Vec<u8> {
+pub fn index_key(shard: ShardId, key: &Key, id: RequestId) -> Vec<u8> {
     let mut bytes = outcome_key(shard, key, 0);
     bytes.truncate(bytes.len() - size_of::<u64>());
     bytes.push(INDEX_MARK);
@@ -167,11 +167,10 @@ pub fn outcome_owner(row_key: &[u8]) -> Option<&[u8]> {
     (position.len() == size_of::<u64>()).then_some(name)
 }
 
-/// What both rows of an outcome say of it.
+/// What all rows of an outcome say of it.
 pub struct OutcomeRow<'a> {
     pub owner: &'a [u8],
     pub position: u64,
-    pub id_millis: u64,
     pub is_index: bool,
 }
 
@@ -179,22 +178,30 @@ impl<'a> OutcomeRow<'a> {
     pub fn of(row_key: &'a [u8], value: &[u8]) -> Option<Self> {
         let (length, rest) = row_key.get(size_of::<ShardId>()..)?.split_first_chunk()?;
         let (owner, rest) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
-        let (id_millis, pointer) = value.split_first_chunk()?;
+        let pointer = value.get(size_of::<u64>()..)?;
         let position = rest.try_into().map(u64::from_be_bytes);
         let (position, is_index) = (position.or_else(|_| wire::decode(pointer)).ok()?, position.is_err());
-        Some(Self { owner, position, id_millis: u64::from_be_bytes(*id_millis), is_index })
+        Some(Self { owner, position, is_index })
     }
 }
 
-/// The outcome by its position, and its position by its id. Both start with the id's time, and expire together.
-pub fn outcome_rows(shard: ShardId, key: &Key, kept: &Kept) -> [Row; 2] {
-    let Outcome { id, position, .. } = kept.outcome;
+/// The outcome by its position, then its position by its id, and that of a receipt by its alias too.
+/// Each starts with the time by which it expires.
+pub fn outcome_rows(shard: ShardId, key: &Key, kept: &Kept) -> impl Iterator<Item = Row> + use<> {
+    let (Outcome { id, position, .. }, alias) = (&kept.outcome, kept.outcome.alias(key));
+    let millis = id.unix_millis() + alias.map_or(0, |_| receipts::LIFE_MILLIS);
     let mut value = Vec::with_capacity(72 + kept.outcome.bytes.len());
-    value.extend_from_slice(&id.unix_millis().to_be_bytes());
-    let mut pointer = value.clone();
+    value.extend_from_slice(&millis.to_be_bytes());
     wire::append(&mut value, kept);
-    wire::append(&mut pointer, &position);
-    [(outcome_key(shard, key, position), value), (index_key(shard, key, id), pointer)]
+    let index = |id, millis: u64| {
+        let mut pointer = Vec::with_capacity(16);
+        pointer.extend_from_slice(&millis.to_be_bytes());
+        wire::append(&mut pointer, position);
+        (index_key(shard, key, id), pointer)
+    };
+    [(outcome_key(shard, key, *position), value), index(*id, id.unix_millis())]
+        .into_iter()
+        .chain(alias.map(|alias| index(alias, millis)))
         .map(|(key, value)| Row { table: Table::Outcomes, key, value: Some(value) })
 }
 
@@ -210,7 +217,7 @@ fn find_outcome<E>(
         wire::decode(&pointer[size_of::<u64>()..]).expect("the store returns what was written to it");
     let outcome = get(&outcome_key(shard, key, position))?.map(|value| decode_outcome(&value).outcome);
     // If the turn of this id was lost and given up, another operation may have its position now.
-    Ok(outcome.filter(|outcome| outcome.id == id))
+    Ok(outcome.filter(|outcome| outcome.id == id || outcome.alias(key) == Some(id)))
 }
 
 pub fn base_row(shard: ShardId, base: Vec<u8>) -> Row {

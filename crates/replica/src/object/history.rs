@@ -9,14 +9,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::Object;
+use trellis_lattice::{Key, Object};
 
 use super::long_reads;
 use super::slot::Head;
 use super::visit::Visit;
 use crate::disk::job::{Job, Work};
 use crate::host::context::REQUEST_LIFE;
-use crate::{IdTimes, Outcome, RequestId};
+use crate::{IdTimes, Outcome, RequestId, receipts};
 
 /// Outcomes are stored this much longer than their ids count, so a request that was in time at its
 /// asker is still judged rightly at the leader.
@@ -96,10 +96,14 @@ impl History {
         Some(&self.recent[at].outcome).filter(|outcome| outcome.id == id)
     }
 
+    fn find_recent_receipt(&self, key: &Key, alias: RequestId) -> Option<&Outcome> {
+        self.recent.iter().map(|kept| &kept.outcome).rfind(|outcome| outcome.alias(key) == Some(alias))
+    }
+
     /// Whether the store may hold an unexpired outcome beyond `position`.
-    pub fn needs_store_beyond(&self, position: u64, forgotten: &IdTimes) -> bool {
-        self.stored_through > position
-            && (self.stored_newest_id >> 16) + EXPIRY_SLACK_MILLIS >= forgotten.first_gap()
+    pub fn needs_store_beyond(&self, position: u64, forgotten: &IdTimes, has_receipts: bool) -> bool {
+        let slack = EXPIRY_SLACK_MILLIS + if has_receipts { receipts::LIFE_MILLIS } else { 0 };
+        self.stored_through > position && (self.stored_newest_id >> 16) + slack >= forgotten.first_gap()
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -182,7 +186,12 @@ impl<O: Object> Visit<'_, O> {
 
     /// Whether an operation was taken under this id, up to the object's present position.
     pub fn recorded(&mut self, id: RequestId) -> Recorded {
-        if let Some(outcome) = self.slot.history.find_recent(id) {
+        let recent = match receipts::round_of_alias(id) {
+            Some(round) if round >= self.slot.object.round() => return Recorded::No,
+            Some(_) => self.slot.history.find_recent_receipt(&self.slot.key, id),
+            None => self.slot.history.find_recent(id),
+        };
+        if let Some(outcome) = recent {
             return Recorded::Yes(outcome.clone());
         }
         let History { stored_through: through, stored_newest_id, .. } = self.slot.history;

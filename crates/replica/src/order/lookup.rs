@@ -21,7 +21,7 @@ use crate::object::history::Recorded;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::spread::read::Wants;
-use crate::{Answer, Frontier, IdTimes, Outcome, Refusal, RequestId};
+use crate::{Answer, Frontier, IdTimes, Outcome, Refusal, RequestId, receipts};
 
 #[derive(Clone, Copy)]
 pub struct Barrier {
@@ -101,6 +101,9 @@ pub struct Passed {
 
 impl<O: Object> Visit<'_, O> {
     pub fn judge_id(&mut self, id: RequestId) -> Judgement {
+        if receipts::round_of_alias(id).is_some() {
+            return Judgement::Recorded(self.recorded(id));
+        }
         let (expiry, head, millis) = (&self.cx.expiry, &self.slot.head, id.unix_millis());
         let is_old = millis < expiry.expired_before()
             || expiry.forgotten().contains(millis) && head.may_have_run(id)
@@ -161,7 +164,14 @@ impl<O: Object> Visit<'_, O> {
             _ if !has_passed => self.ask_barrier(caller.clone(), needed),
             Judgement::MayBeWithheld(outcome) => self.answer_from_record(caller, outcome, repeat),
             Judgement::Recorded(Recorded::No) if repeat.is_some() => self.answer(caller, Answer::Unknown),
-            Judgement::Recorded(Recorded::No) => self.refuse(caller, Refusal::NotFound),
+            Judgement::Recorded(Recorded::No) => {
+                let refusal = match receipts::round_of_alias(id) {
+                    Some(round) if round < self.slot.object.round() => Refusal::ReceiptExpired,
+                    Some(_) => Refusal::NoReceipt,
+                    None => Refusal::NotFound,
+                };
+                self.refuse(caller, refusal)
+            }
             Judgement::TooOld => self.refuse(caller, Refusal::IdExpired),
         }
         true

@@ -141,8 +141,8 @@ impl FindMissing {
         remains.scan(Table::Outcomes, remains.keys(&[], None), &mut |key, value| {
             if let Some(key) = outcome_owner(key).and_then(Key::from_bytes) {
                 let kept = decode_outcome(value);
-                let [_, index] = outcome_rows(shard, &key, &kept);
-                rows.extend(holes.iter().any(|hole| hole.matches(&index.key)).then_some(index));
+                let index = outcome_rows(shard, &key, &kept).skip(1);
+                rows.extend(index.filter(|row| holes.iter().any(|hole| hole.matches(&row.key))));
                 present.entry(key).or_default().push(kept.outcome.position);
             }
             ControlFlow::Continue(())

@@ -10,7 +10,7 @@ use trellis_api::{self as api, ErrorCode};
 use trellis_check::batch;
 use trellis_lattice::list::{self, Edit, Operation};
 use trellis_lattice::{Dot, EditRequest, Key, Malformed, Token, Writer};
-use trellis_replica::{Action, Answer, Outcome, Refusal, RequestId, Seats, SyncLevel, View};
+use trellis_replica::{Action, Answer, Outcome, Refusal, RequestId, Seats, SyncLevel, View, receipts};
 
 use crate::shape::REGIONS;
 
@@ -47,6 +47,7 @@ pub fn request_of(call: &Call, new_id: impl FnOnce() -> RequestId) -> (Key, Toke
         }
         Call::Read(it) => (&it.list, &it.token, if it.ordered { Action::OrderedRead } else { Action::Read }),
         Call::Outcome(it) => (&it.list, &it.token, Action::Outcome { id: id_from(&it.id) }),
+        Call::Receipt(it) => (&it.list, &it.token, Action::Outcome { id: receipts::alias(it.round) }),
         _ => unreachable!("the workload is all lists"),
     };
     (Key::new(list::KIND, list), parse_tokens(token), action)
@@ -102,6 +103,8 @@ pub fn api_answer(key: &Key, id: &str, answer: &Answer) -> Result<ApiAnswer, Mal
             list: view.as_ref().map(list_from).transpose()?,
         }),
         Answer::Recorded { token, outcome } => ApiAnswer::Recorded(api::Recorded {
+            // Only a request for a receipt has no id.
+            shopper: list::Outcome::decode(&outcome.bytes)?.buyer.filter(|_| id.is_empty()).map(Into::into),
             token: token_from(token),
             outcome: Some(outcome_from(key, outcome)?),
         }),
@@ -120,10 +123,10 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
     match refusal {
         Refusal::NotHere => ErrorCode::NoReplica,
         Refusal::Invalid | Refusal::IdAhead | Refusal::NotItsAnswer => ErrorCode::Invalid,
-        Refusal::NotFound => ErrorCode::NotFound,
+        Refusal::NotFound | Refusal::NoReceipt => ErrorCode::NotFound,
         Refusal::IdReused => ErrorCode::IdReused,
         Refusal::TokenTooOld => ErrorCode::TokenTooOld,
-        Refusal::IdExpired | Refusal::EditIdExpired { .. } => ErrorCode::IdExpired,
+        Refusal::IdExpired | Refusal::ReceiptExpired | Refusal::EditIdExpired { .. } => ErrorCode::IdExpired,
         Refusal::TooLarge => ErrorCode::TooLarge,
         Refusal::Overloaded
         | Refusal::CacheFull
@@ -202,7 +205,7 @@ fn receipt_from(list: list::View) -> api::Receipt {
 }
 
 fn outcome_from(key: &Key, outcome: &Outcome) -> Result<api::Outcome, Malformed> {
-    let list::Outcome { verdict, round, holder, quantity, quantities, item, receipt } =
+    let list::Outcome { verdict, round, holder, quantity, quantities, item, receipt, .. } =
         list::Outcome::decode(&outcome.bytes)?;
     let verdict = match verdict {
         list::Verdict::Won => api::Verdict::Won,

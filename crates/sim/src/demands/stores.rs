@@ -46,7 +46,14 @@ impl World {
                 .iter()
                 .flat_map(|stored| stored.outcomes.keys())
                 .filter(|(key, _)| self.clients.keys.contains(key));
-            for name in answered.chain(stored).filter(|(_, id)| id.unix_millis() > horizon) {
+            let is_kept = |name: &&(Key, RequestId)| {
+                let mut copies = stores.iter().filter_map(|stored| stored.outcomes.get(name));
+                let is_receipt =
+                    copies.any(|it| trellis_lattice::round_of_receipt(&name.0, &it.bytes).is_some());
+                name.1.unix_millis() + u64::from(is_receipt) * trellis_replica::receipts::LIFE_MILLIS
+                    > horizon
+            };
+            for name in answered.chain(stored).filter(is_kept) {
                 let first = stores[0].outcomes.get(name);
                 for (node, stored) in nodes.iter().zip(&stores) {
                     let own = stored.outcomes.get(name);
