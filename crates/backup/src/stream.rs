@@ -5,7 +5,7 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{AnyObject, Key, Seen};
+use trellis_lattice::{AnyObject, Key};
 use trellis_replica::backup::{Founding, Item};
 use trellis_replica::store::Row;
 use trellis_replica::{Seat, Seats, ShardId};
@@ -112,8 +112,7 @@ impl Destination<'_> {
 /// Checks every item, and gives `store` the rows of a restored shard. Only the last of them makes it a shard.
 pub fn read(input: impl Read, to: Destination, mut store: impl FnMut(Row) -> Result<()>) -> Result<Contents> {
     let mut reader = Reader::new(input)?;
-    let mut founding =
-        Founding { shard: to.shard, regions: to.regions.len(), index: to.index, have: Seen::default() };
+    let mut founding = Founding::new(to.shard, to.regions.len(), to.index);
     let mut contents = Contents::default();
     let belongs = |key: &Key| {
         key.as_bytes().len() <= MOST_KEY_BYTES && trellis_api::shard_of(key.name(), to.shards) == to.shard.0

@@ -105,6 +105,14 @@ impl Operation<Edited> {
 }
 
 impl Operation<Decided> {
+    /// Makes a claim end by itself after so many seconds, up to a week.
+    pub fn for_seconds(mut self, seconds: u32) -> Self {
+        if let Call::Claim(request) = &mut self.call {
+            request.for_s = Some(seconds);
+        }
+        self
+    }
+
     // `sync`: "session" cut a claim's p50 from 127-159 ms to 98-148, but can miss others' edits; use it where those
     // do not matter (journal/one-round-trip.md). "all" misses none (wait not measured), but fails while a region is
     // away; use it where a refusal is the lesser harm (journal/succession.md).

@@ -110,8 +110,10 @@ fn small_lists(count: usize) {
             size_of::<AnyObject>() + lists.iter().map(Object::heap_bytes).sum::<usize>() / count
         )
     };
-    let (mut changes, claim) =
-        (Vec::with_capacity(picks.len()), Operation::Claim { item: &names[0], shopper: "ann" }.encode());
+    let (mut changes, claim) = (
+        Vec::with_capacity(picks.len()),
+        Operation::Claim { item: &names[0], shopper: "ann", for_s: None }.encode(),
+    );
     println!("{count} lists of 12 items");
     memory("at rest", &lists);
     report("accept an edit", &mut lists, picks.len(), &mut |list, pick, _| {

@@ -159,6 +159,18 @@ impl Object for AnyObject {
         dispatch!(self, object => object.round(), Self::Unknown(_) => 0)
     }
 
+    fn set_time(&mut self, unix_micros: u64) {
+        dispatch!(self, object => object.set_time(unix_micros), Self::Unknown(_) => ())
+    }
+
+    fn deadline(&self) -> Option<u64> {
+        dispatch!(self, object => object.deadline(), Self::Unknown(_) => None)
+    }
+
+    fn expire(&mut self, unix_micros: u64) {
+        dispatch!(self, object => object.expire(unix_micros), Self::Unknown(_) => ())
+    }
+
     fn has_room_for(&self, operation: &[u8]) -> bool {
         dispatch!(self, object => object.has_room_for(operation), Self::Unknown(_) => true)
     }

@@ -32,6 +32,11 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
     fn round(&self) -> u64 {
         0
     }
+    fn set_time(&mut self, _unix_micros: u64) {}
+    fn deadline(&self) -> Option<u64> {
+        None
+    }
+    fn expire(&mut self, _unix_micros: u64) {}
     fn has_room_for(&self, _operation: &[u8]) -> bool {
         true
     }
@@ -178,6 +183,18 @@ impl<T: Ordered> Object for Edited<T> {
 
     fn round(&self) -> u64 {
         self.ordered.round()
+    }
+
+    fn set_time(&mut self, unix_micros: u64) {
+        self.ordered.set_time(unix_micros)
+    }
+
+    fn deadline(&self) -> Option<u64> {
+        self.ordered.deadline()
+    }
+
+    fn expire(&mut self, unix_micros: u64) {
+        self.ordered.expire(unix_micros)
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {

@@ -5,6 +5,7 @@
 
 mod any;
 pub mod counter;
+mod deadlines;
 mod edited;
 mod items;
 mod key;
@@ -21,6 +22,7 @@ mod version;
 mod wire;
 
 pub use any::{AnyObject, round_of_receipt};
+pub use deadlines::Deadlines;
 pub use items::{changes_of_delta, id_of_change, seen_of_delta, shadow_of_change};
 pub use key::Key;
 pub use object::{Accepted, Cut, Garbage, Lacked, Malformed, Object, Point, Rejected, Submission};

@@ -121,6 +121,14 @@ pub trait Object: Clone + Send + 'static {
     }
     /// Takes an ordered operation on `agreed`, and joins the result into `merged`.
     fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed>;
+    /// Gives the time of the next step, from which any deadline that it sets is counted.
+    fn set_time(&mut self, _unix_micros: u64) {}
+    /// The first Unix microsecond at which [`expire`](Self::expire) would end something.
+    fn deadline(&self) -> Option<u64> {
+        None
+    }
+    /// A step that no client asks for: it ends all that is due by this time.
+    fn expire(&mut self, _unix_micros: u64) {}
     /// Takes a step again after an accepted loss, on a state that lacks an earlier one. It must leave nothing to be won twice.
     /// `outcome` is the recorded one, if that is left. `in_doubt` is the object's own note from one such step to the next.
     fn restore_step(

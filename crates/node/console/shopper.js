@@ -6,6 +6,7 @@ import { drawItems } from "./items.js";
 
 const LOG_LINES = 3;
 const MAX_CLAIMED = 100;
+const CLAIM_SECONDS = 10;
 const EDITS = ["add", "change", "remove"];
 const REFUSALS = {
   no_majority: "Refused: no majority on this side of the cut",
@@ -102,6 +103,7 @@ export class Shopper {
     try {
       // An edit takes only what this shopper was shown, however often the browser sends it.
       const body = { ...fields, id: newId(), token: sent.join(","), ...(isEdit && { only_seen: true }) };
+      if (verb === "claim" && this.card.querySelector(".expiring").checked) body.for_s = CLAIM_SECONDS;
       const answer = await post(`${listUrl(this.member, this.list)}/${verb}`, body);
       sent.forEach((token) => this.#tokens.delete(token));
       this.#tokens.add(answer.token);

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trellis_api::{BatchEdit, ClaimRequest, Error, Op, Sync, request};
-use trellis_lattice::list::{self, Edit, MAX_BATCH, MAX_CLAIMED, MAX_TEXT, Names, Operation};
+use trellis_lattice::list::{
+    self, Edit, MAX_BATCH, MAX_CLAIM_SECONDS, MAX_CLAIMED, MAX_TEXT, Names, Operation,
+};
 use trellis_lattice::{EditRequest, Key, MAX_AMOUNT, Token, Writer, counter};
 use trellis_mesh::NodeId;
 use trellis_replica::{Action, EditBytes, RequestId, SyncLevel, receipts};
@@ -247,11 +249,14 @@ impl Rules<'_> {
     }
 }
 
-fn claim(ClaimRequest { item, items, shopper, .. }: &ClaimRequest) -> Result<Vec<u8>, Error> {
+fn claim(ClaimRequest { item, items, shopper, for_s, .. }: &ClaimRequest) -> Result<Vec<u8>, Error> {
+    if let Some(seconds) = for_s.filter(|it| !(1..=MAX_CLAIM_SECONDS).contains(it)) {
+        return Err(invalid(format!("`for_s` must be from 1 to {MAX_CLAIM_SECONDS}, not {seconds}")));
+    }
+    let for_s = for_s.and_then(std::num::NonZero::new);
     if items.is_empty() {
-        return Ok(
-            Operation::Claim { item: name("item", item)?, shopper: name("shopper", shopper)? }.encode()
-        );
+        return Ok(Operation::Claim { item: name("item", item)?, shopper: name("shopper", shopper)?, for_s }
+            .encode());
     }
     if !item.is_empty() || items.len() > MAX_CLAIMED {
         return Err(item_or_items());
@@ -262,8 +267,12 @@ fn claim(ClaimRequest { item, items, shopper, .. }: &ClaimRequest) -> Result<Vec
             return Err(invalid(format!("items[{index}] repeats an earlier one; name each item once")));
         }
     }
-    Ok(Operation::ClaimAll { items: Names::pack(items, &mut Vec::new()), shopper: name("shopper", shopper)? }
-        .encode())
+    Ok(Operation::ClaimAll {
+        items: Names::pack(items, &mut Vec::new()),
+        shopper: name("shopper", shopper)?,
+        for_s,
+    }
+    .encode())
 }
 
 pub fn item_or_items() -> Error {

@@ -71,6 +71,7 @@ pub struct Replica {
     pub undecided: Undecided,
     pub stability: Stability,
     pub untidy: Untidy,
+    pub deadlines: trellis_lattice::Deadlines<Key>,
     /// Objects with origins to retire. A restart forgets them until their next edit or entry.
     pub crowded: BTreeSet<Key>,
 
@@ -122,6 +123,7 @@ impl Replica {
                 id,
             ),
             untidy: Untidy::default(),
+            deadlines: Default::default(),
             crowded: BTreeSet::new(),
             checkpoints: Checkpoints::new(cx),
             damage: Damage::default(),

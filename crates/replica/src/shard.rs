@@ -365,6 +365,7 @@ impl<O: Object> Shard<O> {
                 || replica.awaits_word_for_its_heir(cx),
             awaits_answers: replica.awaits_answers(cx),
             tidying: replica.tidying(),
+            next_deadline: replica.deadlines.first(),
             untidy: replica.untidy.keys().len(),
             remembered_bytes,
             remembered_share: remembered_bytes as f64 / cx.settings.limits.remembered_bytes.max(1) as f64,
@@ -391,6 +392,7 @@ impl Replica {
             || self.damage.exists()
             || self.tidying() > 0
             || self.awaits_cut()
+            || self.has_deadline_soon(cx)
             || self.is_catching_up()
             || self.undecided.len() + self.strays.len() > 0
             || self.has_news(cx)

@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `NAME@NODE add ITEM N`, and the other [`edits`] | an edit by that session, which keeps its token |
 //! | `NAME@NODE claim\|release ITEM [all\|session]`, `checkout ROUND` | an ordered operation |
+//! | `NAME@NODE claim ITEM for SECONDS`, `receipt ROUND` | a claim that expires; looks up a receipt |
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id, an edit with `only_seen` |
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
 //! | `NAME@NODE claim ITEM under NAME` | a claim under the id of that session's last claim |
@@ -250,7 +251,8 @@ impl Teller {
         let item = words.get(1).copied().unwrap_or_default().to_owned();
         let (shopper, sync, brief) = (name.to_owned(), sync.into(), false);
         Ok(match words {
-            ["claim", _] => Call::Claim(api::ClaimRequest {
+            ["claim", _] | ["claim", _, "for", _] => Call::Claim(api::ClaimRequest {
+                for_s: words.get(3).map(|it| number(it)).transpose()?,
                 list,
                 id,
                 token,
@@ -289,6 +291,7 @@ impl Teller {
                 })
             }
             ["outcome", of] => Call::Outcome(api::OutcomeRequest { list, id: self.id_of_claim(of)?, token }),
+            ["receipt", round] => Call::Receipt(api::ReceiptRequest { list, token, round: number(round)? }),
             ["again"] => {
                 let last = last.ok_or_else(|| nonsense("again"))?;
                 batch::of_call(&last)

@@ -31,13 +31,14 @@ impl Attempt {
         let (list, id, token, call) = match request {
             ApiCall::Claim(claim) => {
                 let (item, shopper, sync) = (text(&claim.item), text(&claim.shopper), claim.sync().into());
+                let for_s = claim.for_s;
                 let call = match &claim.items[..] {
-                    [] => Call::Claim { item, shopper, sync },
+                    [] => Call::Claim { item, shopper, for_s, sync },
                     items if item.is_empty() => {
-                        Call::ClaimAll { items: items.iter().map(Text::from).collect(), shopper, sync }
+                        Call::ClaimAll { for_s, items: items.iter().map(Text::from).collect(), shopper, sync }
                     }
                     // Invalid, as a claim of nothing is.
-                    _ => Call::ClaimAll { items: Vec::new(), shopper, sync },
+                    _ => Call::ClaimAll { for_s, items: Vec::new(), shopper, sync },
                 };
                 (&claim.list, claim.id.as_str(), &claim.token, call)
             }

@@ -116,7 +116,7 @@ impl LibraryCall {
             Op::Batch => Call::Batch(
                 self.args.first().and_then(Value::as_array).into_iter().flatten().map(part).collect(),
             ),
-            Op::Claim => Call::Claim { item: text(0), shopper: text(1), sync },
+            Op::Claim => Call::Claim { item: text(0), shopper: text(1), for_s: None, sync },
             Op::Release => Call::Release { item: text(0), shopper: text(1), sync },
             Op::Checkout => Call::Checkout { shopper: text(0), round: number.unsigned_abs(), sync },
             Op::Read if self.options.ordered == Some(true) => Call::OrderedRead,

@@ -41,11 +41,15 @@ pub enum Call {
     Claim {
         item: Text,
         shopper: Text,
+        #[serde(default, skip_serializing_if = "is_default")]
+        for_s: Option<u32>,
         sync: SyncLevel,
     },
     ClaimAll {
         items: Vec<Text>,
         shopper: Text,
+        #[serde(default, skip_serializing_if = "is_default")]
+        for_s: Option<u32>,
         sync: SyncLevel,
     },
     Release {
@@ -112,9 +116,21 @@ impl Call {
         }
     }
 
+    /// The items, the shopper and the seconds of a claim that expires.
+    pub fn timed_claim(&self) -> Option<(&[Text], &Text, u32)> {
+        match self {
+            Self::Claim { item, shopper, for_s, .. } => {
+                Some((std::slice::from_ref(item), shopper, (*for_s)?))
+            }
+            Self::ClaimAll { items, shopper, for_s, .. } => Some((items, shopper, (*for_s)?)),
+            _ => None,
+        }
+    }
+
     /// A retry may ask for another `sync` and still be the same request.
     pub fn is_same_request(&self, other: &Self) -> bool {
         match (self, other) {
+            _ if self.timed_claim() != other.timed_claim() => false,
             (Self::Claim { item, shopper, .. }, Self::Claim { item: its_item, shopper: its_shopper, .. })
             | (
                 Self::Release { item, shopper, .. },

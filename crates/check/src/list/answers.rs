@@ -13,6 +13,7 @@ const LARGEST_AMOUNT: i64 = 1_000_000_000;
 const MAX_TEXT: usize = 4096;
 const MAX_BATCH: usize = 100;
 const MAX_CLAIMED: usize = 100;
+const CLAIM_SECONDS: std::ops::RangeInclusive<u32> = 1..=604_800;
 const MAX_AFTER: usize = 1000;
 
 pub fn check(timeline: &Timeline, run: &Circumstances, report: &mut Report) {
@@ -67,6 +68,7 @@ fn is_name(name: &str) -> bool {
 
 fn is_valid_call(call: &Call) -> bool {
     call.item().is_none_or(|item| is_name(item))
+        && call.timed_claim().is_none_or(|(.., seconds)| CLAIM_SECONDS.contains(&seconds))
         && match call {
             Call::Add { quantity, .. } | Call::Set { quantity, .. } => {
                 (1..=LARGEST_AMOUNT).contains(quantity)

@@ -1,14 +1,15 @@
 //! Replays a list's ordered operations, position by position, and holds every verdict and every
 //! shown `claims` and `round` against the replay.
 //!
-//! A position whose outcome no client learned was taken by one of the operations in doubt. The
+//! A position whose outcome no client learned was taken by one of the operations in doubt, or by an expiry. The
 //! ledger then keeps every holder that an item may have, until an answer settles it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use smallvec::{SmallVec, smallvec};
 
+use super::expiry::TimedClaim;
 use super::steps::{Step, Steps};
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
@@ -34,7 +35,17 @@ struct Ledger<'a> {
     /// The answers that settled each item and the round, for proofs.
     settled_by: HashMap<&'a Text, &'a Attempt>,
     opened_by: Option<&'a Attempt>,
+    /// The claims that are known to have won, may still stand and will expire, each with its answer.
+    timed: BTreeMap<&'a Text, (TimedClaim<'a>, &'a Attempt)>,
     unexplained: u64,
+}
+
+/// What may have taken the positions whose outcomes are unknown.
+struct Suspects<'a> {
+    in_doubt: &'a [&'a Attempt],
+    /// The claims whose time may have come: those that are known to have won, and those in doubt.
+    due: BTreeSet<TimedClaim<'a>>,
+    due_in_doubt: Vec<TimedClaim<'a>>,
 }
 
 pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &mut Report) {
@@ -71,13 +82,23 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
             steps.in_doubt.partition_point(|it| !run.precedes(witness.answered_us, it.sent_us));
         let in_doubt = &steps.in_doubt[..sent_in_time];
         let gap = before.saturating_sub(ledger.position);
+        let is_due = |claim: &TimedClaim| claim.may_have_ended_for(witness, run);
+        let mut suspects = Suspects { in_doubt, due: BTreeSet::new(), due_in_doubt: Vec::new() };
+        if gap > 0 {
+            suspects.due.extend(ledger.timed.values().map(|it| it.0).filter(is_due));
+            suspects.due_in_doubt.extend(
+                in_doubt.iter().filter_map(|it| TimedClaim::of(&it.call, &it.id, it.sent_us)).filter(is_due),
+            );
+        }
         if let Some((since_us, later)) = last_sent {
             let expiry = |it: &Attempt| {
                 steps.expired.get(it.id.as_str()).copied().filter(|it| run.precedes(it.answered_us, since_us))
             };
             let mut too_late: Vec<_> =
                 in_doubt.iter().filter(|_| gap > 0).filter_map(|it| expiry(it)).collect();
-            if gap <= (in_doubt.len() - too_late.len()) as u64 {
+            if gap
+                <= (in_doubt.len() - too_late.len() + suspects.due.len() + suspects.due_in_doubt.len()) as u64
+            {
                 too_late.clear();
             }
             too_late.extend(page.step.and_then(|_| expiry(witness)));
@@ -95,10 +116,15 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
             .map(|&(read, _)| (read.sent_us, read))
             .chain(page.step.map(|step| (step.sent_us, witness)));
         last_sent = sent.chain(last_sent).max_by_key(|&(sent_us, _)| sent_us);
-        ledger.account_for(gap, in_doubt, witness, timeline, report);
-        ledger.cross(gap, round, in_doubt, witness, report);
+        ledger.account_for(gap, &suspects, witness, timeline, report);
+        ledger.cross(gap, round, &suspects, witness, report);
         if let Some(step) = page.step {
             ledger.take(step, witness, report);
+            if let Some(claim) = TimedClaim::of(step.call, &witness.id, step.sent_us)
+                .filter(|_| step.outcome.verdict == Verdict::Won)
+            {
+                ledger.timed.extend(claim.items.iter().map(|item| (item, (claim, witness))));
+            }
         }
         ledger.position = position;
         for (attempt, list) in page.lists {
@@ -107,6 +133,19 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
                 (format!("at position {position} the round is {}", ledger.round), [witness, attempt])
             });
             ledger.compare(&list.claims, attempt, report);
+            for (item, (claim, won)) in ledger.timed.iter().filter(|_| attempt.is_final) {
+                // Its shopper may have won the item anew.
+                let is_in_doubt = in_doubt.iter().any(|it| match &it.call {
+                    Call::Claim { item: named, shopper, .. } => named == *item && shopper == claim.shopper,
+                    Call::ClaimAll { items, shopper, .. } => items.contains(item) && shopper == claim.shopper,
+                    _ => false,
+                });
+                report.demand(
+                    Promise::OneWinner,
+                    is_in_doubt || !claim.must_have_ended_for(attempt, won, run),
+                    || (format!("the claim of {item} did not expire"), [*won, attempt]),
+                );
+            }
         }
     }
 }
@@ -145,15 +184,16 @@ impl<'a> Ledger<'a> {
     fn account_for(
         &mut self,
         gap: u64,
-        in_doubt: &[&Attempt],
+        Suspects { in_doubt, due, due_in_doubt }: &Suspects,
         witness: &Attempt,
         timeline: &Timeline,
         report: &mut Report,
     ) {
+        let gap = gap.saturating_sub(due.len() as u64);
         if gap == 0 {
             return;
         }
-        if self.unexplained.saturating_add(gap) <= in_doubt.len() as u64 {
+        if self.unexplained.saturating_add(gap) <= (in_doubt.len() + due_in_doubt.len()) as u64 {
             self.unexplained += gap;
             report.coverage.unexplained_positions += gap;
             return;
@@ -175,7 +215,7 @@ impl<'a> Ledger<'a> {
         &mut self,
         gap: u64,
         round: u64,
-        in_doubt: &[&'a Attempt],
+        suspects @ Suspects { in_doubt, .. }: &Suspects<'a>,
         witness: &'a Attempt,
         report: &mut Report,
     ) {
@@ -192,10 +232,13 @@ impl<'a> Ledger<'a> {
             left = gap.saturating_sub(1);
             self.open(round, witness);
         }
-        // Releases and then a claim reach every holder that any longer run of them could.
+        // Releases and expiries, and then a claim reach every holder that any longer run of them could.
         for _ in 0..left.min(2) {
-            let widenings: Vec<_> =
-                in_doubt.iter().flat_map(|attempt| self.effects_of(&attempt.call)).collect();
+            let widenings: Vec<_> = in_doubt
+                .iter()
+                .flat_map(|attempt| self.effects_of(&attempt.call))
+                .chain(self.freed_by_time(suspects).map(|item| (item, None)))
+                .collect();
             for (item, holder) in widenings {
                 let holders = self.holders.entry(item).or_insert_with(|| smallvec![None]);
                 if !holders.contains(&holder) {
@@ -203,6 +246,16 @@ impl<'a> Ledger<'a> {
                 }
             }
         }
+    }
+
+    fn freed_by_time(&self, suspects: &Suspects<'a>) -> impl Iterator<Item = &'a Text> {
+        let known =
+            self.timed.iter().filter(|(_, (claim, _))| suspects.due.contains(claim)).map(|(item, _)| *item);
+        let in_doubt = suspects
+            .due_in_doubt
+            .iter()
+            .flat_map(|claim| claim.items.iter().filter(|item| self.may_hold(item, Some(claim.shopper))));
+        known.chain(in_doubt)
     }
 
     fn effects_of(&self, call: &'a Call) -> Vec<(&'a Text, Option<&'a Text>)> {
@@ -269,6 +322,9 @@ impl<'a> Ledger<'a> {
         report.demand(Promise::OneWinner, self.may_hold(item, before), || {
             (format!("this verdict cannot be, as {}", self.describe(item)), self.proof(item, answer))
         });
+        if before != after {
+            self.timed.remove(item);
+        }
         self.settle(item, after, answer);
     }
 
@@ -294,6 +350,9 @@ impl<'a> Ledger<'a> {
     }
 
     fn settle(&mut self, item: &'a Text, holder: Option<&'a Text>, answer: &'a Attempt) {
+        if self.timed.get(item).is_some_and(|(claim, _)| holder != Some(claim.shopper)) {
+            self.timed.remove(item);
+        }
         let settled: Option<Holders> = holder.map(|_| smallvec![holder]);
         if self.holders.get(item) != settled.as_ref() {
             self.settled_by.insert(item, answer);
@@ -307,6 +366,7 @@ impl<'a> Ledger<'a> {
     fn open(&mut self, round: u64, answer: &'a Attempt) {
         (self.round, self.opened_by) = (round, Some(answer));
         self.holders.clear();
+        self.timed.clear();
         self.settled_by.clear();
     }
 

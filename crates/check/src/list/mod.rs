@@ -8,6 +8,7 @@ mod cuts;
 mod decreases;
 mod edits;
 mod emptiness;
+mod expiry;
 mod finals;
 mod knowledge;
 mod ledger;

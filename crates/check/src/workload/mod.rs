@@ -82,6 +82,8 @@ pub struct Mix {
     pub stranded: f64,
     /// Of a claim naming several items.
     pub several: f64,
+    /// Of a claim expiring within three seconds. Off, since the final reads must then wait for the last one to end.
+    pub expiring: f64,
 }
 
 impl Default for Mix {
@@ -113,6 +115,7 @@ impl Default for Mix {
             hold_back: 0.08,
             stranded: 0.25,
             several: 0.2,
+            expiring: 0.0,
         }
     }
 }
@@ -453,6 +456,7 @@ impl Session {
                 claim.items.extend(other);
             }
         }
+        claim.for_s = chance(&mut self.random, self.mix.expiring).then(|| self.random.random_range(1..=3));
         self.write(Call::Claim(claim))
     }
 

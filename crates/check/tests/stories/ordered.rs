@@ -254,3 +254,30 @@ fn a_repeat_is_held_to_its_own_unheard() {
         &[(&format!("{MILK}; bob north claim milk #x -> absent"), None)],
     );
 }
+
+#[test]
+fn a_claim_does_not_expire_before_its_time() {
+    judge(
+        &format!("{MILK}\nann west claim milk for 60 -> won 5"),
+        &[
+            ("bob east claim milk -> lost ann", None),
+            ("bob east claim milk -> won 5", Some(OneWinner)),
+            ("cy west claim tea -> unknown; bob east claim milk -> won 5 @3", Some(OneWinner)),
+        ],
+    );
+}
+
+#[test]
+fn a_claim_expires_once_in_a_position_of_its_own() {
+    judge(
+        &format!("{MILK}\nann west claim milk for 60 -> won 5\nwait 70"),
+        &[
+            ("bob east claim milk -> won 5 @3", None),
+            ("bob east claim milk -> won 5 @2", Some(OneWinner)),
+            ("bob east claim milk -> won 5 @4", Some(ExactlyOnce)),
+            ("final -> milk=5 @2", None),
+            ("final -> milk=5 milk:ann", Some(OneWinner)),
+            ("ann west claim milk -> won 5 @3; final -> milk=5 milk:ann", None),
+        ],
+    );
+}

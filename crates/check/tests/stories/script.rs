@@ -207,7 +207,10 @@ fn parse_call(shopper: Text, words: &[&str], sync: SyncLevel) -> Call {
         ["change", item, by] => Call::Change { item: item.into(), by: by.parse().unwrap() },
         ["set", item, quantity] => Call::Set { item: item.into(), quantity: quantity.parse().unwrap() },
         ["remove", item] => Call::Remove { item: item.into() },
-        ["claim", item] => Call::Claim { item: item.into(), shopper, sync },
+        ["claim", item] => Call::Claim { item: item.into(), shopper, for_s: None, sync },
+        ["claim", item, "for", seconds] => {
+            Call::Claim { item: item.into(), shopper, for_s: seconds.parse().ok(), sync }
+        }
         ["release", item] => Call::Release { item: item.into(), shopper, sync },
         ["checkout", round] => Call::Checkout { shopper, round: round.parse().unwrap(), sync },
         ["read"] => Call::Read,

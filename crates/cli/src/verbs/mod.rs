@@ -99,6 +99,9 @@ pub enum Verb {
         /// Claim this item too, and win all or none. May be given up to 99 times
         #[arg(long, value_name = "ITEM")]
         and: Vec<String>,
+        /// End the claim after so many seconds, up to a week [default: when it is released or bought]
+        #[arg(long = "for", value_name = "SECONDS")]
+        for_s: Option<u32>,
     },
     /// Give up a shopper's claim
     #[command(after_help = EXIT_CODES)]
@@ -305,12 +308,12 @@ impl Verb {
             Self::Show { ordered: false, .. } => Answer::Shown(session.read().await?),
             Self::Show { ordered: true, .. } => Answer::Shown(session.read_ordered().await?),
             Self::Watch { .. } => return watch(session, output).await,
-            Self::Claim { ordered, item, shopper, and } => {
+            Self::Claim { ordered, item, shopper, and, for_s } => {
                 let claim = match and.is_empty() {
                     true => session.claim(item, shopper),
                     false => session.claim_all([item].into_iter().chain(and), shopper),
                 };
-                ordered.send(claim).await?
+                ordered.send(for_s.iter().copied().fold(claim, Operation::for_seconds)).await?
             }
             Self::Release { ordered, item, shopper } => ordered.send(session.release(item, shopper)).await?,
             Self::Checkout { ordered, shopper, round } => {

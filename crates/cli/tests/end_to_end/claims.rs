@@ -1,4 +1,4 @@
-//! Claims of several items.
+//! Claims of several items, and claims that expire.
 
 use serde_json::json;
 
@@ -58,4 +58,29 @@ fn of_rivals_for_overlapping_items_one_wins_and_bad_claims_take_no_position() {
         names[winner..100].iter().map(|item| (item.as_str(), EVERY_REGION[winner])).collect();
     let shown = list.get_patiently(WEST, "?ordered=true");
     assert_eq!((&shown["list"]["claims"], &shown["list"]["position"]), (&claims, &json!(5)));
+}
+
+#[test]
+fn a_claim_ends_after_its_time_and_never_ends_a_later_one() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list().session();
+    for item in ["milk", "eggs", "tea", "jam"] {
+        list.add(WEST, item, 1);
+    }
+    list.decide(WEST, "claim", json!({"item": "jam", "shopper": "cy", "for_s": 3600}));
+    list.decide(WEST, "claim", json!({"item": "tea", "shopper": "bob", "for_s": 2}));
+    list.release(WEST, "tea", "bob");
+    let position = list.claim(WEST, "tea", "bob")["outcome"]["position"].as_u64().unwrap();
+
+    let sent = std::time::Instant::now();
+    let line = format!("claim {} milk ann --and eggs --for 3 --nodes {}", list.name, cluster.grpc(WEST));
+    trellis(cluster.dir(), &line).prints(0, "ann holds");
+    let claims = json!({"jam": "cy", "tea": "bob"});
+    let after = eventually("it ends", || when(list.read(EAST), |it| it["position"] == position + 2));
+    assert!(
+        after["claims"] == claims && sent.elapsed().as_millis() > 2900,
+        "{after} after {:?}",
+        sent.elapsed()
+    );
+    assert_eq!(list.claim(EAST, "milk", "bob")["outcome"]["verdict"], "won");
 }

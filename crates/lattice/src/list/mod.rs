@@ -9,6 +9,7 @@ mod restore;
 mod view;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 pub use edit::Edit;
 use operation::tag;
@@ -23,7 +24,7 @@ pub use crate::items::{
 };
 use crate::table::{self, Rows, Stamp, Table};
 use crate::wire::{Put, Reader, is_text};
-use crate::{Malformed, Point, Seen};
+use crate::{Deadlines, Malformed, Point, Seen};
 
 /// The first letter of a list's key.
 pub const KIND: char = 'l';
@@ -31,6 +32,10 @@ pub const KIND: char = 'l';
 pub const MAX_CLAIM_BYTES: usize = 4 << 20;
 /// How many items one claim may name.
 pub const MAX_CLAIMED: usize = 100;
+/// The longest `for_s` of a claim: a week.
+pub const MAX_CLAIM_SECONDS: u32 = 7 * 24 * 3600;
+/// About what a claim's deadline takes in memory, beside two copies of its item's name.
+const DEADLINE_BYTES: usize = 128;
 
 pub type List = Edited<Round>;
 
@@ -39,15 +44,26 @@ pub type List = Edited<Round>;
 pub struct Round {
     /// From an item to its holder.
     claims: Table,
+    /// Of the claims that expire, by their items.
+    deadlines: Deadlines<Vec<u8>>,
+    /// Of the step that is being taken. It is not stored.
+    unix_micros: u64,
     round: u64,
 }
 
 impl Round {
     pub(crate) fn new(round: u64) -> Self {
-        Self { claims: Table::default(), round }
+        Self { round, ..Self::default() }
     }
 
-    fn claim(&mut self, items: &items::Items, item: &[u8], shopper: &[u8], outcome: &mut Vec<u8>) {
+    fn claim(
+        &mut self,
+        items: &items::Items,
+        item: &[u8],
+        shopper: &[u8],
+        for_s: Option<NonZeroU32>,
+        outcome: &mut Vec<u8>,
+    ) {
         if let Some(holder) = self.claims.get(item) {
             self.start_outcome(tag::CLAIM_LOST, outcome);
             return outcome.put_sized(holder);
@@ -56,13 +72,20 @@ impl Round {
         if quantity <= 0 {
             return self.start_outcome(tag::ABSENT, outcome);
         }
-        self.set_holder(item, Some(shopper));
+        self.grant(item, shopper, for_s);
         self.start_outcome(tag::CLAIM_WON, outcome);
         outcome.put_sized(shopper);
         outcome.put_signed(quantity);
     }
 
-    fn claim_all(&mut self, items: &items::Items, names: Names, shopper: &[u8], outcome: &mut Vec<u8>) {
+    fn claim_all(
+        &mut self,
+        items: &items::Items,
+        names: Names,
+        shopper: &[u8],
+        for_s: Option<NonZeroU32>,
+        outcome: &mut Vec<u8>,
+    ) {
         let mut quantities = BTreeMap::new();
         for item in names.map(str::as_bytes) {
             if let Some(holder) = self.claims.get(item) {
@@ -80,7 +103,7 @@ impl Round {
         self.start_outcome(tag::ALL_WON, outcome);
         outcome.put_sized(shopper);
         for (item, quantity) in quantities {
-            self.set_holder(item, Some(shopper));
+            self.grant(item, shopper, for_s);
             outcome.put_sized(item);
             outcome.put_signed(quantity);
         }
@@ -110,7 +133,15 @@ impl Round {
         outcome.put_number(self.round);
     }
 
+    fn grant(&mut self, item: &[u8], shopper: &[u8], for_s: Option<NonZeroU32>) {
+        self.set_holder(item, Some(shopper));
+        self.deadlines
+            .set(item, for_s.map(|it| self.unix_micros.saturating_add(u64::from(it.get()) * 1_000_000)));
+    }
+
+    /// A deadline that outlived its claim would end the next holder's, so this drops it.
     pub(crate) fn set_holder(&mut self, item: &[u8], holder: Option<&[u8]>) {
+        self.deadlines.set(item, None);
         let nothing = &Seen::default();
         self.claims.update(item, Stamp { news: nothing, all: nothing }, |_, body| {
             body.put(holder.unwrap_or_default());
@@ -128,13 +159,24 @@ impl Ordered for Round {
     fn read(reader: &mut Reader) -> Result<Self, Malformed> {
         let (round, claims) = (reader.number()?, reader.sized()?);
         Rows(claims).check(|row| (is_name(row.name) && is_text(row.body)).then_some(()).ok_or(Malformed))?;
-        Ok(Self { round, claims: Table::from_rows(claims, |_| Seen::default()) })
+        let mut read = Self { claims: Table::from_rows(claims, |_| Seen::default()), ..Self::new(round) };
+        for _ in 0..reader.number()? {
+            let item =
+                Some(reader.sized()?).filter(|item| read.claims.get(item).is_some()).ok_or(Malformed)?;
+            read.deadlines.set(item, Some(reader.number()?));
+        }
+        Ok(read)
     }
 
     fn write(&self, out: &mut Vec<u8>) {
         out.put_number(self.round);
         out.put_number(self.claims.bytes() as u64);
         self.claims.write(out);
+        out.put_number(self.deadlines.count() as u64);
+        for (deadline, item) in self.deadlines.iter() {
+            out.put_sized(item);
+            out.put_number(*deadline);
+        }
     }
 
     fn view(&self, items: &items::Items, point: Point, out: &mut Vec<u8>) {
@@ -163,11 +205,11 @@ impl Ordered for Round {
         outcome: &mut Vec<u8>,
     ) -> Result<(), Malformed> {
         match Operation::decode(operation)? {
-            Operation::Claim { item, shopper } => {
-                self.claim(items, item.as_bytes(), shopper.as_bytes(), outcome)
+            Operation::Claim { item, shopper, for_s } => {
+                self.claim(items, item.as_bytes(), shopper.as_bytes(), for_s, outcome)
             }
-            Operation::ClaimAll { items: names, shopper } => {
-                self.claim_all(items, names, shopper.as_bytes(), outcome)
+            Operation::ClaimAll { items: names, shopper, for_s } => {
+                self.claim_all(items, names, shopper.as_bytes(), for_s, outcome)
             }
             Operation::Release { item, shopper } => {
                 self.release(item.as_bytes(), shopper.as_bytes(), outcome)
@@ -195,6 +237,20 @@ impl Ordered for Round {
         self.round
     }
 
+    fn set_time(&mut self, unix_micros: u64) {
+        self.unix_micros = unix_micros;
+    }
+
+    fn deadline(&self) -> Option<u64> {
+        self.deadlines.first()
+    }
+
+    fn expire(&mut self, unix_micros: u64) {
+        for item in self.deadlines.due(unix_micros).cloned().collect::<Vec<_>>() {
+            self.set_holder(&item, None);
+        }
+    }
+
     fn has_room_for(&self, operation: &[u8]) -> bool {
         let is_new_claim = || {
             Operation::decode(operation)
@@ -204,7 +260,8 @@ impl Ordered for Round {
     }
 
     fn heap_bytes(&self) -> usize {
-        self.claims.heap_bytes()
+        let timed = self.deadlines.count();
+        self.claims.heap_bytes() + timed * DEADLINE_BYTES + 2 * self.claims.bytes().min(timed * MAX_NAME)
     }
 
     fn view_bytes(&self, items: &items::Items) -> usize {

@@ -1,19 +1,24 @@
 //! The ordered operations of a list, and their outcomes.
 
+use std::num::NonZeroU32;
+
 use super::View;
 use crate::Malformed;
 use crate::wire::{Put, Reader};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation<'a> {
+    /// With `for_s`, it expires after so many seconds.
     Claim {
         item: &'a str,
         shopper: &'a str,
+        for_s: Option<NonZeroU32>,
     },
     /// All of them, or none.
     ClaimAll {
         items: Names<'a>,
         shopper: &'a str,
+        for_s: Option<NonZeroU32>,
     },
     Release {
         item: &'a str,
@@ -79,15 +84,16 @@ impl<'a> Operation<'a> {
 
     /// The bytes for `step`, which accepts them whatever the names are.
     pub fn encode(self) -> Vec<u8> {
-        let (tag, item, shopper, round) = match self {
-            Self::Claim { item, shopper } => (0, item.as_bytes(), shopper, 0),
+        let seconds = |for_s: Option<NonZeroU32>| for_s.map_or(0, |it| it.get().into());
+        let (tag, item, shopper, number) = match self {
+            Self::Claim { item, shopper, for_s } => (0, item.as_bytes(), shopper, seconds(for_s)),
             Self::Release { item, shopper } => (1, item.as_bytes(), shopper, 0),
             Self::Checkout { shopper, round } => (2, &[][..], shopper, round),
-            Self::ClaimAll { items, shopper } => (3, items.0, shopper, 0),
+            Self::ClaimAll { items, shopper, for_s } => (3, items.0, shopper, seconds(for_s)),
         };
         let mut bytes = Vec::with_capacity(8 + item.len() + shopper.len());
         bytes.put_byte(tag);
-        bytes.put_number(round);
+        bytes.put_number(number);
         bytes.put_sized(item);
         bytes.put_sized(shopper.as_bytes());
         bytes
@@ -95,14 +101,16 @@ impl<'a> Operation<'a> {
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
-        let (tag, round, item, shopper) = (reader.byte()?, reader.number()?, reader.sized()?, reader.text()?);
+        let (tag, number, item, shopper) =
+            (reader.byte()?, reader.number()?, reader.sized()?, reader.text()?);
         reader.finish()?;
         let name = || str::from_utf8(item).map_err(|_| Malformed);
+        let for_s = || u32::try_from(number).map(NonZeroU32::new).map_err(|_| Malformed);
         match tag {
-            0 => Ok(Self::Claim { item: name()?, shopper }),
+            0 => Ok(Self::Claim { item: name()?, shopper, for_s: for_s()? }),
             1 => Ok(Self::Release { item: name()?, shopper }),
-            2 => Ok(Self::Checkout { shopper, round }),
-            3 => Ok(Self::ClaimAll { items: Names::decode(item)?, shopper }),
+            2 => Ok(Self::Checkout { shopper, round: number }),
+            3 => Ok(Self::ClaimAll { items: Names::decode(item)?, shopper, for_s: for_s()? }),
             _ => Err(Malformed),
         }
     }

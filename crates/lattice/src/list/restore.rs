@@ -25,6 +25,15 @@ impl Round {
             self.round = round;
         }
         match (decoded, outcome) {
+            (
+                Operation::Claim { shopper, for_s, .. } | Operation::ClaimAll { shopper, for_s, .. },
+                Some(outcome),
+            ) if outcome.verdict == Verdict::Won => {
+                for item in decoded.claimed() {
+                    self.settle(item, None, in_doubt);
+                    self.grant(item.as_bytes(), shopper.as_bytes(), for_s);
+                }
+            }
             (Operation::Claim { item, .. }, Some(outcome)) => self.settle(item, outcome.holder, in_doubt),
             // One that failed tells only of the item that it names.
             (Operation::ClaimAll { .. }, Some(outcome)) => {
@@ -34,7 +43,10 @@ impl Round {
             }
             // The lost step may have freed any item that is held here, so one that is held excuses none of the others.
             (Operation::Claim { shopper, .. } | Operation::ClaimAll { shopper, .. }, None) => {
-                for claim in decoded.claimed().map(|item| Operation::Claim { item, shopper }.encode()) {
+                for item in decoded.claimed() {
+                    // Nor may the deadline of an earlier holder free what this one may have won.
+                    self.deadlines.set(item.as_bytes(), None);
+                    let claim = Operation::Claim { item, shopper, for_s: None }.encode();
                     self.hold_if_free(&claim);
                     in_doubt.push(claim);
                 }
@@ -86,7 +98,7 @@ impl Round {
 /// Its item and its shopper.
 fn claim_of(claim: &[u8]) -> (&str, &str) {
     match Operation::decode(claim) {
-        Ok(Operation::Claim { item, shopper }) => (item, shopper),
+        Ok(Operation::Claim { item, shopper, .. }) => (item, shopper),
         _ => unreachable!("only claims are kept in doubt"),
     }
 }
@@ -118,10 +130,15 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
     }
 
     let item = "milk";
-    let by = |shopper| [Operation::Claim { item, shopper }, Operation::Release { item, shopper }];
+    let by =
+        |shopper| [Operation::Claim { item, shopper, for_s: None }, Operation::Release { item, shopper }];
     let checkouts = [0, 1].map(|round| Operation::Checkout { shopper: "cy", round });
     let buffer = &mut Vec::new();
-    let both = Operation::ClaimAll { items: super::Names::pack(&["tea", item], buffer), shopper: "bob" };
+    let both = Operation::ClaimAll {
+        items: super::Names::pack(&["tea", item], buffer),
+        shopper: "bob",
+        for_s: None,
+    };
     let with_tea = [both, Operation::Release { item: "tea", shopper: "bob" }];
     let choices = [by("ann"), by("bob"), checkouts, with_tea].concat();
     let ways = choices.len() + 1;
@@ -159,4 +176,19 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
             }
         }
     }
+}
+
+#[test]
+fn a_restored_claim_expires_only_if_no_claim_in_doubt_may_have_followed_it() {
+    let claim = |item, shopper, for_s| {
+        Operation::Claim { item, shopper, for_s: std::num::NonZero::new(for_s) }.encode()
+    };
+    let won_by_ann = [super::tag::CLAIM_WON, 0, 3, b'a', b'n', b'n', 2];
+    let (mut round, items, in_doubt) = (Round::default(), &mut Items::default(), &mut Vec::new());
+    for item in ["milk", "tea"] {
+        round.restore(items, &claim(item, "ann", 1), Some(&won_by_ann), in_doubt).unwrap();
+    }
+    round.restore(items, &claim("tea", "bob", 0), None, in_doubt).unwrap();
+    crate::edited::Ordered::expire(&mut round, 1_000_000);
+    assert!(round.claims.get(b"milk").is_none() && round.claims.get(b"tea").is_some());
 }

@@ -49,9 +49,10 @@ fn a_removal_takes_what_its_own_retirement_stood_for_and_not_the_clusters() {
 #[test]
 fn what_was_claimed_or_bought_there_stays_behind_but_later_edits_come() {
     let (mut folder, mut live) = (Replica::list(1), Replica::list(1000));
-    for operation in
-        [Operation::Checkout { shopper: "ann", round: 0 }, Operation::Claim { item: "milk", shopper: "ann" }]
-    {
+    for operation in [
+        Operation::Checkout { shopper: "ann", round: 0 },
+        Operation::Claim { item: "milk", shopper: "ann", for_s: None },
+    ] {
         change(&mut folder, "milk", 5);
         folder.take(&Entry {
             delta: folder.delta(),

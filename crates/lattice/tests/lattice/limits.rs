@@ -70,7 +70,7 @@ fn fields_and_claims_are_bounded_in_bytes_and_removing_makes_room() {
 
     let (mut list, shopper) = (list_of(20_000), &text[..list::MAX_NAME]);
     list.collect(256);
-    let claims = (0..).map(|nth| Operation::Claim { item: &name(nth), shopper }.encode());
+    let claims = (0..).map(|nth| Operation::Claim { item: &name(nth), shopper, for_s: None }.encode());
     let won =
         claims.take_while(|it| list.object.has_room_for(it) && list.object.step(it, &mut Vec::new()).is_ok());
     assert!((14_000..=list::MAX_CLAIM_BYTES / 276).contains(&won.count()));

@@ -31,7 +31,7 @@ impl Decided {
             buyer: None,
         };
         match operation {
-            Operation::Claim { item, shopper } => {
+            Operation::Claim { item, shopper, .. } => {
                 match (self.claims.get(item), shown.items.get(item).copied()) {
                     (Some(holder), _) => {
                         assert_eq!(outcome, Outcome { holder: Some(holder), ..plain(Verdict::Lost) })
@@ -46,7 +46,7 @@ impl Decided {
                     }
                 }
             }
-            Operation::ClaimAll { items, shopper } => {
+            Operation::ClaimAll { items, shopper, .. } => {
                 let is_in_the_way =
                     |item: &&str| self.claims.contains_key(*item) || !shown.items.contains_key(*item);
                 if let Some(item) = { items }.find(is_in_the_way) {
@@ -98,10 +98,11 @@ fn verdicts_follow_from_the_log_and_no_edit_ends_a_claim() {
             0 => Operation::Checkout { shopper, round: decided.round + r.random_range(0..2) },
             1..4 => Operation::Release { item, shopper },
             4 => Operation::ClaimAll {
+                for_s: None,
                 items: Names::pack(&[item, if item == "tea" { "eggs" } else { "tea" }], buffer),
                 shopper,
             },
-            _ => Operation::Claim { item, shopper },
+            _ => Operation::Claim { item, shopper, for_s: None },
         };
         let outcome = list.take(&Entry { delta, operation: Some(operation.encode()), ..Entry::default() });
         decided.step(operation, agreed, Outcome::decode(&outcome).unwrap());

@@ -99,7 +99,7 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
         "claim" => {
             read_body!(
                 body => id, token, item: Option<String>, items: Option<Vec<String>>, shopper: String,
-                sync: Option<Sync>, brief: Option<bool>
+                for_s: Option<u32>, sync: Option<Sync>, brief: Option<bool>
             );
             let (item, items) = match (item, items) {
                 (Some(item), None) => (item, Vec::new()),
@@ -107,7 +107,7 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
                 _ => return Err(call::item_or_items()),
             };
             let (sync, brief) = manner(sync, brief);
-            Call::Claim(ClaimRequest { list, id, token, item, items, shopper, sync, brief })
+            Call::Claim(ClaimRequest { list, id, token, item, items, shopper, for_s, sync, brief })
         }
         "release" => {
             read_body!(body => id, token, item: String, shopper: String, sync: Option<Sync>, brief: Option<bool>);

@@ -367,7 +367,7 @@ mod tests {
             let claims = vec![Claim { item: item.clone(), shopper: "ann".into() }];
             let items: Vec<_> = items.iter().map(|(name, &quantity)| Item { name: name.clone(), quantity }).collect();
 
-            let claimed = decide(&mut object, &key, tag, list::Operation::Claim { item, shopper: "ann" });
+            let claimed = decide(&mut object, &key, tag, list::Operation::Claim { item, shopper: "ann", for_s: None });
             prop_assert_eq!(claimed.id, "abababab-abab-abab-abab-abababababab");
             prop_assert_eq!(claimed.unheard, ["west"]);
             let list = trellis_api::List { items: items.clone(), claims: claims.clone(), position: 8, ..Default::default() };

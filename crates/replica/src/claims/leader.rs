@@ -296,10 +296,14 @@ impl<O: Object> Visit<'_, O> {
     /// Gives the entry the next turn, and all the edits that are here.
     fn propose_next(&mut self, state: &mut LeaderState, entry: Entry) {
         let (delta, cut) = self.unagreed_at(state);
-        let is_for_itself = entry.operations.is_empty() && entry.retires.is_none();
+        let expires_at = self.expiry_time();
+        let is_for_itself = entry.operations.is_empty() && entry.retires.is_none() && expires_at.is_none();
         self.cx.counters.settles += u64::from(is_for_itself && cut.is_none());
         self.cx.counters.collecting_entries += u64::from(is_for_itself && cut.is_some());
-        self.propose(state, Entry { turn: state.tail.max(self.slot.head.turn) + 1, delta, cut, ..entry });
+        self.propose(
+            state,
+            Entry { turn: state.tail.max(self.slot.head.turn) + 1, delta, cut, expires_at, ..entry },
+        );
     }
 
     pub(super) fn propose_again(&mut self, entry: Entry) {

@@ -18,6 +18,7 @@
 pub mod acks;
 pub mod contention;
 pub mod coordinator;
+mod deadlines;
 mod gather;
 pub mod lateness;
 pub mod leader;

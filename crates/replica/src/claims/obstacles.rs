@@ -153,7 +153,8 @@ fn a_list_that_is_full_of_claims_refuses_a_new_one_and_no_other_step() {
     const CLAIMS: usize = MAX_CLAIM_BYTES / (2 * MAX_NAME);
     let name = |number: usize| format!("{number:0MAX_NAME$}");
     let id = |number: usize| RequestId((number as u128).to_be_bytes());
-    let claim = |number| list::Operation::Claim { item: &name(number), shopper: &name(0) }.encode();
+    let claim =
+        |number| list::Operation::Claim { item: &name(number), shopper: &name(0), for_s: None }.encode();
     let request = |action| Task::request(Ticket(0), Default::default(), action, Duration::ZERO);
     let mut rig = Rig::new(Tenant::founder(ME));
     for number in 0..CLAIMS {

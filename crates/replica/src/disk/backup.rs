@@ -171,15 +171,21 @@ pub struct Founding {
     pub regions: usize,
     pub index: u64,
     pub have: Seen,
+    deadlines: Vec<(u64, Key)>,
 }
 
 impl Founding {
+    pub fn new(shard: ShardId, regions: usize, index: u64) -> Self {
+        Self { shard, regions, index, have: Seen::default(), deadlines: Vec::new() }
+    }
+
     /// The horizon gives the shard's base, so it must be stored last.
     pub fn rows<O: Object>(&mut self, item: Item) -> Result<Vec<Row>, Malformed> {
         match item {
             Item::Object(key, head, encoded) => {
                 let object = O::decode(&key, encoded)?;
                 self.have.join(object.seen(Point::Merged));
+                self.deadlines.extend(object.deadline().map(|it| (it, key.clone())));
                 let head = Head { index: self.index, indexed_turn: head.turn, ..head };
                 let mut value = Vec::new();
                 encode_row_front(&head, object.seen(Point::Merged), None, &mut value);
@@ -214,6 +220,7 @@ impl Founding {
                     fragments: Vec::new(),
                     fragments_end: LogEnd::default(),
                     untidy: Vec::new(),
+                    deadlines: std::mem::take(&mut self.deadlines),
                     losses: Default::default(),
                     passed_edits: 0,
                     loss_details: Default::default(),

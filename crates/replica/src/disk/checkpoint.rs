@@ -68,6 +68,7 @@ pub struct State {
     pub fragments: Vec<Link>,
     pub fragments_end: LogEnd,
     pub untidy: Vec<Key>,
+    pub deadlines: Vec<(u64, Key)>,
     pub passed_edits: u64,
     /// A base of format 2 ends before this field.
     #[serde(deserialize_with = "wire::unless_ended")]
@@ -390,6 +391,7 @@ impl<O: Object> Shard<O> {
             unsalvaged: replica.checkpoints.salvage.to_vec(),
             fragments: replica.fragments.to_vec(),
             fragments_end: replica.fragments.end(),
+            deadlines: replica.deadlines.iter().cloned().collect(),
             untidy: replica.untidy.keys().cloned().collect(),
             passed_edits: replica.stability.passed_edits(),
             loss_details: replica.losses.details().clone(),

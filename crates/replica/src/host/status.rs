@@ -213,6 +213,8 @@ pub struct ShardStatus {
     pub tidying: usize,
     /// Objects with much to forget or fold, once all have passed it.
     pub untidy: usize,
+    /// The Unix microsecond at which its next claim expires.
+    pub next_deadline: Option<u64>,
     /// The seats that hold that back, and about how much its objects remember for them.
     pub collection_waits_for: Seats,
     pub damage: DamageStatus,

@@ -54,6 +54,8 @@ pub enum Task {
     /// Proposes an entry that collects the object, if that would drop anything.
     Collect,
     Retire,
+    /// Its deadline has come.
+    Expire,
     /// The store was searched for an id, up to a position.
     Found(RequestId, u64, Option<Box<Outcome>>),
     /// The search would have read this many bytes, so it must wait for its turn.

@@ -61,6 +61,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Apply(index, entry) => self.on_committed(index, entry),
             Task::Recover(term, entries) => self.recover(term, entries),
             Task::Collect => self.start_collecting(),
+            Task::Expire => self.start_expiring(),
             Task::Retire => self.start_retiring(),
             Task::Found(id, through, outcome) => self.on_found(id, through, outcome),
             Task::LongOutcome(id, bytes) => self.slot.busy().lookups.note_long(id, bytes),
@@ -140,6 +141,8 @@ impl<O: Object> Visit<'_, O> {
         }
         let Self { replica, cx, slot } = self;
         slot.used = true;
+        // Also without a change, in case the stored deadlines were lost with their base, or are older than the object.
+        replica.deadlines.set(&slot.key, slot.object.deadline());
         if std::mem::take(&mut slot.changed) {
             cx.long_view.forget(&slot.key);
             slot.saved_by = replica.checkpoints.generation + 1;

@@ -65,6 +65,8 @@ pub struct Entry {
     pub cut: Option<Box<Cut>>,
     /// Dots to retire, if the next retirement's dot is among them.
     pub retires: Option<Seen>,
+    /// The leader's clock, if [claims are due](crate::claims::deadlines) by it. They end before the operations.
+    pub expires_at: Option<u64>,
     pub operations: SmallVec<[Operation; 1]>,
 }
 
@@ -73,7 +75,7 @@ pub struct Operation {
     pub attempt: Attempt,
     pub id: RequestId,
     pub asker: Seat,
-    /// The asker's clock. Time enters the order in no other way.
+    /// The asker's clock.
     pub time: u64,
     pub brief: bool,
     /// The seats whose edits it may not have seen.
@@ -144,7 +146,18 @@ pub struct Tidied {
 impl Entry {
     pub fn new(key: Key, turn: u64) -> Self {
         let (awaits, withdraws, delta, offered_edits, cut, retires, operations) = Default::default();
-        Self { key, turn, awaits, withdraws, delta, offered_edits, cut, retires, operations }
+        Self {
+            key,
+            turn,
+            awaits,
+            withdraws,
+            delta,
+            offered_edits,
+            cut,
+            retires,
+            expires_at: None,
+            operations,
+        }
     }
 
     pub fn is_tentative(&self) -> bool {
@@ -271,6 +284,9 @@ impl<O: Object> Visit<'_, O> {
         if let Some(dots) = entry.retires.as_ref().filter(|_| tidied.has_retired) {
             self.slot.remember(self.replica, dots, &[]);
         }
+        if let Some(unix_micros) = entry.expires_at {
+            self.expire(unix_micros);
+        }
         for operation in &entry.operations {
             if self.replica.tenancy.seat != Some(operation.asker) {
                 self.slot.contention.note(self.cx.now());
@@ -287,19 +303,27 @@ impl<O: Object> Visit<'_, O> {
 
     fn step(&mut self, operation: &Operation, step: &[u8]) -> Outcome {
         let slot = &mut *self.slot;
+        slot.object.set_time(operation.time);
         let bytes = self.cx.bytes(|out| slot.object.step(step, out).unwrap_or(()));
+        self.record(operation.id, Fingerprint::of(step), operation.time, operation.unheard, bytes)
+    }
+
+    /// Gives the step that has just been taken its position and its stamp.
+    pub fn record(
+        &mut self,
+        id: RequestId,
+        fingerprint: Fingerprint,
+        time: u64,
+        unheard: Seats,
+        bytes: Bytes,
+    ) -> Outcome {
+        let slot = &mut *self.slot;
         slot.head.position += 1;
-        slot.head.stamp = operation.time.max(slot.head.stamp.saturating_add(1));
-        slot.head.used_ids.note(operation.id);
-        self.cx.expiry.note_outcome(operation.id.unix_millis());
-        let outcome = Outcome {
-            id: operation.id,
-            fingerprint: Fingerprint::of(step),
-            position: slot.head.position,
-            stamp: slot.head.stamp,
-            unheard: operation.unheard,
-            bytes,
-        };
+        slot.head.stamp = time.max(slot.head.stamp.saturating_add(1));
+        slot.head.used_ids.note(id);
+        self.cx.expiry.note_outcome(id.unix_millis());
+        let outcome =
+            Outcome { id, fingerprint, position: slot.head.position, stamp: slot.head.stamp, unheard, bytes };
         slot.history.recent.reserve_exact(usize::from(slot.history.recent.is_empty()));
         slot.history.recent.push(Kept { newest_id: slot.head.used_ids.newest(), outcome: outcome.clone() });
         outcome

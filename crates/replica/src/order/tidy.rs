@@ -90,6 +90,7 @@ impl Replica {
             self.untidy.sweep = None;
             return;
         }
+        self.tick_deadlines(cx);
         let due = self.untidy.sweep(cx.now(), cx.settings.limits.edit_id_life / SWEEPS_PER_LIFE);
         self.tasks.extend(due.into_iter().map(|key| (key, Task::Collect)));
 

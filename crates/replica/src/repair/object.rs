@@ -239,7 +239,7 @@ impl<O: Object> Visit<'_, O> {
                 self.release_waiting();
             }
             // Each comes again if it is still wanted.
-            Task::Collect | Task::Retire | Task::Survey(..) => {}
+            Task::Collect | Task::Retire | Task::Expire | Task::Survey(..) => {}
             // These only merge, or say how little the object has.
             Task::Change(_)
             | Task::Touch

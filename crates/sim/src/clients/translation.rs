@@ -30,10 +30,11 @@ pub fn request_of(call: &Call, new_id: impl FnOnce() -> RequestId) -> (Key, Toke
     };
     let (list, token, action) = match call {
         Call::Claim(it) => {
-            let (shopper, buffer) = (&it.shopper, &mut Vec::new());
+            let (shopper, for_s, buffer) =
+                (&it.shopper, it.for_s.and_then(std::num::NonZero::new), &mut Vec::new());
             let claim = match it.items.is_empty() {
-                true => Operation::Claim { item: &it.item, shopper },
-                false => Operation::ClaimAll { items: list::Names::pack(&it.items, buffer), shopper },
+                true => Operation::Claim { item: &it.item, shopper, for_s },
+                false => Operation::ClaimAll { items: list::Names::pack(&it.items, buffer), shopper, for_s },
             };
             (&it.list, &it.token, order(&it.id, claim, it.sync(), it.brief))
         }

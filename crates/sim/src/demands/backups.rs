@@ -1,10 +1,10 @@
 //! A backup that is begun at a bad moment, and the cluster that is restored from it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use trellis_check::history::Fault;
-use trellis_lattice::{AnyObject, Key, Object, Point, Seen};
+use trellis_lattice::{AnyObject, Key, Object, Point};
 use trellis_map::BackupId;
 use trellis_mesh::NodeId;
 use trellis_replica::backup::{Founding, Item, Reach, export};
@@ -26,7 +26,19 @@ pub struct Backup {
     /// By shard, as a restore writes them.
     rows: Vec<Vec<Row>>,
     objects: Vec<(Key, Frontier, View)>,
+    /// Of the objects with claims that expire: their views after each deadline in turn.
+    later_views: BTreeMap<Key, Vec<Vec<u8>>>,
     outcomes: BTreeSet<(Key, RequestId)>,
+}
+
+fn views_after_deadlines(mut object: AnyObject) -> Vec<Vec<u8>> {
+    let next = || {
+        let mut view = Vec::new();
+        object.expire(object.deadline()?);
+        object.view(Point::Merged, &mut view);
+        Some(view)
+    };
+    std::iter::from_fn(next).collect()
 }
 
 impl World {
@@ -102,8 +114,7 @@ impl World {
             return Ok(false);
         }
         self.trace.event(self.now(), || format!("BACKUP of shard {} from n{}", shard.0, source.0));
-        let mut founding =
-            Founding { shard, regions: self.shape.regions, index: 1000, have: Seen::default() };
+        let mut founding = Founding::new(shard, self.shape.regions, 1000);
         let (mut rows, mut is_whole) = (Vec::new(), false);
         let process = self.machine(source).process().expect("it has just made a checkpoint");
         let exported = export(&process.store, shard, |item| {
@@ -119,6 +130,7 @@ impl World {
                         frontier,
                         View { position: head.position, bytes: view.into() },
                     ));
+                    backup.later_views.insert(key.clone(), views_after_deadlines(object));
                 }
                 Item::Outcome(key, kept) => drop(backup.outcomes.insert((key.clone(), kept.outcome.id))),
                 _ => {}
@@ -142,7 +154,7 @@ impl World {
     }
 
     /// Founds another cluster, with the backup restored in some of its regions. Every replica must come to show
-    /// just what was backed up, and have its outcomes.
+    /// just what was backed up, less the claims that expire, and have its outcomes.
     pub fn demand_a_restore(&mut self, backup: Backup) -> Checked {
         let shape = Shape { joined: Vec::new(), ..self.shape.clone() };
         let restored =
@@ -160,10 +172,22 @@ impl World {
         heir.run_for(self.now())?;
         heir.boot()?;
         heir.demand_settling()?;
+        let is_skewed = self.history.setup.node_clocks_skewed;
+        heir.demand_that_claims_expire(is_skewed)?;
         let views = heir.demand_convergence()?;
         for (key, _, view) in &backup.objects {
             let shown = heir.clients.keys.iter().position(|it| it == key).map(|at| &views[at]);
-            demand!(shown == Some(view), "a restore changed an object", "{key:?}: {view:?}\n{shown:?}");
+            let later = &backup.later_views[key];
+            // One step may pass several deadlines.
+            let is_after = |deadlines: usize| match deadlines.checked_sub(1) {
+                None => shown == Some(view),
+                Some(last) => shown.is_some_and(|it| {
+                    it.bytes == later[last]
+                        && (view.position + 1..=view.position + deadlines as u64).contains(&it.position)
+                }),
+            };
+            let is_right = is_after(later.len()) || is_skewed && (0..later.len()).any(is_after);
+            demand!(is_right, "a restore changed an object", "{key:?}: {view:?}\n{shown:?}");
         }
         let key = heir.clients.keys[0].clone();
         let undecided = heir.claim_at(&key, &heir.replicas_of(&key), TIME_TO_DECIDE)?;
