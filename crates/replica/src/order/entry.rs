@@ -17,6 +17,7 @@ use crate::object::fingerprint::Fingerprint;
 use crate::object::history::Kept;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
+use crate::repair::lineage::lineage_of;
 use crate::{IdTimes, Outcome, RequestId, Seat, Seats, wire};
 
 const SEEK_TURN_EVERY: Duration = Duration::from_secs(1);
@@ -208,7 +209,10 @@ impl<O: Object> Visit<'_, O> {
         if entry.skips_from(self.slot.head.turn) || self.lacks_a_turn() || goes_to_job {
             let (turn, early) = (self.slot.head.turn, &mut self.slot.busy().early);
             early.entries.push_back((index, entry));
-            self.cx.counters.entries_out_of_turn += u64::from(early.entries[0].1.skips_from(turn));
+            // After an accepted loss, a new lineage's first entry may well come before the fetch that brings the lineage.
+            let first = &early.entries[0].1;
+            self.cx.counters.entries_out_of_turn +=
+                u64::from(first.skips_from(turn) && lineage_of(first.turn) == lineage_of(turn));
         } else {
             self.apply(index, &entry);
         }

@@ -331,7 +331,7 @@ impl Replica {
     }
 
     fn awaits_commit(&self, cx: &Context) -> bool {
-        self.can_order(cx) && !self.has_applied_its_bar()
+        self.can_order(cx) && !self.has_applied_its_bar() && !self.group.awaits_opening()
     }
 
     pub fn on_ask_links(&mut self, cx: &mut Context, from: NodeId, after: u64) {

@@ -265,7 +265,15 @@ impl Group {
         self.log().term(self.dispatched).is_ok_and(|term| term == self.term())
     }
 
-    /// Whether the objects have taken them all, too.
+    /// Whether it has, and has proposed nothing since. It is then recovering stranded entries, which may take a repair. So no
+    /// repair may wait for the undecided entries, which only the opening of the term can settle.
+    pub fn awaits_opening(&self) -> bool {
+        self.has_committed_in_term()
+            && self.log().era < self.term()
+            && self.log().end().index == self.dispatched
+    }
+
+    /// Whether the objects have taken every entry of earlier terms.
     pub fn has_applied_in_term(&self) -> bool {
         self.log().term(self.applied()).is_ok_and(|term| term == self.term())
     }

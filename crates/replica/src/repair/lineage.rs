@@ -1,6 +1,6 @@
 //! Going on with an object whose latest turns an operator has given up.
 //!
-//! It cannot simply count on from the turn that is left. Raft entries, holds and tokens of the lost turns may still be
+//! It cannot simply count on from the turn that is left. Raft entries and tokens of the lost turns may still be
 //! about, so replicas would take those turns in different ways. And no replica's progress speaks of what is left, so
 //! a catch-up would pass it by.
 //!
@@ -36,7 +36,7 @@ pub struct Begun {
 }
 
 impl Replica {
-    /// Such a lineage may have turns from holds and stranded entries, which must be kept until it is on disk.
+    /// Such a lineage may have turns from stranded entries, which must be kept until it is on disk.
     pub fn is_storing_a_lineage(&self) -> bool {
         self.damage.lineages_begun.values().any(|it| self.checkpoints.stored < it.stored_by)
     }
@@ -57,7 +57,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Whether the object's lineage began here, and is not on disk yet. No answer or turn may build on it until it is, here or at a peer.
-    /// After a crash it could begin from another turn, since the holds that it took may have ended.
+    /// After a crash it could begin from another turn, since the logged entries that it took may be gone.
     pub fn has_unstored_lineage(&self) -> bool {
         let begun = self.replica.damage.lineages_begun.get(&self.slot.key);
         begun.is_some_and(|it| self.replica.checkpoints.stored < it.stored_by)

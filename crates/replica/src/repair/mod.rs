@@ -485,6 +485,9 @@ impl Replica {
     /// would report as lost, or even give up, what this replica's whole rows are about to have.
     fn merely_lags(&mut self, cx: &Context, wanted: &Mark) -> bool {
         let (copied, is_owed) = (self.copied(), self.is_owed_entries(cx, wanted));
+        if self.group.awaits_opening() && self.undecided.first_index() == Some(copied + 1) {
+            return false;
+        }
         let lag = &mut self.damage.lag;
         lag.take_if(|(index, _)| *index != copied || is_owed);
         let (_, since) = *lag.get_or_insert((copied, cx.now()));
@@ -498,7 +501,11 @@ impl Replica {
     /// as long as this holds cannot make a true loss wait for ever.
     fn is_owed_entries(&self, cx: &Context, wanted: &Mark) -> bool {
         // An entry that Raft has delivered may wait for a lost turn, and so for this very answer.
-        let decided = self.undecided.first_index().map_or(self.group.dispatched, |index| index - 1);
+        let decided = self
+            .undecided
+            .first_index()
+            .filter(|_| !self.group.awaits_opening())
+            .map_or(self.group.dispatched, |index| index - 1);
         let (delivered, log) = (self.copied().max(decided), self.group.log());
         if delivered >= wanted.index {
             return false;

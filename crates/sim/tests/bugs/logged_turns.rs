@@ -260,3 +260,53 @@ fn a_claim_that_waits_for_a_row_which_rotted_everywhere_outlasts_the_raft_log() 
         ));
     }
 }
+
+/// The new leader opens its term once the list is repaired, and the peers had waited for that before they helped to repair it.
+#[test]
+fn an_accepted_loss_does_not_wait_for_an_entry_that_only_its_end_can_settle() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        annie@east add milk 1   -> ok
+        wait 1000
+        drop Raft.Append to east
+        annie@east claim milk                    # it is committed, and east never says what becomes of it
+        await Raft.AppendResponse from central north south to west
+        bobby@west:1 claim jam session  -> absent
+        wait 100
+        drop Raft.Append
+        cathy@west claim tea session
+        wait 20
+        danny@west claim rice session            # this one is stranded
+        eve@central:1 add eggs 1  -> ok
+        wait 20
+        eve@central:1 add ham 1   -> ok
+        wait 300
+        crash west central north south east
+        erase cathy west
+        erase eggs central
+        heal
+        wait 8000
+        accept-loss west central north south east
+        wait 15000
+        settle
+        fay@south claim milk    -> lost to annie
+        given-up cathy danny
+    ",
+    );
+}
+
+/// `salvage-a-withdrawn-entry`: annie is told that she has won 1.
+#[test]
+fn an_entry_that_the_logs_show_withdrawn_does_not_run() {
+    behind_a_cut(
+        "annie@west add milk 1 -> ok",
+        "hold Change from north
+         cathy@north add milk 5  -> ok
+         annie@east claim milk   -> won 6, unheard south
+         pass Change",
+        "annie@south again  -> won 6
+         position south 1",
+    );
+}

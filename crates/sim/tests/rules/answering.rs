@@ -45,6 +45,7 @@ fn a_turn_that_was_stored_before_raft_recorded_it_reaches_a_replica_that_was_awa
         wait 1200                                # each of them stores the list, with the index of the entry before
         pass Raft
         wait 20000                               # the log is trimmed, so north must go by the stores
+        drop Progress Rejoined from east to north  # east has stored the right index
         mend north
         settle
         rest

@@ -140,12 +140,14 @@ fn nor_does_it_under_a_new_leader_that_has_yet_to_commit_the_first() {
         crash east
         drop Raft.RequestPreVote
         elect south
+        bob@south claim tea session
+        wait 20
         ann@south again
         wait 600
         pass Raft
         ann -> won 1, unheard central north south
         wait 1000
-        position south 1
+        position south 2
     ",
     );
 }

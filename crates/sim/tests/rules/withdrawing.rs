@@ -280,9 +280,8 @@ fn an_heir_that_copies_a_list_between_an_entry_and_its_withdrawal_takes_both() {
     }
 }
 
-/// `salvage-a-withdrawn-entry`: ann is told that she has won 1.
 #[test]
-fn an_accepted_loss_does_not_run_an_entry_that_the_logs_show_withdrawn() {
+fn an_accepted_loss_waits_for_the_last_whole_row_to_hear_of_a_withdrawal() {
     about_to_withdraw(
         "with no cache \n with checkpoints every 150",
         "
