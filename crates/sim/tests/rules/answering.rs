@@ -48,8 +48,10 @@ fn a_turn_that_was_stored_before_raft_recorded_it_reaches_a_replica_that_was_awa
         drop Progress Rejoined from east to north  # east has stored the right index
         mend north
         settle
-        rest
+        wait 3000
         drop Fetched to north
+        pass Progress Rejoined
+        rest
         bob@north read  -> milk 1, ann has milk
     ",
     );
