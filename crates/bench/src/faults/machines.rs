@@ -117,7 +117,7 @@ impl<'a> Machines<'a> {
             }
             MachineKind::Stutter => {
                 saboteur.announce("stutter", one);
-                stutter(saboteur, one, Duration::from_millis(rng.random_range(STUTTER_MS)), until)?;
+                stutter(saboteur, one, [Duration::from_millis(rng.random_range(STUTTER_MS)); 2], until)?;
             }
             MachineKind::OldDisk => return self.roll_back(node, rng, until),
             MachineKind::EmptyDisk => {

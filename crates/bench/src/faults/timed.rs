@@ -16,7 +16,9 @@ use crate::{cast, nodes};
 pub const LEADER: &str = "$leader";
 /// Someone else's fault may come a little early, and then the leader could no longer be named.
 const NAME_AHEAD: Duration = Duration::from_secs(1);
-const STUTTER: Duration = Duration::from_millis(200);
+/// How long a node is paused, and how long it then runs.
+const STUTTER: [Duration; 2] = [Duration::from_millis(200); 2];
+const FREEZE: [Duration; 2] = [Duration::from_millis(300), Duration::from_millis(9700)];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TimedFault {
@@ -40,6 +42,8 @@ pub enum Fault {
     Pause(Vec<String>),
     /// Paused on and off, until the next fault.
     Stutter(Vec<String>),
+    /// Paused for 300 ms in every ten seconds, until the next fault.
+    Freeze(Vec<String>),
     /// Without a name, all that are paused.
     Resume(Vec<String>),
     /// These on one side and the rest on the other, on top of earlier cuts.
@@ -65,6 +69,7 @@ impl Fault {
             Self::Start(_) => "start",
             Self::Pause(_) => "pause",
             Self::Stutter(_) => "stutter",
+            Self::Freeze(_) => "freeze",
             Self::Resume(_) => "resume",
             Self::Cut(_) => "cut",
             Self::CutOneWay(_) => "cut_one_way",
@@ -88,6 +93,7 @@ impl Fault {
         | Start(names)
         | Pause(names)
         | Stutter(names)
+        | Freeze(names)
         | Resume(names)
         | Cut(names)
         | CutOneWay(names)
@@ -106,6 +112,7 @@ impl Fault {
         | Start(names)
         | Pause(names)
         | Stutter(names)
+        | Freeze(names)
         | Resume(names)
         | Cut(names)
         | CutOneWay(names)
@@ -135,6 +142,7 @@ impl Fault {
             Self::Start(_) => saboteur.each(names, LocalCluster::start),
             Self::Pause(_) => saboteur.each(names, LocalCluster::pause),
             Self::Stutter(_) => stutter(saboteur, names, STUTTER, until),
+            Self::Freeze(_) => stutter(saboteur, names, FREEZE, until),
             Self::Resume(_) => saboteur.each(names, LocalCluster::resume),
             Self::Cut(_) => saboteur.isolate(names),
             Self::CutOneWay(_) => {
@@ -151,9 +159,14 @@ impl Fault {
     }
 }
 
-pub(super) fn stutter(saboteur: &Saboteur, names: &[String], beat: Duration, until: Instant) -> Result<()> {
+pub(super) fn stutter(
+    saboteur: &Saboteur,
+    names: &[String],
+    beats: [Duration; 2],
+    until: Instant,
+) -> Result<()> {
     while Instant::now() < until {
-        for act in [LocalCluster::pause, LocalCluster::resume] {
+        for (act, beat) in [LocalCluster::pause, LocalCluster::resume].into_iter().zip(beats) {
             saboteur.each(names, act)?;
             sleep_until(until.min(Instant::now() + beat));
         }

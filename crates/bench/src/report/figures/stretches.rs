@@ -56,7 +56,10 @@ pub(super) fn figures(run: &Run) -> Found {
     if all.is_empty() || run.0.run.outage.is_some() || run.0.run.hot_list.is_some() {
         return None;
     }
-    let down = || all.iter().filter(|(fault, _)| !fault.is_repair() && !matches!(fault, Fault::Stutter(_)));
+    let down = || {
+        all.iter()
+            .filter(|(fault, _)| !fault.is_repair() && !matches!(fault, Fault::Stutter(_) | Fault::Freeze(_)))
+    };
     let mut figures = vec![
         ("failure_worst_10s_p99_ms", run.worst_10s_p99(0.0..run.end_s(), |second| second.claims_in(u8::MAX))),
         ("down_p99_ms", down().map(|(_, stretch)| stretch.settled_p99_ms).fold(0.0, f64::max)),
