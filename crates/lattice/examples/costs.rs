@@ -1,6 +1,6 @@
 //! What a list's operations cost on one core: `cargo run --release -p trellis-lattice --example costs [LISTS]`.
 //!
-//! First on a cache full of small lists, picked at random, as a node meets them. Then on one item with a long backlog.
+//! First on a cache full of small lists, picked at random, as a node meets them. Then on busy lists, and on one item with a long backlog.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit, Operation};
 use trellis_lattice::{
-    AnyObject, Cut, Dot, EditRequest, Key, Object, Origin, Point, Purpose, RequestId, Seen, Submission, Token,
+    AnyObject, Cut, Dot, EditRequest, Frontier, Key, Object, Origin, Point, Purpose, RequestId, Seen,
+    Submission, Token,
 };
 
 /// Numbers run across a whole shard, so after some hours they take three bytes.
@@ -67,6 +68,16 @@ fn time(run: impl FnOnce()) -> Duration {
     start.elapsed()
 }
 
+fn edit_of_the_peak<'a>(names: &'a [String], random: &mut SmallRng) -> Edit<'a> {
+    let item = names.choose(random).unwrap();
+    match random.random_range(0..10) {
+        0..2 => Edit::Change { item, by: if random.random() { 1 } else { -1 } },
+        2 => Edit::Set { item, quantity: 3 },
+        3..6 => Edit::Remove { item },
+        _ => Edit::Add { item, quantity: 2 },
+    }
+}
+
 /// Each list has about 12 items, and takes 8 edits of the peak's mix before it is collected.
 fn small_lists(count: usize) {
     const BATCH: usize = 16;
@@ -79,14 +90,7 @@ fn small_lists(count: usize) {
     collect(&mut first, 1);
     let (mut lists, mut peers) = (vec![first.clone(); count], vec![first; count]);
     let picks = Vec::from_iter((0..8 * count).map(|serial| {
-        let item = names.choose(random).unwrap();
-        let edit = match random.random_range(0..10) {
-            0..2 => Edit::Change { item, by: if random.random() { 1 } else { -1 } },
-            2 => Edit::Set { item, quantity: 3 },
-            3..6 => Edit::Remove { item },
-            _ => Edit::Add { item, quantity: 2 },
-        };
-        (random.random_range(0..count), request(12 + serial, edit))
+        (random.random_range(0..count), request(12 + serial, edit_of_the_peak(&names, random)))
     }));
     let report = |label: &str,
                   lists: &mut [AnyObject],
@@ -133,6 +137,44 @@ fn small_lists(count: usize) {
     report("collect", &mut lists, count, &mut |list, _, _| collect(list, 2));
 }
 
+/// A list in the processor's cache that takes three reads to each edit, and is collected after so many edits.
+/// The last twentieth of those have yet to reach every replica.
+fn busy_list(edits: usize) {
+    let (random, names) = (&mut SmallRng::seed_from_u64(1), Vec::from_iter((0..16).map(name)));
+    let (mut list, mut peer, out) = (AnyObject::empty(&key()), AnyObject::empty(&key()), &mut Vec::new());
+    let ([mut merging, mut reading, mut collecting], total) = ([Duration::ZERO; 3], 100_000);
+    for serial in 1..=total {
+        let change = accept(&mut list, 1, &request(serial, edit_of_the_peak(&names, random)));
+        merging += time(|| change.apply(&mut peer));
+        let everywhere =
+            Seen::from_iter([Dot { number: change.dot.number - edits as u64 / 20, ..change.dot }]);
+        let frontier = Frontier { turn: 0, seen: list.seen(Point::Merged).clone() };
+        reading += time(|| {
+            for mut token in [(); 3].map(|()| Token::default()) {
+                out.clear();
+                list.view(Point::Merged, out);
+                token.show(&frontier, list.clock(), &list.unreplicated_edits(&everywhere));
+                token.write(out);
+            }
+        });
+        if serial % edits == 0 {
+            agree(&mut list, &mut Vec::new());
+            let seen = Seen::from_iter([Dot { number: change.dot.number - edits as u64, ..change.dot }]);
+            let cut = Cut { seen, turn: serial as u64, ids_before: u64::MAX, ..Cut::default() };
+            collecting += time(|| list.collect(serial as u64, &cut));
+            peer = list.clone();
+        }
+    }
+    println!("\none list that remembers {edits} edits or more");
+    for (label, spent) in [
+        ("merge an edit", merging),
+        ("a read with its token", reading / 3),
+        ("collect, for each edit", collecting),
+    ] {
+        println!("{label:<40}{:>8} ns", spent.as_nanos() / total as u128);
+    }
+}
+
 /// Both sides of a cut change one item, and an eighth of the edits reach both.
 fn long_item(edits: usize) {
     let (random, item) = (&mut SmallRng::seed_from_u64(1), "milk");
@@ -163,5 +205,6 @@ fn long_item(edits: usize) {
 
 fn main() {
     small_lists(std::env::args().nth(1).map_or(200_000, |it| it.parse().expect("a number of lists")));
+    [30, 100, 1000].into_iter().for_each(busy_list);
     long_item(300_000);
 }
