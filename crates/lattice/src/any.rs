@@ -4,7 +4,7 @@ use crate::counter::{self, Counter};
 use crate::list::{self, List};
 use crate::register::{self, Register};
 use crate::{
-    Accepted, Cut, Dot, Garbage, Key, Lacked, Malformed, Object, Point, Purpose, Recent, Rejected, Seen,
+    Accepted, Cut, Dot, Garbage, Key, Lacked, Malformed, Object, Point, Purpose, RecentEdits, Rejected, Seen,
     Submission,
 };
 
@@ -92,8 +92,8 @@ impl Object for AnyObject {
         dispatch!(self, object => object.clock(), Self::Unknown(_) => 0)
     }
 
-    fn unreplicated_edits(&mut self, everywhere: &Seen) -> Vec<Recent> {
-        dispatch!(self, object => object.unreplicated_edits(everywhere), Self::Unknown(_) => Vec::new())
+    fn unreplicated_edits(&mut self, everywhere: &Seen) -> RecentEdits {
+        dispatch!(self, object => object.unreplicated_edits(everywhere), Self::Unknown(_) => RecentEdits::new())
     }
 
     fn takes_away(&self, edit: &[u8]) -> bool {

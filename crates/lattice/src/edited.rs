@@ -3,7 +3,7 @@
 use crate::items::{Items, Parts};
 use crate::wire::Reader;
 use crate::{
-    Accepted, Cut, Dot, Garbage, Key, Lacked, Malformed, Object, Point, Purpose, Recent, Rejected, Seen,
+    Accepted, Cut, Dot, Garbage, Key, Lacked, Malformed, Object, Point, Purpose, RecentEdits, Rejected, Seen,
     Submission,
 };
 
@@ -109,7 +109,7 @@ impl<T: Ordered> Object for Edited<T> {
         self.items.may_show_what_was_taken()
     }
 
-    fn unreplicated_edits(&mut self, everywhere: &Seen) -> Vec<Recent> {
+    fn unreplicated_edits(&mut self, everywhere: &Seen) -> RecentEdits {
         self.items.unreplicated_edits(everywhere)
     }
 

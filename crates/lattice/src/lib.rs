@@ -28,7 +28,7 @@ pub use key::Key;
 pub use object::{Accepted, Cut, Garbage, Lacked, Malformed, Object, Point, Rejected, Submission};
 pub use prefetch::{Purpose, prefetch};
 pub use request::{EditId, EditRequest, RequestId, Writer};
-pub use token::{Recent, Token};
+pub use token::{Recent, RecentEdits, Token};
 pub use version::{Dot, Frontier, Origin, Seen};
 
 /// An edit as its object's type encodes it. Most fit inline.

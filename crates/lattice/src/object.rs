@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::token::Name;
-use crate::{Dot, EditRequest, Key, Purpose, Recent, Seen, Token};
+use crate::{Dot, EditRequest, Key, Purpose, RecentEdits, Seen, Token};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
 ///
@@ -52,8 +52,8 @@ pub trait Object: Clone + Send + 'static {
     }
 
     /// Each origin's newest edits that `everywhere` does not cover, for a [`Token`]. Only caches change here.
-    fn unreplicated_edits(&mut self, _everywhere: &Seen) -> Vec<Recent> {
-        Vec::new()
+    fn unreplicated_edits(&mut self, _everywhere: &Seen) -> RecentEdits {
+        RecentEdits::new()
     }
 
     /// Whether what the edit does depends on what it has seen.

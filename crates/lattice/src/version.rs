@@ -51,8 +51,13 @@ pub struct Seen(SmallVec<[Dot; 2]>);
 
 /// A derived clone would round its room up to a power of two.
 impl Clone for Seen {
+    #[inline]
     fn clone(&self) -> Self {
-        Self(SmallVec::from_slice(&self.0))
+        match self.0[..] {
+            [only] => Self(SmallVec::from_buf_and_len([only; 2], 1)),
+            [first, second] => Self(SmallVec::from_buf([first, second])),
+            _ => Self(SmallVec::from_slice(&self.0)),
+        }
     }
 
     fn clone_from(&mut self, source: &Self) {
@@ -64,12 +69,22 @@ impl Clone for Seen {
 impl Seen {
     pub const NONE: Self = Self(SmallVec::new_const());
 
+    #[inline]
     pub fn get(&self, origin: Origin) -> u64 {
-        // An object's vector has a few origins. An old shard's has hundreds, and two are often compared.
-        let from = if self.0.len() > 16 { self.0.partition_point(|dot| dot.origin < origin) } else { 0 };
-        self.0[from..].iter().take(16).find(|dot| dot.origin == origin).map_or(0, |dot| dot.number)
+        match &self.0[..] {
+            dots if dots.len() <= 16 => {
+                dots.iter().find(|dot| dot.origin == origin).map_or(0, |dot| dot.number)
+            }
+            _ => self.get_among_many(origin),
+        }
     }
 
+    /// An object's vector has a few origins. An old shard's has hundreds, and two are often compared.
+    fn get_among_many(&self, origin: Origin) -> u64 {
+        self.0.binary_search_by_key(&origin, |dot| dot.origin).map_or(0, |at| self.0[at].number)
+    }
+
+    #[inline]
     pub fn has(&self, dot: Dot) -> bool {
         self.get(dot.origin) >= dot.number
     }
@@ -109,6 +124,7 @@ impl Seen {
     }
 
     /// The last dot of each origin, in the order of the origins.
+    #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Dot> + '_ {
         self.0.iter().copied()
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use super::binding::{Binding, NewBinding};
 use super::count::{Context, Fate};
 use super::forgotten::{Forgotten, Memory};
-use super::pile::Pile;
+use super::pile::{Judged, Pile};
 use super::row::{Age, Kind, Row, Rows, unpack};
 use super::settled::{Left, Settled};
 use super::{Items, sum};
@@ -158,10 +158,17 @@ impl Pass<'_> {
     /// Writes the rows that stay, and says whether they differ from those that there were.
     fn over(&mut self, pile: Pile, out: &mut Vec<u8>) -> bool {
         let (agreed, origins) = (&pile.cx.seen.agreed, pile.cx.seen.origins());
-        let mut rows = self.judge(pile);
+        if self.is_at_rest(pile) {
+            self.note_left(pile.short, agreed);
+            return false;
+        }
+        let mut rows = Judged::new();
+        self.judge(pile, &mut rows);
         let summed = sum::step(pile, &mut rows, self.turn, self.cut, self.passed);
-        let mut standing_numbers = BTreeSet::new();
-        for (mut row, fate) in rows {
+        let was_taken = |row: &Row| self.forgotten.recall(row.age) == Memory::Taken;
+        let (has_repeats, mut standing_numbers) =
+            (unpack(pile.beyond(agreed)).any(|row| was_taken(&row)), BTreeSet::new());
+        for &(mut row, fate) in &rows {
             let is_old = is_old(&row, self.passed, self.cut);
             let waits = (row.kind.is_removal() || fate == Fate::Idle) && self.waits(&row, agreed);
             if is_old && waits {
@@ -173,7 +180,11 @@ impl Pass<'_> {
                 (row.binding, row.unplaced) = (Binding::default(), 0);
             }
             (row.is_spent, row.age) = (fate == Fate::Spent, if is_old { Age::Old } else { row.age });
-            standing_numbers.extend((!row.is_spent && pile.unagreed_rows() > 0).then_some(row.id));
+            standing_numbers.extend((!row.is_spent && has_repeats).then_some(row.id));
+            if row.unplaced == 0 && !summed.has_increases() && row.binding.awaits().next().is_none() {
+                row.write(out, origins);
+                continue;
+            }
             let (came, lacking): (Vec<_>, Vec<_>) =
                 row.unplaced_names().partition(|id| self.has_come(pile, *id));
             let placed =
@@ -186,19 +197,31 @@ impl Pass<'_> {
         summed.merge_into(out, origins);
         for row in unpack(pile.beyond(agreed)) {
             // As if it had come after this collection.
-            let is_spent =
-                self.forgotten.recall(row.age) == Memory::Taken && !standing_numbers.contains(&row.id);
+            let is_spent = was_taken(&row) && !standing_numbers.contains(&row.id);
             row.spent_if(is_spent).write(out, origins);
         }
         self.note_left(Rows { bytes: out, origins }, agreed);
         pile.long.is_some() || out != pile.short.bytes
     }
 
-    /// The agreed rows with their fates. Decreases that can never count again are spent.
-    fn judge<'p>(&self, pile: Pile<'p>) -> Vec<(Row<'p>, Fate)> {
-        let (agreed, counted) = (&pile.cx.seen.agreed, pile.count(Point::Agreed));
-        let mut rows: Vec<_> =
-            pile.rows().filter(|row| agreed.has(row.dot)).map(|row| (row, counted.fate(&row))).collect();
+    /// Whether it is one standing increase that has nothing to forget yet, or any more. Most piles are.
+    fn is_at_rest(&self, Pile { cx, mut short, .. }: Pile) -> bool {
+        let Some(Ok(row)) = short.next().filter(|_| short.bytes.is_empty()).map(|it| it.read()) else {
+            return false;
+        };
+        row.kind.is_increase()
+            && row.binding.is_empty()
+            && row.unplaced == 0
+            && cx.seen.agreed.has(row.dot)
+            && !cx.is_spent_alone(&row)
+            && (row.age == Age::Old || !is_old(&row, self.passed, self.cut))
+            && self.cut.unsummed != Some(0)
+    }
+
+    /// Gives the agreed rows with their fates. Decreases that can never count again are spent.
+    fn judge<'p>(&self, pile: Pile<'p>, rows: &mut Judged<'p>) {
+        let agreed = &pile.cx.seen.agreed;
+        pile.judge_agreed(rows);
         for (row, _) in rows.iter_mut().filter(|(row, _)| row.unplaced > 0) {
             let awaited = row.unplaced_names().take(row.awaited_names.into());
             row.awaited_names = awaited.filter(|id| !self.has_come(pile, *id)).count() as u16;
@@ -213,7 +236,6 @@ impl Pass<'_> {
         {
             *fate = Fate::Spent;
         }
-        rows
     }
 
     /// Whether the edit is old. It then has all its copies, and may be dropped or summed in this pass.

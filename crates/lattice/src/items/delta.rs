@@ -99,6 +99,7 @@ impl Items {
                 self.clock = self.clock.max(place);
                 retirements = retirements.max(row.binding.retirements());
                 self.index.iter_mut().for_each(|index| index.note(item, &row));
+                self.unreplicated.take_if(|record| !record.note(item, &row));
             }
         });
         self.retired.note_named(retirements, &self.seen);

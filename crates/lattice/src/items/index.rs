@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use super::Items;
-use super::row::{Row, unpack};
+use super::row::Row;
 use super::tree::{Only, Tree};
 use crate::token::MAX_SHOWN;
-use crate::{EditId, Origin, Point, Recent, Seen};
+use crate::{EditId, Origin, Recent, RecentEdits, Seen};
 
 /// Of a large object. It is made when it is first needed, and whatever drops rows drops it.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +24,15 @@ impl Index {
     pub fn note(&mut self, item: &[u8], row: &Row) {
         self.ids.insert(Only(row.id));
         self.note_if_new(item, row);
+    }
+
+    pub fn newest_beyond(&self, since: &Seen) -> RecentEdits {
+        let mut edits = RecentEdits::new();
+        for (origin, newest) in &self.newest {
+            let number = since.get(*origin);
+            edits.extend(newest.range(newest.partition_point(|it| it.dot.number <= number)..).copied());
+        }
+        edits
     }
 
     fn note_if_new(&mut self, item: &[u8], row: &Row) {
@@ -72,28 +81,5 @@ impl Items {
             self.piles.visit(self.context(), None, |_, pile| is_found |= pile.rows_with(id).next().is_some());
         }
         is_found
-    }
-
-    #[inline]
-    pub fn unreplicated_edits(&mut self, everywhere: &Seen) -> Vec<Recent> {
-        let mut recent = Vec::new();
-        if self.seen(Point::Merged).iter().all(|dot| everywhere.has(dot) || !dot.is_edit()) {
-            return recent;
-        }
-        // What is retired or behind a cut was everywhere, whatever this replica knows since its start.
-        let mut since = self.seen.merged.meet(everywhere);
-        since.join(&self.settled().passed);
-        self.retired.stood_for(u64::MAX).for_each(|dot| _ = since.add(dot));
-        self.warm_up();
-        match &self.index {
-            Some(index) => {
-                recent.extend(index.newest.iter().flat_map(|it| &it.1).filter(|it| !since.has(it.dot)))
-            }
-            None => self.piles.visit(self.context(), None, |item, pile| {
-                unpack(pile.short.filter(|row| !since.has(row.dot)))
-                    .for_each(|row| recent.push(row.recent(item)));
-            }),
-        }
-        recent
     }
 }

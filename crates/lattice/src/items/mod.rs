@@ -12,6 +12,7 @@
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
 //! - [`import`] takes rows from another history;
 //! - [`collect`] drops what no replica needs any more, with [`sum`] for long piles;
+//! - [`unreplicated`] finds the edits that a token must name;
 //! - [`retired`] keeps the version vectors short.
 
 mod accept;
@@ -31,6 +32,7 @@ mod settled;
 mod shadow;
 mod sum;
 mod tree;
+mod unreplicated;
 
 pub(crate) use accept::{Part, Parts};
 use count::Context;
@@ -41,6 +43,7 @@ use retired::Retired;
 pub(crate) use row::{Kind, MAX_PLACE};
 use settled::Settled;
 pub use shadow::{changes_of_delta, shadow_of_change};
+use unreplicated::Unreplicated;
 
 use crate::points::Points;
 use crate::wire::{Put, Reader, is_text};
@@ -88,6 +91,7 @@ pub(crate) struct Items {
     settled: Option<Box<Settled>>,
     retired: Retired,
     index: Option<Box<Index>>,
+    unreplicated: Option<Box<Unreplicated>>,
 }
 
 impl Items {
@@ -123,7 +127,8 @@ impl Items {
 
     pub fn heap_bytes(&self) -> usize {
         let beside = self.settled.as_ref().map_or(0, |it| it.heap_bytes())
-            + self.index.as_ref().map_or(0, |it| it.heap_bytes());
+            + self.index.as_ref().map_or(0, |it| it.heap_bytes())
+            + self.unreplicated.as_ref().map_or(0, |it| it.heap_bytes());
         self.seen.heap_bytes() + self.piles.heap_bytes() + self.retired.heap_bytes() + beside
     }
 
@@ -134,7 +139,8 @@ impl Items {
 
     pub fn prefetch(&self, purpose: Purpose) {
         self.piles.prefetch();
-        if purpose != Purpose::View {
+        self.unreplicated.as_deref().map(crate::prefetch);
+        if purpose != Purpose::View || self.young > 0 {
             self.settled.as_deref().map(crate::prefetch);
         }
     }

@@ -10,6 +10,8 @@ use super::piles::Summary;
 use super::row::{Kind, Packed, Row, Rows, unpack};
 use crate::{EditId, Point, Seen};
 
+pub(super) type Judged<'a> = SmallVec<[(Row<'a>, Fate); 16]>;
+
 #[derive(Clone, Copy)]
 pub(super) struct Pile<'a> {
     pub cx: Context<'a>,
@@ -76,6 +78,53 @@ impl<'a> Pile<'a> {
     #[inline]
     pub fn count(&self, point: Point) -> Counted<'a> {
         self.count_with(point, &[])
+    }
+
+    /// What a short pile shows with a new row, if that needs no count and leaves it with at most `max_rows`.
+    ///
+    /// Most edits come after all that the pile has: no row is a copy of theirs, or has seen them. Such an edit stands.
+    /// If it has also seen every row, or takes nothing, its effect follows from the summary.
+    #[inline]
+    pub fn summary_after(&self, mut new: Rows, max_rows: usize) -> Option<Summary> {
+        let new = new.next().filter(|_| new.bytes.is_empty())?.read().ok()?;
+        if new.is_spent || new.unplaced > 0 || self.cx.bought.has(new.dot) {
+            return None;
+        }
+        for (at, old) in unpack(self.short).enumerate() {
+            let is_later = old.id != new.id
+                && (old.binding.is_empty() || !self.cx.covers(old.binding, &new))
+                && match new.kind {
+                    Kind::Add => old.place < new.place,
+                    Kind::Decrease => old.place <= new.place && self.cx.covers(new.binding, &old),
+                    _ => self.cx.covers(new.binding, &old),
+                };
+            if !is_later || at + 2 > max_rows {
+                return None;
+            }
+        }
+        let before = self.summary;
+        let quantity = before.quantity.checked_add(new.amount)?.max(0);
+        match new.kind {
+            Kind::Add => Some(Summary { quantity, has_increase: true, ..before }),
+            Kind::Decrease if before.has_increase => Some(Summary { quantity, ..before }),
+            Kind::Decrease => Some(before),
+            Kind::Set => Some(Summary { quantity: new.amount, has_increase: true, ..before }),
+            Kind::Remove => Some(Summary::default()),
+            Kind::Put | Kind::Unset | Kind::Count | Kind::Seal => None,
+        }
+    }
+
+    /// The agreed rows with their fates.
+    #[inline]
+    pub fn judge_agreed(&self, judged: &mut Judged<'a>) {
+        let counted = self.count(Point::Agreed);
+        match &counted.long {
+            Some(long) => {
+                let agreed = self.rows().filter(|row| self.cx.seen.agreed.has(row.dot));
+                judged.extend(agreed.map(|row| (row, long.0.fate(&row))))
+            }
+            None => judged.extend(counted.rows.iter().copied().zip(counted.fates.iter().copied())),
+        }
     }
 
     /// What it would be with these rows too.

@@ -11,7 +11,7 @@ use super::count::Context;
 use super::delta::check_row;
 use super::long::{Long, Tally};
 use super::pile::Pile;
-use super::row::{Packed, Row, Rows};
+use super::row::{Packed, Row, Rows, unpack};
 use super::{ITEM_OVERHEAD, OWN_FIELDS, check_item};
 use crate::table::{self, Body, Stamp, Table, Verdict};
 use crate::wire::{Put, Reader};
@@ -246,14 +246,24 @@ impl Piles {
         self.table.update(item, Stamp { news: &cx.seen.merged, all: &cx.seen.merged }, |old, body| {
             let pile = beside.pile(cx, item, old.unwrap_or_default());
             let (before, mut bytes) = (pile.summary, SmallVec::new());
-            bytes.extend_from_slice(pile.short.bytes);
             write(pile, &mut bytes);
-            if !before.is_long {
-                return beside.store(cx, item, before, &bytes, body);
-            }
             let rows = Rows { bytes: &bytes, origins: cx.seen.origins() };
-            let after = beside.change_long(item, |long| long.extend(cx, rows));
-            beside.summarise(item, before, after, body)
+            if before.is_long {
+                let after = beside.change_long(item, |long| long.extend(cx, rows));
+                return beside.summarise(item, before, after, body);
+            }
+            let stays_short = pile.short.bytes.len() + bytes.len() <= MAX_SHORT_BYTES;
+            if stays_short && let Some(after) = pile.summary_after(rows, MAX_SHORT_ROWS) {
+                let recount = |with: Vec<Row>| pile.count_with(Point::Merged, &with).summary();
+                debug_assert!(after == recount(unpack(rows).collect()) || before != recount(Vec::new()));
+                let replaced = old.map_or(0, <[u8]>::len) - pile.short.bytes.len();
+                beside.summarise(item, before, after, body);
+                let front = body.len();
+                body.put(&bytes);
+                return Verdict::Extend { front, replaced };
+            }
+            bytes.insert_from_slice(0, pile.short.bytes);
+            beside.store(cx, item, before, &bytes, body)
         });
     }
 

@@ -178,7 +178,7 @@ impl Items {
         });
         piles.forget_stamps(&idle);
         self.retired.note_named(named, &self.seen);
-        self.index = None;
+        (self.index, self.unreplicated) = (None, None);
     }
 
     /// A token from after a retirement no longer names the retired origins. An old disk may have edits of theirs that it

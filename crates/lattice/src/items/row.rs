@@ -65,7 +65,9 @@ impl Kind {
     /// Whether a row of this kind and field takes the rows of that field which it covers. The quantity is the empty field.
     #[inline]
     pub fn reaches(self, own_field: &[u8], field: &[u8]) -> bool {
-        self == Self::Remove || self.is_removal() && own_field == field
+        // Nearly all are empty, and `memcmp` takes a slow path of the processor for the address of an empty slice.
+        let is_same_field = || own_field.len() == field.len() && own_field.iter().eq(field);
+        self == Self::Remove || self.is_removal() && is_same_field()
     }
 }
 

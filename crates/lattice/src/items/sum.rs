@@ -153,6 +153,10 @@ impl Summed {
         *kind == Kind::Decrease && (by_dot() || binding.names().any(|id| ids.contains(&id)))
     }
 
+    pub fn has_increases(&self) -> bool {
+        self.increases.is_some()
+    }
+
     /// Puts its rows among these, in the order of their dots.
     pub fn merge_into(&self, bytes: &mut Vec<u8>, origins: Origins) {
         if self.rows.is_empty() {

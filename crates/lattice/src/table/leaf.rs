@@ -104,8 +104,13 @@ pub(super) fn update(
     match (decide(old, &mut body), old) {
         (Verdict::Keep, _) | (Verdict::Delete, None) => None,
         (Verdict::Delete, Some(_)) => Some(splice(leaf, place, &[])),
+        (Verdict::Extend { front, replaced }, Some(old)) => {
+            Some(extend_body(leaf, place.end - old.len()..place.end, replaced, body.split_at(front)))
+        }
         (Verdict::Write, Some(old)) => Some(replace_body(leaf, place.end - old.len()..place.end, &body)),
-        (Verdict::Write, None) => Some(splice(leaf, place, &[&size(name), name, &size(&body), &body])),
+        (Verdict::Write | Verdict::Extend { .. }, None) => {
+            Some(splice(leaf, place, &[&size(name.len()), name, &size(body.len()), &body]))
+        }
     }
 }
 
@@ -122,6 +127,9 @@ pub(super) fn sweep(leaf: &mut Vec<u8>, decide: &mut impl FnMut(Row, &mut Body) 
         match decide(row, &mut body) {
             Verdict::Keep => {}
             Verdict::Write => *grown.get_or_insert(0) += replace_body(leaf, old_body, &body),
+            Verdict::Extend { front, replaced } => {
+                *grown.get_or_insert(0) += extend_body(leaf, old_body, replaced, body.split_at(front))
+            }
             Verdict::Delete => *grown.get_or_insert(0) += splice(leaf, start..end, &[]),
         }
         start = leaf.len() - after;
@@ -129,9 +137,9 @@ pub(super) fn sweep(leaf: &mut Vec<u8>, decide: &mut impl FnMut(Row, &mut Body) 
 }
 
 #[inline(always)]
-fn size(bytes: &[u8]) -> smallvec::SmallVec<[u8; 16]> {
+fn size(bytes: usize) -> smallvec::SmallVec<[u8; 16]> {
     let mut size = smallvec::SmallVec::new();
-    size.put_ascii_number(bytes.len() as u64);
+    size.put_ascii_number(bytes as u64);
     size
 }
 
@@ -140,8 +148,19 @@ fn replace_body(leaf: &mut Vec<u8>, old: Range<usize>, body: &[u8]) -> isize {
         leaf[old].copy_from_slice(body);
         return 0;
     }
-    let start = old.start - size(&leaf[old.clone()]).len();
-    splice(leaf, start..old.end, &[&size(body), body])
+    let start = old.start - size(old.len()).len();
+    splice(leaf, start..old.end, &[&size(body.len()), body])
+}
+
+fn extend_body(
+    leaf: &mut Vec<u8>,
+    old: Range<usize>,
+    replaced: usize,
+    (front, back): (&[u8], &[u8]),
+) -> isize {
+    let (start, new_size) =
+        (old.start - size(old.len()).len(), size(old.len() - replaced + front.len() + back.len()));
+    splice(leaf, old.end..old.end, &[back]) + splice(leaf, start..old.start + replaced, &[&new_size, front])
 }
 
 /// Millions of leaves are in memory at once, so they grow by small steps and give room back.
@@ -153,9 +172,11 @@ fn splice(leaf: &mut Vec<u8>, place: Range<usize>, parts: &[&[u8]]) -> isize {
     if new_len > leaf.capacity() {
         leaf.reserve_exact(roomy - old_len);
     }
-    leaf.resize(new_len.max(old_len), 0);
-    leaf.copy_within(place.end..old_len, place.start + added);
-    leaf.truncate(new_len);
+    if new_len != old_len {
+        leaf.resize(new_len.max(old_len), 0);
+        leaf.copy_within(place.end..old_len, place.start + added);
+        leaf.truncate(new_len);
+    }
     let mut at = place.start;
     for part in parts {
         leaf[at..at + part.len()].copy_from_slice(part);

@@ -27,6 +27,11 @@ pub(crate) enum Verdict {
     Keep,
     /// It gets the body that was just put together.
     Write,
+    /// The first `front` bytes of what was put together replace the first `replaced` of its body, and the rest is appended.
+    Extend {
+        front: usize,
+        replaced: usize,
+    },
     Delete,
 }
 
@@ -98,7 +103,10 @@ impl Table {
 
     /// Visits the leaves in order. With `since`, it may skip those that hold nothing newer.
     pub fn visit<'a>(&'a self, since: Option<&Seen>, mut visit: impl FnMut(Rows<'a>)) {
-        self.root.visit(since, &mut visit);
+        match &self.root {
+            Node::Leaf(leaf) => visit(Rows(leaf)),
+            root => root.visit(since, &mut visit),
+        }
     }
 
     /// Whether these bytes occur anywhere in a row. That is far quicker to find out than to read the rows.
@@ -174,13 +182,20 @@ impl Node {
         }
     }
 
+    fn prefetch_start(&self) {
+        match self {
+            Self::Leaf(leaf) => prefetch(&leaf[..leaf.len().min(LEAF_BYTES / 4)]),
+            Self::Branch(children) => prefetch(&children[..]),
+        }
+    }
+
     fn visit<'a>(&'a self, since: Option<&Seen>, visit: &mut impl FnMut(Rows<'a>)) {
         match self {
-            Self::Leaf(leaf) => {
-                prefetch(&leaf[..]);
-                visit(Rows(leaf));
-            }
+            Self::Leaf(leaf) => visit(Rows(leaf)),
             Self::Branch(children) => {
+                if since.is_none() {
+                    children.iter().for_each(|child| child.node.prefetch_start());
+                }
                 children
                     .iter()
                     .filter(|child| child.is_newer(since))

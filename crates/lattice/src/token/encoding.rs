@@ -14,6 +14,7 @@ const IS_ANSWER: u8 = 8;
 const SAW_ALL: u8 = 16;
 /// The low bits of a name's item hold its role.
 const ROLE_BITS: u16 = 3;
+const NAME_BYTES: usize = 12;
 
 impl Token {
     pub fn write(&self, out: &mut impl Put) {
@@ -37,10 +38,14 @@ impl Token {
             out.put(&answer.id.to_le_bytes());
             out.put_number(answer.base);
         }
-        for (name, role) in &self.names {
-            out.put(&name.id.0.to_le_bytes());
-            out.put(&(name.item | *role as u16).to_le_bytes());
-            out.put(&name.body.to_le_bytes());
+        let mut bytes = [[0; NAME_BYTES]; MAX_OWN];
+        for names in self.names.chunks(MAX_OWN) {
+            for ((name, role), bytes) in names.iter().zip(&mut bytes) {
+                bytes[..8].copy_from_slice(&name.id.0.to_le_bytes());
+                bytes[8..10].copy_from_slice(&(name.item | *role as u16).to_le_bytes());
+                bytes[10..].copy_from_slice(&name.body.to_le_bytes());
+            }
+            out.put(bytes[..names.len()].as_flattened());
         }
     }
 
@@ -65,7 +70,7 @@ impl Token {
             false => None,
         };
         // With room for the edit that it may come with.
-        let count = (reader.0.len() / 12).min(MAX_OWN + MAX_SHOWN);
+        let count = (reader.0.len() / NAME_BYTES).min(MAX_OWN + MAX_SHOWN);
         let mut names = Vec::with_capacity(count + count.min(1));
         for _ in 0..count {
             let (id, item) = (EditId(reader.fixed()?), u16::from_le_bytes(reader.array()?));

@@ -7,6 +7,7 @@
 mod encoding;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Accepted, Dot, EditId, Frontier, Seen};
 
@@ -76,6 +77,8 @@ pub struct Recent {
     pub(crate) place: Option<u64>,
 }
 
+pub type RecentEdits = SmallVec<[Recent; 4]>;
+
 impl From<Frontier> for Token {
     /// Of a session that was shown all that, and knows no places or names.
     fn from(frontier: Frontier) -> Self {
@@ -132,7 +135,7 @@ impl Token {
         Accepted { name, base, was_current, saw_all }: Accepted,
         frontier: &Frontier,
         clock: u64,
-        recent: impl FnOnce() -> Vec<Recent>,
+        recent: impl FnOnce() -> RecentEdits,
     ) {
         self.cover(frontier, clock);
         if was_current {
@@ -206,12 +209,26 @@ impl Token {
 
     /// Names the newest that `saw` covers, as far as there is room beside those that it names already.
     fn name_shown(&mut self, recent: &[Recent]) {
-        let mut new: Vec<_> = recent.iter().filter(|it| it.place.is_some() && self.saw.has(it.dot)).collect();
-        new.retain(|it| self.names().all(|name| name.id != it.name.id));
+        let room = MAX_SHOWN.saturating_sub(self.count(Role::Shown));
+        if recent.is_empty() || room == 0 {
+            return;
+        }
+        let mut named = IdFilter::default();
+        self.names().for_each(|name| named.add(name.id));
+        let is_named = |id| named.may_have(id) && self.names().any(|name| name.id == id);
+        let is_new = |it: &&Recent| it.place.is_some() && self.saw.has(it.dot) && !is_named(it.name.id);
+        let mut new: SmallVec<[_; MAX_SHOWN]> = recent.iter().filter(is_new).collect();
         new.sort_unstable_by_key(|it| (it.place, it.dot));
         new.dedup_by_key(|it| it.name.id);
-        let room = MAX_SHOWN.saturating_sub(self.count(Role::Shown));
-        new[new.len().saturating_sub(room)..].iter().for_each(|it| self.add_name(it.name, Role::Shown));
+        let newest = &new[new.len().saturating_sub(room)..];
+        self.names.reserve(newest.len());
+        for &&Recent { name, .. } in newest {
+            match named.may_have(name.id) {
+                true => self.add_name(name, Role::Shown),
+                false => self.names.push((name, Role::Shown)),
+            }
+            named.add(name.id);
+        }
     }
 
     fn add_name(&mut self, name: Name, role: Role) {
@@ -232,5 +249,19 @@ impl Token {
             let left = &mut excess[*role as usize];
             std::mem::replace(left, left.saturating_sub(1)) == 0
         });
+    }
+}
+
+/// A Bloom filter, which spares most searches through a token's names. An id is a hash already.
+#[derive(Default)]
+struct IdFilter([u64; 4]);
+
+impl IdFilter {
+    fn add(&mut self, id: EditId) {
+        self.0[id.0 as usize / 64 % 4] |= 1 << (id.0 % 64);
+    }
+
+    fn may_have(&self, id: EditId) -> bool {
+        self.0[id.0 as usize / 64 % 4] & 1 << (id.0 % 64) != 0
     }
 }

@@ -34,8 +34,8 @@ pub enum Wants {
 
 impl<O: Object> Visit<'_, O> {
     pub fn read(&mut self, caller: Caller, wants: Wants) {
-        let reader = Reader { caller, wants };
-        if self.try_read(&reader) {
+        let mut reader = Reader { caller, wants };
+        if self.try_read(&mut reader) {
             return;
         }
         if self.slot.busy().readers.len() < self.cx.settings.limits.waiters {
@@ -47,12 +47,12 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn advance_readers(&mut self) {
         let mut readers = std::mem::take(&mut self.slot.busy().readers);
-        readers.retain(|reader| !self.try_read(reader));
+        readers.retain_mut(|reader| !self.try_read(reader));
         self.slot.busy().readers.append(&mut readers);
     }
 
     /// Answers if it can, and otherwise asks for what it lacks.
-    fn try_read(&mut self, Reader { caller, wants }: &Reader) -> bool {
+    fn try_read(&mut self, Reader { caller, wants }: &mut Reader) -> bool {
         let answer = match wants {
             _ if self.replica.tenancy.seat.is_none() => Some(Answer::Refused(Refusal::NotHere)),
             Wants::View => match self.try_view(caller) {
@@ -74,7 +74,8 @@ impl<O: Object> Visit<'_, O> {
         answer.or_else(late).map(|answer| self.answer(caller, answer)).is_some()
     }
 
-    fn try_view(&mut self, caller: &Caller) -> Option<Answer> {
+    /// An answer that shows the object takes the caller's token.
+    fn try_view(&mut self, caller: &mut Caller) -> Option<Answer> {
         // A sound disk shows nothing older than it did before.
         let has_lost_state = self.replica.standing.disk.forgot.is_some() || self.replica.is_refilling();
         if has_lost_state && self.replica.have_all_forgotten(self.cx) {
@@ -99,7 +100,7 @@ impl<O: Object> Visit<'_, O> {
         }
         // The read can wait for the next turn of grown views.
         let view = self.view_for(caller.view_bytes, Point::Merged)?;
-        let token = self.token_that_has_seen(caller, &self.slot.frontier(Point::Merged), 0);
+        let token = self.show_to(std::mem::take(&mut caller.token), &self.slot.frontier(Point::Merged), 0);
         Some(Answer::Shown { token, view, unverified, unheard: Seats::NONE })
     }
 

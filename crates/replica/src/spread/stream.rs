@@ -78,6 +78,9 @@ pub struct Streams {
 impl Streams {
     /// The edits that are merged into every object of the shard.
     pub fn have(&self) -> Seen {
+        if self.unmerged.is_empty() {
+            return self.received.clone();
+        }
         self.received.iter().map(|last| Dot { number: self.merged_through(last), ..last }).collect()
     }
 

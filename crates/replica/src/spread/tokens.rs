@@ -1,6 +1,6 @@
 //! The tokens of answers. Each covers the request's.
 
-use trellis_lattice::{Accepted, Object, Point, Recent};
+use trellis_lattice::{Accepted, Object, Point, RecentEdits};
 
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -10,7 +10,10 @@ use crate::{EditRequest, Frontier, Token};
 impl<O: Object> Visit<'_, O> {
     /// For an answer that shows the object at this frontier, or that was decided by it.
     pub fn token_that_has_seen(&mut self, caller: &Caller, frontier: &Frontier, clock: u64) -> Token {
-        let mut token = caller.token.clone();
+        self.show_to(caller.token.clone(), frontier, clock)
+    }
+
+    pub(super) fn show_to(&mut self, mut token: Token, frontier: &Frontier, clock: u64) -> Token {
         // The object may have been retired while the request waited.
         self.shorten(&mut token.frontier);
         token.show(frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
@@ -50,7 +53,7 @@ impl<O: Object> Visit<'_, O> {
         token
     }
 
-    fn unreplicated_edits(&mut self) -> Vec<Recent> {
+    fn unreplicated_edits(&mut self) -> RecentEdits {
         self.slot.object.unreplicated_edits(self.replica.stability.everywhere())
     }
 }
