@@ -4,8 +4,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use trellis_lattice::Malformed;
 use trellis_mesh::{Lane, NodeId};
-use trellis_replica::{ShardId, is_urgent, split};
-use trellis_transport::{Channel, EDIT_STREAMS, Flow, Frame};
+use trellis_replica::{Output, ShardId, is_urgent, split};
+use trellis_transport::{Channel, EDIT_STREAMS, Flow, Frame, Writes};
 
 use crate::admission::HouseholdId;
 use crate::call::Call;
@@ -24,8 +24,27 @@ pub const MEMBERSHIP: Channel = Channel(3);
 /// Urgent messages share a frame while it fits one datagram, so that none waits for a packet that it is not in.
 const URGENT_FRAME_BYTES: usize = 1100;
 
+/// Each worker that a frame concerns looks through all of it.
+const MAX_JOINED_BYTES: usize = 32 << 10;
+
+/// Takes the hosts' frames. Short ones to the same peer are joined first, since a frame costs as much as many messages.
+pub fn queue<'a>(node: &Node, mut outputs: impl Iterator<Item = &'a mut Output>, writes: &mut Writes) {
+    let Some(Output { frames, .. }) = outputs.next() else { return };
+    for (to, lane, frame) in outputs.flat_map(|output| output.frames.drain(..)) {
+        match frames.iter_mut().rfind(|last| (last.0, last.1) == (to, lane)) {
+            Some((.., last)) if last.len() + frame.len() <= MAX_JOINED_BYTES => {
+                last.extend_from_slice(&frame)
+            }
+            _ => frames.push((to, lane, frame)),
+        }
+    }
+    for (to, lane, frame) in frames.drain(..) {
+        split_by_flow(lane, frame, |flow, part| _ = node.transport.queue(to, flow, CORE, part, writes));
+    }
+}
+
 /// Cuts a host's frame into frames that need not wait for each other when a packet is lost.
-pub fn split_by_flow(lane: Lane, frame: Vec<u8>, mut send: impl FnMut(Flow, Vec<u8>)) {
+fn split_by_flow(lane: Lane, frame: Vec<u8>, mut send: impl FnMut(Flow, Vec<u8>)) {
     match lane {
         Lane::Bulk => send(lane.into(), frame),
         Lane::Live => {

@@ -45,6 +45,11 @@ impl QueueLimits {
     }
 }
 
+/// More workers than this would each have so little that the allocator's work outweighs theirs.
+pub fn max_useful_workers(budget_mib: usize) -> usize {
+    (budget_mib / (TIGHT_BYTES_PER_WORKER >> 20)).max(2)
+}
+
 impl Memory {
     pub fn new(budget_mib: usize, workers: usize) -> Self {
         let bytes = budget_mib.saturating_mul(1 << 20);

@@ -10,6 +10,7 @@ use trellis_transport::Writes;
 
 use super::requests::bytes_of;
 use super::{Event, Inboxes};
+use crate::frames;
 
 /// Rendering an answer costs about as much as copying this many bytes.
 const BYTES_AN_ANSWER: usize = 1024;
@@ -32,11 +33,13 @@ impl Inboxes {
             inbox.post(Event::Synced(batch));
         }
         let mut writes = Writes::default();
-        for worker in &mut helped {
-            worker.queue_frames(&mut writes);
-            worker.take_output();
+        if let Some(node) = helped.first().map(|worker| worker.node.clone()) {
+            frames::queue(&node, helped.iter_mut().map(|worker| &mut worker.output), &mut writes);
         }
-        helped.into_iter().for_each(|mut worker| worker.send_replies());
+        for mut worker in helped {
+            worker.take_output();
+            worker.send_replies();
+        }
         self.dozers.rouse();
         drop(writes);
     }

@@ -20,6 +20,7 @@ use trellis_replica::{BatchId, Done, ObjectStatus, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Worker;
+use super::crew::CrewSize;
 use super::doze::Dozers;
 use super::pace::{Crowd, smooth};
 use super::replies::Asker;
@@ -98,6 +99,13 @@ struct Line {
     served: usize,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Reliever {
+    #[default]
+    Door,
+    Worker(usize),
+}
+
 #[derive(Default)]
 struct Queue {
     events: Vec<Event>,
@@ -108,6 +116,7 @@ struct Queue {
     is_resting: bool,
     /// The beats on which another thread takes its turns.
     relief: Range<Duration>,
+    reliever: Reliever,
     usual_turn: Duration,
 }
 
@@ -221,20 +230,24 @@ impl Inbox {
         }
     }
 
-    /// Starts or extends the relief.
-    pub(super) fn relieve(&self, from: Duration, until: Duration) {
-        let relief = &mut self.lock().relief;
-        *relief = if relief.end > from { relief.start } else { from }..until;
+    /// Starts or extends the relief. The door relieves the crew too, so no worker takes over from it.
+    pub(super) fn relieve(&self, by: Reliever, from: Duration, until: Duration) {
+        let Queue { relief, reliever, .. } = &mut *self.lock();
+        let goes_on = relief.end > from;
+        if !goes_on || *reliever != Reliever::Door || by == Reliever::Door {
+            (*relief, *reliever) = (if goes_on { relief.start } else { from }..until, by);
+        }
     }
 
-    pub(super) fn is_relieved(&self, beat: Duration) -> bool {
-        self.lock().relief.contains(&beat)
+    pub(super) fn is_relieved(&self, by: Reliever, beat: Duration) -> bool {
+        let queue = self.lock();
+        queue.reliever == by && queue.relief.contains(&beat)
     }
 
-    /// The worker takes this beat's turn itself.
-    pub(super) fn end_relief(&self, beat: Duration) {
+    /// The worker takes this beat's turn itself, unless another thread has relieved it since.
+    pub(super) fn end_relief(&self, by: Reliever, beat: Duration) {
         let mut queue = self.lock();
-        if queue.relief.end > beat {
+        if queue.reliever == by && queue.relief.end > beat {
             queue.relief.end = beat;
             queue.is_asleep |= queue.is_resting;
             self.wake(queue);
@@ -299,6 +312,7 @@ pub struct Inboxes {
     /// An uptime in seconds.
     households_until: AtomicU64,
     pub crowd: Crowd,
+    pub(super) crew: CrewSize,
     pub dozers: Dozers,
 }
 
@@ -309,6 +323,7 @@ impl Inboxes {
             shards,
             households_until: AtomicU64::new(0),
             crowd: Crowd::default(),
+            crew: CrewSize::new(workers),
             dozers: Dozers::default(),
         }
     }

@@ -3,8 +3,9 @@
 //! Its loop takes in events and requests, flushes the host, and hands on what came out: a batch for the log, a
 //! frame for each peer, a buffer of answers for each client. It shares only a few counts with other workers and never
 //! waits for a disk or a socket, so it can always keep its deadlines. While it sleeps, the log's thread may run an
-//! [`errand`] for it, and under light load a door thread may [`stand_in`] for it.
+//! [`errand`] for it, and under light load one of the [`crew`] or a door thread may [`stand_in`] for it.
 
+mod crew;
 mod doze;
 mod errand;
 mod inbox;
@@ -36,7 +37,7 @@ pub use self::doze::Doze;
 use self::inbox::{ByClass, HOUSEHOLDS, Inbox, Tagged};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
 use self::lanes::FrameQueue;
-use self::pace::{Pace, beat_after};
+use self::pace::{BEAT, Pace, beat_after};
 use self::pass_on::Parcel;
 pub use self::replies::Asker;
 use self::replies::{Replies, ReplyId};
@@ -144,29 +145,40 @@ impl Worker {
 
     fn run(mut self) {
         let node = self.node.clone();
-        let inbox = &node.inboxes.all()[self.index];
+        let (index, inbox) = (self.index, &node.inboxes.all()[self.index]);
         let mut patience = Duration::ZERO;
         self.host.set_clock(node.clock());
         self.look();
         let worker = inbox.worker.get_or_init(|| Mutex::new(self));
         let lock = || worker.lock().expect("a panic ends the process");
+        let mut member = crew::Member::new(&node, index);
         loop {
-            inbox.wait(patience);
+            inbox.wait(if member.relieves_any() { Duration::ZERO } else { patience });
             let mut worker = lock();
             let began = uptime();
             node.inboxes.dozers.begin_turn();
             node.disk.log.begin_turn();
             let rest = worker.turn(inbox, began, beat_after(began));
-            node.disk.log.end_turn();
-            worker.hand_on();
-            node.inboxes.dozers.end_turn();
+            let (beat, mut writes, is_last) =
+                (beat_after(began) - BEAT, Writes::default(), !member.relieves_any());
+            if is_last {
+                node.disk.log.end_turn();
+            }
+            worker.hand_on(&mut writes);
             inbox.end_turn(uptime() - began);
             drop(worker);
+            if !is_last {
+                member.take_turns(beat, &mut writes);
+                node.disk.log.end_turn();
+            }
+            node.inboxes.dozers.end_turn();
+            drop(writes);
+            member.plan(beat, rest.is_some());
             // It takes nothing in before the beat, but what waited for a sync leaves as soon as that ends.
             while let Some(batch) = rest.and_then(|beat| inbox.take_synced(beat)) {
                 let mut worker = lock();
                 worker.release(batch);
-                worker.hand_on();
+                worker.hand_on(&mut Writes::default());
                 node.inboxes.dozers.rouse();
             }
             patience = lock().patience();
@@ -182,6 +194,9 @@ impl Worker {
         if began >= self.next_usage {
             self.next_usage = began + SHARE_USAGE_EVERY;
             self.host.set_usage_elsewhere(self.node.usage.exchange(self.index, self.host.usage()));
+            if self.index == 0 {
+                self.node.inboxes.crew.fit(self.node.inboxes.all().iter().map(Inbox::usual_turn).sum());
+            }
         }
         let mut deliveries = events.len();
         let has_read = events.iter().any(|event| matches!(event, Event::Finished(_)));
@@ -310,19 +325,11 @@ impl Worker {
         }
     }
 
-    fn hand_on(&mut self) {
-        self.queue_frames(&mut Writes::default());
+    fn hand_on(&mut self, writes: &mut Writes) {
+        frames::queue(&self.node, [&mut self.output].into_iter(), writes);
         self.take_output();
         self.keep_deadlines();
         self.send_replies();
-    }
-
-    fn queue_frames(&mut self, writes: &mut Writes) {
-        for (to, lane, frame) in self.output.frames.drain(..) {
-            frames::split_by_flow(lane, frame, |flow, part| {
-                self.node.transport.queue(to, flow, frames::CORE, part, writes);
-            });
-        }
     }
 
     fn take_output(&mut self) {

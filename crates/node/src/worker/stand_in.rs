@@ -1,7 +1,7 @@
 //! Workers with little to do sleep on, and the thread that has just read their requests takes their turns.
 //!
 //! A short turn costs a worker more in waking, warming its core and waking the door than in work. So on each beat one
-//! door thread stands in for as many workers as it has time for. It renews their relief every time, so if it is held
+//! door thread stands in for all workers, if it has the time. It renews their relief every time, so if it is held
 //! up, they soon go on by themselves.
 
 use std::time::Duration;
@@ -10,8 +10,10 @@ use smallvec::SmallVec;
 use trellis_transport::Writes;
 
 use super::inbox::Inbox;
+use super::inbox::Reliever::Door;
 use super::pace::{BEAT, LEAD};
 use super::uptime;
+use crate::frames;
 use crate::node::Node;
 
 /// What a stand-in may spend on a beat. Turns that would have run side by side take this much longer at worst.
@@ -23,25 +25,20 @@ impl Node {
     pub(super) fn stand_in(&self, beat: Duration, reading: Duration) {
         self.take_turns(beat);
         let (inboxes, next) = (self.inboxes.all(), beat + BEAT);
-        let mut needed = reading;
-        let fits = |inbox: &&Inbox| {
-            needed += inbox.usual_turn();
-            needed <= BUDGET
-        };
-        let count = inboxes.iter().take_while(fits).count();
-        // To take over one worker of several was measured to save nothing.
-        let is_worthwhile = count >= inboxes.len().min(2) && self.inboxes.crowd.keeps(next);
-        let (relieved, others) = inboxes.split_at(if is_worthwhile { count } else { 0 });
-        relieved.iter().for_each(|inbox| inbox.relieve(next, beat + RELIEF));
-        others.iter().for_each(|inbox| inbox.end_relief(next));
+        let fits = |needed, inbox: &Inbox| Some(needed + inbox.usual_turn()).filter(|it| *it <= BUDGET);
+        if self.inboxes.crowd.keeps(next) && inboxes.iter().try_fold(reading, fits).is_some() {
+            inboxes.iter().for_each(|inbox| inbox.relieve(Door, next, beat + RELIEF));
+        } else {
+            inboxes.iter().for_each(|inbox| inbox.end_relief(Door, next));
+        }
     }
 
     fn take_turns(&self, beat: Duration) {
         let mut relieved = SmallVec::<[_; 8]>::new();
-        for inbox in self.inboxes.all().iter().filter(|inbox| inbox.is_relieved(beat)) {
+        for inbox in self.inboxes.all().iter().filter(|inbox| inbox.is_relieved(Door, beat)) {
             match inbox.worker.get().and_then(|worker| worker.try_lock().ok()) {
                 Some(worker) => relieved.push((inbox, worker, Duration::ZERO)),
-                None => inbox.end_relief(beat),
+                None => inbox.end_relief(Door, beat),
             }
         }
         if relieved.is_empty() {
@@ -55,17 +52,17 @@ impl Node {
         for (inbox, worker, took) in &mut relieved {
             let began = uptime();
             if worker.turn(inbox, began, beat + BEAT).is_none() {
-                inbox.end_relief(beat);
+                inbox.end_relief(Door, beat);
             }
             *took = uptime() - began;
         }
         self.disk.log.end_turn();
         let mut writes = Writes::default();
-        relieved.iter_mut().for_each(|(_, worker, _)| worker.queue_frames(&mut writes));
+        frames::queue(self, relieved.iter_mut().map(|(_, worker, _)| &mut worker.output), &mut writes);
         drop(writes);
         for (inbox, mut worker, took) in relieved {
             let began = uptime();
-            worker.hand_on();
+            worker.hand_on(&mut Writes::default());
             inbox.end_turn(took + (uptime() - began));
         }
         self.inboxes.dozers.end_turn();
