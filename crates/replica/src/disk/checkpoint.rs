@@ -34,6 +34,12 @@ const LEAST_INTERVAL: Duration = Duration::from_millis(500);
 const BACKLOGS_ENCODED_HERE: usize = 8;
 /// How many times sooner a shard is stored while it needs the log of an earlier run.
 const HASTE_AFTER_START: u32 = 8;
+/// A busy shard's checkpoint is [put off](Checkpoints::put_off) by at most so many intervals.
+const MAX_PUT_OFF: u8 = 2;
+/// With fewer changed objects, a checkpoint is cheap anyway.
+const MIN_OBJECTS_TO_PUT_OFF: usize = 64;
+/// Bounds what a start must replay.
+const MAX_RECORDS_TO_PUT_OFF: usize = 8192;
 /// By [`discard_shard`]. The log has not been read, and may be some generations ahead of the store, but never this many.
 const GENERATIONS_SKIPPED: u64 = 1 << 32;
 
@@ -135,6 +141,9 @@ pub struct Checkpoints {
     newest_outcome: Option<u64>,
     /// The same for receipts, whose times are a day later.
     newest_receipt: Option<u64>,
+    /// How many records this generation has.
+    records: usize,
+    times_put_off: u8,
     draft: Option<Draft>,
     writing: Option<Writing>,
     last: Duration,
@@ -177,6 +186,8 @@ impl Checkpoints {
             // The store may have some from an earlier run.
             newest_outcome: Some(cx.clock.wall_micros / 1000),
             newest_receipt: Some(cx.clock.wall_micros / 1000 + receipts::LIFE_MILLIS),
+            records: 0,
+            times_put_off: 0,
             draft: None,
             writing: None,
             last: cx.now(),
@@ -196,6 +207,21 @@ impl Checkpoints {
 
     pub fn note_write(&mut self, batch: BatchId) {
         self.first_batch.get_or_insert(batch);
+        self.records += 1;
+    }
+
+    /// Skips a checkpoint that is due, if the same objects keep changing. A later one then writes few more of them, and a
+    /// start, most of which is reading those objects, takes little longer. Says whether it did.
+    fn put_off(&mut self, changed_objects: usize, interval: Duration) -> bool {
+        let pays = self.times_put_off < MAX_PUT_OFF
+            && self.first_batch > Some(BatchId(0))
+            && changed_objects >= MIN_OBJECTS_TO_PUT_OFF
+            && (2 * changed_objects..MAX_RECORDS_TO_PUT_OFF).contains(&self.records)
+            && self.repaired_by <= self.stored;
+        if pays {
+            (self.next, self.times_put_off) = (self.next + interval, self.times_put_off + 1);
+        }
+        pays
     }
 
     pub fn is_writing(&self) -> bool {
@@ -253,7 +279,10 @@ impl Replica {
 
 impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
-        if cx.now() >= self.replica.checkpoints.due() || cx.disk_full || cx.log_crowded {
+        let checkpoints = &mut self.replica.checkpoints;
+        let is_due = cx.now() >= checkpoints.due()
+            && !checkpoints.put_off(self.cache.lists.dirty.len(), cx.settings.checkpoint_every);
+        if is_due || cx.disk_full || cx.log_crowded {
             // Only a checkpoint lets the store drop outcomes, so a shard that has fallen quiet needs one more.
             let has_expired = |newest: &mut u64| cx.expiry.is_droppable(*newest);
             let Checkpoints { newest_outcome, newest_receipt, .. } = &mut self.replica.checkpoints;
@@ -271,6 +300,7 @@ impl<O: Object> Shard<O> {
         if self.replica.is_open() {
             self.replica.write(cx, &Record::Present(cx.expiry.present()));
             self.replica.checkpoints.next = cx.now();
+            self.replica.checkpoints.times_put_off = MAX_PUT_OFF;
             self.replica.unspread.is_log_damaged = true;
             self.replica.unspread_edits.is_log_damaged = true;
             self.checkpoint(cx);
@@ -303,6 +333,7 @@ impl<O: Object> Shard<O> {
         }
         // Uneven, so that shards which were once written together drift apart.
         checkpoints.next = cx.now() + cx.settings.checkpoint_every.mul_f32(cx.rng.random_range(0.85..1.0));
+        checkpoints.times_put_off = 0;
         if checkpoints.first_batch.is_some() || !self.cache.lists.dirty.is_empty() {
             checkpoints.draft =
                 Some(Draft { slice: cx.settings.limits.checkpoint_slice, ..Draft::default() });
@@ -370,6 +401,7 @@ impl<O: Object> Shard<O> {
         let checkpoints = &mut replica.checkpoints;
         cx.counters.checkpoints += 1;
         (checkpoints.generation, checkpoints.last) = (checkpoints.generation + 1, cx.now());
+        checkpoints.records = 0;
         checkpoints.latest_tag = cx.run().number ^ checkpoints.generation;
         checkpoints.writing = Some(Writing { first_batch: checkpoints.first_batch.take(), histories });
 
@@ -429,4 +461,19 @@ impl<O: Object> Shard<O> {
             slot.recount(cx, self.replica.id);
         }
     }
+}
+
+#[test]
+fn a_checkpoint_is_put_off_only_twice_and_only_if_a_start_would_take_little_longer() {
+    let rig = &mut crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    let mut times_put_off = |first_batch, objects, records| {
+        let mut checkpoints = Checkpoints::new(&mut rig.cx);
+        (0..records).for_each(|_| checkpoints.note_write(BatchId(first_batch)));
+        (0..9).take_while(|_| checkpoints.put_off(objects, Duration::from_secs(30))).count()
+    };
+    assert_eq!(times_put_off(1, 500, 2000), 2);
+    assert_eq!(times_put_off(0, 500, 2000), 0, "it holds the log of an earlier run");
+    assert_eq!(times_put_off(1, 500, 600), 0, "most records change another object");
+    assert_eq!(times_put_off(1, 500, 20_000), 0);
+    assert_eq!(times_put_off(1, 5, 2000), 0);
 }
