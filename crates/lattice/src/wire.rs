@@ -119,6 +119,11 @@ impl<'a> Reader<'a> {
             self.0 = rest;
             return Ok((*first).into());
         }
+        // The size of any pile with a few rows.
+        if let [low @ ..0x80, high @ ..ASCII_MORE, rest @ ..] = self.0 {
+            self.0 = rest;
+            return Ok(u64::from(low - ASCII_MORE) | u64::from(*high) << 6);
+        }
         self.long_ascii_number()
     }
 

@@ -33,6 +33,14 @@ pub enum Stirred {
     Wholly,
 }
 
+/// When a shard next needs its host. The host keeps these side by side, so that a tick reads nothing of the other shards.
+#[derive(Clone, Copy, Default)]
+pub struct Schedule {
+    /// Without input or news, it wants no tick before this.
+    pub due: Duration,
+    pub dozes_until: Duration,
+}
+
 pub struct Shard<O> {
     pub replica: Replica,
     pub cache: Cache<O>,
@@ -217,16 +225,20 @@ impl<O: Object> Shard<O> {
     }
 
     /// Ends a turn: looks again at whatever waits on the objects that were visited, and drives Raft.
-    pub fn flush(&mut self, cx: &mut Context) {
-        self.advance_stirred(cx);
+    pub fn flush(&mut self, cx: &mut Context, schedule: &mut Schedule) {
+        let is_plain = self.stirred == Stirred::Objects && self.cache.lists.stirred.is_empty();
+        self.stirred = Stirred::No;
+        if !is_plain {
+            self.advance_stirred(cx);
+        }
+        self.cache.start_loads(cx, self.replica.id);
+        if !is_plain || cx.now() < schedule.dozes_until {
+            *schedule = self.schedule(cx);
+        }
         self.settled_by = self.replica.is_settled().then(|| self.settled_by.unwrap_or(cx.outbox.newest()));
     }
 
     fn advance_stirred(&mut self, cx: &mut Context) {
-        let stirred = std::mem::replace(&mut self.stirred, Stirred::No);
-        if stirred == Stirred::Objects && self.cache.lists.stirred.is_empty() {
-            return self.cache.start_loads(cx, self.replica.id);
-        }
         loop {
             self.replica.drive_raft(cx);
             let had_tasks = !self.replica.tasks.is_empty();
@@ -243,27 +255,32 @@ impl<O: Object> Shard<O> {
                 visit.finish(&mut self.cache.lists);
             }
         }
-        self.cache.start_loads(cx, self.replica.id);
         if self.next_look.1 != self.replica.group.term() {
             self.next_look = (Duration::ZERO, self.replica.group.term());
         }
         self.awaits_leader |= self.replica.tenancy.seat.is_some() && self.replica.group.leader().is_none();
     }
 
-    /// Whether it wants this tick. A host has hundreds of shards, so this looks at little unless there is
-    /// `news` of the peers or the map.
-    pub fn is_due(&self, cx: &Context, news: bool) -> bool {
-        !self.replica.tenancy.is_gone()
-            && (cx.now() >= self.next_look.0
-                || self.replica.checkpoints.is_drafting()
-                || self.awaits_leader
-                || self.is_dozing(cx) && self.replica.damage.exists()
-                || cx.now() >= self.next_chores
-                || self.is_dozing(cx) && cx.since(self.last_input) < DOZE_AFTER
-                || news && (self.health != self.current_health(cx) || self.replica.is_restless(cx)))
+    pub fn schedule(&self, cx: &Context) -> Schedule {
+        if self.replica.tenancy.is_gone() {
+            return Schedule { due: Duration::MAX, dozes_until: Duration::MAX };
+        }
+        let is_urgent = self.replica.checkpoints.is_drafting()
+            || self.awaits_leader
+            || self.is_dozing(cx) && (self.replica.damage.exists() || cx.since(self.last_input) < DOZE_AFTER);
+        Schedule {
+            due: if is_urgent { Duration::ZERO } else { self.next_look.0.min(self.next_chores) },
+            dozes_until: self.next_chores.saturating_sub(EASY_CHORES_EVERY),
+        }
     }
 
-    pub fn is_dozing(&self, cx: &Context) -> bool {
+    /// Whether news of the peers or the map makes it due at once.
+    pub fn heeds_news(&self, cx: &Context) -> bool {
+        !self.replica.tenancy.is_gone()
+            && (self.health != self.current_health(cx) || self.replica.is_restless(cx))
+    }
+
+    fn is_dozing(&self, cx: &Context) -> bool {
         self.next_chores > cx.now() + EASY_CHORES_EVERY || self.replica.tenancy.is_gone()
     }
 

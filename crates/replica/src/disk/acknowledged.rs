@@ -50,7 +50,7 @@ impl Replica {
                 && !self.unspread_edits.has_any_of(dot.origin)
         };
         let is_own = |dot: Dot| node_of(dot.origin) == cx.settings.node && !dot.origin.is_shadow();
-        let last_edits = self.streams.have().iter().filter(|dot| is_own(*dot) && !is_safe(*dot)).collect();
+        let last_edits = self.streams.last_merged().filter(|dot| is_own(*dot) && !is_safe(*dot)).collect();
         Acknowledged { last_edits, gaps: self.checkpoints.salvage.gaps.clone() }
     }
 

@@ -35,7 +35,7 @@ use crate::disk::record::Record;
 use crate::message::Message;
 use crate::repair::RepairResult;
 use crate::repair::scrub::Scrubber;
-use crate::shard::{Shard, Stirred};
+use crate::shard::{Schedule, Shard, Stirred};
 use crate::spread::listing::{Query, Reply};
 use crate::spread::pull::Need;
 use crate::store::{Hole, Store, Table};
@@ -53,6 +53,8 @@ pub struct Host<O> {
     cx: Context,
     /// By shard number over the number of hosts.
     shards: Vec<Option<Box<Shard<O>>>>,
+    /// For each of those, as of its last flush.
+    schedules: Vec<Schedule>,
     /// Shards that have had input in this turn.
     stirred: Vec<usize>,
     /// Shards that are catching up, oldest first.
@@ -89,6 +91,7 @@ impl<O: Object> Host<O> {
             next_pinned_count: clock.uptime,
             cx: Context::new(settings, clock),
             shards: Vec::new(),
+            schedules: Vec::new(),
             stirred: Vec::new(),
             pulling: VecDeque::new(),
             last_tick: clock.uptime,
@@ -510,7 +513,11 @@ impl<O: Object> Host<O> {
         if self.cx.now() < at + NOTE_REACHED_EVERY {
             return self.next_tick = self.next_tick.min(at + NOTE_REACHED_EVERY);
         }
-        self.shards.iter().flatten().for_each(|shard| shard.replica.write_reached(&mut self.cx));
+        for shards in self.shards.chunks(PREFETCHED / 4) {
+            let shards = shards.iter().flatten();
+            prefetch_inputs(shards.clone().map(|shard| Needs { shard, key: None, input: Input::Note }));
+            shards.for_each(|shard| shard.replica.write_reached(&mut self.cx));
+        }
         self.noted_reached = (self.cx.outbox.newest(), self.cx.now());
     }
 
@@ -543,7 +550,10 @@ impl<O: Object> Host<O> {
             stirred.flat_map(|shard| shard.replica.tasks.iter().map(|(key, _)| (&shard.cache.slots, key))),
         );
         for at in self.stirred.drain(..) {
-            self.shards[at].as_mut().expect("shards are never removed").flush(&mut self.cx);
+            self.shards[at]
+                .as_mut()
+                .expect("shards are never removed")
+                .flush(&mut self.cx, &mut self.schedules[at]);
         }
     }
 
@@ -621,6 +631,7 @@ impl<O: Object> Host<O> {
         let Some(at) = self.index_of(id).filter(|_| id.0 <= u16::MAX.into()) else { return false };
         if self.shards.len() <= at {
             self.shards.resize_with(at + 1, || None);
+            self.schedules.resize(at + 1, Schedule::default());
         }
         self.shards[at].get_or_insert_with(|| Box::new(Shard::new(&mut self.cx, id)));
         true
@@ -676,11 +687,17 @@ impl<O: Object> Host<O> {
         let over_budget = self.cx.small_bytes() > self.cx.room_for_small_objects();
         let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
         let mut due = Vec::new();
-        for (at, shard) in self.shards.iter().enumerate() {
+        for &at in &self.stirred {
+            self.schedules[at] =
+                self.shards[at].as_ref().expect("shards are never removed").schedule(&self.cx);
+        }
+        for (at, (shard, schedule)) in self.shards.iter().zip(&self.schedules).enumerate() {
             let Some(shard) = shard else { continue };
-            restless |= !shard.is_dozing(&self.cx);
-            if shard.is_due(&self.cx, news) {
+            restless |= now >= schedule.dozes_until;
+            if now >= schedule.due || news && shard.heeds_news(&self.cx) {
                 due.push(at);
+            } else {
+                debug_assert!(now < shard.schedule(&self.cx).due, "invariant: a schedule is never late");
             }
         }
         // What the shards send may fill the log's queue, here or at a peer, and the rest is then dropped. In a fixed

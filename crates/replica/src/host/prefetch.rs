@@ -32,6 +32,8 @@ pub enum Input {
     Order,
     Raft,
     Progress,
+    /// The note of how far it has come.
+    Note,
     /// The chores, or anything rare.
     Other,
 }
@@ -78,7 +80,7 @@ pub fn prefetch_inputs<'a, O: Object>(inputs: impl Iterator<Item = Needs<'a, O>>
         batch.push(needs);
     }
     for Needs { shard: Shard { replica, .. }, input, .. } in &batch {
-        if matches!(input, Input::Edit | Input::Change | Input::Progress | Input::Other) {
+        if matches!(input, Input::Edit | Input::Change | Input::Progress | Input::Note | Input::Other) {
             replica.streams.prefetch();
         }
         if matches!(input, Input::Progress | Input::Other) {
@@ -117,6 +119,15 @@ impl<O> Shard<O> {
         if input == Input::Other {
             return prefetch(self);
         }
+        if input == Input::Note {
+            prefetch(&replica.id);
+            prefetch(&replica.tenancy);
+            prefetch(&replica.standing.disk);
+            prefetch(&replica.streams);
+            prefetch(&replica.fragments);
+            prefetch(&replica.checkpoints.generation);
+            return prefetch(&replica.checkpoints.salvage);
+        }
         prefetch(&self.stirred);
         prefetch(&self.cache);
         prefetch(&replica.tasks);
@@ -127,7 +138,7 @@ impl<O> Shard<O> {
             prefetch(&replica.tenancy);
         }
         match input {
-            Input::Read | Input::Other => {
+            Input::Read | Input::Note | Input::Other => {
                 prefetch(&replica.checkpoints.salvage);
                 prefetch(&replica.sources.has_heard_of_damage);
                 return;

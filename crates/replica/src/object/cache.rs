@@ -113,6 +113,9 @@ impl<O: Object> Cache<O> {
     }
 
     pub fn start_loads(&mut self, cx: &mut Context, shard: ShardId) {
+        if self.to_load.is_empty() {
+            return;
+        }
         cx.counters.cache_misses += self.to_load.len() as u64;
         let mut keys = std::mem::take(&mut self.to_load).into_iter();
         while keys.len() > 0 {

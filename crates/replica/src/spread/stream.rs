@@ -81,7 +81,12 @@ impl Streams {
         if self.unmerged.is_empty() {
             return self.received.clone();
         }
-        self.received.iter().map(|last| Dot { number: self.merged_through(last), ..last }).collect()
+        self.last_merged().collect()
+    }
+
+    /// The dots of [`Self::have`], and perhaps some with the number 0.
+    pub fn last_merged(&self) -> impl Iterator<Item = Dot> {
+        self.received.iter().map(|last| Dot { number: self.merged_through(last), ..last })
     }
 
     pub fn prefetch(&self) {

@@ -320,6 +320,11 @@ impl<'a> Appender<'a> {
         Self { file, loan, start, parity, buffer: Vec::new(), buffer_offset: start, piece_start: 0 }
     }
 
+    /// Makes room for about so many bytes of rows, so that the buffer is not copied as it grows.
+    pub(super) fn expect(&mut self, bytes: usize) {
+        self.buffer.reserve(bytes.min(SYNCED_AT_ONCE) / 8 * 9 + 3 * self.file.sizes.page_bytes as usize);
+    }
+
     pub(super) fn sizes(&self) -> Sizes {
         self.file.sizes
     }

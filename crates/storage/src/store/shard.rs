@@ -381,6 +381,7 @@ impl Shard {
     /// The shard with these rows added, synced. They must be sorted by table and key, each key once.
     pub(super) fn with_rows(&self, cache: &Cache, rows: &[Row]) -> Result<Self, StoreError> {
         let mut out = Appender::new(&self.file, self.end, None);
+        out.expect(rows.iter().map(|row| row.key.len() + row.value.as_ref().map_or(0, Vec::len)).sum());
         let mut manifest = self.manifest.clone();
         let fresh = OnceCell::new();
         for rows in rows.chunk_by(|a, b| a.table == b.table) {
@@ -457,6 +458,7 @@ impl Shard {
         expired: &IdTimes,
     ) -> Result<Self, StoreError> {
         let mut out = Appender::new(&next.file, 0, Some(loan));
+        out.expect(self.bytes() as usize);
         let mut manifest = Manifest::default();
         for table in TABLES {
             let (old, walk, mut gaps) =
