@@ -45,7 +45,7 @@ impl QueueLimits {
     }
 }
 
-/// More workers than this would each have so little that the allocator's work outweighs theirs.
+/// More workers than this would make the budget [tight](Memory::is_tight).
 pub fn max_useful_workers(budget_mib: usize) -> usize {
     (budget_mib / (TIGHT_BYTES_PER_WORKER >> 20)).max(2)
 }

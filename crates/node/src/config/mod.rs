@@ -54,7 +54,7 @@ pub struct ServeArgs {
     /// How many replicas may begin to move each second in the whole cluster, while it is in use [default: 10]
     #[arg(long, value_name = "N")]
     pub moves_per_s: Option<u32>,
-    /// How many threads share the shards [default: two thirds of the cores]
+    /// How many threads share the shards [default: two thirds of the cores, as far as each gets 256 MiB]
     #[arg(long)]
     pub threads: Option<usize>,
     /// The memory budget [default: 1024, or half of the machine's if that is less]
@@ -126,6 +126,9 @@ pub struct Config {
     pub cluster: String,
     /// A node that runs alone may leave it out, and keeps a secret of its own in its data folder.
     pub secret_file: Option<PathBuf>,
+    #[serde(rename = "threads")]
+    pub chosen_threads: Option<usize>,
+    #[serde(skip)]
     pub threads: usize,
     pub memory_mib: usize,
     pub household_percent: u32,
@@ -192,13 +195,15 @@ pub struct Listen {
 
 impl Default for Config {
     fn default() -> Self {
+        let memory_mib = machine::memory_mib().map_or(1024, |all| (all / 2).min(1024));
         Self {
             name: String::new(),
             data: "trellis-data".into(),
             cluster: "trellis".into(),
             secret_file: None,
-            threads: std::thread::available_parallelism().map_or(1, |cores| (2 * cores.get() + 1) / 3),
-            memory_mib: machine::memory_mib().map_or(1024, |all| (all / 2).min(1024)),
+            chosen_threads: None,
+            threads: default_threads(memory_mib),
+            memory_mib,
             household_percent: 40,
             household_disk_mib: 64,
             remember_mib: 128 << 10,
@@ -226,6 +231,11 @@ impl Default for Config {
     }
 }
 
+fn default_threads(memory_mib: usize) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    ((2 * cores + 1) / 3).min(crate::memory::max_useful_workers(memory_mib))
+}
+
 impl Config {
     pub fn load(args: ServeArgs) -> Result<Self> {
         let (file, keys) = match &args.config {
@@ -235,13 +245,16 @@ impl Config {
             }
         };
         mistakes::check_variables(&keys)?;
+        let chosen_threads = args.threads.or(file.chosen_threads);
+        let memory_mib = args.memory_mib.unwrap_or(file.memory_mib);
         let mut config = Self {
             name: args.name.unwrap_or(file.name),
             data: args.data.unwrap_or(file.data),
             cluster: args.cluster.unwrap_or(file.cluster),
             secret_file: args.secret_file.or(file.secret_file),
-            threads: args.threads.unwrap_or(file.threads),
-            memory_mib: args.memory_mib.unwrap_or(file.memory_mib),
+            chosen_threads,
+            threads: chosen_threads.unwrap_or_else(|| default_threads(memory_mib)),
+            memory_mib,
             household_percent: args.household_percent.unwrap_or(file.household_percent),
             household_disk_mib: args.household_disk_mib.unwrap_or(file.household_disk_mib),
             remember_mib: args.remember_mib.unwrap_or(file.remember_mib),
