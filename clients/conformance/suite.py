@@ -138,6 +138,30 @@ class Conformance(Outages):
         self.assertEqual(ann.checkout("bob", 0)["outcome"]["verdict"], "lost")
         self.assertEqual(ann.read(ordered=True)["list"], {"items": {}, "claims": {}, "round": 1, "position": 7})
 
+    def test_a_claim_of_several_items_wins_all_or_none(self):
+        ann = self.open("west")
+        ann.add("milk", 2), ann.add("tea", 1), ann.add("eggs", 6)
+        self.assertEqual(ann.claim_all(["tea", "milk"], "ann")["outcome"]["quantities"], {"milk": 2, "tea": 1})
+        for item, verdict in ("tea", "lost"), ("jam", "absent"):
+            told = ann.claim_all(["eggs", item], "bob")
+            self.assertEqual((told["outcome"]["verdict"], told["outcome"]["item"]), (verdict, item))
+            self.assertEqual(told["list"]["claims"], {"milk": "ann", "tea": "ann"})
+
+    def test_a_claim_for_a_time_ends_by_itself(self):
+        ann = self.open("west")
+        ann.add("milk", 2), ann.add("tea", 1), ann.add("eggs", 6), ann.claim("eggs", "ann")
+        for told in ann.claim("milk", "ann", for_s=1), ann.claim_all(["tea"], "ann", for_s=1):
+            self.assertEqual(told["outcome"]["verdict"], "won")
+        eventually("two claims have ended", lambda: ann.read()["list"]["claims"] == {"eggs": "ann"})
+
+    def test_a_receipt_is_found_by_its_round(self):
+        ann = self.open("west")
+        ann.add("milk", 2)
+        with self.refused("not_found"):
+            ann.receipt(0)
+        bought = ann.checkout("ann", 0)["outcome"]
+        self.assertEqual(self.open("east", token=ann.token()).receipt(0), {"shopper": "ann", "outcome": bought})
+
     def test_any_text_is_a_name(self):
         self.name += " /?#%2F&+é🥛"
         ann = self.open("west")

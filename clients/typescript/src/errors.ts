@@ -4,6 +4,7 @@ export type RefusalCode =
   | "invalid"
   | "unauthenticated"
   | "forbidden"
+  | "not_found"
   | "id_reused"
   | "id_expired"
   | "stale_token"
@@ -19,7 +20,7 @@ export type RefusalCode =
   | "disk_full";
 
 /** How one attempt can fail. */
-export type Code = RefusalCode | "not_found" | "unknown";
+export type Code = RefusalCode | "unknown";
 
 export abstract class TrellisError extends Error {
   abstract readonly code: RefusalCode | "unknown";

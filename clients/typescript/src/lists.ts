@@ -3,13 +3,15 @@
 import { Outbox } from "./outbox.js";
 import { oneOrBatch } from "./sealed.js";
 import { toList, toOutcome, toShown } from "./shapes.js";
-import type { Decided, Edit, JsonDecided, JsonOutcome, JsonShown, Outcome, Shown } from "./shapes.js";
+import type { Checkout, Decided, Edit, JsonDecided, JsonOutcome, JsonShown, Outcome, Shown } from "./shapes.js";
 import { IndexedDbStore, type Store } from "./stores.js";
 import { Subject, type Edited, type EditOptions, type OrderOptions, type PrepareOptions, type RemovalOptions } from "./subject.js";
 
 // `brief` saves sending the list (gain not measured). Off, so that the answer shows the agreed list; use it on long
 // lists. No journal entry covers it.
 type ListOrderOptions = OrderOptions & { brief?: boolean };
+/** With `forSeconds`, up to a week, the claim ends by itself. */
+type ClaimOptions = ListOrderOptions & { forSeconds?: number };
 
 /**
  * One shopper's view of one list. It never goes back in time, whichever node answers.
@@ -58,8 +60,13 @@ export class Session extends Subject {
   }
 
   /** Losing is an answer, not an error: look at the outcome's verdict. */
-  claim(item: string, shopper: string, options: ListOrderOptions = {}): Promise<Decided> {
-    return this.#order("claim", { item, shopper }, options);
+  claim(item: string, shopper: string, options: ClaimOptions = {}): Promise<Decided> {
+    return this.#order("claim", { item, shopper, ...lasting(options) }, options);
+  }
+
+  /** Wins all of up to 100 items, or none. The outcome has their `quantities`, or else the first `item` in the way. */
+  claimAll(items: readonly string[], shopper: string, options: ClaimOptions = {}): Promise<Decided> {
+    return this.#order("claim", { items, shopper, ...lasting(options) }, options);
   }
 
   release(item: string, shopper: string, options: ListOrderOptions = {}): Promise<Decided> {
@@ -83,6 +90,12 @@ export class Session extends Subject {
     return toOutcome(await this.lookUp<JsonOutcome>(id));
   }
 
+  /** The checkout that ended this round. Refused with `not_found` until then, and with `id_expired` after a day. */
+  async receipt(round: number): Promise<Checkout> {
+    const { shopper, outcome } = await this.get<{ shopper: string; outcome: JsonOutcome }>("receipts", round, "outcome");
+    return { shopper, outcome: toOutcome(outcome) };
+  }
+
   /**
    * The list now, and again whenever it changes, until `signal` aborts. Never older than an answer of the session.
    * Once it has shown a list, it outlasts any outage.
@@ -103,3 +116,5 @@ export class Session extends Subject {
     return { id: answer.id, outcome: toOutcome(answer.outcome), unheard: answer.unheard, list };
   }
 }
+
+const lasting = ({ forSeconds }: ClaimOptions) => (forSeconds === undefined ? {} : { for_s: forSeconds });

@@ -128,7 +128,7 @@ export class Call {
     if (this.mayHaveLanded || (this.isGiven && last.code !== "id_reused")) {
       return new Unknown(this.id, last.code, last.message, [this.own, this.handover].filter(Boolean).join(","));
     }
-    return new Refused(leavesDoubt(last.code) ? "no_replica" : last.code, last.message);
+    return new Refused(last.code === "unknown" ? "no_replica" : last.code, last.message);
   }
 
   /** The body for its next attempt. */

@@ -18,7 +18,7 @@ export type Sealed = Readonly<Change & Terms & { list?: string; counter?: string
 export type Takes = "nothing" | "part" | "all";
 
 const PREFIX = "edit.";
-const NUMBERS = ["quantity", "by", "amount", "round"];
+const NUMBERS = ["quantity", "by", "amount", "round", "for_s"];
 const OPS = ["add", "change", "set", "remove", "put", "unset", "batch"];
 const CHANGE_FIELDS = ["op", "item", "quantity", "by", "amount", "field", "text", "edits"];
 

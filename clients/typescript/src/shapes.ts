@@ -39,6 +39,16 @@ export interface Outcome {
   quantity?: number;
   /** Of a checkout that was won. */
   receipt?: Contents;
+  /** Of a claim of several items that was won. */
+  quantities?: Map<string, number>;
+  /** Of one that was not: the first item in the way. */
+  item?: string;
+}
+
+export interface Checkout {
+  shopper: string;
+  /** It has the receipt. */
+  outcome: Outcome;
 }
 
 export interface Decided {
@@ -61,7 +71,7 @@ export interface Shown {
 type Texts = Record<string, string>;
 export type JsonContents = { items: Record<string, number>; claims: Texts; fields?: Texts; item_fields?: Record<string, Texts> };
 export type JsonList = JsonContents & { round: number; position: number };
-export type JsonOutcome = Omit<Outcome, "receipt"> & { receipt?: JsonContents };
+export type JsonOutcome = Omit<Outcome, "receipt" | "quantities"> & { receipt?: JsonContents; quantities?: Record<string, number> };
 export type JsonDecided = { id: string; outcome: JsonOutcome; unheard: string[]; list?: JsonList };
 export type JsonShown = { list: JsonList; unheard?: string[]; unverified?: boolean };
 
@@ -73,8 +83,8 @@ export function toList(list: JsonList): List {
   return { ...toContents(list), round: list.round, position: list.position };
 }
 
-export function toOutcome({ receipt, ...outcome }: JsonOutcome): Outcome {
-  return receipt ? { ...outcome, receipt: toContents(receipt) } : outcome;
+export function toOutcome({ receipt, quantities, ...outcome }: JsonOutcome): Outcome {
+  return { ...outcome, ...(receipt && { receipt: toContents(receipt) }), ...(quantities && { quantities: inOrder(Object.entries(quantities)) }) };
 }
 
 /** `JSON.parse` moves names that look like numbers to the front, so the order has to be restored. */

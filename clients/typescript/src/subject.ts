@@ -137,9 +137,13 @@ export abstract class Subject {
     return this.#call("read", undefined, {}, (call) => this.#ask<A>(call, request, this.#kind));
   }
 
-  protected lookUp<O>(id: string): Promise<O> {
-    const request: Request = (token) => ({ rest: `/outcomes/${encodeURIComponent(id)}${query(token)}` });
-    return this.#call("read", id, {}, async (call) => (await this.#ask<{ outcome: O }>(call, request, "outcome")).outcome);
+  protected async lookUp<O>(id: string): Promise<O> {
+    return (await this.get<{ outcome: O }>("outcomes", id, "outcome", id)).outcome;
+  }
+
+  protected get<A>(collection: string, key: string | number, expected: string, id?: string): Promise<A> {
+    const request: Request = (token) => ({ rest: `/${collection}/${encodeURIComponent(key)}${query(token)}` });
+    return this.#call("read", id, {}, (call) => this.#ask<A>(call, request, expected));
   }
 
   protected follow<E extends Answer & { list: unknown }>(stop?: AbortSignal): Watch<E> {

@@ -189,11 +189,20 @@ async fn on_list(session: &Session, order: &Value) -> Result<Value, Error> {
         "read" => return session.read().await.map(shown),
         "outcome" => return Ok(outcome(session.outcome(first).await?.outcome.unwrap())),
         "claim" => session.claim(first, text(second)),
+        "claim_all" => session.claim_all(order["args"][0].as_array().unwrap().iter().map(text), text(second)),
+        "receipt" => {
+            let checkout = session.receipt(order["args"][0].as_u64().unwrap()).await?;
+            return Ok(json!({"shopper": checkout.shopper, "outcome": checkout.outcome.map(outcome)}));
+        }
         "release" => session.release(first, text(second)),
         "checkout" => session.checkout(first, number.unsigned_abs()),
         other => panic!("a list has no {other}"),
     };
     let operation = if order["options"]["brief"] == true { operation.brief() } else { operation };
+    let operation = match order["options"]["for_s"].as_u64() {
+        Some(seconds) => operation.for_seconds(seconds as u32),
+        None => operation,
+    };
     let Decided { id, outcome: step, unheard, list: after, .. } =
         under(operation, order).sync(sync(order)).await?;
     Ok(json!({"id": id, "outcome": step.map(outcome), "unheard": unheard, "list": after.map(list)}))
@@ -329,10 +338,12 @@ fn contents(Receipt { items, claims, fields, item_fields }: Receipt) -> Value {
 
 fn outcome(outcome: Outcome) -> Value {
     let verdict = outcome.verdict().as_str_name().trim_start_matches("VERDICT_").to_lowercase();
-    let Outcome { position, round, stamp, holder, quantity, receipt, .. } = outcome;
+    let Outcome { position, round, stamp, holder, quantity, receipt, quantities, item, .. } = outcome;
+    let quantities = (!quantities.is_empty())
+        .then(|| Value::from_iter(quantities.into_iter().map(|it| (it.name, it.quantity))));
     json!({
         "verdict": verdict, "position": position, "round": round, "stamp": stamp, "holder": holder,
-        "quantity": quantity, "receipt": receipt.map(contents),
+        "quantity": quantity, "receipt": receipt.map(contents), "quantities": quantities, "item": item,
     })
 }
 

@@ -62,7 +62,7 @@ impl Error {
 
     /// The failure of a call that has no effect to be in doubt about.
     pub(crate) fn without_effect(last: trellis_api::Error) -> Self {
-        if crate::retry::leaves_doubt(last.code()) {
+        if last.code() == ErrorCode::Unknown {
             return Self::refused(ErrorCode::NoReplica, last.message);
         }
         Self::Refused(last)

@@ -18,7 +18,7 @@ from .counters import (
 from .errors import Refused, TrellisError, Unknown
 from .lists import AsyncSession
 from .outbox import AsyncOutbox, FailedEdit, View
-from .shapes import Decided, List, Outcome, Receipt, Shown, Verdict
+from .shapes import Checkout, Decided, List, Outcome, Receipt, Shown, Verdict
 from .stores import SqliteStore, Store
 from .subject import Edited, Sync
 
@@ -27,6 +27,7 @@ __all__ = [
     "AsyncCounter",
     "AsyncOutbox",
     "AsyncSession",
+    "Checkout",
     "Client",
     "Counter",
     "CounterDecided",

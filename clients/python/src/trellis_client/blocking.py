@@ -87,10 +87,12 @@ class Session(_Subject[AsyncSession]):
     batch = _awaited(AsyncSession.batch)
     prepare = _on_the_loop(AsyncSession.prepare)
     claim = _awaited(AsyncSession.claim)
+    claim_all = _awaited(AsyncSession.claim_all)
     release = _awaited(AsyncSession.release)
     checkout = _awaited(AsyncSession.checkout)
     read = _awaited(AsyncSession.read)
     outcome = _awaited(AsyncSession.outcome)
+    receipt = _awaited(AsyncSession.receipt)
 
     def watch(self) -> Generator[Shown, None, None]:
         return _each(self._twin.watch)

@@ -5,7 +5,7 @@ from contextlib import closing
 
 from .outbox import AsyncOutbox, Carrier
 from .sealed import one_or_batch
-from .shapes import Decided, Outcome, Shown, to_list, to_outcome, to_shown
+from .shapes import Checkout, Decided, Outcome, Shown, to_list, to_outcome, to_shown
 from .stores import Store
 from .subject import Edited, Subject, Sync
 from .wire import Json
@@ -62,10 +62,34 @@ class AsyncSession(Subject):
     # `brief` saves sending the list (gain not measured). Off, so that the answer shows the agreed list; use it on
     # long lists. No journal entry covers it.
     async def claim(
-        self, item: str, shopper: str, *, id: str | None = None, sync: Sync = "reachable", brief: bool = False
+        self,
+        item: str,
+        shopper: str,
+        *,
+        for_s: int | None = None,
+        id: str | None = None,
+        sync: Sync = "reachable",
+        brief: bool = False,
     ) -> Decided:
-        """Losing is an answer, not an error: look at the outcome's verdict."""
-        return await self._order("claim", id, item=item, shopper=shopper, sync=sync, brief=brief)
+        """Losing is an answer, not an error: look at the outcome's verdict.
+
+        With `for_s`, the claim ends by itself after so many seconds, up to a week.
+        """
+        return await self._order("claim", id, item=item, shopper=shopper, for_s=for_s, sync=sync, brief=brief)
+
+    async def claim_all(
+        self,
+        items: Iterable[str],
+        shopper: str,
+        *,
+        for_s: int | None = None,
+        id: str | None = None,
+        sync: Sync = "reachable",
+        brief: bool = False,
+    ) -> Decided:
+        """Wins all of up to 100 items, or none. The outcome has their `quantities`, or else the first `item` in the way."""
+        names = [items] if isinstance(items, str) else list(items)
+        return await self._order("claim", id, items=names, shopper=shopper, for_s=for_s, sync=sync, brief=brief)
 
     async def release(
         self, item: str, shopper: str, *, id: str | None = None, sync: Sync = "reachable", brief: bool = False
@@ -87,6 +111,11 @@ class AsyncSession(Subject):
     async def outcome(self, id: str) -> Outcome:
         """How the ordered operation with this id ended. Raises `Unknown` if none is recorded so far."""
         return to_outcome(await self._outcome(id))
+
+    async def receipt(self, round: int) -> Checkout:
+        """The checkout that ended this round. Refused with `not_found` until then, and with `id_expired` after a day."""
+        answer = await self._get("receipts", round, "outcome")
+        return Checkout(answer["shopper"], to_outcome(answer["outcome"]))
 
     async def watch(self) -> AsyncGenerator[Shown, None]:
         """The list now, and again whenever it changes. It is never older than an answer that the session has had.

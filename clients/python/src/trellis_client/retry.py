@@ -82,7 +82,7 @@ class Call:
         # After `id_reused` the id is another request's, so this one can never have run under it.
         if self.in_doubt or (self.is_given and last.code != "id_reused"):
             return Unknown(self.id, last.code, last.message, f"{self.own},{self.handover}".strip(","))
-        return Refused("no_replica" if last.code in DOUBTFUL else last.code, last.message)
+        return Refused("no_replica" if last.code == "unknown" else last.code, last.message)
 
 
 class Cluster:

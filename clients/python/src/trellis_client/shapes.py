@@ -43,6 +43,17 @@ class Outcome:
     """Of a claim that was won."""
     receipt: Receipt | None
     """Of a checkout that was won."""
+    quantities: dict[str, int] | None = None
+    """Of a claim of several items that was won."""
+    item: str | None = None
+    """Of one that was not: the first item in the way."""
+
+
+@dataclass(frozen=True)
+class Checkout:
+    shopper: str
+    outcome: Outcome
+    """It has the receipt."""
 
 
 @dataclass(frozen=True)
@@ -86,5 +97,7 @@ def to_outcome(json: Json) -> Outcome:
         stamp=json["stamp"],
         holder=json.get("holder"),
         quantity=json.get("quantity"),
+        quantities=json.get("quantities"),
+        item=json.get("item"),
         receipt=Receipt(receipt["items"], receipt["claims"], *_fields(receipt)) if receipt else None,
     )

@@ -101,10 +101,13 @@ class Subject:
             return await self._ask(call, lambda token: (_query(token, **options), None), self._kind)
 
     async def _outcome(self, id: str) -> Json:
+        outcome: Json = (await self._get("outcomes", id, "outcome", id))["outcome"]
+        return outcome
+
+    async def _get(self, collection: str, key: object, expected: str, id: str | None = None) -> Json:
         with self._call("read", id, {}) as call:
-            rest = f"/outcomes/{quote(id, safe='')}"
-            outcome: Json = (await self._ask(call, lambda token: (rest + _query(token), None), "outcome"))["outcome"]
-            return outcome
+            rest = f"/{collection}/{quote(str(key), safe='')}"
+            return await self._ask(call, lambda token: (rest + _query(token), None), expected)
 
     def _follow(self) -> Watch:
         async def opening(call: Call) -> tuple[str, int]:
