@@ -111,7 +111,8 @@ fn a_node_that_is_cut_off_loses_nothing_to_a_flipped_bit_and_only_a_block_to_wor
     cluster.kill(EAST).unwrap();
     spoil(&cluster, EAST, &item(7), 1);
     cluster.restart(EAST);
-    (0..LISTS).for_each(|n| assert_eq!(list(&cluster, n).items(EAST), json!({item(n): 2})));
+    let sessions: Vec<_> = (0..LISTS).map(|n| list(&cluster, n).session()).collect();
+    (0..LISTS).for_each(|n| assert_eq!(sessions[n].items(EAST), json!({item(n): 2})));
     eventually("the scrub rewrites the file", || {
         when(get(&cluster.url(EAST, "/metrics")), |it| it.text.contains("trellis_damaged_files_total 1"))
     });
@@ -132,7 +133,12 @@ fn a_node_that_is_cut_off_loses_nothing_to_a_flipped_bit_and_only_a_block_to_wor
     wait_for(&cluster, EAST, "knows that no copy is left", |it| it["lost"] == 1);
     list(&cluster, lost[1]).get(EAST, "").expect_error("behind");
     wait_for(&cluster, WEST, "has been told of lists that it never knew", |it| it["lost"] == 1);
-    list(&cluster, lost[1]).get(WEST, "").expect_error("behind");
+    // The status counts shards, and the east names the lists one by one. Until then the west is merely stale.
+    sessions[lost[1]].get(WEST, "").expect_error("behind");
+    eventually("the west has been told of them all", || {
+        let is_refused = |n: usize| list(&cluster, n).get(WEST, "").code() == "behind";
+        when(lost[1..].iter().find(|n| !is_refused(**n)), Option::is_none)
+    });
     list(&cluster, lost[1]).post(WEST, "claim", claim(lost[1], "bob")).expect_error("behind");
     assert_eq!(list(&cluster, LISTS).items(WEST), json!({}));
 
