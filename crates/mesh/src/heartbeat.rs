@@ -1,6 +1,6 @@
 //! The one message of the mesh. It is about 70 bytes while all links work.
 //!
-//! Each heartbeat states everything that its receiver needs, so any may be lost.
+//! Each heartbeat states everything that its receiver needs at once, so any may be lost.
 
 use std::time::Duration;
 
@@ -78,6 +78,7 @@ pub(crate) struct Heartbeat {
     /// The sender's own clock, uncorrected, so that no correction feeds on another.
     pub system_micros: u64,
     pub ailing: bool,
+    /// Empty in most heartbeats, which leaves the last ones standing.
     pub round_trips: RoundTrips,
     /// See [`Peers::cost_of_leading`](crate::Peers::cost_of_leading).
     pub cost_of_leading_millis: u16,

@@ -5,8 +5,15 @@
 
 use std::time::Duration;
 
+use crate::NodeId;
+
 /// Round trips in milliseconds from one node to each region, as far as those are in reach.
 pub(crate) type RoundTrips = Vec<Option<u16>>;
+
+/// They seldom change. So they ride on the first few heartbeats after a change, and then now and again in case of loss.
+pub(crate) fn are_round_trips_due(beats_since_change: u64, receiver: NodeId) -> bool {
+    beats_since_change < 3 || (beats_since_change + u64::from(receiver.0)).is_multiple_of(16)
+}
 
 /// A node that has stalled twice within this time is likely to again, and for as long goes after all that have not.
 const STALLS_REMEMBERED_FOR: Duration = Duration::from_secs(40);

@@ -7,7 +7,7 @@ use crate::blockages::{Blockage, Way};
 use crate::clocks::{Clocks, Offset};
 use crate::condition::Fitness;
 use crate::heartbeat::{Heartbeat, LONGEST_INTERVAL, MAX_BLOCKAGES, MOST_WANTED, Pulse, micros};
-use crate::leading::{RoundTrips, commit_millis};
+use crate::leading::{RoundTrips, are_round_trips_due, commit_millis};
 use crate::neighbour::Neighbour;
 use crate::{
     Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Quality, Region, route,
@@ -50,6 +50,8 @@ pub struct Mesh {
     all_reached_at: Duration,
     fitness: Fitness,
     round_trips: RoundTrips,
+    /// The beat at which those last changed.
+    round_trips_since: u64,
     clocks: Clocks,
     peers: Peers,
     changed: bool,
@@ -70,6 +72,7 @@ impl Mesh {
             all_reached_at: now.uptime,
             fitness: Fitness::default(),
             round_trips: Vec::new(),
+            round_trips_since: 0,
             clocks: Clocks::new(settings.regions),
             peers: Peers::default(),
             changed: true,
@@ -176,7 +179,9 @@ impl Mesh {
         sender.region = Some(heartbeat.region);
         sender.feel(heartbeat.pulse, heartbeat.ailing, now + sender.link.timeout());
         sender.ailing = heartbeat.ailing;
-        sender.round_trips.clone_from(&heartbeat.round_trips);
+        if !heartbeat.round_trips.is_empty() {
+            sender.round_trips.clone_from(&heartbeat.round_trips);
+        }
         self.changed |= self.peers.set_cost_of_leading(from, heartbeat.cost_of_leading_millis);
         self.take_blockages(now, from, &heartbeat.blockages);
         self.take_routing(now, from, heartbeat);
@@ -417,7 +422,8 @@ impl Mesh {
     fn work_out_cost_of_leading(&mut self, now: Duration) {
         const WOBBLE_MILLIS: u128 = 2;
         let (own, mut rows) = (usize::from(self.settings.region.0), vec![None; self.settings.regions]);
-        self.round_trips = (0..rows.len()).map(|region| (region == own).then_some(0)).collect();
+        let unknown = (0..rows.len()).map(|region| (region == own).then_some(0)).collect();
+        let before = std::mem::replace(&mut self.round_trips, unknown);
         for neighbour in self.neighbours.values() {
             let (Some(Region(region)), Some(route)) = (neighbour.region, &neighbour.route) else { continue };
             let millis = u16::try_from(route.round_trip.as_millis()).unwrap_or(u16::MAX);
@@ -426,6 +432,9 @@ impl Mesh {
             {
                 (*known, rows[usize::from(region)]) = (Some(millis), Some(&neighbour.round_trips));
             }
+        }
+        if self.round_trips != before {
+            self.round_trips_since = self.beat;
         }
         rows[own] = Some(&self.round_trips);
         let millis =
@@ -460,7 +469,7 @@ impl Mesh {
             sent_micros: micros(now.uptime),
             system_micros: now.system_micros,
             ailing: self.fitness.is_ailing(now.uptime),
-            round_trips: self.round_trips.clone(),
+            round_trips: Vec::new(),
             cost_of_leading_millis: self.peers.cost_of_leading(self.settings.node).as_millis() as u16,
             invites: false,
             blockages: Vec::new(),
@@ -473,6 +482,10 @@ impl Mesh {
             heartbeat.invites = receiver.is_invited(now.uptime);
             heartbeat.blockages = self.blockages_for(now.uptime, id);
             heartbeat.echo = receiver.link.echo(now.uptime);
+            heartbeat.round_trips.clear();
+            if !receiver.link.is_up() || are_round_trips_due(self.beat - self.round_trips_since, id) {
+                heartbeat.round_trips.extend(&self.round_trips);
+            }
             heartbeat.offers.clear();
             if receiver.link.is_hearing(now.uptime) {
                 let offer = |to: &NodeId| route::offer(id, *to, self.neighbours.get(to)?);

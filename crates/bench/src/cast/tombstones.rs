@@ -295,10 +295,14 @@ impl<'a> Lists<'a> {
         let at = |list: &str, node: &str| self.client.session(list).via(Route::Node(node.into()));
         let replicas: Vec<_> = nodes::replicas(self.scene.map, &old).collect();
         eprintln!("restarting replicas {} times", self.spec.restarts);
+        // A set must have seen what it replaces.
+        let mut session = self.session(&old, 0);
+        session.read_ordered().await?;
         for (number, member) in (0..self.spec.restarts).zip(replicas.iter().cycle()) {
             cluster.kill(&member.name)?;
             cluster.start(&member.name)?;
-            at(&old, &member.name).set(item(number % self.spec.live_items), 5).await?;
+            session = at(&old, &member.name).resume(&session.token());
+            session.set(item(number % self.spec.live_items), 5).await?;
         }
         faults::mend(self.scene)?;
         self.stock(std::slice::from_ref(&fresh)).await?;
