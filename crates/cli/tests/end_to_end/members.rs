@@ -189,11 +189,13 @@ fn a_node_removed_in_its_absence_still_hands_over_and_only_a_destroyed_disk_lose
     command(&cluster, "node remove east-1").prints(0, "east-1 is removed");
     lost.get(CENTRAL, "").expect_error("behind");
     command(&cluster, "node remove east-1 --destroyed").prints(0, "east-1 is removed");
-    eventually("the session is told", || when(lost.get(CENTRAL, ""), |reply| reply.code() == "session_lost"));
+    // For all that the others know, the west got the edit before it went.
+    lost.get(CENTRAL, "").expect_error("behind");
 
     cluster.start(WEST).unwrap();
     kept.reaches(NORTH, &json!({"milk": 3}));
     kept.reaches(WEST_2, &json!({"milk": 3}));
+    eventually("the session is told", || when(lost.get(CENTRAL, ""), |reply| reply.code() == "session_lost"));
 }
 
 #[test]
