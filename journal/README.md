@@ -68,7 +68,7 @@ Start with the first two.
 | [checking-quantities](checking-quantities.md) | Judging decreases and repeated edits, when no answer says what a replica had seen |
 | [checking-a-benchmark](checking-a-benchmark.md) | Checking every answer at over a million a second |
 | [simulation](simulation.md) | Whole clusters on one seeded thread, and the bugs that they showed |
-| [audits](audits.md) | Each run of the audit on the first lattice and on holds, and what it found |
+| [audits](audits.md) | The past runs of the audit, and what it found |
 | [widening-the-simulator](widening-the-simulator.md) | The real store and map, rot, leaping clocks and an operator, and what each finds |
 | [narrowing-the-simulators-allowances](narrowing-the-simulators-allowances.md) | Five things that the simulator excused, what fails without each, and what they hid |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |

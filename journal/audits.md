@@ -1,6 +1,22 @@
-# The audits up to `256f2ee`
+# The audits
 
-All of this is about the first lattice and about holds, which are gone. [The audit](../docs/audit.md) has the method and the latest result.
+## The first on the new lattice and on tentative entries
+
+All 40 profiles ran on `2a5412a` with seed 825805: 1.9 million requests and 491 faults, five profiles at a time on five cores of a busy machine.
+
+| Objection | Cause |
+|---|---|
+| A claim won 17 where 12 was due; needless `stale_token` | The store: a decrease missed its session's add at a replica that had only the add's other copy. Fixed in `317cbc5` |
+| In a later run, 7 where 10 was due | The store: a stranded session's decrease took its later add. Fixed in `5329ea5` |
+| No catch-up ended with 5% of packets lost and 40 ms of reordering | The transport, it seems: the same seed is clean on `a7c14ad`, which tells jitter from a queue |
+| Edits seemed lost in that run | The audit: nobody had learnt a checkout's outcome, and the replicas had not caught up |
+| A removed add showed through a copy that its session had made | A join of tokens keeps eight own names, but not the newest eight. The contract allows it, and now the audit does |
+| A stranded session stayed so in `holes` | The audit: the session keeps its position, which the harmed majority lacked |
+| Late answers in `heavy`, `power_disks` and `full_disks` | The machine, it seems. With three profiles at a time, on `7489610`, there were none |
+
+## The audits up to `256f2ee`
+
+All that follows is about the first lattice and about holds, which are gone. [The audit](../docs/audit.md) has the method and the latest result.
 
 There are two forms of it. [`tests/audit`](../tests/audit/README.md) runs on one machine, and is repeated on new seeds as the store changes.
 The [older one](#the-audit-of-an-older-commit-on-35-machines) ran on 35 machines.

@@ -147,7 +147,9 @@ class Session:
         if self.chance(0.08):
             self.aside(self.delay(), "lookup", {"id": body["id"]}, [])
         for _ in range(3):
-            if not code_of(await self.send(verb, body)):
+            if not code_of(attempt := await self.send(verb, body)):
+                if "receipt" in attempt["answer"]["outcome"]:  # With a round, a lookup asks for that round's receipt.
+                    self.aside(self.delay(), "lookup", {"id": body["id"], "round": body["round"]}, [])
                 if verb == "claim" and self.chance(0.02):
                     self.aside(self.delay(), verb, body | {"shopper": "impostor"}, [])
                 return
@@ -218,7 +220,10 @@ class Shop:
             view, latest = session.view(), self.tallies.get(name, ("t-none",))[0]
             item = self.random.choice(list(view["items"])) if view["items"] and session.chance(0.5) else latest
             if session.chance(claims):
-                if draw < 0.7:
+                if draw < 0.15:
+                    items = list(dict.fromkeys([item, *view["items"]]))
+                    await session.order("claim", items=self.random.sample(items, min(3, len(items))), shopper=session.writer)
+                elif draw < 0.7:
                     await self.claim(session, item)
                 elif draw < 0.88:
                     await session.order(
@@ -376,6 +381,13 @@ class Shop:
             else:
                 await session.edit("change", {"item": item, "by": by}, refreshes=True)
 
+    async def lease(self):
+        """Claims that expire. The list has one item, so a position that no request took can only be the end of its claim."""
+        session, item = Session(self, f"lease-{self.client.unique()}"), f"t{self.client.unique()}"
+        await session.edit("add", {"item": item, "quantity": 1})
+        async for _ in session.steps(15, 30, 1):
+            await session.order("claim", item=item, shopper=self.client.unique(), for_s=self.random.randint(1, 3))
+
     async def count(self):
         session = Session(self, f"counter-{self.skewed(12)}")
         async for draw in session.steps(8, 30):
@@ -423,7 +435,7 @@ class Shop:
 
         kinds = [lambda: self.shop("hot", claims=0.55, think_s=0.1)] * 8 + [lambda: self.shop(f"shop-{self.skewed(60)}")] * 20 + [self.visit_once] * 8
         kinds += [self.follow_script] * 10 + [self.come_back_online] * 3 + [self.change_a_sum] * 5 + [self.count] * 3 + [self.race] * 3
-        kinds += [self.move_on] * 3 + [self.intrude] * bool(self.client.credentials)
+        kinds += [self.move_on] * 3 + [self.lease] * 3 + [self.intrude] * bool(self.client.credentials)
         if self.ballast:
             kinds += [self.pour] + [lambda: self.shop("shop-heavy", claims=0.05)] * 5 + [lambda: self.follow_script(name="ledger-heavy")] * 5
         if self.rush:
