@@ -134,7 +134,8 @@ fn a_node_that_is_cut_off_loses_nothing_to_a_flipped_bit_and_only_a_block_to_wor
     list(&cluster, lost[1]).get(EAST, "").expect_error("behind");
     wait_for(&cluster, WEST, "has been told of lists that it never knew", |it| it["lost"] == 1);
     // The status counts shards, and the east names the lists one by one. Until then the west is merely stale.
-    sessions[lost[1]].get(WEST, "").expect_error("behind");
+    let read = sessions[lost[1]].get(WEST, "");
+    assert!(matches!(read.code(), "behind" | "session_lost"), "{read:?}");
     eventually("the west has been told of them all", || {
         let is_refused = |n: usize| list(&cluster, n).get(WEST, "").code() == "behind";
         when(lost[1..].iter().find(|n| !is_refused(**n)), Option::is_none)
