@@ -4,8 +4,10 @@
 //! worker anything.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use prost::Message;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -16,6 +18,7 @@ use crate::admission::{Account, HouseholdId, cost};
 use crate::call::{Call, Rules};
 use crate::node::{Node, Phase};
 use crate::outlet::{Outlet, Part};
+use crate::wakes::poll_relayed;
 use crate::worker::{Asker, Sorter, uptime};
 use crate::{errors, guard, render};
 
@@ -161,11 +164,12 @@ impl<'a> Door<'a> {
         call: Call,
         account: &Account,
     ) -> impl Future<Output = Result<Option<Rendered>, Error>> + use<> {
-        let (sender, receiver) = oneshot::channel();
+        let (sender, mut receiver) = oneshot::channel();
         let offered = self.node.inboxes.offer_one(call, account, sender).map_err(|it| self.refuse(it.into()));
         async move {
             offered?;
-            Rendered::of(receiver.await.map_err(|_| errors::unknown())?)
+            let answer = poll_fn(|context| poll_relayed(context, |context| receiver.poll_unpin(context)));
+            Rendered::of(answer.await.map_err(|_| errors::unknown())?)
         }
     }
 

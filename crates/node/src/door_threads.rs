@@ -78,6 +78,7 @@ fn spawn(node: Arc<Node>, stands_in: bool) -> io::Result<Handle> {
             nudged.notified().await;
         }
     });
+    runtime.spawn(crate::wakes::relay());
     let run = move || runtime.block_on(std::future::pending::<()>());
     let thread = std::thread::Builder::new().name("door".into()).spawn(run)?;
     inboxes.dozers.enlist(thread.thread().clone());

@@ -45,6 +45,7 @@ mod signals;
 mod site;
 mod tls;
 mod token;
+mod wakes;
 mod watch;
 mod worker;
 

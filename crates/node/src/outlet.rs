@@ -146,7 +146,8 @@ impl Outlet {
 impl Outflow {
     /// The next `Responses` message, in parts.
     pub fn poll_message(&mut self, context: &mut Context) -> Poll<Option<Vec<Part>>> {
-        let Some(first) = ready!(self.answers.poll_recv(context)) else { return Poll::Ready(None) };
+        let polled = crate::wakes::poll_relayed(context, |context| self.answers.poll_recv(context));
+        let Some(first) = ready!(polled) else { return Poll::Ready(None) };
         let (mut bytes, mut parts) = (first.memory(), vec![first]);
         while bytes < MESSAGE_BYTES
             && let Ok(part) = self.answers.try_recv()
