@@ -17,16 +17,20 @@ use crate::site::Site;
 const CLUSTER_HEADER: HeaderName = HeaderName::from_static(trellis_api::CLUSTER_HEADER);
 
 pub struct Gate {
-    pub node: Arc<Node>,
+    pub node: &'static Node,
     cluster: HeaderValue,
     site: Site,
 }
 
 impl Gate {
     pub fn new(node: Arc<Node>) -> Self {
-        // A process stays in one cluster for life. A static value has no count of references for threads to fight over.
+        // A process stays in one cluster for life. Static values have no count of references for threads to fight over.
         let cluster = HeaderValue::from_static(node.map.borrow().charter.id.to_string().leak());
-        Self { cluster, site: Site::of_node(node.clone()), node }
+        Self {
+            cluster,
+            site: Site::of_node(node.clone()),
+            node: Box::leak::<'static>(Box::new(node)) as &Arc<Node>,
+        }
     }
 
     /// An address can pass to a node of another cluster, such as a rehearsed restore. A token would be refused there, but
@@ -59,7 +63,7 @@ impl Gate {
                 }
                 None => self.site.admit(request).map(|()| (None, Some(guard::household(None, request))))?,
             };
-            Ok(Caller::new(self.node.clone(), arrival.admit(household, request)?, grant))
+            Ok(Caller::new(self.node, arrival.admit(household, request)?, grant))
         };
         admit().map_err(|error| self.node.door().refuse(error))
     }

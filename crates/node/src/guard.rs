@@ -115,7 +115,7 @@ pub fn household(grant: Option<&Grant>, request: &Request) -> HouseholdId {
 /// The client behind one HTTP request or gRPC call, at the node that it asked.
 #[derive(Clone)]
 pub struct Caller {
-    pub node: Arc<Node>,
+    pub node: &'static Node,
     pub account: Account,
     /// When it stops waiting for an answer, if it has said so.
     pub deadline: Option<Instant>,
@@ -123,7 +123,7 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn new(node: Arc<Node>, account: Account, grant: Option<Arc<Grant>>) -> Self {
+    pub fn new(node: &'static Node, account: Account, grant: Option<Arc<Grant>>) -> Self {
         Self { node, account, deadline: None, grant }
     }
 
