@@ -281,3 +281,19 @@ pub fn too_large() -> Error {
 fn malformed() -> Error {
     errors::invalid("the message cannot be decoded; build it from trellis.proto, with text in UTF-8")
 }
+
+#[test]
+fn a_request_keeps_nothing_of_the_one_before_it() {
+    use trellis_api::{AddRequest, ReadRequest};
+    let full = ReadRequest { list: "home".into(), token: "a token".into(), ordered: true };
+    let add = AddRequest { item: "milk".into(), ..Default::default() };
+    let calls = [request::Call::Read(full), request::Call::Read(Default::default()), request::Call::Add(add)];
+    let calls = calls.into_iter().map(Some).chain([None]);
+    let requests: Vec<_> =
+        calls.flat_map(|call| [0, 300].map(|tag| Request { tag, call: call.clone() })).collect();
+    for earlier in &requests {
+        for later in &requests {
+            assert_eq!(decode_over(&mut earlier.clone(), &later.encode_to_vec()), Ok(later));
+        }
+    }
+}

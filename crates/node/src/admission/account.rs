@@ -583,4 +583,18 @@ mod tests {
         assert_eq!((most.len(), server.try_watch().err()), (100_001, Some(Overload::NodeWatches)));
         assert!(smiths.try_watch().is_ok());
     }
+
+    #[test]
+    fn spare_bytes_stay_charged_until_they_are_given_back() {
+        let pools = Pools::new(1 << 30, 0);
+        let account = Account::new(Household::new(HouseholdId::UNLIMITED, pools.clone(), None));
+        account.settle();
+        drop(account.hold(3 * MAX_SPARE_BYTES));
+        let small = account.hold(100);
+        assert_eq!([pools.bytes.used.get(), pools.unlimited_bytes.get()], [MAX_SPARE_BYTES; 2]);
+        account.settle();
+        assert_eq!([pools.bytes.used.get(), pools.unlimited_bytes.get()], [100; 2]);
+        drop((small, account));
+        assert_eq!([pools.bytes.used.get(), pools.unlimited_bytes.get()], [0; 2]);
+    }
 }
