@@ -214,7 +214,7 @@ fn a_verified_credential_vouches_for_no_other() {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let open = |text: &str| verified.open(&signer, text, now).ok().map(|grant| grant.covers("ann/home"));
     let [ann, bob] = ["ann/", "bob/"].map(|prefix| {
-        let scope = Some(Scope::Prefix(prefix.into()));
+        let scope = Some(Scope::Prefixes(vec![prefix.into()]));
         signer.mint(&Grant::new(Rights::Write, scope, Duration::from_secs(60)).unwrap())
     });
     assert_eq!([&ann, &ann, &bob, &ann].map(|it| open(it)), [true, true, false, true].map(Some));
