@@ -80,6 +80,7 @@ Start with the first two.
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
 | [peak](peak.md) | Each bottleneck on the way to the peak, and what removed it |
 | [cpu](cpu.md) | Fewer wake-ups and fewer looks at cold memory, and what saved nothing |
+| [cpu-of-the-core](cpu-of-the-core.md) | Fast paths in the new lattice, rarer checkpoints and spare workers; both aims missed |
 | [cpu-of-forgetting](cpu-of-forgetting.md) | Where named edits spent CPU, and collecting only when it pays |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |
 
