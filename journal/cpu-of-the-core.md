@@ -60,6 +60,23 @@ So the default is now also held to one worker for each 256 MiB, which gives 4 wi
 **Schedules side by side** (`Schedule` in `replica/src/shard.rs`). Each tick read several lines of every shard, which was 0.9% of the first profile,
 and the quarter-second notes 1.2%. Those are now prefetched. Neither gain was measured alone.
 
+## The new default, and huge pages once more
+
+The same method, with the new claims, half as many lists, and 12 s. Six workers is what the default gives with these nodes' 1,639 MiB.
+
+| | µs an operation | Edit p99, ms | Read p99 | Most memory, MiB |
+|---|---|---|---|---|
+| 2 workers | 55.1, 52.2, 53.7 | 13, 11, 12 | 8, 8, 8 | 527–534 |
+| The same without `no_thp` | 52.4, 51.2, 48.5 | 12, 12, 11 | 8, 8, 8 | 594–606 |
+| 6 workers | 71.5, 71.0, 70.2 | 164, 130, 243 | 161, 127, 242 | 544–548 |
+| The same without `no_thp` | 71.2, 70.1, 66.8 | 71, 330, 459 | 67, 328, 457 | 652–672 |
+
+**The default takes 1.3 times the CPU of two workers,** where it took 1.6. Half of the excess is the door's, whose threads still followed the number of workers.
+Huge pages saved 1 to 5% for 12 to 22% more memory, and stay off.
+
+**The long waits with more workers were not traced.** The old build had them too. That cluster always had the same 16 cores, and ran on while the other one was
+being checked and removed, so the method may be to blame, for some of the CPU too.
+
 ## Not built
 
 - **Notes only for shards that have changed.** A hole may take a quiet shard's last note with its last records, so every note must cover every shard.
