@@ -7,6 +7,7 @@ mod printing;
 mod admin;
 mod backup;
 mod can_stop;
+mod export;
 mod import;
 mod init;
 mod loss;
@@ -44,6 +45,10 @@ enum Command {
     Init(init::InitArgs),
     #[command(flatten)]
     Verb(verbs::Verb),
+    /// Print the names of the lists that are not empty, in any order
+    Lists(export::Scope),
+    /// Write the lists that are not empty to a file, one line of JSON each. Run again, it goes on where it stopped
+    Export(export::ExportArgs),
     /// Show how each node is doing
     Status(status::StatusArgs),
     /// Add a node to the cluster, remove one, or ask whether one can stop
@@ -77,6 +82,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Serve(args) => trellis_node::serve(*args)?,
         Command::Init(args) => init::run(args)?,
         Command::Verb(verb) => return verb.run(),
+        Command::Lists(scope) => export::names(&scope)?,
+        Command::Export(args) => export::run(&args)?,
         Command::Status(args) => return status::run(args),
         Command::Node(command) => return members::run(command),
         Command::Vouch(args) => return vouch::run(args),

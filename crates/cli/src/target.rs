@@ -62,7 +62,17 @@ impl Target {
         list: &str,
         observer: Observer,
     ) -> Result<Session, Error> {
-        let options = Options { access, observer: Some(observer), patience: PATIENCE, ..Options::default() };
+        let (client, route) = self.connect(addresses, access, Some(observer)).await?;
+        Ok(client.session(list).via(route))
+    }
+
+    pub async fn connect(
+        &self,
+        addresses: &[String],
+        access: Access,
+        observer: Option<Observer>,
+    ) -> Result<(Client, Route), Error> {
+        let options = Options { access, observer, patience: PATIENCE, ..Options::default() };
         let client = Client::connect(addresses, options).await?;
         let route = match (&self.node, &self.region) {
             (Some(node), _) => Route::Node(node.as_str().into()),
@@ -73,6 +83,6 @@ impl Target {
                 first.map_or(Route::Nearest, |node| Route::Near(node.region.into()))
             }
         };
-        Ok(client.session(list).via(route))
+        Ok((client, route))
     }
 }

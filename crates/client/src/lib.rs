@@ -30,6 +30,7 @@ pub mod edit;
 mod error;
 mod health;
 mod link;
+mod names;
 mod operation;
 mod options;
 pub mod outbox;

@@ -171,6 +171,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.expire(unix_micros), Self::Unknown(_) => ())
     }
 
+    fn has_contents(&self) -> bool {
+        dispatch!(self, object => object.has_contents(), Self::Unknown(_) => false)
+    }
+
     fn has_room_for(&self, operation: &[u8]) -> bool {
         dispatch!(self, object => object.has_room_for(operation), Self::Unknown(_) => true)
     }

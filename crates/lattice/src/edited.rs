@@ -37,6 +37,9 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
         None
     }
     fn expire(&mut self, _unix_micros: u64) {}
+    fn holds_any(&self) -> bool {
+        false
+    }
     fn has_room_for(&self, _operation: &[u8]) -> bool {
         true
     }
@@ -195,6 +198,10 @@ impl<T: Ordered> Object for Edited<T> {
 
     fn expire(&mut self, unix_micros: u64) {
         self.ordered.expire(unix_micros)
+    }
+
+    fn has_contents(&self) -> bool {
+        self.items.shows_any() || self.ordered.holds_any()
     }
 
     fn has_room_for(&self, operation: &[u8]) -> bool {

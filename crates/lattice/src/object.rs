@@ -41,6 +41,11 @@ pub trait Object: Clone + Send + 'static {
     }
     fn view(&self, point: Point, out: &mut Vec<u8>);
 
+    /// Whether `merged` has anything to show, so that a listing names it. Costs the same however large it is.
+    fn has_contents(&self) -> bool {
+        true
+    }
+
     /// About how long a view would be, without the work of writing one. Zero if it is always short.
     fn view_bytes(&self) -> usize {
         0

@@ -116,7 +116,7 @@ impl Call {
             _ if self.asks_for_receipt() => None,
             Action::Edit(EditRequest { id, .. }) => id,
             Action::Order { id, .. } | Action::Outcome { id } => Some(id),
-            Action::Read | Action::OrderedRead => None,
+            Action::Read | Action::OrderedRead | Action::Names(_) => None,
         }
     }
 }

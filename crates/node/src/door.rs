@@ -112,10 +112,16 @@ impl<'a> Door<'a> {
     }
 
     pub fn check(&self, request: &request::Call) -> Result<Call, Error> {
+        self.admit(self.rules.check(request))
+    }
+
+    /// Lets a valid call in, if the node is open and the credential allows it.
+    #[inline]
+    pub fn admit(&self, call: Result<Call, Error>) -> Result<Call, Error> {
         let checked = match (self.is_closed, self.node.membership.why_closed()) {
             (true, _) => Err(errors::stopping()),
             (_, Some(why)) => Err(errors::closed(why)),
-            _ => self.rules.check(request),
+            _ => call,
         };
         let call = checked.map_err(|error| self.refuse(error))?;
         if self.node.signer.is_some() {

@@ -40,7 +40,7 @@ fn audience(path: &str) -> Audience {
         _ if is_under(&["/v1/lists/", "/v1/counters/", "/trellis.v1.Lists/", "/trellis.v1.Counters/"]) => {
             Audience::Operations
         }
-        "/v1/calls" => Audience::Operations,
+        "/v1/lists" | "/v1/calls" => Audience::Operations,
         "/trellis.v1.Cluster/GetMap" => Audience::Clients,
         "/metrics" => Audience::Holders(Rights::Monitor),
         _ => Audience::Holders(Rights::Admin),
@@ -131,6 +131,11 @@ impl Caller {
     pub async fn ask(&self, request: Result<request::Call, Error>) -> Result<Rendered, Error> {
         let door = self.door();
         door.ask(request.map_err(|error| door.refuse(error))?, &self.account, self.deadline).await
+    }
+
+    /// The prefix of those names under `prefix` that its credential covers, if it covers any.
+    pub fn narrow<'a>(&'a self, prefix: &'a str) -> &'a str {
+        self.grant.as_deref().map(Grant::prefix).filter(|own| own.starts_with(prefix)).unwrap_or(prefix)
     }
 
     pub fn door(&self) -> Door<'_> {

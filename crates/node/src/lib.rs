@@ -32,6 +32,7 @@ mod machine;
 mod map;
 mod membership;
 mod memory;
+mod names;
 mod node;
 mod observe;
 mod outlet;

@@ -51,6 +51,8 @@ pub enum Action {
         brief: bool,
     },
     OrderedRead,
+    /// The shard's objects that have contents, and whose keys begin with the request's.
+    Names(crate::NamesFrom),
     /// By its id, or by its [alias](crate::receipts::alias).
     Outcome {
         id: RequestId,
@@ -96,6 +98,13 @@ pub enum Answer {
     Recorded {
         token: Token,
         outcome: Outcome,
+    },
+    Names {
+        keys: Vec<Key>,
+        /// Where the shard's next page begins.
+        next: Option<Key>,
+        /// From the store.
+        read_bytes: usize,
     },
     /// This attempt has no effect, and never will.
     Refused(Refusal),

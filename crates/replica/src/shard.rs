@@ -13,7 +13,7 @@ use crate::object::cache::Cache;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
-use crate::{Answer, BatchId, Refusal, Request, Seats, ShardId, ShardStatus};
+use crate::{Action, Answer, BatchId, Refusal, Request, Seats, ShardId, ShardStatus};
 
 /// How often a shard with nothing waiting looks after its peers, its log and its checkpoint.
 const CHORES_EVERY: Duration = Duration::from_millis(100);
@@ -84,6 +84,8 @@ impl<O: Object> Shard<O> {
         let Request { ticket, key, session, action, .. } = request;
         if self.replica.tenancy.seat.is_none() {
             cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
+        } else if let Action::Names(from) = &action {
+            self.begin_names_page(cx, ticket, &key, &from.key);
         } else if !may_overfill && !cx.can_load_for_client() && self.cache.get(&key).is_none() {
             let is_behind = cx.parked_tasks >= cx.settings.limits.parked_tasks;
             let refusal = if is_behind { Refusal::StoreBehind } else { Refusal::CacheFull };
@@ -191,6 +193,7 @@ impl<O: Object> Shard<O> {
             }
             JobResult::Continue(key, task) => self.run(cx, &key, task),
             JobResult::Scanned(to, page) => self.replica.on_scanned(cx, to, page),
+            JobResult::Names(scan) => self.replica.end_names_page(cx, *scan),
             JobResult::Cancelled => cx.counters.scans_cancelled += 1,
             JobResult::Repair(result) => self.repair_finished(cx, *result),
             JobResult::Checkpointed => self.checkpointed(cx),

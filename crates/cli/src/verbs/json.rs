@@ -75,7 +75,7 @@ pub fn verdict_name(verdict: Verdict) -> String {
     verdict.as_str_name().trim_start_matches("VERDICT_").to_lowercase()
 }
 
-fn list(list: &List) -> Value {
+pub fn list(list: &List) -> Value {
     let mut json = contents(&list.items, &list.claims, &list.fields, &list.item_fields);
     json["round"] = list.round.into();
     json["position"] = list.position.into();

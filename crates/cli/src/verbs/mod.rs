@@ -2,7 +2,7 @@
 //! library; `--token` carries a session from one run to the next.
 
 mod counter;
-mod json;
+pub mod json;
 mod output;
 mod text;
 
@@ -16,6 +16,7 @@ use trellis_client::{Error, Operation, Session};
 use crate::target::Target;
 pub use output::EXIT_CODES;
 use output::Output;
+pub use text::printable;
 
 #[derive(Subcommand)]
 pub enum Verb {

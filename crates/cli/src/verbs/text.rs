@@ -175,6 +175,6 @@ fn write_unheard(out: &mut impl Write, regions: &[String]) -> io::Result<()> {
 }
 
 /// Names and texts come from other users, who must not be able to send commands to this terminal.
-fn printable(name: &str) -> String {
+pub fn printable(name: &str) -> String {
     name.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
 }

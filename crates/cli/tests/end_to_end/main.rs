@@ -28,6 +28,7 @@ mod identity;
 mod ids;
 mod imports;
 mod limits;
+mod listing;
 mod many_watches;
 mod members;
 mod operating;

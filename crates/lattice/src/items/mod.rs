@@ -175,6 +175,11 @@ impl Items {
         }
     }
 
+    /// Whether `merged` shows an item or a field.
+    pub fn shows_any(&self) -> bool {
+        self.piles.size().shown > 0 || self.piles.size().field_bytes > 0
+    }
+
     pub fn may_have_fields(&self, point: Point) -> bool {
         self.piles.size().field_bytes > 0 || point == Point::Agreed && self.unagreed > 0
     }

@@ -251,6 +251,10 @@ impl Ordered for Round {
         }
     }
 
+    fn holds_any(&self) -> bool {
+        self.claims.bytes() > 0
+    }
+
     fn has_room_for(&self, operation: &[u8]) -> bool {
         let is_new_claim = || {
             Operation::decode(operation)

@@ -98,6 +98,30 @@ test("two shoppers drift apart in a cut, only the majority claims, and healing m
   assert.equal(await page.locator("#tour li.done").count(), 5);
 });
 
+test("a shopper claims all for a while, and anyone finds the list and its receipt", async (context) => {
+  const page = await open(context, `http://${demo.nodes[0].http}/`);
+  const [ann, bob, browser] = ["#ann", "#bob", "#browser"].map((card) => page.locator(card));
+  await eventually(items(ann), ["apples | 6", "bread | 1", "coffee | 1", "milk | 2"]);
+  await ann.getByLabel("My claims end").check();
+  await press(ann, "Claim all");
+  await ann.getByText("Won apples, bread, coffee, milk").waitFor();
+  await eventually(() => bob.getByText("Ann has it").count(), 4);
+  await eventually(() => bob.getByText("Ann has it").count(), 0);
+
+  const field = browser.getByLabel("List", { exact: true });
+  const name = await field.inputValue();
+  await field.fill(name.slice(0, 2));
+  await press(browser, "Find");
+  await press(browser, name);
+  const bought = page.waitForResponse((response) => response.url().endsWith("/checkout") && response.request().method() === "POST");
+  await press(bob, "Check out");
+  const { round } = (await (await bought).json()).outcome;
+  await browser.getByLabel("Round of a receipt").fill(String(round));
+  await press(browser, "Watch");
+  await browser.getByText(`round ${round}, checked out by Bob`).waitFor();
+  await eventually(items(browser), ["apples | 6", "bread | 1", "coffee | 1", "milk | 2"]);
+});
+
 test("a gateway's error is no refusal, and a shopper's list follows on from each answer", async (context) => {
   const page = await open(context, `http://${demo.nodes[0].http}/`);
   const ann = page.locator("#ann");

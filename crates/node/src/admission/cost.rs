@@ -47,13 +47,15 @@ pub fn of_call(call: &Call) -> u64 {
         Action::Order { .. } if call.lost.is_some() => LOOKUP,
         Action::Order { .. } | Action::OrderedRead => 80,
         Action::Outcome { .. } => LOOKUP,
+        // A seek in the store. What it then reads is charged afterwards.
+        Action::Names(_) => 150,
     }
 }
 
 /// The most that it adds to its list. Even a lookup or an ordered read leaves a new list on the disk.
 pub fn stored_bytes(call: &Call) -> Option<usize> {
     match &call.action {
-        Action::Read => None,
+        Action::Read | Action::Names(_) => None,
         Action::Edit(request) => Some(
             STORED_ROW_BYTES * usize::from(call.parts) + request.edit.len() + size_of_val(&*request.after),
         ),

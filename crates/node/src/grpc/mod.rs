@@ -112,6 +112,7 @@ impl Service for Grpc {
                 respond_once(caller.ask(request).await.map(|answer| answer.into_message()))
             }),
             (_, "/trellis.v1.Lists/Pipeline") => at_once(pipeline(caller, arrival, body)),
+            (_, "/trellis.v1.Lists/ListNames") => self.finish(arrival, || list_names(caller, body)),
             (_, "/trellis.v1.Lists/Watch") => self.finish(arrival, || watch(caller, body)),
             _ => self.finish(arrival, move || async move {
                 let mut request = Request::from_parts(head, body);
@@ -182,6 +183,11 @@ async fn init(State(node): State<Arc<Node>>) -> Response {
 /// For a method whose request says nothing.
 pub fn answer(answer: Result<impl Message, Error>) -> Response {
     respond_once(answer.map(|message| Part::free(message.encode_to_vec())))
+}
+
+async fn list_names(caller: Caller, body: Body) -> Response {
+    let page = async { crate::names::page(&caller, receive(&caller, body, door::decode).await?).await };
+    respond_once(page.await.map(|page| Part::charged(page.encode_to_vec(), &caller.account)))
 }
 
 async fn watch(caller: Caller, body: Body) -> Response {

@@ -56,6 +56,13 @@ struct TokenOnly {
 }
 
 #[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct NamesOptions {
+    prefix: String,
+    after: String,
+}
+
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct NoOptions {}
 
@@ -155,6 +162,17 @@ pub async fn answer(caller: Caller, request: Request) -> Result<Response, Failur
         Asked::Watch(watch) => Box::pin(follow(caller, watch, request.last_event)).await?,
     };
     Ok(if request.method == Method::HEAD { response.map(|_| Body::empty()) } else { response })
+}
+
+/// `GET /v1/lists`.
+pub async fn names(caller: Caller, uri: Uri) -> Result<Response, Failure> {
+    let NamesOptions { prefix, after } = options(&uri).map_err(|error| caller.door().refuse(error))?;
+    let page = crate::names::page(&caller, trellis_api::NamesRequest { prefix, after }).await?;
+    let mut fields = serde_json::json!({"names": page.names, "percent": page.percent});
+    if let Some(next) = page.next {
+        fields["next"] = next.into();
+    }
+    Ok(json(Part::charged(fields.to_string().into_bytes(), &caller.account).into_bytes()))
 }
 
 pub async fn ask(caller: &Caller, call: Call) -> Result<Part, Error> {

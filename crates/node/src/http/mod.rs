@@ -46,6 +46,7 @@ struct Http {
 
 pub fn service(node: Arc<Node>) -> Arc<dyn Service> {
     let others = calls::routes()
+        .route("/v1/lists", axum::routing::get(lists::names))
         .merge(console::routes())
         .merge(operator::routes())
         .merge(members::routes())

@@ -128,6 +128,11 @@ impl Renderer<'_> {
                 self.counter_shown(response, token, view, *unverified, *unheard)
             }
             Answer::Recorded { token, outcome } => self.counter_recorded(response, token, outcome),
+            Answer::Names { keys, next, .. } => response.message(crate::names::ANSWER_FIELD, |page| {
+                keys.iter().for_each(|key| page.bytes(1, key.name().as_bytes()));
+                next.iter().for_each(|key| page.bytes(2, key.name().as_bytes()));
+                Ok(())
+            }),
             Answer::Stale { token } => {
                 Err(errors::stale_token(self.seal.token(&self.call.key, token).text()))
             }

@@ -381,7 +381,10 @@ impl Inboxes {
     }
 
     fn route(&self, tag: u64, call: Call) -> (usize, Tagged) {
-        let shard = ShardId(trellis_api::shard_of(call.key.name(), self.shards));
+        let shard = match &call.action {
+            trellis_replica::Action::Names(from) => from.shard,
+            _ => ShardId(trellis_api::shard_of(call.key.name(), self.shards)),
+        };
         (shard.host(self.inboxes.len()), Tagged { tag, shard, list: xxh3_64(call.key.as_bytes()), call })
     }
 }

@@ -56,6 +56,8 @@ impl Worker {
             }
             Action::Read | Action::Edit { .. } => Awaits::Disk,
             Action::Order { .. } | Action::OrderedRead | Action::Outcome { .. } => Awaits::Peers,
+            // Like those, it may wait for long, and must not crowd out edits.
+            Action::Names(_) => Awaits::Peers,
         }
     }
 
@@ -198,6 +200,9 @@ impl Worker {
         let (call, bytes) = (&mut pending.call, bytes_of(&answer));
         self.replies.account(pending.reply).charge_work(cost::of_answer(bytes), self.now);
         match &answer {
+            Answer::Names { read_bytes, .. } => {
+                self.replies.account(pending.reply).charge_work(cost::of_loaded(*read_bytes), self.now)
+            }
             Answer::Refused(Refusal::NotHere) => return self.pass_on(pending),
             Answer::Shown { token, .. }
                 if call.awaits_change && call.session.frontier.covers(&token.frontier) =>
@@ -345,6 +350,7 @@ pub(super) fn bytes_of(answer: &Answer) -> usize {
             outcome.bytes.len() + view.as_ref().map_or(0, |view| view.bytes.len())
         }
         Answer::Recorded { outcome, .. } => outcome.bytes.len(),
+        Answer::Names { keys, .. } => keys.iter().map(|key| key.as_bytes().len()).sum(),
         Answer::Edited { .. } | Answer::Stale { .. } | Answer::Refused(_) | Answer::Unknown => 0,
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 
+use crate::names::NameScan;
 use crate::object::history::Kept;
 use crate::object::task::Task;
 use crate::order::collecting::TidiedCopy;
@@ -54,6 +55,7 @@ pub enum Work {
         most_bytes: usize,
     },
     Scan(Scan),
+    Names(Box<NameScan>),
     /// Stores outcomes ahead of their object. The store then has all up to `through`.
     Stage {
         key: Key,
@@ -93,6 +95,7 @@ pub enum JobResult {
     Repair(Box<RepairResult>),
     Continue(Key, Task),
     Scanned(NodeId, Page),
+    Names(Box<NameScan>),
     /// Nobody waited for it any more.
     Cancelled,
     Checkpointed,
@@ -234,7 +237,7 @@ impl Job {
             Work::Repair(work) if work.writes() => JobKind::Write,
             Work::Repair(_) => JobKind::Background,
             Work::Load(_) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
-            Work::Scan(_) => JobKind::Bulk,
+            Work::Scan(_) | Work::Names(_) => JobKind::Bulk,
             Work::Stage { .. } | Work::Checkpoint { .. } | Work::Erase(_) => JobKind::Write,
             Work::Collect(..) | Work::Backlog(..) => JobKind::Compute,
         }
@@ -287,6 +290,7 @@ impl Job {
             Work::Scan(scan) => scan
                 .run(store, shard, &mut holes)?
                 .map_or(JobResult::Cancelled, |(to, page)| JobResult::Scanned(to, page)),
+            Work::Names(mut scan) => scan.run(store, shard, &mut holes).map(|()| JobResult::Names(scan))?,
             Work::Repair(work) => JobResult::Repair(Box::new(work.run(store, shard, &mut holes)?)),
             Work::Stage { key, from, through, outcomes } => {
                 store.write(outcomes.iter().flat_map(|kept| outcome_rows(shard, &key, kept)).collect())?;

@@ -109,6 +109,7 @@ pub fn api_answer(key: &Key, id: &str, answer: &Answer) -> Result<ApiAnswer, Mal
             token: token_from(token),
             outcome: Some(outcome_from(key, outcome)?),
         }),
+        Answer::Names { .. } => unreachable!("a history is of single lists"),
         Answer::Refused(refusal) => {
             let unix_millis = match *refusal {
                 Refusal::EditIdExpired { unix_millis } | Refusal::UnverifiedId { unix_millis } => unix_millis,
