@@ -133,9 +133,18 @@ impl Caller {
         door.ask(request.map_err(|error| door.refuse(error))?, &self.account, self.deadline).await
     }
 
-    /// The prefix of those names under `prefix` that its credential covers, if it covers any.
-    pub fn narrow<'a>(&'a self, prefix: &'a str) -> &'a str {
-        self.grant.as_deref().map(Grant::prefix).filter(|own| own.starts_with(prefix)).unwrap_or(prefix)
+    /// Prefixes, none within another, for the names under `prefix` that its credential covers. If it covers all or
+    /// none of them, that is `prefix` itself, which the door then judges.
+    pub fn narrow<'a>(&'a self, prefix: &'a str) -> Vec<&'a str> {
+        let partly = self.grant.iter().filter(|grant| !grant.covers(prefix));
+        let mut within: Vec<_> = partly
+            .flat_map(|grant| grant.prefixes())
+            .map(String::as_str)
+            .filter(|own| own.starts_with(prefix))
+            .collect();
+        within.sort_unstable();
+        within.dedup_by(|later, kept| later.starts_with(*kept));
+        if within.is_empty() { vec![prefix] } else { within }
     }
 
     pub fn door(&self) -> Door<'_> {

@@ -1,6 +1,7 @@
 //! The listing: walks the shards in their order, and asks each for its names as if a client had.
 //!
-//! A cursor is a shard and a name. So it holds no state at any node, and outlasts restarts and moves.
+//! A *part* is one shard under one of the prefixes that the caller may list, and a cursor is a part and a name.
+//! So it holds no state at any node, and outlasts restarts and moves.
 
 use std::time::Duration;
 
@@ -28,21 +29,26 @@ const ENOUGH_TIME: Duration = Duration::from_millis(250);
 const MAX_SHARDS_AT_ONCE: u32 = 16;
 
 pub async fn page(caller: &Caller, NamesRequest { prefix, after }: NamesRequest) -> Result<Names, Error> {
+    if prefix.len() > MAX_NAME {
+        let why = format!("give a `prefix` of at most {MAX_NAME} bytes, not {}", prefix.len());
+        return Err(caller.door().refuse(invalid(why)));
+    }
     let shards = caller.node.map.borrow().shards.len() as u32;
-    let listing = Listing { caller, prefix: caller.narrow(&prefix), shards };
-    let (mut shard, mut from) = listing.start(&after).map_err(|error| caller.door().refuse(error))?;
-    let (began, first, mut names, mut at_once) = (Instant::now(), shard, Vec::new(), 1);
-    'page: while shard < shards && began.elapsed() < ENOUGH_TIME {
-        let window = shard..shards.min(shard + at_once);
-        for answer in join_all(window.map(|it| listing.ask(it, if it == shard { &from } else { "" }))).await {
-            let part = match answer {
-                Ok(part) => part,
-                // The next page begins with this shard, and gets the error if it lasts.
-                Err(_) if shard > first => break 'page,
+    let listing = Listing { caller, prefixes: caller.narrow(&prefix), shards };
+    let (mut part, mut from) = listing.start(&after).map_err(|error| caller.door().refuse(error))?;
+    let (began, first, parts) = (Instant::now(), part, listing.parts());
+    let (mut names, mut at_once) = (Vec::new(), 1);
+    'page: while part < parts && began.elapsed() < ENOUGH_TIME {
+        let window = part..parts.min(part + at_once);
+        for answer in join_all(window.map(|it| listing.ask(it, if it == part { &from } else { "" }))).await {
+            let found = match answer {
+                Ok(found) => found,
+                // The next page begins with this part, and gets the error if it lasts.
+                Err(_) if part > first => break 'page,
                 Err(error) => return Err(error),
             };
-            names.extend(part.names);
-            (shard, from) = part.next.map_or((shard + 1, String::new()), |next| (shard, next));
+            names.extend(found.names);
+            (part, from) = found.next.map_or((part + 1, String::new()), |next| (part, next));
             if names.len() >= ENOUGH_NAMES || !from.is_empty() {
                 break 'page;
             }
@@ -51,47 +57,45 @@ pub async fn page(caller: &Caller, NamesRequest { prefix, after }: NamesRequest)
     }
     Ok(Names {
         names,
-        next: (shard < shards).then(|| listing.cursor(shard, &from)),
-        percent: 100 * shard / shards,
+        next: (part < parts).then(|| listing.cursor(part, &from)),
+        percent: 100 * part / parts,
     })
 }
 
 struct Listing<'a> {
     caller: &'a Caller,
-    prefix: &'a str,
+    prefixes: Vec<&'a str>,
     shards: u32,
 }
 
 impl Listing<'_> {
-    async fn ask(&self, shard: u32, from: &str) -> Result<Names, Error> {
-        let action = Action::Names(NamesFrom { shard: ShardId(shard), key: Key::new(KIND, from) });
+    fn parts(&self) -> u32 {
+        self.prefixes.len() as u32 * self.shards
+    }
+
+    async fn ask(&self, part: u32, from: &str) -> Result<Names, Error> {
+        let prefix = Key::new(KIND, self.prefixes[(part / self.shards) as usize]);
+        let action =
+            Action::Names(NamesFrom { shard: ShardId(part % self.shards), key: Key::new(KIND, from) });
         let door = self.caller.door();
-        let call = door.admit(Ok(Call::new(Key::new(KIND, self.prefix), Token::default(), action)))?;
+        let call = door.admit(Ok(Call::new(prefix, Token::default(), action)))?;
         let answer = door::until(self.caller.deadline, door.submit(call, &self.caller.account)).await?;
         answer.and_then(|it| Names::decode(it.message()).ok()).ok_or_else(errors::unknown)
     }
 
-    /// A damaged cursor, or one of another prefix or number of shards, would skip names. So it has a hash of those.
-    fn cursor(&self, shard: u32, name: &str) -> String {
-        let hash = xxh3_64(
-            format!("{} {shard} {} {}{name}", self.shards, self.prefix.len(), self.prefix).as_bytes(),
-        );
-        URL_SAFE_NO_PAD
-            .encode(postcard::to_stdvec(&(shard, name, hash)).expect("it can be written to memory"))
+    /// A damaged cursor, or one of other prefixes or another number of shards, would skip names. So it has a hash of those.
+    fn cursor(&self, part: u32, name: &str) -> String {
+        const WRITTEN: &str = "it can be written to memory";
+        let hash = xxh3_64(&postcard::to_stdvec(&(self.shards, &self.prefixes, part, name)).expect(WRITTEN));
+        URL_SAFE_NO_PAD.encode(postcard::to_stdvec(&(part, name, hash)).expect(WRITTEN))
     }
 
     fn start(&self, after: &str) -> Result<(u32, String), Error> {
-        if self.prefix.len() > MAX_NAME {
-            return Err(invalid(format!(
-                "give a `prefix` of at most {MAX_NAME} bytes, not {}",
-                self.prefix.len()
-            )));
-        }
         let read = || {
-            let (shard, name): (u32, String) =
+            let (part, name): (u32, String) =
                 postcard::from_bytes(&URL_SAFE_NO_PAD.decode(after).ok()?).ok()?;
-            (shard < self.shards && name.len() <= MAX_NAME && self.cursor(shard, &name) == after)
-                .then_some((shard, name))
+            (part < self.parts() && name.len() <= MAX_NAME && self.cursor(part, &name) == after)
+                .then_some((part, name))
         };
         let start = if after.is_empty() { Some(Default::default()) } else { read() };
         start.ok_or_else(|| {

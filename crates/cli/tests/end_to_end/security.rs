@@ -116,6 +116,41 @@ fn a_credential_allows_what_it_says_and_no_more() {
 }
 
 #[test]
+fn a_listing_and_a_receipt_show_only_what_the_credential_covers() {
+    let cluster = Cluster::launch(config());
+    block_on(async {
+        let client = async |what| connect(&cluster, showing(&cluster, &mint(&cluster, what))).await.unwrap();
+        let (admin, route) = (client("admin").await, trellis_client::Route::Node(WEST.into()));
+        for name in ["club.picnic", "joneses.weekly", "smiths.weekly"] {
+            admin.session(name).via(route.clone()).add("milk", 1).await.unwrap();
+        }
+        let smiths = client("write --prefix smiths. --prefix club. --prefix smiths.w").await;
+        for (prefix, expected) in [
+            ("", &["club.picnic", "smiths.weekly"][..]),
+            ("smiths.", &["smiths.weekly"]),
+            ("c", &["club.picnic"]),
+        ] {
+            let (mut names, mut next) = (Vec::new(), Some(String::new()));
+            while let Some(after) = next {
+                let page = smiths.names_via(&route, prefix, &after).await.unwrap();
+                names.extend(page.names);
+                next = page.next;
+            }
+            assert_eq!(names, expected);
+        }
+        assert_eq!(smiths.names("j", "").await.unwrap_err().code(), ErrorCode::Forbidden);
+        assert_eq!(client("monitor").await.names("", "").await.unwrap_err().code(), ErrorCode::Forbidden);
+        assert_eq!(
+            smiths.session("joneses.weekly").receipt(0).await.unwrap_err().code(),
+            ErrorCode::Forbidden
+        );
+        let own = smiths.session("smiths.weekly");
+        own.checkout("ann", 0).await.unwrap();
+        assert_eq!(own.receipt(0).await.unwrap().shopper(), "ann");
+    });
+}
+
+#[test]
 fn the_signing_key_mints_only_for_a_prefix_and_no_mistake_widens_a_credential() {
     let cluster = Cluster::launch(config());
     let key = jsonwebtoken::EncodingKey::from_secret(mint(&cluster, "--signing-key").trim().as_bytes());

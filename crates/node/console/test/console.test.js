@@ -101,25 +101,27 @@ test("two shoppers drift apart in a cut, only the majority claims, and healing m
 test("a shopper claims all for a while, and anyone finds the list and its receipt", async (context) => {
   const page = await open(context, `http://${demo.nodes[0].http}/`);
   const [ann, bob, browser] = ["#ann", "#bob", "#browser"].map((card) => page.locator(card));
-  await eventually(items(ann), ["apples | 6", "bread | 1", "coffee | 1", "milk | 2"]);
+  for (const item of ["plums", "rice"]) {
+    await add(ann, item);
+    await ann.getByRole("button", { name: `Claim ${item}` }).waitFor();
+  }
   await ann.getByLabel("My claims end").check();
   await press(ann, "Claim all");
-  await ann.getByText("Won apples, bread, coffee, milk").waitFor();
-  await eventually(() => bob.getByText("Ann has it").count(), 4);
-  await eventually(() => bob.getByText("Ann has it").count(), 0);
+  await ann.getByText(/Won .*plums, rice/).waitFor();
+  const lastTwo = (card) => async () => (await items(card)()).slice(-2);
+  await eventually(lastTwo(bob), ["plums | Ann has it | 1", "rice | Ann has it | 1"]);
+  await eventually(lastTwo(bob), ["plums | 1", "rice | 1"]);
 
-  const field = browser.getByLabel("List", { exact: true });
-  const name = await field.inputValue();
-  await field.fill(name.slice(0, 2));
+  await browser.getByLabel("List", { exact: true }).fill("smi");
   await press(browser, "Find");
-  await press(browser, name);
+  await press(browser, "smiths");
   const bought = page.waitForResponse((response) => response.url().endsWith("/checkout") && response.request().method() === "POST");
   await press(bob, "Check out");
   const { round } = (await (await bought).json()).outcome;
   await browser.getByLabel("Round of a receipt").fill(String(round));
   await press(browser, "Watch");
   await browser.getByText(`round ${round}, checked out by Bob`).waitFor();
-  await eventually(items(browser), ["apples | 6", "bread | 1", "coffee | 1", "milk | 2"]);
+  await eventually(lastTwo(browser), ["plums | 1", "rice | 1"]);
 });
 
 test("a gateway's error is no refusal, and a shopper's list follows on from each answer", async (context) => {
