@@ -10,6 +10,7 @@ API, without tokens. An order may name a `session`, so that one process can have
               cluster ca_file and credential, or a credential_file to read whenever it needs one. Else it uses the last
     token     the session's token
     new_id    an id from the session's client
+    names     all the lists with the prefix in `args`
     next      the next state of the session's watch. Where no call can end between the library's last look and the
               handing over, as with one thread, `sent_us` is taken at the end
     outbox    opens the session's outbox in the folder of its `args`. Then queue, view, flush and dismiss are its methods

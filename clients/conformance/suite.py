@@ -162,6 +162,13 @@ class Conformance(Outages):
         bought = ann.checkout("ann", 0)["outcome"]
         self.assertEqual(self.open("east", token=ann.token()).receipt(0), {"shopper": "ann", "outcome": bought})
 
+    def test_the_listing_has_each_list_with_the_prefix_once(self):
+        ann, prefix = self.open("west"), f"{self.name} &+é/"
+        ann.add("milk", 1)
+        for name in (names := [f"{prefix}{number}" for number in range(10)]):
+            ann.driver.open(name).add("milk", 1)
+        self.assertEqual(sorted(ann.names(prefix)), names)
+
     def test_any_text_is_a_name(self):
         self.name += " /?#%2F&+é🥛"
         ann = self.open("west")

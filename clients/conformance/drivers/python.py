@@ -33,6 +33,8 @@ def perform(number, order):
             return subject.token
         case "new_id":
             return clients[number].new_id()
+        case "names":
+            return list(clients[number].names(*order["args"]))
         case "next":
             # A generator that has raised is over.
             watch = watches.pop(number, None) or subject.watch()

@@ -27,6 +27,11 @@ async function perform(number, { op, args, options, ...order }) {
       return session.subject.token;
     case "new_id":
       return session.client.newId();
+    case "names": {
+      const names = [];
+      for await (const name of session.client.names(...args)) names.push(name);
+      return names;
+    }
     case "next": {
       // A generator that has thrown is over.
       const watch = session.watch ?? session.subject.watch();

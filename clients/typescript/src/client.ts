@@ -6,7 +6,7 @@ import { Credentials, type Credential } from "./credentials.js";
 import { Session } from "./lists.js";
 import { Node } from "./node.js";
 import { Cluster } from "./retry.js";
-import type { Fetch } from "./wire.js";
+import type { Answer, Fetch } from "./wire.js";
 
 export interface ClientOptions {
   // This and a `fetch` that trusts the authority gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU
@@ -45,6 +45,18 @@ export class Client {
   /** A session on one list. With the `token` of an earlier one, it carries on from there. */
   session(list: string, { token = "" } = {}): Session {
     return new Session(this.#cluster, "list", list, token);
+  }
+
+  /** Every list that is not empty, once, in any order. It asks every shard, so it is for tools. */
+  async *names(prefix = ""): AsyncGenerator<string, void> {
+    for (const query = new URLSearchParams({ prefix }); ; ) {
+      const call = this.#cluster.begin(prefix, "read");
+      const asking = this.#cluster.send<Answer & { names: string[]; next?: string }>(call, `/v1/lists?${query}`, undefined, "names");
+      const { names, next } = await asking.catch((failure: unknown) => Promise.reject(call.error(failure)));
+      yield* names;
+      if (next === undefined) return;
+      query.set("after", next);
+    }
   }
 
   counter(name: string, { token = "" } = {}): Counter {

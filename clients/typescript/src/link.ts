@@ -9,6 +9,7 @@ import { believed, decode, linesOf, type Answer, type Endpoint, type Identity } 
 
 /** A browser has six connections to a node, and a watch and a ping need theirs. */
 const MAX_SINGLE_REQUESTS = 3;
+const GATHERED_PATHS = /^\/v1\/(lists|counters)\//;
 const GATHER_MS = 1;
 /** A node takes 256 calls and 1 MiB in one request. With fewer, it works on some while we write the next. */
 const MAX_CALLS_TOGETHER = 128;
@@ -42,6 +43,7 @@ export class Link {
   }
 
   start(attempt: Attempt): void {
+    if (!GATHERED_PATHS.test(attempt.path)) return void this.#request([attempt]);
     if (this.#gathered.length === 0) {
       if (this.#requests.size < MAX_SINGLE_REQUESTS) return void this.#request([attempt]);
       setTimeout(() => this.#launchGathered(), GATHER_MS);

@@ -28,6 +28,9 @@ export interface Identity {
 /** How Node.js names failures to connect. A browser names none, so there every failure leaves a doubt. */
 const NEVER_SENT = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|(UND_ERR_)?CONNECT_TIMEOUT)$|CERT|^UNABLE_TO_VERIFY/;
 
+/** The answers that are about no single list. */
+const WITHOUT_TOKEN = ["names"];
+
 /** A node's address, and what the heads of its responses have told. */
 export class Endpoint {
   /** The id of the cluster that answers here, as far as is known. */
@@ -122,6 +125,7 @@ export function believed(told: unknown, expected: string, isLabelled: boolean): 
   const answer = told as { token?: unknown; error?: { code?: Code; message: string; token?: string; unix_millis?: number } } | null;
   const error = answer?.error;
   if (isLabelled && typeof error?.code === "string") return new Failed(error.code, error.message, error.token, error.unix_millis);
-  if (typeof answer?.token === "string" && expected in answer && !("error" in answer)) return answer as Answer;
+  const hasItsToken = typeof answer?.token === "string" || WITHOUT_TOKEN.includes(expected);
+  if (hasItsToken && answer && typeof answer === "object" && expected in answer && !("error" in answer)) return answer as Answer;
   return new Failed("unknown", `the answer is not from Trellis: ${JSON.stringify(told ?? null).slice(0, 100)}`);
 }

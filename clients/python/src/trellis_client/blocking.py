@@ -38,7 +38,7 @@ def _on_the_loop(method: Callable[Concatenate[Twin, P], T]) -> Callable[Concaten
     return _awaited(call)
 
 
-def _each(begin: Callable[[], AsyncGenerator[T, None]]) -> Generator[T, None, None]:
+def each(begin: Callable[[], AsyncGenerator[T, None]]) -> Generator[T, None, None]:
     # A forked process begins anew, and keeps its parent's stream from being collected and so closed.
     streams = PerProcess([begin()], lambda inherited: [begin(), *inherited])
 
@@ -95,7 +95,7 @@ class Session(_Subject[AsyncSession]):
     receipt = _awaited(AsyncSession.receipt)
 
     def watch(self) -> Generator[Shown, None, None]:
-        return _each(self._twin.watch)
+        return each(self._twin.watch)
 
     def outbox(self, store: Store) -> "Outbox":
         return Outbox(run(self._twin.outbox(store)))
@@ -125,7 +125,7 @@ class Outbox:
     close = _awaited(AsyncOutbox.close)
 
     def watch(self) -> Generator[View, None, None]:
-        return _each(self._twin.watch)
+        return each(self._twin.watch)
 
     def __enter__(self) -> "Outbox":
         return self

@@ -2,14 +2,15 @@
 
 import os
 import ssl
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 
 from .background import run
-from .blocking import Counter, Session
+from .blocking import Counter, Session, each
 from .clock import Clock
 from .counters import AsyncCounter
 from .credentials import Credential, Credentials
 from .lists import AsyncSession
+from .listing import pages
 from .node import Node
 from .retry import Cluster
 
@@ -59,6 +60,12 @@ class AsyncClient(_Client):
     def counter(self, name: str, *, token: str = "") -> AsyncCounter:
         return AsyncCounter(self._cluster, "counter", name, token)
 
+    async def names(self, prefix: str = "") -> AsyncIterator[str]:
+        """Every list that is not empty, once, in any order. It asks every shard, so it is for tools."""
+        async for page in pages(self._cluster, prefix):
+            for name in page:
+                yield name
+
     async def close(self) -> None:
         """Closes the idle connections."""
         await self._cluster.close()
@@ -79,6 +86,11 @@ class Client(_Client):
 
     def counter(self, name: str, *, token: str = "") -> Counter:
         return Counter(AsyncCounter(self._cluster, "counter", name, token))
+
+    def names(self, prefix: str = "") -> Iterator[str]:
+        """As `AsyncClient.names`."""
+        for page in each(lambda: pages(self._cluster, prefix)):
+            yield from page
 
     def close(self) -> None:
         """Closes the idle connections."""

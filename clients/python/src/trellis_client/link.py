@@ -16,6 +16,7 @@ from .tasks import spawn
 from .wire import Endpoint, Identity, Json, believed, decode
 
 MAX_SINGLE_REQUESTS = 4
+GATHERED_PATHS = ("/v1/lists/", "/v1/counters/")
 GATHER_SECONDS = 0.001
 # A node takes 256 calls and 1 MiB in one request. With fewer, it works on some while we write the next.
 MAX_CALLS_TOGETHER = 128
@@ -60,6 +61,8 @@ class Link:
         self._is_ticking = False
 
     def start(self, attempt: Attempt) -> None:
+        if not attempt.path.startswith(GATHERED_PATHS):
+            return self._launch([attempt])
         if not self._gathered:
             if len(self._requests) < MAX_SINGLE_REQUESTS:
                 return self._launch([attempt])

@@ -17,6 +17,9 @@ from .health import Health
 
 Json = dict[str, Any]
 
+# The answers that are about no single list.
+WITHOUT_TOKEN = ("names",)
+
 encode = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
 
 
@@ -92,7 +95,8 @@ def decode(text: bytes) -> object:
 def believed(answer: object, expected: str, is_labelled: bool) -> Json:
     """The answer, if it has the field `expected`. Else this raises what it amounts to."""
     if isinstance(answer, dict):
-        if expected in answer and "error" not in answer and isinstance(answer.get("token"), str):
+        has_its_token = isinstance(answer.get("token"), str) or expected in WITHOUT_TOKEN
+        if expected in answer and "error" not in answer and has_its_token:
             return answer
         match answer.get("error"):
             case {"code": str(code), "message": str(message)} if is_labelled:
