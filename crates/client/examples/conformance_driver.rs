@@ -88,6 +88,15 @@ async fn obey(opened: &Mutex<Opened>, order: &Value) -> Result<Value, Error> {
     let (client, subject) = opened.lock().unwrap().subjects[number].clone();
     match (text(&order["op"]), subject) {
         ("new_id", _) => Ok(client.new_id().into()),
+        ("names", _) => {
+            let (mut names, mut after) = (Vec::new(), String::new());
+            loop {
+                let page = client.names(text(&order["args"][0]), &after).await?;
+                names.extend(page.names);
+                let Some(next) = page.next else { return Ok(names.into()) };
+                after = next;
+            }
+        }
         ("next", Subject::List(session)) => {
             let mut watch = opened.lock().unwrap().watches.remove(number).unwrap_or_else(|| session.watch());
             let next = watch.next().await;
