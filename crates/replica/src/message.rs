@@ -57,6 +57,8 @@ pub enum Message<'a> {
     Confirmed(LogEnd, Seats),
     /// To the leader: the sender has long been waiting for the fate of the tentative entry at this index.
     Undecided(u64),
+    /// In answer, from one that no longer knows the fate: in this term, it has applied the entry at this index.
+    Applied(LogEnd),
     Verdict(Key, Box<Verdict>),
 
     Raft(Digest, RaftMessage),

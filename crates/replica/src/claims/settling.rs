@@ -113,5 +113,25 @@ impl Replica {
             Some(confirmed) => self.tell_one(cx, from, &confirmed),
             None => self.settle_through(cx, index.min(log.end().index)),
         }
+        if index <= self.group.applied() && self.group.log().era < self.group.term() {
+            self.tell_one(cx, from, &Message::Applied(LogEnd { term: self.group.term(), index }));
+        }
+    }
+
+    /// A term may be unable to open until a damaged replica is repaired from this one, which must first take this entry.
+    ///
+    /// If the sender had applied it as withdrawn, the withdrawal would be committed, and so in every log that reaches
+    /// into the sender's term. No leader withdraws an earlier term's entry.
+    pub fn on_applied(&mut self, cx: &mut Context, LogEnd { term, index }: LogEnd) {
+        let log = self.group.log();
+        let Some((_, entry, _)) = self.undecided.tentative().find(|it| it.0 == index) else { return };
+        if let Some(&(own_term, _)) = log.get(index)
+            && own_term < term
+            && log.end().term == term
+            && !self.group.unapplied_entries().any(|it| it.withdraws(entry))
+        {
+            let late = entry.awaits;
+            self.on_confirmed(cx, LogEnd { term: own_term, index }, late);
+        }
     }
 }
