@@ -253,11 +253,11 @@ fn lists_carry_on_while_the_map_has_no_majority() {
 
 #[test]
 fn joining_takes_the_secret_and_a_region_that_exists() {
-    let cluster = Cluster::healthy();
-    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::of(Cluster::config());
+    let (folder, at) = (tempfile::tempdir().unwrap(), cluster.elsewhere(WEST).unwrap());
     std::fs::write(folder.path().join("guess"), "sixteen bytes or more").unwrap();
     let join = |secret: &str, region: &str| {
-        let listen = "--listen-http 127.0.0.1:0 --listen-grpc 127.0.0.1:0 --listen-peer 127.0.0.1:0";
+        let listen = format!("--listen-http {} --listen-grpc {} --listen-peer {}", at.http, at.grpc, at.peer);
         let seed = cluster.node(WEST).unwrap().http;
         let line =
             format!("serve --name new --cluster demo --secret-file {secret} --region {region} --join {seed}");
