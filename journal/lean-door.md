@@ -52,7 +52,8 @@ One later build, with one step switched off at a time: six runs of four seconds 
 | Without 4, the one write | 27.9 (27.7 to 30.0) | no gain with these short lists. Kept for longer ones, which were not timed |
 | Without 7's spare bytes | 29.1 (26.9 to 30.3) | no gain |
 
-The stream took 8.6 µs with step 8 and without. Steps 1, 2 and 5 were not timed apart. Step 5 let HTTP use 6.9 of the 8 cores
+The stream took 8.6 µs with step 8 and without. So the spare bytes (`289693ba`) and step 8 (`8e9c9e53`) were removed again.
+Steps 1, 2 and 5 were not timed apart. Step 5 let HTTP use 6.9 of the 8 cores
 instead of 3.5, which is about half of its gain.
 
 ## Wrong guesses, and what is left

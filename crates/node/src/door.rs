@@ -187,7 +187,6 @@ impl<'a> Door<'a> {
         let mut sorter = Sorter::new(&self.node.inboxes, (bytes as f64 * share) as usize);
         let (mut at_once, mut refused, mut count) = (Vec::new(), Vec::new(), 0);
         let slice = if account.household() == HouseholdId::UNLIMITED { SLICE } else { HOUSEHOLD_SLICE };
-        let mut latest = Request::default();
         let taken = std::iter::from_fn(|| take_request(batches)).take(slice).try_for_each(|bytes| {
             let bytes = bytes.ok_or_else(|| self.refuse(malformed()))?;
             count += 1;
@@ -198,7 +197,7 @@ impl<'a> Door<'a> {
                 refused.push((Overload::QueueLate, tag));
                 return Ok(());
             }
-            self.read(bytes, &mut latest, &mut sorter, &mut at_once)
+            self.read(bytes, &mut sorter, &mut at_once)
         });
         account.charge_intake(count * cost::PIPELINED, uptime());
         refused.extend(sorter.offer(account, || Asker::Stream(outlet.clone())));
@@ -210,22 +209,16 @@ impl<'a> Door<'a> {
     }
 
     /// Sorts one request of a stream, or answers it at once.
-    fn read(
-        &self,
-        bytes: &[u8],
-        latest: &mut Request,
-        sorter: &mut Sorter,
-        at_once: &mut Vec<u8>,
-    ) -> Result<(), Error> {
-        match decode_over(latest, bytes) {
+    fn read(&self, bytes: &[u8], sorter: &mut Sorter, at_once: &mut Vec<u8>) -> Result<(), Error> {
+        match decode::<Request>(bytes) {
             // A request for nothing is a ping.
             Ok(Request { tag: 0, call: None }) => render::time(at_once, self.rules.now_unix_millis),
-            Ok(&Request { tag, call: None }) => {
+            Ok(Request { tag, call: None }) => {
                 let error = errors::invalid("the request has no call that this node knows; set one");
                 render::error(at_once, tag, &self.refuse(error));
             }
-            Ok(&Request { tag, call: Some(ref request) }) => match self.check(request) {
-                Ok(call) if is_join(request) => render::joined(at_once, tag, &self.join(&call)),
+            Ok(Request { tag, call: Some(request) }) => match self.check(&request) {
+                Ok(call) if is_join(&request) => render::joined(at_once, tag, &self.join(&call)),
                 Ok(call) => sorter.push(tag, call),
                 Err(error) => render::error(at_once, tag, &error),
             },
@@ -260,24 +253,10 @@ fn take_request<'a>(batches: &mut VecDeque<&'a [u8]>) -> Option<Option<&'a [u8]>
 }
 
 pub fn decode<M: Message + Default>(bytes: &[u8]) -> Result<M, Error> {
-    let mut message = M::default();
-    merge(&mut message, bytes).map(|()| message)
-}
-
-/// Most requests are reads, and one that follows a read takes over its strings.
-fn decode_over<'a>(latest: &'a mut Request, bytes: &[u8]) -> Result<&'a Request, Error> {
-    match &mut latest.call {
-        Some(request::Call::Read(read)) if render::is_tagged_read(bytes) => read.clear(),
-        _ => latest.clear(),
-    }
-    merge(latest, bytes).map(|()| &*latest)
-}
-
-fn merge(message: &mut impl Message, bytes: &[u8]) -> Result<(), Error> {
     if bytes.len() > MOST_REQUEST_BYTES {
         return Err(too_large());
     }
-    message.merge(bytes).map_err(|_| malformed())
+    M::decode(bytes).map_err(|_| malformed())
 }
 
 pub fn too_large() -> Error {
@@ -286,20 +265,4 @@ pub fn too_large() -> Error {
 
 fn malformed() -> Error {
     errors::invalid("the message cannot be decoded; build it from trellis.proto, with text in UTF-8")
-}
-
-#[test]
-fn a_request_keeps_nothing_of_the_one_before_it() {
-    use trellis_api::{AddRequest, ReadRequest};
-    let full = ReadRequest { list: "home".into(), token: "a token".into(), ordered: true };
-    let add = AddRequest { item: "milk".into(), ..Default::default() };
-    let calls = [request::Call::Read(full), request::Call::Read(Default::default()), request::Call::Add(add)];
-    let calls = calls.into_iter().map(Some).chain([None]);
-    let requests: Vec<_> =
-        calls.flat_map(|call| [0, 300].map(|tag| Request { tag, call: call.clone() })).collect();
-    for earlier in &requests {
-        for later in &requests {
-            assert_eq!(decode_over(&mut earlier.clone(), &later.encode_to_vec()), Ok(later));
-        }
-    }
 }

@@ -1,7 +1,6 @@
 //! Who pays: a household, and within it one connection or pipeline.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use trellis_api::Overload;
@@ -25,8 +24,6 @@ const MAX_WATCHES: usize = 114_286;
 const MAX_STREAM_BYTES: usize = 64 << 20;
 /// The same for a connection that has shown no credential.
 const MAX_STRANGER_BYTES: usize = 1 << 20;
-/// Enough for one usual call and its answer.
-const MAX_SPARE_BYTES: usize = 16 << 10;
 
 /// The same on every node, so that a request that is passed on stays charged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
@@ -197,40 +194,12 @@ struct Ledger {
     bytes: Level,
     waiting: Level,
     max_bytes: usize,
-    /// Freed here, but still charged to the household and the node, for the next hold to take. Every thread writes to
-    /// their levels, and a call would change them a dozen times.
-    spare: Level,
-    keeps_spare: AtomicBool,
-}
-
-impl Ledger {
-    fn new(household: Arc<Household>, max_bytes: usize) -> Arc<Self> {
-        let (bytes, waiting, spare, keeps_spare) = Default::default();
-        Arc::new(Self { household, bytes, waiting, max_bytes, spare, keeps_spare })
-    }
-
-    fn change_shared(&self, change: fn(&Level, usize), bytes: usize) {
-        if bytes > 0 {
-            change(self.household.bytes(), bytes);
-            change(&self.household.pools.bytes.used, bytes);
-        }
-    }
-
-    fn return_spare(&self) {
-        self.change_shared(Level::lower, self.spare.take(usize::MAX));
-    }
-}
-
-impl Drop for Ledger {
-    fn drop(&mut self) {
-        self.return_spare();
-    }
 }
 
 impl Account {
     pub(super) fn new(household: Arc<Household>) -> Self {
         let max_bytes = if household.id == HouseholdId::STRANGERS { MAX_STRANGER_BYTES } else { usize::MAX };
-        Self(Ledger::new(household, max_bytes))
+        Self(Arc::new(Ledger { household, bytes: Level::default(), waiting: Level::default(), max_bytes }))
     }
 
     /// For the node's own requests, which no client may crowd out.
@@ -243,14 +212,13 @@ impl Account {
         if self.is_stranger() {
             return self.clone();
         }
-        Self(Ledger::new(self.0.household.clone(), MAX_STREAM_BYTES))
-    }
-
-    /// Gives back what it has kept spare. Only an account for which this is called every few seconds keeps any, and no
-    /// household's does, since their shares are small.
-    pub(super) fn settle(&self) {
-        self.0.keeps_spare.store(self.household() == HouseholdId::UNLIMITED, Relaxed);
-        self.0.return_spare();
+        let household = self.0.household.clone();
+        Self(Arc::new(Ledger {
+            household,
+            bytes: Level::default(),
+            waiting: Level::default(),
+            max_bytes: MAX_STREAM_BYTES,
+        }))
     }
 
     pub fn household(&self) -> HouseholdId {
@@ -426,16 +394,16 @@ impl Hold {
     }
 
     pub fn resize(&mut self, bytes: usize) {
-        let ledger = &*self.account.0;
-        let [old, new] = [self.bytes, bytes].map(|bytes| ledger.household.pools.counted(bytes));
-        if bytes > self.bytes {
-            ledger.bytes.raise(bytes - self.bytes);
-            ledger.change_shared(Level::raise, new - old - ledger.spare.take(new - old));
-        } else if bytes < self.bytes {
-            let max_spare = if ledger.keeps_spare.load(Relaxed) { MAX_SPARE_BYTES } else { 0 };
-            ledger.bytes.lower(self.bytes - bytes);
-            ledger.change_shared(Level::lower, old - new - ledger.spare.raise_up_to(old - new, max_spare));
-        }
+        let Ledger { household, bytes: own, .. } = &*self.account.0;
+        let (pool, shared) = (&household.pools.bytes, |bytes| household.pools.counted(bytes));
+        let change = |level: &Level, old: usize, new: usize| match new.checked_sub(old) {
+            Some(0) => {}
+            Some(more) => level.raise(more),
+            None => level.lower(old - new),
+        };
+        change(own, self.bytes, bytes);
+        change(household.bytes(), shared(self.bytes), shared(bytes));
+        change(&pool.used, shared(self.bytes), shared(bytes));
         self.bytes = bytes;
     }
 }
@@ -582,19 +550,5 @@ mod tests {
         let most = watches(&server);
         assert_eq!((most.len(), server.try_watch().err()), (100_001, Some(Overload::NodeWatches)));
         assert!(smiths.try_watch().is_ok());
-    }
-
-    #[test]
-    fn spare_bytes_stay_charged_until_they_are_given_back() {
-        let pools = Pools::new(1 << 30, 0);
-        let account = Account::new(Household::new(HouseholdId::UNLIMITED, pools.clone(), None));
-        account.settle();
-        drop(account.hold(3 * MAX_SPARE_BYTES));
-        let small = account.hold(100);
-        assert_eq!([pools.bytes.used.get(), pools.unlimited_bytes.get()], [MAX_SPARE_BYTES; 2]);
-        account.settle();
-        assert_eq!([pools.bytes.used.get(), pools.unlimited_bytes.get()], [100; 2]);
-        drop((small, account));
-        assert_eq!([pools.bytes.used.get(), pools.unlimited_bytes.get()], [0; 2]);
     }
 }

@@ -220,7 +220,6 @@ impl Connection {
     /// To be asked every few seconds.
     pub fn fate(&self, now: Duration) -> Fate {
         let mut state = self.lock();
-        state.account.settle();
         if state.open_calls > 0 || state.idle_since == Duration::MAX {
             state.idle_since = now;
         }

@@ -19,19 +19,6 @@ impl Level {
         self.0.fetch_add(by, Relaxed);
     }
 
-    /// Raises it by as much of `by` as keeps it within `max`, and says how much that was.
-    pub fn raise_up_to(&self, by: usize, max: usize) -> usize {
-        let raised = self.0.fetch_update(Relaxed, Relaxed, |old| (old < max).then(|| max.min(old + by)));
-        raised.map_or(0, |old| by.min(max - old))
-    }
-
-    /// Lowers it by as much of `by` as it has, and says how much that was.
-    pub fn take(&self, by: usize) -> usize {
-        self.0
-            .fetch_update(Relaxed, Relaxed, |old| (old > 0).then(|| old.saturating_sub(by)))
-            .map_or(0, |old| by.min(old))
-    }
-
     pub fn lower(&self, by: usize) {
         self.0.fetch_sub(by, Relaxed);
     }

@@ -64,14 +64,6 @@ pub fn leading_tag(request: &[u8]) -> Option<u64> {
     decode_varint(&mut request.strip_prefix(&[FIRST_NUMBER])?).ok().filter(|tag| *tag != 0)
 }
 
-/// Whether a `Request` begins with its tag and then a read.
-pub fn is_tagged_read(request: &[u8]) -> bool {
-    const READ: u8 = 9 << 3 | 2;
-    request
-        .strip_prefix(&[FIRST_NUMBER])
-        .is_some_and(|mut it| decode_varint(&mut it).is_ok() && it.starts_with(&[READ]))
-}
-
 /// Takes the first tag and encoded answer off bytes that this module wrote.
 pub fn take_response<'a>(responses: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
     let mut response = take_message(responses)?.strip_prefix(&[FIRST_NUMBER])?;
