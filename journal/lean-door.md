@@ -32,7 +32,7 @@ The ten seconds include connecting, which takes the last of HTTP's 2,000 connect
 3. **A connection remembers its latest credential.** Expiry and rights are still judged for each call. A gateway that mixes
    households on one connection gains little; a table for the whole node would need a bound and a lock.
 4. **One write each time that a connection's task runs** (`listener/cork.rs`). `h2` flushes after every body of over 256 bytes.
-   Hiding vectored writes from it only moves that limit to 1 KiB, and splits long frames in two, so that was not built.
+   Hiding vectored writes from it only moves that limit to 1 KiB, and splits long frames in two.
 5. **Door threads follow the load.** A fixed number is wrong either way: streams want few, since each thread pays for waking, and
    single calls want every core. A connection's kind does not show when it connects, so connections move, as strangers' already did.
 6. **One wake-up for many answers** (`wakes.rs`). Tokio makes a system call for each task that another thread wakes.
@@ -49,7 +49,7 @@ One later build, with one step switched off at a time: six runs of four seconds 
 | All steps | 28.7 (26.5 to 30.5) | |
 | Without 6, the one wake-up | 43.5 (41.1 to 48.7) | it saves 34% |
 | Without 3, the remembered credential | 31.7 (30.7 to 33.3) | it saves 9% |
-| Without 4, the one write | 27.9 (27.7 to 30.0) | no gain with these short lists. Kept for longer ones, which were not timed |
+| Without 4, the one write | 27.9 (27.7 to 30.0) | no gain over hiding vectored writes; see below |
 | Without 7's spare bytes | 29.1 (26.9 to 30.3) | no gain |
 
 The stream took 8.6 µs with step 8 and without. So the spare bytes (`289693ba`) and step 8 (`8e9c9e53`) were removed again.
@@ -61,6 +61,8 @@ instead of 3.5, which is about half of its gain.
 - **Shared counters and wake-ups seemed to be why HTTP took 56 µs.** Steps 6 and 7 gained it nothing. Its profile is flat but for
   the kernel, which takes 38% on door threads: 22 µs, where the target allows 20 for everything. Twelve points of that are in one
   unlock, probably the waking of the load's threads over loopback. Over a real network it was not measured. `POST /v1/calls` avoids it.
+- **Step 4 hid vectored writes by mistake**, which its lack of a gain brought to light. So these short answers were gathered with or
+  without it, and HTTP/1 copied long ones into a buffer that no account saw. That is mended. All figures here are from before.
 - Of a unary call, workers take 21% and the kernel 12%. Copying takes 9% and the allocator 8%, over dozens of callers, the
   largest inside `h2`. Serving `h2` without hyper's task for each call is untried.
 - **The stream gained nothing that shows.** On the peak's mix at scale 0.02, on a busy machine, taking requests in is 4% of all CPU,

@@ -96,6 +96,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
         Poll::Ready(Ok(bytes))
     }
 
+    /// Otherwise HTTP/1 copies long answers into a buffer that it keeps, and that no account sees.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
     /// [`Cork::run`] does it.
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(()))
@@ -114,6 +119,7 @@ async fn a_slow_reader_gets_every_byte_in_order_from_a_writer_that_has_gone_idle
 
     let (near, mut far) = tokio::io::duplex(100);
     let (mut writer, cork) = Cork::pair(near);
+    assert!(writer.is_write_vectored());
     let lengths = [3, 9000, 9000, 2 * MAX_GATHERED_BYTES, 1, MAX_GATHERED_BYTES, 700];
     let chunks: Vec<_> = lengths.into_iter().zip(1..).map(|(length, byte)| vec![byte; length]).collect();
     let write = cork.run(async {
