@@ -1,6 +1,8 @@
 //! A request's whole way through a node that runs alone, from its checks to the JSON of its answer.
 
 use prost::Message;
+use prost::encoding::decode_varint;
+use trellis_api::response::Answer;
 use trellis_api::{Responses, request};
 use trellis_map::{ClusterMap, Member};
 
@@ -41,6 +43,25 @@ pub fn serve_at(mut cluster: Cluster, calls: &[Call]) {
     }
     let responses = Responses::decode(&*bytes).expect("the node writes sound protobuf").responses;
     for answer in responses.iter().filter_map(|response| response.answer.as_ref()) {
-        answers::text(answer);
+        if let Answer::Error(error) = answer {
+            answers::error(error);
+            continue;
+        }
+        let (mut rendered, mut text) = (Rendered(Vec::new()), Vec::new());
+        answer.encode(&mut rendered.0);
+        if answers::write(&mut text, &rendered).is_ok() {
+            serde_json::from_slice::<serde_json::Value>(&text).expect("the node writes sound JSON");
+        }
+    }
+}
+
+/// Stands in for the node's, which is a part of a worker's buffer. It has one encoded field of a `Response`.
+pub struct Rendered(Vec<u8>);
+
+impl Rendered {
+    pub fn as_field(&self) -> (u64, &[u8]) {
+        let mut message = &self.0[..];
+        let [key, _length] = [(); 2].map(|()| decode_varint(&mut message).unwrap());
+        (key >> 3, message)
     }
 }

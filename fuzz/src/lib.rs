@@ -12,7 +12,10 @@ pub mod render;
 pub mod requests;
 #[path = "../../crates/node/src/token.rs"]
 pub mod token;
+#[path = "../../crates/node/src/http/transcode.rs"]
+pub mod transcode;
 
+use membership as names;
 use trellis_map as map;
 mod membership {
     /// Any field number will do.
