@@ -29,6 +29,10 @@ It runs every small history and random long ones. The first four bugs are its fi
 
 The oracle had the last bug too, since it copied the rule for places. A checker that was written from the promises alone saw it in 6 of 26 runs.
 
+Two more were about places too. A resent add kept its first, low place, below its session's earlier decrease, which had met a higher copy of another add.
+It now also goes above what its `after` names. And a restarted replica took an add without the old decrease that `after` named, and placed it below that.
+It cannot know that place, so it now takes one from its clock, far above all that were counted. If the decrease's replica had done the same by a faster clock, the add can still sort below it.
+
 Forgetting ids by a majority's time was also wrong: four fast clocks moved a list's watermark 23 days ahead. It now takes all the clocks.
 
 ## Costs

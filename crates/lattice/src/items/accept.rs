@@ -20,6 +20,9 @@ use super::{ITEM_OVERHEAD, Items, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITE
 use crate::token::Name;
 use crate::{Accepted, EditId, EditRequest, Origin, Point, Rejected, RequestId, Seen, Submission};
 
+/// More than any object uses up, so a place that is reckoned from the time is above all that were counted before it.
+const PLACES_PER_MILLI: u64 = 1024;
+
 /// One edit of a request, whose names and amounts are within their bounds.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Part<'a> {
@@ -110,6 +113,10 @@ impl Items {
         let is_blind = lacks_object && parts.iter().any(|part| part.kind.is_removal());
         let saw_all = request.is_first_copy && !request.only_seen && !is_blind;
         let (mut base, mut clock, mut saw) = (self.clock.max(token.clock), token.clock, token.saw.clone());
+        if request.after.iter().any(|id| id.unix_millis() < submission.unverified_before) {
+            // Such an edit may be lacking here, and cannot be asked for. If it is a decrease, it must still come first.
+            base = base.max(submission.unverified_before.saturating_mul(PLACES_PER_MILLI).min(MAX_PLACE / 2));
+        }
         if saw_all {
             (clock, saw) = (base, merged.iter().chain(ahead.iter()).collect());
         } else if let Some(answered) = &request.answered {

@@ -9,6 +9,7 @@ mod encoding;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::items::MAX_PLACE;
 use crate::{Accepted, Dot, EditId, Frontier, Seen};
 
 const MAX_OWN: usize = 8;
@@ -104,7 +105,7 @@ impl Token {
     /// For an answer that shows no edits, from an object that had come so far.
     pub fn cover(&mut self, frontier: &Frontier, clock: u64) {
         self.frontier.join(frontier);
-        (self.clock, self.answer) = (self.clock.max(clock), None);
+        (self.clock, self.answer) = (self.clock.max(clock).min(MAX_PLACE), None);
     }
 
     /// For an answer that shows the object at a point which covers the session.

@@ -224,3 +224,8 @@ fn limit_they_may_miscount_against_a_sum_or_a_forgotten_id() {
 fn limit_an_add_that_no_token_has_room_to_name_shows_through_its_other_copy_until_they_meet() {
     tell(&[("a1+5? @0,0 7#a0o a1x 1:0", 0), ("a1+5? @0,0 8#a0o a1x 1:5", 0)]);
 }
+
+#[test]
+fn a_decrease_takes_no_later_add_that_a_restarted_replica_accepted_without_it() {
+    tell(&[("3#A0o a0+5? a0-9? _ %1 a1+7", 7)]);
+}

@@ -437,8 +437,8 @@ impl World {
         at: usize,
         heard: bool,
     ) -> Result<Option<Rejected>, String> {
-        let (Request { request, parts, then, .. }, before) = (sent, self.replicas[at].clone());
         self.replicas[at].unverified_before = if self.is_unverified[at] { self.aged } else { 0 };
+        let (Request { request, parts, then, .. }, before) = (sent, self.replicas[at].clone());
         let is_fresh = Sight::of(&then.token).saw.covers(&before.frontier().seen);
         let due = plain_result(before.shown(), parts);
         let (accepted, change) = match self.replicas[at].submit(request, &then.token) {
@@ -506,6 +506,9 @@ impl World {
         let after: Vec<_> = request.after.iter().map(|it| EditId::from(*it)).collect();
         let (mut saw, mut clock, mut base) =
             (sight.saw.clone(), sight.clock, replica.object.clock().max(sight.clock));
+        if request.after.iter().any(|it| it.unix_millis() < replica.unverified_before) {
+            base = base.max(1024 * replica.unverified_before);
+        }
         if request.is_first_copy {
             (saw, clock) = (replica.have.iter().chain(then.token.dots()).collect(), base);
         }
