@@ -325,10 +325,15 @@ pub struct Outcome {
     pub holder: Option<Text>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub quantity: Option<i64>,
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, deserialize_with = "or_null", skip_serializing_if = "is_default")]
     pub quantities: BTreeMap<Text, i64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub item: Option<Text>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub receipt: Option<Receipt>,
+}
+
+/// The libraries write `null` for a field that an outcome lacks.
+fn or_null<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    Option::deserialize(from).map(Option::unwrap_or_default)
 }
