@@ -95,6 +95,7 @@ fn a_long_past_adds_nothing_to_a_claim_or_to_the_disk() {
         expect(&report, figure, ..4096.0);
     }
     expect(&report, "stored_vs_fresh", ..2.0);
+    expect(&report, "stored_bytes_of_changes", ..=16_384.0);
 }
 
 #[test]

@@ -23,6 +23,8 @@ const CHURNERS: RangeInclusive<u32> = 32..=1024;
 const CLAIMS_PER_SECOND: f64 = 20.0;
 /// Of a fresh list's size, what counts as collected.
 const COLLECTED: f64 = 2.0;
+/// An item keeps up to 512 of its standing edits unsummed, for the tokens that lack them.
+const UNSUMMED_BYTES: f64 = 512.0 * 32.0;
 /// An edit may be sent again for a minute, and its name must be kept that long. Collecting it may take 20 s more.
 const COLLECTION_PATIENCE: Duration = Duration::from_secs(60 + 20);
 const OLD_DISK: &str = "before-the-heal";
@@ -259,13 +261,16 @@ impl<'a> Lists<'a> {
     async fn weigh(&self, set: &str, findings: &mut Findings) -> Result<()> {
         let deadline = Instant::now() + COLLECTION_PATIENCE;
         let (fresh, _) = self.size(&self.names(set, Past::Fresh)[0]).await?;
-        for past in [Past::Removed, Past::Changed] {
+        for (past, most) in [(Past::Removed, COLLECTED * fresh), (Past::Changed, fresh + UNSUMMED_BYTES)] {
             for list in self.names(set, past) {
-                while self.size(&list).await?.0 > COLLECTED * fresh && Instant::now() < deadline {
+                while self.size(&list).await?.0 > most && Instant::now() < deadline {
                     tokio::time::sleep(Duration::from_millis(500)).await;
                 }
                 let (size, _) = self.size(&list).await?;
-                findings.worst("stored_vs_fresh", size / fresh);
+                match past {
+                    Past::Changed => findings.worst("stored_bytes_of_changes", size - fresh),
+                    _ => findings.worst("stored_vs_fresh", size / fresh),
+                }
             }
         }
         findings.worst("stored_bytes_fresh", fresh);
