@@ -22,6 +22,8 @@ The ten seconds include connecting, which takes the last of HTTP's 2,000 connect
 | Steps 1 to 5 | 435, 428, 447 (13.2) | 188, 170, 164 (46) | 135, 124, 118 (56) |
 | The same, in a second series | 456, 445, 435 (13.1) | 191, 183, 169 (43) | 128, 127, 118 (56) |
 | Steps 1 to 8 | 445, 442, 454 (12.8) | 228, 238, 239 (31) | 121, 120, 125 (59) |
+| Without spare bytes or step 8, in a third series | 445, 443, 452 (12.0) | 253, 249, 248 (29) | 132, 139, 129 (54) |
+| The same with vectored writes, as kept | 450, 461, 432 (11.7) | 246, 248, 247 (29) | 135, 120, 121 (57) |
 | Target | | 300: **missed** | 400: **missed** |
 
 ## The steps
@@ -62,7 +64,8 @@ instead of 3.5, which is about half of its gain.
   the kernel, which takes 38% on door threads: 22 µs, where the target allows 20 for everything. Twelve points of that are in one
   unlock, probably the waking of the load's threads over loopback. Over a real network it was not measured. `POST /v1/calls` avoids it.
 - **Step 4 hid vectored writes by mistake**, which its lack of a gain brought to light. So these short answers were gathered with or
-  without it, and HTTP/1 copied long ones into a buffer that no account saw. That is mended. All figures here are from before.
+  without it, and HTTP/1 copied long ones into a buffer that no account saw. That is mended. Only the row "as kept" is from after.
+  For answers of this size, merely hiding vectored writes from `h2` would have done as well.
 - Of a unary call, workers take 21% and the kernel 12%. Copying takes 9% and the allocator 8%, over dozens of callers, the
   largest inside `h2`. Serving `h2` without hyper's task for each call is untried.
 - **The stream gained nothing that shows.** On the peak's mix at scale 0.02, on a busy machine, taking requests in is 4% of all CPU,
