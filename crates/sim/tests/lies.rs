@@ -38,7 +38,7 @@ fn an_entry_that_skips_a_turn_waits_for_a_fetch_of_its_list() {
         hold Raft.Append to north
         ann@east claim milk session  -> won 1
         wait 1000
-        forge list0 as list9 in Raft.Append to north  # so north's log lacks the list's first turn
+        forge llist0 as xlist0 in Raft.Append to north  # a key of no known kind, so north's log lacks the list's first turn
         pass Raft
         hold Fetched to north
         bob@east claim eggs session  -> won 6
