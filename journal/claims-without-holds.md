@@ -47,6 +47,24 @@ In the bad run, 16% of claims left a region unheard, and local edits had a p99 o
 probably stalled. That was not proved. Placement, the cutoff and direct acknowledgements were not measured one by one.
 Equal delays, where the model has this design 49 ms slower, were not run.
 
+## Through failures
+
+One run each on that machine, with TLS and 0.01% loss, and no wrong answer. Waits are in ms.
+
+| Scenario | Figure | `0ae3e0f` | With a quick takeover, `098e12c` | Target |
+|---|---|---|---|---|
+| `peak-few-lists`, scale 0.2 | p99; worst 10 s; p99.9 | 176; 177; 250, with 0.007% unheard and 55 µs of CPU an operation | | 180; 188; 260 |
+| `spanning`, 0.05 | p99 | | 172, with 0.03% unheard | 265 |
+| `frozen-node`, 0.05 | The other regions' p99; everybody's worst 10 s | 262; 369, with 2.1% unheard | 210; 487, with 3.0% | 190 |
+| `silent-regions`, 0.05 | One region: worst 10 s; p99 afterwards | 627; 182 | 336; 179 | 350; 200 |
+| | A second region | 897; 200 | 537; 202 | p99 215 |
+| | p99 from 3 to 30 s after they return | 261 | 230 | as usual in 5 s |
+| | Failed claims; other failed calls | 6; 420 | 0; 261 | |
+
+The quick takeover replaces a leader once a majority finds its heartbeat 70 ms late, plus four times the link's jitter. It polls no such node, and a new
+leader sends entries without first probing its followers. In the simulator the first change alone took a claim from 758 ms to 728, and all three to 509.
+It is in the history and not in the tree, since the tests on real processes have yet to run on it.
+
 ## Wrong guesses
 
 - **Half the synced records would save CPU.** They did not. Holds let an entry wait 250 ms for company, and now each claim has an append of its own.
