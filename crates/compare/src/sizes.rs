@@ -77,12 +77,13 @@ pub fn interfaces(setup: &Setup) -> Result<Vec<Ratio>> {
     const THREADS: [usize; 16] = [0; 16];
     ensure!(setup.server_cores.len() >= 8, "this needs 16 cores: half for the node, half for its load");
     let thousands_per_s = |protocol: Protocol| {
+        if std::env::var("ONLY")? != format!("{protocol:?}") { return Ok(0.0); }
         let mut trellis = Trellis::alone(setup, 8, true)?;
         let lists =
             Lists { set: 0, connection: 0, count: (6000.0 * setup.scale).ceil() as u64, items: SHORT };
         trellis.fill(&THREADS, lists)?;
         trellis.wires.protocol = protocol;
-        let pace = Pace::Closed { window: 2000 / THREADS.len(), seconds: 10.0 };
+        let pace = Pace::Closed { window: 2000 / THREADS.len(), seconds: 4.0 };
         let run = trellis.metered(|| trellis.send(&THREADS, Kind::ReadsAndAdds, lists, pace))?;
         anyhow::Ok(run.told(&format!("{protocol:?}").to_lowercase()).per_s() / 1000.0)
     };

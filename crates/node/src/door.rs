@@ -261,7 +261,7 @@ pub fn decode<M: Message + Default>(bytes: &[u8]) -> Result<M, Error> {
 /// Most requests are reads, and one that follows a read takes over its strings.
 fn decode_over<'a>(latest: &'a mut Request, bytes: &[u8]) -> Result<&'a Request, Error> {
     match &mut latest.call {
-        Some(request::Call::Read(read)) if render::is_tagged_read(bytes) => read.clear(),
+        Some(request::Call::Read(read)) if *crate::OFF != "strings" && render::is_tagged_read(bytes) => read.clear(),
         _ => latest.clear(),
     }
     merge(latest, bytes).map(|()| &*latest)

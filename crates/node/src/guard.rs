@@ -59,7 +59,7 @@ impl Verified {
         let mut latest = self.0.lock().expect("a panic ends the process");
         let epoch = signer.epoch();
         if let Some((_, grant, _)) =
-            latest.as_ref().filter(|(known, _, then)| *then == epoch && is_same_secret(known, credential))
+            latest.as_ref().filter(|(known, _, then)| *then == epoch && *crate::OFF != "cred" && is_same_secret(known, credential))
         {
             return Ok(grant.clone());
         }

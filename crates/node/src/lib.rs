@@ -59,3 +59,5 @@ pub use observe::{NodeStatus, PeerStatus};
 pub use serve::serve;
 pub use tls::TlsFiles;
 pub use trellis_map::{Loss, Member, Standing};
+
+static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default());

@@ -38,6 +38,6 @@ pub async fn relay() {
 
 /// Polls for something that another thread will bring.
 pub fn poll_relayed<T>(context: &mut Context, poll: impl FnOnce(&mut Context) -> T) -> T {
-    let Some(queue) = QUEUE.get() else { return poll(context) };
+    let Some(queue) = QUEUE.get().filter(|_| *crate::OFF != "wake") else { return poll(context) };
     poll(&mut Context::from_waker(&Arc::new(Relayed { task: context.waker().clone(), queue }).into()))
 }

@@ -249,7 +249,7 @@ impl Account {
     /// Gives back what it has kept spare. Only an account for which this is called every few seconds keeps any, and no
     /// household's does, since their shares are small.
     pub(super) fn settle(&self) {
-        self.0.keeps_spare.store(self.household() == HouseholdId::UNLIMITED, Relaxed);
+        self.0.keeps_spare.store(*crate::OFF != "spare" && self.household() == HouseholdId::UNLIMITED, Relaxed);
         self.0.return_spare();
     }
 

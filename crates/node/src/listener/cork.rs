@@ -88,7 +88,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
         if corked.gathered.len() + bytes > MAX_GATHERED_BYTES {
             ready!(corked.poll_send(context))?;
         }
-        if bytes > MAX_GATHERED_BYTES {
+        if *crate::OFF == "cork" || bytes > MAX_GATHERED_BYTES {
             return Pin::new(&mut corked.stream).poll_write_vectored(context, slices);
         }
         corked.gathered.reserve(bytes);
