@@ -35,9 +35,12 @@ enum CertCommand {
 pub struct CredentialArgs {
     #[arg(required_unless_present = "signing_key")]
     rights: Option<Rights>,
-    /// For lists whose names start with this. `read` and `write` need it, or --all-lists
+    /// For lists whose names start with this. `read` and `write` need it, or --all-lists. It may be repeated
     #[arg(long)]
-    prefix: Option<String>,
+    prefix: Vec<String>,
+    /// Claim, release and check out only as this shopper
+    #[arg(long, visible_alias = "sub")]
+    shopper: Option<String>,
     // Gains every list, and no household's limits; nothing was timed. Off, so that a forgotten prefix opens nothing.
     // Use it for an application server. See journal/narrow-credentials.md, "Mistakes".
     /// For every list, as an application server needs
@@ -47,7 +50,7 @@ pub struct CredentialArgs {
     #[arg(long, default_value = "1d", value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Duration,
     /// Print the HS256 key instead, with which a service of your own can mint `read` and `write` for a prefix
-    #[arg(long, conflicts_with_all = ["rights", "prefix", "all_lists", "valid_for"])]
+    #[arg(long, conflicts_with_all = ["rights", "prefix", "shopper", "all_lists", "valid_for"])]
     signing_key: bool,
     /// The cluster's secret
     #[arg(long, env = "TRELLIS_SECRET_FILE", default_value = "certs/secret", value_name = "FILE")]
@@ -85,11 +88,10 @@ pub fn credential(args: CredentialArgs) -> Result<()> {
         writeln!(std::io::stdout(), "{}", secret.signing_key())?;
         return Ok(());
     };
-    let scope = args.prefix.map(Scope::Prefix).or(args.all_lists.then_some(Scope::All));
-    writeln!(
-        std::io::stdout(),
-        "{}",
-        Signer::new(&secret).mint(&Grant::new(rights, scope, args.valid_for)?)
-    )?;
+    let scope = (!args.prefix.is_empty())
+        .then_some(Scope::Prefixes(args.prefix))
+        .or(args.all_lists.then_some(Scope::All));
+    let grant = Grant::new(rights, scope, args.valid_for)?.for_shopper(args.shopper)?;
+    writeln!(std::io::stdout(), "{}", Signer::new(&secret).mint(&grant))?;
     Ok(())
 }

@@ -12,6 +12,8 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use tokio::time::Instant;
 use trellis_api::{Error, ErrorCode, request};
+use trellis_lattice::list::{self, Operation};
+use trellis_replica::Action;
 use trellis_security::{Grant, Rights, Signer};
 
 use crate::admission::{Account, HouseholdId};
@@ -147,11 +149,29 @@ pub fn judge(grant: Option<&Grant>, call: &Call, now_unix_millis: u64) -> Result
     } else if !grant.includes(needed) {
         Err(lacking(needed))
     } else if !grant.covers(call.key.name()) {
-        let message = format!("the credential is only for names that start with {:?}", grant.prefix());
+        let prefixes = Vec::from_iter(grant.prefixes().iter().map(|it| format!("{it:?}"))).join(" or ");
+        let message = format!("the credential is only for names that start with {prefixes}");
         Err(Error::new(ErrorCode::Forbidden, message + "; use one of those, or another credential"))
+    } else if let Some(shopper) = grant.shopper()
+        && acts_as_another(call, shopper)
+    {
+        let message = format!("the credential claims, releases and checks out only as {shopper:?}");
+        Err(Error::new(ErrorCode::Forbidden, message))
     } else {
         Ok(())
     }
+}
+
+/// An ordered operation on a list that names no shopper at all is none of one shopper's business.
+fn acts_as_another(call: &Call, own: &str) -> bool {
+    use Operation::{Checkout, Claim, Release};
+    let (Some(list::KIND), Action::Order { operation, .. }) = (call.key.kind(), &call.action) else {
+        return false;
+    };
+    !matches!(
+        Operation::decode(operation),
+        Ok(Claim { shopper, .. } | Release { shopper, .. } | Checkout { shopper, .. }) if shopper == own
+    )
 }
 
 fn unauthenticated(message: &str) -> Error {

@@ -36,6 +36,7 @@ mod node;
 mod observe;
 mod outlet;
 mod probes;
+mod provider_keys;
 mod render;
 mod secret;
 mod serve;

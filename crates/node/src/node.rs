@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use trellis_map::Place;
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Quality, Region};
 use trellis_replica::{FilesId, Limits, Settings};
-use trellis_security::Signer;
+use trellis_security::{Provider, Signer};
 use trellis_storage::DataFolder;
 use trellis_transport::{Frame, Shell, Transport};
 
@@ -95,10 +95,18 @@ pub struct Admitted {
 
 impl Node {
     /// Recovers what the data folder holds, and starts every thread but those that face clients.
-    pub fn start(config: &Config, admitted: Admitted, peer_listener: TcpListener) -> Result<Arc<Self>> {
+    pub fn start(
+        config: &Config,
+        admitted: Admitted,
+        provider: Option<Arc<Provider>>,
+        peer_listener: TcpListener,
+    ) -> Result<Arc<Self>> {
         let Admitted { folder, secret, tls, reception, place } = admitted;
         machine::check_open_files(place.map.shards.len(), config.threads)?;
         let memory = memory(config);
+        if let Some(provider) = &provider {
+            crate::provider_keys::keep_fresh(provider.clone(), folder.clone())?;
+        }
         let files = FilesId(folder.files_id()?);
         let (membership, mailbox) = Membership::new(reception, folder.clone(), files, &place);
         let mut hosts: Vec<_> =
@@ -132,7 +140,7 @@ impl Node {
             phase: watch::Sender::new(Phase::Serving),
             ready_checks: ReadyChecks::default(),
             seal: Seal::new(&secret.derive("tokens", ""), &map.charter),
-            signer: tls.is_some().then(|| Signer::new(&secret)),
+            signer: tls.is_some().then(|| Signer::new(&secret).trusting(provider)),
             tls,
             inboxes,
             disk,

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::field::display;
 use trellis_map::History;
-use trellis_security::Signer;
+use trellis_security::{Provider, Signer};
 use trellis_storage::{DataFolder, Identity};
 
 use crate::listener::Listener;
@@ -67,9 +67,13 @@ pub fn serve(args: ServeArgs) -> Result<()> {
 fn run(config: &Config) -> Result<()> {
     let me = config.me();
     let tls = config.tls.as_ref().map(|files| Tls::load(files, me)).transpose()?;
+    let provider = config.identity_provider.clone().map(Provider::new).transpose()?.map(Arc::new);
     let signals = Signals::listen({
-        let (config, tls) = (config.clone(), tls.clone());
-        move || reload(&config, tls.as_ref())
+        let (config, tls, provider) = (config.clone(), tls.clone(), provider.clone());
+        move || {
+            provider.iter().for_each(|it| it.want_refresh());
+            reload(&config, tls.as_ref())
+        }
     })?;
     machine::allow_many_files();
     machine::check_open_files(config.shards as usize, config.threads)?;
@@ -85,7 +89,7 @@ fn run(config: &Config) -> Result<()> {
     let admitted = find_place(config, &ports, tls)?;
     let (waited, peer) = (uptime() - began, ports.peer.try_clone()?);
     let tls = admitted.tls.as_ref().map(|tls| tls.for_clients.clone());
-    let start = || Node::start(config, admitted, peer);
+    let start = || Node::start(config, admitted, provider, peer);
     let node = lobby::turn_away_during(config, (&ports, tls), start)?;
     let Ports { http, grpc, peer } = ports;
     drop(peer);

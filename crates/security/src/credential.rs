@@ -1,4 +1,4 @@
-//! A credential is a [`Grant`] in a JSON Web Token, signed with HS256.
+//! A credential is a [`Grant`] in a JSON Web Token, signed with HS256, or by an identity [`Provider`].
 //!
 //! Nodes keep no list of users: the service that logs shoppers in mints their credentials with any JWT library. That
 //! service faces the internet, and a credential cannot be withdrawn before it expires. So its *signing key* is good only
@@ -6,15 +6,19 @@
 //!
 //! A claim that is missing, empty, misspelt or absurd makes a credential invalid. It never makes one wider.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
-use serde::{Deserialize, Serialize};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::Secret;
+use crate::{Provider, Secret};
 
-const MAX_BYTES: usize = 4096;
+const MAX_BYTES: usize = 8192;
+/// A credential is used the moment that it is minted, by a clock that may be ahead.
+const NOT_BEFORE_LEEWAY_SECONDS: u64 = 60;
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 /// A year, and room for a node whose clock is behind.
 const MAX_LIFE_DAYS: u64 = 400;
@@ -35,8 +39,8 @@ pub enum Rights {
 /// The names on which a grant's rights hold.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Scope {
-    /// Those that start with this. A grant's is never empty.
-    Prefix(String),
+    /// Those that start with one of these. A grant has at least one, and none is empty.
+    Prefixes(Vec<String>),
     All,
 }
 
@@ -46,7 +50,7 @@ pub enum BadCredential {
     #[error("the credential is damaged, or not signed for this cluster; get a new one")]
     NotGenuine,
     #[error(
-        "the credential's claims cannot be read ({0}); it takes `rights`, `prefix`, and `exp` in whole seconds"
+        "the credential's claims cannot be read ({0}); it takes `rights`, `prefix`, `exp` in whole seconds, and the claims of RFC 7519"
     )]
     Unreadable(String),
     #[error("`read` and `write` need a `prefix` that is not empty, or else `trellis credential --all-lists`")]
@@ -54,13 +58,23 @@ pub enum BadCredential {
     #[error("only `read` and `write` can be limited to lists, by either a prefix or --all-lists")]
     NeedlessScope,
     #[error(
-        "the signing key mints only `read` and `write` with a `prefix`; get any other credential from `trellis credential`"
+        "the signing key, like an identity provider, mints only `read` and `write` with a `prefix`; get any other credential from `trellis credential`"
     )]
     BeyondSigningKey,
     #[error(
         "a credential may last at most {MAX_LIFE_DAYS} days from now; `exp` is in seconds since 1970, not milliseconds"
     )]
     LastsTooLong,
+    #[error("the credential is not valid yet, by its `nbf`")]
+    NotYet,
+    #[error("the credential's `sub` is empty; give the shopper's name")]
+    NoShopper,
+    #[error(
+        "the credential names a key that this node has not had from the identity provider; if that is new, try again in ten seconds"
+    )]
+    UnknownKey,
+    #[error("the identity provider's token lacks `{0}`, or has another than this cluster expects")]
+    NotForUs(String),
 }
 
 /// What a credential allows. Only one that obeys the rules of this module can be made.
@@ -68,6 +82,7 @@ pub enum BadCredential {
 pub struct Grant {
     rights: Rights,
     scope: Scope,
+    shopper: Option<String>,
     expires_unix_seconds: u64,
 }
 
@@ -77,13 +92,44 @@ pub struct Grant {
 struct Claims {
     rights: Rights,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    prefix: Option<String>,
+    prefix: Option<Prefixes>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     all_lists: bool,
+    #[serde(default, deserialize_with = "never_null", skip_serializing_if = "Option::is_none")]
+    sub: Option<String>,
+    #[serde(deserialize_with = "seconds")]
     exp: u64,
-    /// JWT libraries add this unasked.
+    #[serde(default, deserialize_with = "seconds", skip_serializing)]
+    nbf: u64,
+    // The keys are this cluster's own, so these have nothing to add.
     #[serde(rename = "iat", default, skip_serializing)]
-    _issued: f64,
+    _issued: IgnoredAny,
+    #[serde(rename = "iss", default, skip_serializing)]
+    _issuer: IgnoredAny,
+    #[serde(rename = "aud", default, skip_serializing)]
+    _audience: IgnoredAny,
+    #[serde(rename = "jti", default, skip_serializing)]
+    _id: IgnoredAny,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "`prefix` is neither a text nor a list of texts")]
+enum Prefixes {
+    One(String),
+    Several(Vec<String>),
+}
+
+/// A `sub` that its minter failed to look up must not let the credential act as anyone.
+fn never_null<'de, D: Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+    String::deserialize(from).map(Some)
+}
+
+/// RFC 7519 allows a fraction.
+fn seconds<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+    match f64::deserialize(from)? {
+        seconds @ 0.0.. => Ok(seconds as u64),
+        _ => Err(serde::de::Error::custom("a time is negative")),
+    }
 }
 
 impl Grant {
@@ -99,13 +145,28 @@ impl Grant {
             // An admin can take a backup, so a prefix would promise a limit that does not hold.
             (Rights::Admin | Rights::Monitor, Some(_)) => return Err(BadCredential::NeedlessScope),
             (_, Some(Scope::All)) => Scope::All,
-            (_, Some(Scope::Prefix(prefix))) if !prefix.is_empty() => Scope::Prefix(prefix),
+            (_, Some(Scope::Prefixes(all))) if !all.is_empty() && !all.iter().any(String::is_empty) => {
+                Scope::Prefixes(all)
+            }
             _ => return Err(BadCredential::NoScope),
         };
         if expires.saturating_sub(now) > MAX_LIFE_DAYS * DAY_SECONDS {
             return Err(BadCredential::LastsTooLong);
         }
-        Ok(Self { rights, scope, expires_unix_seconds: expires })
+        Ok(Self { rights, scope, shopper: None, expires_unix_seconds: expires })
+    }
+
+    /// With a shopper, it claims, releases and checks out only as that one.
+    pub fn for_shopper(self, shopper: Option<String>) -> Result<Self, BadCredential> {
+        if shopper.as_deref() == Some("") {
+            Err(BadCredential::NoShopper)
+        } else {
+            Ok(Self { shopper, ..self })
+        }
+    }
+
+    pub fn shopper(&self) -> Option<&str> {
+        self.shopper.as_deref()
     }
 
     pub fn rights(&self) -> Rights {
@@ -122,13 +183,17 @@ impl Grant {
             || self.rights == needed
     }
 
-    /// Empty if it is for every name.
+    /// The first, which names the household that pays. Empty if it is for every name.
     pub fn prefix(&self) -> &str {
-        if let Scope::Prefix(prefix) = &self.scope { prefix } else { "" }
+        self.prefixes().first().map_or("", String::as_str)
+    }
+
+    pub fn prefixes(&self) -> &[String] {
+        if let Scope::Prefixes(all) = &self.scope { all } else { &[] }
     }
 
     pub fn covers(&self, name: &str) -> bool {
-        name.starts_with(self.prefix())
+        self.scope == Scope::All || self.prefixes().iter().any(|prefix| name.starts_with(prefix))
     }
 }
 
@@ -149,27 +214,44 @@ pub struct Signer {
     for_prefixes: Key,
     for_anything: Key,
     validation: Validation,
+    provider: Option<Arc<Provider>>,
 }
 
 impl Signer {
     pub fn new(secret: &Secret) -> Self {
         let mut validation = Validation::new(Algorithm::HS256);
-        validation.validate_exp = false;
+        (validation.validate_exp, validation.validate_aud) = (false, false);
+        validation.required_spec_claims.clear();
         Self {
             for_prefixes: Key::new(&secret.signing_key()),
             for_anything: Key::new(&secret.operator_key()),
             validation,
+            provider: None,
         }
     }
 
+    pub fn trusting(self, provider: Option<Arc<Provider>>) -> Self {
+        Self { provider, ..self }
+    }
+
     pub fn mint(&self, grant: &Grant) -> String {
-        let (key, prefix) = match &grant.scope {
-            Scope::Prefix(prefix) => (&self.for_prefixes, Some(prefix.clone())),
-            Scope::All => (&self.for_anything, None),
+        let (key, prefix) = match grant.prefixes() {
+            [] => (&self.for_anything, None),
+            [one] => (&self.for_prefixes, Some(Prefixes::One(one.clone()))),
+            several => (&self.for_prefixes, Some(Prefixes::Several(several.to_vec()))),
         };
-        let all_lists = prefix.is_none() && matches!(grant.rights, Rights::Read | Rights::Write);
-        let claims =
-            Claims { rights: grant.rights, prefix, all_lists, exp: grant.expires_unix_seconds, _issued: 0.0 };
+        let claims = Claims {
+            rights: grant.rights,
+            all_lists: prefix.is_none() && matches!(grant.rights, Rights::Read | Rights::Write),
+            prefix,
+            sub: grant.shopper.clone(),
+            exp: grant.expires_unix_seconds,
+            nbf: 0,
+            _issued: IgnoredAny,
+            _issuer: IgnoredAny,
+            _audience: IgnoredAny,
+            _id: IgnoredAny,
+        };
         jsonwebtoken::encode(&Header::default(), &claims, &key.signing).expect("the key is one for HS256")
     }
 
@@ -178,19 +260,36 @@ impl Signer {
         if credential.len() > MAX_BYTES {
             return Err(BadCredential::NotGenuine);
         }
-        let (claims, may_be_wide) = match self.verify(credential, &self.for_prefixes) {
-            Err(BadCredential::NotGenuine) => (self.verify(credential, &self.for_anything)?, true),
-            claims => (claims?, false),
-        };
+        let ((claims, may_be_wide), now) = (self.genuine_claims(credential)?, now_unix_millis / 1000);
         let scope = match (claims.prefix, claims.all_lists) {
             (Some(_), true) => return Err(BadCredential::NeedlessScope),
-            (prefix, all_lists) => prefix.map(Scope::Prefix).or(all_lists.then_some(Scope::All)),
+            (Some(Prefixes::One(prefix)), _) => Some(Scope::Prefixes(vec![prefix])),
+            (Some(Prefixes::Several(all)), _) => Some(Scope::Prefixes(all)),
+            (None, all_lists) => all_lists.then_some(Scope::All),
         };
-        let grant = Grant::checked(claims.rights, scope, claims.exp, now_unix_millis / 1000)?;
+        if claims.nbf > now + NOT_BEFORE_LEEWAY_SECONDS {
+            return Err(BadCredential::NotYet);
+        }
+        let grant = Grant::checked(claims.rights, scope, claims.exp, now)?.for_shopper(claims.sub)?;
         if grant.scope == Scope::All && !may_be_wide {
             return Err(BadCredential::BeyondSigningKey);
         }
         Ok(grant)
+    }
+
+    /// Also says whether the signer may grant more than prefixes.
+    fn genuine_claims(&self, credential: &str) -> Result<(Claims, bool), BadCredential> {
+        if let Some(provider) = &self.provider
+            && let Ok(header) = jsonwebtoken::decode_header(credential)
+            && header.alg != Algorithm::HS256
+        {
+            let claims = serde_json::from_value(provider.verify(credential, &header)?);
+            return Ok((claims.map_err(|error| BadCredential::Unreadable(error.to_string()))?, false));
+        }
+        match self.verify(credential, &self.for_prefixes) {
+            Err(BadCredential::NotGenuine) => Ok((self.verify(credential, &self.for_anything)?, true)),
+            claims => Ok((claims?, false)),
+        }
     }
 
     fn verify(&self, credential: &str, key: &Key) -> Result<Claims, BadCredential> {
@@ -219,7 +318,7 @@ mod tests {
     }
 
     fn prefixed(rights: Rights, prefix: &str, valid_for: Duration) -> Grant {
-        Grant::new(rights, Some(Scope::Prefix(prefix.into())), valid_for).unwrap()
+        Grant::new(rights, Some(Scope::Prefixes(vec![prefix.into()])), valid_for).unwrap()
     }
 
     fn wide(rights: Rights) -> Grant {
@@ -279,11 +378,30 @@ mod tests {
     }
 
     #[test]
+    fn the_standard_claims_are_taken_and_times_may_have_fractions() {
+        let now = NOW as f64 + 0.5;
+        let claims = json!({
+            "rights": "write", "prefix": ["smiths.", "club."], "sub": "ann", "iss": "shop", "aud": ["lists"],
+            "jti": "7", "iat": now, "nbf": now, "exp": now + 60.0,
+        });
+        let grant = open_signed_by(Secret::signing_key, &claims).unwrap();
+        assert_eq!(["smiths.a", "club.a", "joneses.a"].map(|name| grant.covers(name)), [true, true, false]);
+        assert_eq!(grant.shopper(), Some("ann"));
+        assert!(!grant.has_expired(1000 * (NOW + 59)) && grant.has_expired(1000 * (NOW + 61)));
+        assert_eq!(signer(1).open(&signer(1).mint(&grant), NOW * 1000), Ok(grant));
+    }
+
+    #[test]
     fn a_mistake_grants_nothing_under_either_key() {
         let exp = NOW + 60;
         for (claims, reason) in [
             (json!({"rights": "write", "exp": exp}), "need a `prefix`"),
             (json!({"rights": "read", "prefix": "", "exp": exp}), "need a `prefix`"),
+            (json!({"rights": "write", "prefix": [], "exp": exp}), "need a `prefix`"),
+            (json!({"rights": "write", "prefix": ["a.", ""], "exp": exp}), "need a `prefix`"),
+            (json!({"rights": "write", "prefix": "a.", "sub": "", "exp": exp}), "`sub` is empty"),
+            (json!({"rights": "write", "prefix": "a.", "sub": null, "exp": exp}), "expected a string"),
+            (json!({"rights": "write", "prefix": "a.", "nbf": exp + 1, "exp": exp}), "not valid yet"),
             (json!({"rights": "write", "prefix": null, "exp": exp}), "need a `prefix`"),
             (json!({"rights": "write", "all_lists": false, "exp": exp}), "need a `prefix`"),
             (json!({"rights": "write", "prefixes": "a.", "exp": exp}), "unknown field `prefixes`"),

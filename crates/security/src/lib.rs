@@ -13,6 +13,7 @@ mod browser;
 mod credential;
 mod http;
 mod private_file;
+mod provider;
 mod secret;
 
 pub use access::AccessArgs;
@@ -20,5 +21,6 @@ pub use authority::{Authority, NodeFiles};
 pub use browser::{FromAPage, OwnSite, name_in, refuse_pages};
 pub use credential::{BadCredential, Grant, Rights, Scope, Signer};
 pub use http::{Http, Refused};
+pub use provider::{Provider, ProviderSettings};
 pub use secret::Secret;
 pub use trellis_api::Access;

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use trellis_map::{Intent, Member, Way, check_name};
 use trellis_replica::Seat;
-use trellis_security::{Access, Grant, Rights, Secret, Signer};
+use trellis_security::{Access, Grant, ProviderSettings, Rights, Secret, Signer};
 
 use crate::logging::LogFormat;
 use crate::{TlsFiles, machine};
@@ -153,6 +153,9 @@ pub struct Config {
     // (docs/performance.md). Off, since it needs certificates; without it a node listens only on loopback. Turn it on
     // for any cluster of several machines. See journal/security.md, "One switch".
     pub tls: Option<TlsFiles>,
+    // Lets shoppers in by their login's own token, so that no service need hold the signing key; there is nothing to
+    // measure. Off, since it needs a provider. See journal/on-call.md, "Identity providers".
+    pub identity_provider: Option<ProviderSettings>,
     // Lets a node listen beyond loopback with no certificates, and so saves the CPU of `tls` above. Off, since
     // whoever reaches the node can then read and change every list. Turn it on only in a network that you trust
     // wholly. No journal entry covers this flag.
@@ -212,6 +215,7 @@ impl Default for Config {
             peer_proxy: None,
             demo_control: None,
             tls: None,
+            identity_provider: None,
             give_up_unreadable: false,
             insecure: false,
             allowed_hosts: Vec::new(),
@@ -262,6 +266,7 @@ impl Config {
             shards: args.shards.unwrap_or(file.shards),
             peer_proxy: args.peer_proxy.or(file.peer_proxy),
             demo_control: file.demo_control,
+            identity_provider: file.identity_provider,
             tls: match (args.tls_certificate, args.tls_key, args.tls_authority) {
                 (Some(certificate), Some(key), Some(authority)) => {
                     Some(TlsFiles { certificate, key, authority })
@@ -404,6 +409,10 @@ impl Config {
         ensure!(
             self.tls.is_none() || self.secret_file.is_some(),
             "with [tls], name the `secret_file` that signs credentials; `trellis cert init` makes one"
+        );
+        ensure!(
+            self.tls.is_some() || self.identity_provider.is_none(),
+            "without [tls] a node checks no credentials, so `identity_provider` needs it"
         );
         let (mut names, mut regions, mut peers) = (HashSet::new(), HashSet::new(), HashSet::new());
         for member in &self.members {

@@ -1,0 +1,51 @@
+//! Keeps an identity provider's keys fresh, and on disk: a node that restarts behind a cut must still let shoppers in.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use trellis_security::Provider;
+use trellis_storage::DataFolder;
+
+/// The URL on a line, since another provider's keys must not count, and then the JWKS.
+const FILE: &str = "provider-keys";
+const REFRESH_EVERY: Duration = Duration::from_secs(300);
+/// Anyone can ask for a refresh, by naming an unknown key.
+const MIN_PAUSE: Duration = Duration::from_secs(5);
+
+pub fn keep_fresh(provider: Arc<Provider>, folder: Arc<DataFolder>) -> Result<()> {
+    let heading = format!("{}\n", provider.jwks_url()).into_bytes();
+    let mut saved = folder.read_mirrored(FILE).ok().flatten().unwrap_or_default();
+    if let Some(Ok(keys)) = saved.strip_prefix(&*heading).map(|jwks| provider.take_keys(jwks)) {
+        tracing::debug!(keys, "read the identity provider's keys from the folder");
+    }
+    let source = provider.clone();
+    let mut refresh = move || {
+        let jwks = source.fetch_keys()?;
+        let (keys, contents) = (source.take_keys(&jwks)?, [&*heading, &jwks].concat());
+        if contents != saved {
+            folder.replace_mirrored(FILE, &contents)?;
+            saved = contents;
+            tracing::info!(keys, "stored the identity provider's keys");
+        }
+        anyhow::Ok(())
+    };
+    std::thread::Builder::new().name("provider-keys".into()).spawn(move || {
+        let (mut due, mut is_failing) = (Instant::now(), false);
+        loop {
+            if provider.take_wish_to_refresh() || is_failing || Instant::now() >= due {
+                let refreshed = refresh();
+                match (&refreshed, is_failing) {
+                    (Err(error), false) => tracing::warn!(
+                        "cannot refresh the identity provider's keys; going on with any at hand: {error:#}"
+                    ),
+                    (Ok(()), true) => tracing::info!("the identity provider's keys are fresh again"),
+                    _ => {}
+                }
+                (due, is_failing) = (Instant::now() + REFRESH_EVERY, refreshed.is_err());
+            }
+            std::thread::sleep(MIN_PAUSE);
+        }
+    })?;
+    Ok(())
+}
