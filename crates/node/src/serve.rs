@@ -233,6 +233,7 @@ async fn face_clients(
     waited: Duration,
     mut stop: watch::Receiver<()>,
 ) -> Result<()> {
+    tokio::spawn(observe::log_notices(node.clone()));
     membership::await_news(&node, waited).await;
     let threads = door_threads::start(&node)?;
     let (mut servers, is_closing) = (JoinSet::new(), watch::Sender::new(false));

@@ -42,6 +42,7 @@ pub use disk::job::{Done, Job, JobKind};
 pub use host::Host;
 pub use host::import::Imported;
 pub use host::long_objects::CopiedBytes;
+pub use host::notices::Notice;
 pub use host::outbox::{BatchId, Output};
 pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};

@@ -7,6 +7,7 @@ use trellis_mesh::{Health, NodeId};
 
 use crate::disk::job::{JobResult, Loaded};
 use crate::host::context::Context;
+use crate::host::notices::Glance;
 use crate::message::Message;
 use crate::object::cache::Cache;
 use crate::object::task::Task;
@@ -57,6 +58,7 @@ pub struct Shard<O> {
     settled_by: Option<BatchId>,
     /// Who was in reach, and who was well, at the last chores.
     health: (Seats, Seats),
+    last_glance: Glance,
 }
 
 impl<O: Object> Shard<O> {
@@ -73,6 +75,7 @@ impl<O: Object> Shard<O> {
             unable_since: Some(cx.now()),
             settled_by: None,
             health: Default::default(),
+            last_glance: Glance::default(),
         }
     }
 
@@ -317,6 +320,7 @@ impl<O: Object> Shard<O> {
             self.tick_repair(cx);
             self.tick_checkpoint(cx);
             self.tick_departure(cx);
+            self.give_notices(cx);
             self.next_chores = cx.now()
                 + match () {
                     _ if !awake && !changed => DOZING_CHORES_EVERY,
@@ -327,6 +331,26 @@ impl<O: Object> Shard<O> {
                 };
         }
         self.replica.catch_up.pull().is_some()
+    }
+
+    fn give_notices(&mut self, cx: &mut Context) {
+        let (replica, last) = (&self.replica, self.last_glance);
+        let source = replica.catch_up.pull().map(|pull| pull.source());
+        self.last_glance = Glance {
+            leads_in: replica.is_open_leader().then(|| replica.group.term()),
+            cannot_order: self.unable_since.is_some_and(|since| cx.since(since) > STALLED_AFTER)
+                && cx.running_for() > STALLED_AFTER,
+            has_seat: replica.tenancy.seat.is_some(),
+            is_rejoined: replica.is_rejoined(),
+            is_settled: replica.is_settled(),
+            source: source.or(last.source).filter(|_| replica.is_catching_up()),
+            is_damaged: replica
+                .damage
+                .exists()
+                .then(|| replica.damage_status())
+                .is_some_and(|it| last.is_damaged || it.holes + it.objects > 0),
+        };
+        self.last_glance.news_since(last).for_each(|notice| cx.notices.add(replica.id, notice));
     }
 
     fn look_at_waiters(&mut self, cx: &Context) {

@@ -2,6 +2,7 @@
 
 mod list_status;
 mod metrics;
+mod notices;
 mod status;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use trellis_mesh::{Health, NodeId, Peers};
 
 pub use self::list_status::{ListStatus, list_status};
 use self::metrics::metrics;
+pub use self::notices::log_notices;
 pub use self::status::{NodeStatus, PeerStatus};
 use crate::map::ClusterMap;
 use crate::node::Node;

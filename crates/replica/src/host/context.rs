@@ -11,6 +11,7 @@ use trellis_mesh::{Clock, Health, Lane, NodeId, Peers};
 use super::alarms::Alarms;
 use super::expiry::Expiry;
 use super::long_objects::LongObjects;
+use super::notices::Notices;
 use super::outbox::Outbox;
 use super::paging::download::Downloads;
 use super::queues::JAMMED;
@@ -51,6 +52,7 @@ pub struct Context {
     pub outbox: Outbox,
     pub downloads: Downloads,
     pub counters: Counters,
+    pub notices: Notices,
     pub rng: StdRng,
     pub window: Window,
     pub cached_bytes: usize,
@@ -95,6 +97,7 @@ impl Context {
             outbox: Outbox::new(&settings.limits, rng.random()),
             downloads: Downloads::new(&settings.limits),
             counters: Counters::default(),
+            notices: Notices::default(),
             rng,
             window: Window::new(settings.limits.bulk_window),
             cached_bytes: 0,

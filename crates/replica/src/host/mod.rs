@@ -10,6 +10,7 @@ pub mod context;
 mod expiry;
 pub mod import;
 pub mod long_objects;
+pub mod notices;
 pub mod outbox;
 pub mod paging;
 pub mod prefetch;
@@ -574,6 +575,10 @@ impl<O: Object> Host<O> {
     /// Whether work must be refused for which at most `bound` bytes may wait for the disk.
     pub fn backlog_exceeds(&self, bound: usize) -> bool {
         self.cx.outbox.exceeds(bound)
+    }
+
+    pub fn take_notices(&mut self) -> Vec<(ShardId, notices::Notice)> {
+        self.cx.notices.take()
     }
 
     pub fn status(&self) -> Status {

@@ -638,6 +638,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let own = self.replica.damage.objects.remove(&self.slot.key).expect("it is being repaired");
         self.cx.counters.objects_repaired += 1;
+        self.cx.notices.add(self.replica.id, crate::Notice::ObjectRepaired);
         self.replica.damage.hurry_another(self.cx.now());
         self.slot.busy().has_waiters_for_repair = false;
         // What they built on is lost, unless a peer finds it behind damage of its own.

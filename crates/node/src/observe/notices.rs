@@ -1,0 +1,56 @@
+//! Logs what the core reports. One failure touches hundreds of shards, so each second has one line for each kind of event.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tracing::field::debug;
+use trellis_replica::Notice;
+
+use crate::backup::on_host;
+use crate::node::Node;
+use crate::worker::Host;
+
+const EVERY: Duration = Duration::from_secs(1);
+const SHARDS_NAMED: usize = 8;
+
+pub async fn log_notices(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(EVERY).await;
+        let mut kinds = BTreeMap::<Notice, BTreeSet<u32>>::new();
+        for worker in 0..node.inboxes.all().len() {
+            for (shard, notice) in on_host(&node, worker, Host::take_notices).await {
+                tracing::debug!(shard = shard.0, ?notice);
+                let kind =
+                    if let Notice::Elected { .. } = notice { Notice::Elected { term: 0 } } else { notice };
+                kinds.entry(kind).or_default().insert(shard.0);
+            }
+        }
+        kinds.into_iter().for_each(|(kind, shards)| log(&node, kind, &shards));
+    }
+}
+
+fn log(node: &Node, notice: Notice, shards: &BTreeSet<u32>) {
+    let (event, text) = match notice {
+        Notice::Elected { .. } => ("elected", "this node has become the leader"),
+        Notice::SteppedDown => ("stepped_down", "this node no longer leads"),
+        Notice::CannotOrder => ("cannot_order", "claims are refused, for want of a leader or a majority"),
+        Notice::CanOrder => ("can_order", "claims work again"),
+        Notice::Rejoined => ("rejoined", "this node counts towards a majority"),
+        Notice::Settled => ("settled", "this node has made up for whatever its disk may have forgotten"),
+        Notice::CatchingUp { .. } => ("catching_up", "copying what this node has missed"),
+        Notice::CaughtUp => ("caught_up", "this node has caught up"),
+        Notice::Damaged => ("damaged", "stored data is missing or wrong; asking the peers for it"),
+        Notice::ObjectRepaired => ("repairing", "repaired some lists"),
+        Notice::Repaired => ("repaired", "nothing is left to repair"),
+    };
+    let source = match notice {
+        Notice::CatchingUp { source } => node.map.borrow().members.get(&source).map(|it| it.name.clone()),
+        _ => None,
+    };
+    let (first, shards) = (debug(Vec::from_iter(shards.iter().take(SHARDS_NAMED))), shards.len());
+    match notice {
+        Notice::CannotOrder | Notice::Damaged => tracing::warn!(event, shards, first, "{text}"),
+        _ => tracing::info!(event, shards, first, source, "{text}"),
+    }
+}
