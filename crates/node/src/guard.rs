@@ -47,19 +47,22 @@ fn audience(path: &str) -> Audience {
     }
 }
 
-/// The latest genuine credential of one connection, and what it grants.
+/// The latest genuine credential of one connection, what it grants, and the epoch of the keys that opened it.
 #[derive(Default)]
-pub struct Verified(Mutex<Option<(Box<str>, Arc<Grant>)>>);
+pub struct Verified(Mutex<Option<(Box<str>, Arc<Grant>, u64)>>);
 
 impl Verified {
     fn open(&self, signer: &Signer, credential: &str, now_unix_millis: u64) -> Result<Arc<Grant>, Error> {
         let mut latest = self.0.lock().expect("a panic ends the process");
-        if let Some((_, grant)) = latest.as_ref().filter(|(known, _)| is_same_secret(known, credential)) {
+        let epoch = signer.epoch();
+        if let Some((_, grant, _)) =
+            latest.as_ref().filter(|(known, _, then)| *then == epoch && is_same_secret(known, credential))
+        {
             return Ok(grant.clone());
         }
         let grant =
             signer.open(credential, now_unix_millis).map_err(|it| unauthenticated(&it.to_string()))?;
-        Ok(latest.insert((credential.into(), Arc::new(grant))).1.clone())
+        Ok(latest.insert((credential.into(), Arc::new(grant), epoch)).1.clone())
     }
 }
 

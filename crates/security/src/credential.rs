@@ -234,6 +234,11 @@ impl Signer {
         Self { provider, ..self }
     }
 
+    /// Changes whenever a key may have been withdrawn.
+    pub fn epoch(&self) -> u64 {
+        self.provider.as_ref().map_or(0, |provider| provider.epoch())
+    }
+
     pub fn mint(&self, grant: &Grant) -> String {
         let (key, prefix) = match grant.prefixes() {
             [] => (&self.for_anything, None),

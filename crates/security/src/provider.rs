@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 use std::sync::RwLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -42,6 +42,7 @@ pub struct Provider {
     settings: ProviderSettings,
     /// Each with its `kid`.
     keys: RwLock<Vec<(Option<String>, DecodingKey)>>,
+    epoch: AtomicU64,
     is_refresh_wanted: AtomicBool,
 }
 
@@ -52,7 +53,8 @@ impl Provider {
             !settings.issuer.is_empty() && !settings.audience.is_empty(),
             "an identity provider needs an `issuer` and an `audience`"
         );
-        let provider = Self { settings, keys: RwLock::default(), is_refresh_wanted: false.into() };
+        let provider =
+            Self { settings, keys: RwLock::default(), epoch: 0.into(), is_refresh_wanted: false.into() };
         provider.endpoint()?;
         Ok(provider)
     }
@@ -99,16 +101,21 @@ impl Provider {
         let count = keys.len();
         ensure!(count > 0, "it has no public key for signatures");
         *self.keys.write().expect("nothing panics while holding it") = keys;
+        self.epoch.fetch_add(1, SeqCst);
         Ok(count)
     }
 
+    pub(crate) fn epoch(&self) -> u64 {
+        self.epoch.load(SeqCst)
+    }
+
     pub fn want_refresh(&self) {
-        self.is_refresh_wanted.store(true, Relaxed);
+        self.is_refresh_wanted.store(true, SeqCst);
     }
 
     /// Whether a token has named an unknown key since the last call, or a refresh was asked for.
     pub fn take_wish_to_refresh(&self) -> bool {
-        self.is_refresh_wanted.swap(false, Relaxed)
+        self.is_refresh_wanted.swap(false, SeqCst)
     }
 
     /// The claims of a genuine token, as one of the cluster's own would have them.
