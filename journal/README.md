@@ -59,6 +59,7 @@ Start with the first two.
 | [truthful-clients](truthful-clients.md) | What a client library may call final, and how its watch and its tokens keep up with its session |
 | [security](security.md) | Signed credentials, checked at the door, and one switch for all of it |
 | [narrow-credentials](narrow-credentials.md) | A signing key that mints no admin, mistakes that fail closed, and keeping web pages from an open node |
+| [on-call](on-call.md) | Probes that are true in every state, draining for balancers, a log that holds nothing up, and identity providers |
 | [watches](watches.md) | A watch as a read that waits, and 50,000 of them on one node |
 | [migration](migration.md) | Opening what format 3 stored, by way of a backup that the old build takes |
 | [ci-in-phases](ci-in-phases.md) | Which suites may run side by side |
