@@ -47,9 +47,12 @@ fn audience(path: &str) -> Audience {
     }
 }
 
-/// The latest genuine credential of one connection, what it grants, and the epoch of the keys that opened it.
+/// The latest genuine credential of one connection.
 #[derive(Default)]
-pub struct Verified(Mutex<Option<(Box<str>, Arc<Grant>, u64)>>);
+pub struct Verified(Mutex<Option<Opened>>);
+
+/// A credential, what it grants, and the epoch of the keys that opened it.
+type Opened = (Box<str>, Arc<Grant>, u64);
 
 impl Verified {
     fn open(&self, signer: &Signer, credential: &str, now_unix_millis: u64) -> Result<Arc<Grant>, Error> {
@@ -167,13 +170,13 @@ pub fn judge(grant: Option<&Grant>, call: &Call, now_unix_millis: u64) -> Result
 
 /// An ordered operation on a list that names no shopper at all is none of one shopper's business.
 fn acts_as_another(call: &Call, own: &str) -> bool {
-    use Operation::{Checkout, Claim, Release};
+    use Operation::{Checkout, Claim, ClaimAll, Release};
     let (Some(list::KIND), Action::Order { operation, .. }) = (call.key.kind(), &call.action) else {
         return false;
     };
     !matches!(
         Operation::decode(operation),
-        Ok(Claim { shopper, .. } | Release { shopper, .. } | Checkout { shopper, .. }) if shopper == own
+        Ok(Claim { shopper, .. } | ClaimAll { shopper, .. } | Release { shopper, .. } | Checkout { shopper, .. }) if shopper == own
     )
 }
 
