@@ -36,11 +36,13 @@ pub async fn run(node: &Node) {
         let map = current(node);
         let correction = map.correction(node.id, reception.config().me());
         let readdress = correction.filter(|change| matches!(change, Change::Readdress { .. }));
+        // Peers may dial a machine that can dial nobody, and to that one every twin is silent.
+        let would_hear_a_twin = readdress.is_some() && can_dial(node, &map).await;
         if find_twin(reception, &map, node.id).await.is_some() {
             step_aside();
         }
         // Only now, or a copy would take the address from the node that is serving.
-        if let Some(readdress) = &readdress {
+        if let Some(readdress) = readdress.as_ref().filter(|_| would_hear_a_twin) {
             Message::Wish(readdress.clone()).send_to_stewards(node);
         }
         let neighbours = map.neighbours(node.id);
@@ -56,6 +58,12 @@ pub async fn run(node: &Node) {
         let age = if is_urgent { Duration::ZERO } else { uptime() / 10 };
         sleep(age.clamp(BETWEEN_ROUNDS.0, BETWEEN_ROUNDS.1)).await;
     }
+}
+
+async fn can_dial(node: &Node, map: &ClusterMap) -> bool {
+    let reception = &node.membership.reception;
+    let contacts = with_neighbours(&configured_contacts(reception.config()), map, node.id);
+    reception.ask_all(&contacts, ASK_PATIENCE).any(|(_, answer)| std::future::ready(answer.is_ok())).await
 }
 
 /// If the original of a copied folder still runs, the cluster takes its word for the node, and `sync: all` and backups
