@@ -374,3 +374,17 @@ TypeScript clients; backups under faults; a retried add to a counter; whether `b
 over 14 minutes, or more data than fits in memory. Stamps are not held to real time where clocks were wrong, nor between generators. Less is demanded where members
 change, since it is not known which replica answered, and in `disks`, where 3.8 million edits might have been lost with a disk and so had to
 show only once a token or a claim covered them. A cut was never allowed to part a client from a node.
+
+## On the new lattice and claims
+
+All 40 profiles ran on `3aa8055` with seed 937004, and 2,988,719 requests. Seven failed. None showed a second winner, a fork or a doubled edit.
+
+| Profile | What failed |
+|---|---|
+| `hours` | A claim won 21 where 22 were due, with cuts as the only faults. A decrease seems to have taken a later add, after edits were resent with `answered`. Not traced |
+| `mixed`, `lossy_disks` | One `session_unreachable` each, after resending. Not traced |
+| `secured` | 15 breaches of `majority_orders` within 0.7 s, with four regions connected. Not traced |
+| `stale` | A stray signal woke a paused node early. With that time corrected, the record is clean. Not run again |
+| `last_copy`, `holes` | Their known issues: 90 wrong answers, and 31 stalls |
+
+Two of its rules demand less than the guarantees. A checkout whose outcome stays unknown excuses every later missing add, and `stranded_moves_on` is off after any disk fault.
