@@ -183,6 +183,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.step(operation, outcome), Self::Unknown(_) => Err(Malformed))
     }
 
+    fn is_futile(&self, operation: &[u8]) -> bool {
+        dispatch!(self, object => object.is_futile(operation), Self::Unknown(_) => false)
+    }
+
     fn restore_step(
         &mut self,
         operation: &[u8],

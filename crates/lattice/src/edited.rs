@@ -25,6 +25,9 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
     ) -> Result<(), Malformed> {
         self.step(items, operation, &mut Vec::new())
     }
+    fn is_futile(_: &Items, _operation: &[u8]) -> bool {
+        false
+    }
     /// Whether someone has won the item.
     fn holds(&self, _item: &[u8]) -> bool {
         false
@@ -210,6 +213,10 @@ impl<T: Ordered> Object for Edited<T> {
 
     fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
         self.ordered.step(&mut self.items, operation, outcome)
+    }
+
+    fn is_futile(&self, operation: &[u8]) -> bool {
+        T::is_futile(&self.items, operation)
     }
 
     fn restore_step(

@@ -134,6 +134,10 @@ pub trait Object: Clone + Send + 'static {
     }
     /// A step that no client asks for: it ends all that is due by this time.
     fn expire(&mut self, _unix_micros: u64) {}
+    /// Whether the operation would change nothing with the edits that are agreed, whichever steps had come before it.
+    fn is_futile(&self, _operation: &[u8]) -> bool {
+        false
+    }
     /// Takes a step again after an accepted loss, on a state that lacks an earlier one. It must leave nothing to be won twice.
     /// `outcome` is the recorded one, if that is left. `in_doubt` is the object's own note from one such step to the next.
     fn restore_step(

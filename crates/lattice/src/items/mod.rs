@@ -162,6 +162,14 @@ impl Items {
         self.piles.get(self.context(), item).quantity(point)
     }
 
+    /// Spent or not.
+    pub fn has_agreed_increase(&self, item: &[u8]) -> bool {
+        self.piles
+            .get(self.context(), item)
+            .rows()
+            .any(|it| it.kind.is_increase() && self.seen.agreed.has(it.dot))
+    }
+
     /// The plain total of an item whose rows are all [counts](Kind::Count).
     pub fn total(&self, item: &[u8], point: Point) -> i64 {
         self.piles.get(self.context(), item).count(point).effect().total()

@@ -229,6 +229,11 @@ impl Ordered for Round {
         self.restore(items, operation, outcome, in_doubt)
     }
 
+    fn is_futile(items: &items::Items, operation: &[u8]) -> bool {
+        Operation::decode(operation)
+            .is_ok_and(|it| it.claimed().any(|item| !items.has_agreed_increase(item.as_bytes())))
+    }
+
     fn holds(&self, item: &[u8]) -> bool {
         self.claims.get(item).is_some()
     }

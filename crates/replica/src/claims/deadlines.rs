@@ -13,7 +13,6 @@ use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
-use crate::{Fingerprint, RequestId, Seats};
 
 const MAX_A_TICK: usize = 256;
 /// Longer than a quiescent shard sleeps.
@@ -59,15 +58,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn expire(&mut self, unix_micros: u64) {
         if self.slot.object.deadline().is_some_and(|deadline| deadline <= unix_micros) {
             self.slot.object.expire(unix_micros);
-            // Each position has an outcome. This id is no UUIDv7, so no client can name it.
-            let id = u128::from(unix_micros / 1000) << 80 | u128::from(self.slot.head.position);
-            self.record(
-                RequestId(id.to_be_bytes()),
-                Fingerprint::of(&[]),
-                0,
-                Seats::NONE,
-                Default::default(),
-            );
+            self.record_for_nobody(unix_micros / 1000);
         }
     }
 }

@@ -43,6 +43,8 @@ pub struct LeaderState {
     retiring: u64,
     /// The turn of the last entry with a long delta. Until that is taken, each further entry would repeat it.
     long: u64,
+    /// The turn of the last entry with edits that may not be merged here until it is taken.
+    foreign: u64,
     /// The turn of the last entry with a cut. Until that is taken, each further entry would have the same.
     pub collecting: u64,
 }
@@ -300,15 +302,18 @@ impl<O: Object> Visit<'_, O> {
         let is_for_itself = entry.operations.is_empty() && entry.retires.is_none() && expires_at.is_none();
         self.cx.counters.settles += u64::from(is_for_itself && cut.is_none());
         self.cx.counters.collecting_entries += u64::from(is_for_itself && cut.is_some());
-        self.propose(
-            state,
-            Entry { turn: state.tail.max(self.slot.head.turn) + 1, delta, cut, expires_at, ..entry },
-        );
+        let (turn, covers_earlier_edits) =
+            (state.tail.max(self.slot.head.turn) + 1, state.foreign <= self.slot.head.turn);
+        if !entry.offered_edits.is_empty() {
+            state.foreign = turn;
+        }
+        self.propose(state, Entry { turn, delta, covers_earlier_edits, cut, expires_at, ..entry });
     }
 
     pub(super) fn propose_again(&mut self, entry: Entry) {
         let mut state = std::mem::take(self.leader_state().expect("it leads"));
-        self.propose(&mut state, entry);
+        state.foreign = state.foreign.max(entry.turn);
+        self.propose(&mut state, Entry { covers_earlier_edits: false, ..entry });
         self.slot.busy().leader = Some(state);
     }
 

@@ -62,6 +62,8 @@ pub struct Entry {
     pub delta: Bytes,
     /// Deltas of what coordinators had beyond that.
     pub offered_edits: Vec<Bytes>,
+    /// No earlier entry has an edit that the delta leaves unseen. That matters only if one of those is [lost](crate::repair).
+    pub covers_earlier_edits: bool,
     /// Up to where the object is collected. It holds only together with that delta.
     pub cut: Option<Box<Cut>>,
     /// Dots to retire, if the next retirement's dot is among them.
@@ -154,6 +156,7 @@ impl Entry {
             withdraws,
             delta,
             offered_edits,
+            covers_earlier_edits: false,
             cut,
             retires,
             expires_at: None,
@@ -312,8 +315,14 @@ impl<O: Object> Visit<'_, O> {
         self.record(operation.id, Fingerprint::of(step), operation.time, operation.unheard, bytes)
     }
 
+    /// Each position has an outcome, even if no client is to get it. This id is no UUIDv7, so none can name it.
+    pub fn record_for_nobody(&mut self, unix_millis: u64) {
+        let id = u128::from(unix_millis) << 80 | u128::from(self.slot.head.position);
+        self.record(RequestId(id.to_be_bytes()), Fingerprint::of(&[]), 0, Seats::NONE, Bytes::new());
+    }
+
     /// Gives the step that has just been taken its position and its stamp.
-    pub fn record(
+    fn record(
         &mut self,
         id: RequestId,
         fingerprint: Fingerprint,

@@ -156,7 +156,7 @@ impl Replica {
 struct Restoration {
     in_doubt: Vec<Vec<u8>>,
     /// The times of the ids that have run, and whose outcomes cannot be shown.
-    unanswerable: IdTimes,
+    unanswerable: Vec<u64>,
 }
 
 impl<O: Object> Visit<'_, O> {
@@ -187,26 +187,40 @@ impl<O: Object> Visit<'_, O> {
                 continue;
             }
             // A delta that builds on lost edits changes nothing. The cut and the retirement hold only with those edits.
-            _ = self.slot.object.agree(&entry.delta);
+            let mut deltas = [&entry.delta].into_iter().chain(&entry.offered_edits);
+            let has_its_edits =
+                deltas.all(|delta| self.slot.object.agree(delta).is_ok()) && entry.covers_earlier_edits;
             self.slot.head.turn = entry.turn;
             let restoration = restoration.get_or_insert_default();
             for operation in &entry.operations {
-                self.restore(operation, outcomes.get(&operation.id), restoration);
+                self.restore(operation, outcomes.get(&operation.id), has_its_edits, restoration);
             }
         }
-        restoration.inspect(|it| self.slot.head.expired.join(&it.unanswerable));
+        // No step may change the object without a position. These come last, so that the stored outcomes keep theirs.
+        for millis in restoration.unwrap_or_default().unanswerable {
+            self.slot.head.expired.join(&IdTimes::of(millis..millis + 1));
+            self.record_for_nobody(millis);
+        }
     }
 
     /// It never records an outcome that the caller may not have been told. A retry gets the stored one, or `IdExpired`.
-    fn restore(&mut self, operation: &Operation, outcome: Option<&Outcome>, restoration: &mut Restoration) {
+    fn restore(
+        &mut self,
+        operation: &Operation,
+        outcome: Option<&Outcome>,
+        has_its_edits: bool,
+        restoration: &mut Restoration,
+    ) {
         let (slot, millis) = (&mut *self.slot, operation.id.unix_millis());
         let step = operation.admit(&mut slot.head);
         let is_in_row =
             outcome.is_some_and(|it| it.position <= slot.head.position && slot.head.may_have_run(it.id));
         let Some(step) = step.filter(|_| !is_in_row) else { return };
         let stored = outcome.map(|it| &it.bytes[..]);
-        // Bytes that are malformed changed nothing the first time either.
-        _ = slot.object.restore_step(step, stored, &mut restoration.in_doubt);
+        if stored.is_some() || !(has_its_edits && slot.object.is_futile(step)) {
+            // Bytes that are malformed changed nothing the first time either.
+            _ = slot.object.restore_step(step, stored, &mut restoration.in_doubt);
+        }
         let stamp = outcome.map_or(operation.time, |it| it.stamp);
         slot.head.stamp = stamp.max(slot.head.stamp.saturating_add(1));
         slot.head.used_ids.note(operation.id);
@@ -219,7 +233,7 @@ impl<O: Object> Visit<'_, O> {
                     .recent
                     .push(Kept { newest_id: slot.head.used_ids.newest(), outcome: outcome.clone() });
             }
-            None => restoration.unanswerable.join(&IdTimes::of(millis..millis + 1)),
+            None => restoration.unanswerable.push(millis),
         }
     }
 }

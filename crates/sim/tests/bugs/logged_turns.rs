@@ -310,3 +310,62 @@ fn an_entry_that_the_logs_show_withdrawn_does_not_run() {
          position south 1",
     );
 }
+
+/// Cathy's entry and danny's are only in west's log, and a hole takes the first.
+fn stranded_behind_an_uncommitted_entry(claims: &str, after: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        annie@west add milk 1  -> ok
+        annie@west claim jam   -> absent
+        wait 1000
+        drop Raft.Append
+        {claims}
+        eve@central:1 add eggs 1  -> ok
+        wait 20
+        eve@central:1 add ham 1   -> ok
+        wait 300
+        crash west central north south east
+        erase cathy west
+        erase eggs central
+        heal
+        wait 8000
+        accept-loss west central north south east
+        wait 15000
+        settle
+        {after}
+    "
+    ));
+}
+
+#[test]
+fn a_stranded_claim_holds_no_item_that_was_not_on_the_list() {
+    stranded_behind_an_uncommitted_entry(
+        "cathy@west claim tea session\n wait 20\n danny@west claim rice session",
+        "fay@south add rice 2  -> ok\n fay@south claim rice  -> won 2",
+    );
+}
+
+/// Otherwise two reads of one position would show different claims.
+#[test]
+fn a_stranded_claim_that_holds_its_item_takes_a_position() {
+    stranded_behind_an_uncommitted_entry(
+        "cathy@west claim tea session\n wait 20\n danny@west claim milk session",
+        "position south 2\n fay@south claim milk  -> lost to danny",
+    );
+}
+
+/// The leader lacks the rice, so only cathy's entry has it.
+#[test]
+fn a_stranded_claim_holds_an_item_that_the_lost_entry_may_have_brought() {
+    stranded_behind_an_uncommitted_entry(
+        "drop Change Fetched Listed to west
+         cathy@central add rice 2  -> ok
+         cathy@central claim tea session
+         await Offer from central to west
+         wait 20
+         danny@west claim rice session",
+        "fay@south claim rice  -> lost to danny",
+    );
+}
