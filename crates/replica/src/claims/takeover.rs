@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use trellis_lattice::{Key, Object};
 
 use crate::host::context::Context;
+use crate::object::history::Recorded;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::order::entry::{Command, Entry};
@@ -111,6 +112,14 @@ fn first_after_a_gap(mut reached: u64, mut turns: impl Iterator<Item = u64>) -> 
 }
 
 impl<O: Object> Visit<'_, O> {
+    pub fn resume_recovery(&mut self) {
+        let term = self.replica.group.leading_term();
+        let stranded = self.slot.busy().leader.as_mut().and_then(|it| it.take_stranded(term?));
+        if let Some((term, stranded)) = term.zip(stranded) {
+            self.run(Task::Recover(term, stranded));
+        }
+    }
+
     pub fn recover(&mut self, term: u64, mut stranded: Vec<Entry>) {
         if self.replica.group.leading_term() != Some(term) || self.replica.leadership.term != term {
             return;
@@ -122,17 +131,25 @@ impl<O: Object> Visit<'_, O> {
             self.give_up_turns_before(turn);
             return self.run(Task::Recover(term, stranded));
         }
-        for mut entry in stranded {
+        // A withdrawal that was never committed may repeat an operation that has run. Only the outcomes tell.
+        for at in 0..stranded.len() {
+            let entry = &mut stranded[at];
+            let may_repeat = entry.withdraws.is_some() && entry.turn > self.slot.head.turn;
+            match entry.operations.first().filter(|_| may_repeat).map(|it| self.recorded(it.id)) {
+                Some(Recorded::NotKnownYet) => {
+                    return self.leader_state().expect("it leads").stranded = stranded;
+                }
+                Some(Recorded::Yes(_)) => entry.withdraw(),
+                Some(Recorded::No) | None => {}
+            }
+        }
+        for entry in stranded {
             // Replicas fetch a new lineage whole. One that has yet to would take this entry for a sign of a lost turn.
             if lineage_of(entry.turn) < lineage_of(self.slot.head.turn) {
                 continue;
             }
             // A turn that this replica has taken may have come to it by a fetch, and be in no other's log.
             let is_taken = entry.turn <= self.slot.head.turn;
-            if !is_taken && entry.withdraws.is_some_and(|turn| turn <= self.slot.head.turn) {
-                // The withdrawal was never committed, so the operation has run.
-                entry.withdraw();
-            }
             if is_taken || entry.turn == self.last_turn() + 1 {
                 self.cx.counters.entries_recovered += 1;
                 self.propose_again(entry);

@@ -109,6 +109,7 @@ impl<O: Object> Visit<'_, O> {
             self.advance_edits();
             self.advance_readers();
             self.advance_asks();
+            self.resume_recovery();
             self.advance_leader();
             self.send_fetches();
             let now = self.cx.now();

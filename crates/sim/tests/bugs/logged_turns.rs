@@ -369,3 +369,58 @@ fn a_stranded_claim_holds_an_item_that_the_lost_entry_may_have_brought() {
         "fay@south claim rice  -> lost to danny",
     );
 }
+
+/// South has fetched the withdrawn turn. That the list has it does not show that the claim ran in it.
+fn with_a_stranded_withdrawal(before: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        with checkpoints every 1000000
+        {before}
+        annie@east add milk 1   -> ok
+        wait 1000
+        checkpoint west central north south east
+        drop Raft.Append Progress to south
+        drop Confirmed Undecided
+        drop Report from south
+        hold Change Report from north
+        cathy@north add milk 5  -> ok
+        annie@east claim milk
+        await Raft.AppendResponse from central to west
+        bobby@west:1 claim jam session
+        await Report from north to east
+        pass Report from north
+        await Offer from east to west
+        pass Change
+        hold Raft.Append to east
+        wait 160
+        drop Fetched from east
+        pass Progress
+        gus@south claim tea all
+        drop Offer from south
+        wait 100
+        pass Raft.Append to east
+        annie -> won 6, unheard south
+        checkpoint south
+        wait 300
+        crash west central north south east
+        erase bobby west central north east
+        heal
+        wait 8000
+        {ACCEPT}
+        fay@north claim milk    -> lost to annie
+        given-up bobby
+    "
+    ));
+}
+
+#[test]
+fn a_stranded_withdrawal_keeps_its_claim_though_the_withdrawn_turn_is_taken() {
+    with_a_stranded_withdrawal("");
+}
+
+#[test]
+fn a_stranded_withdrawal_keeps_its_claim_if_only_the_store_can_tell_that_its_id_is_new() {
+    with_a_stranded_withdrawal("dan@west claim rice aged -20 -> absent");
+}
