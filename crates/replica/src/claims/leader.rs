@@ -47,8 +47,8 @@ pub struct LeaderState {
     foreign: u64,
     /// The turn of the last entry with a cut. Until that is taken, each further entry would have the same.
     pub collecting: u64,
-    /// Entries whose [recovery](Visit::recover) waits for a lookup.
-    pub(super) stranded: Vec<Entry>,
+    /// While their [recovery](Visit::recover) waits for the peers or the store.
+    pub(super) stranded: Option<Vec<Entry>>,
 }
 
 /// An operation that is proposed and not yet taken.
@@ -82,11 +82,11 @@ struct Timeouts {
 impl LeaderState {
     pub fn next_look(&self) -> Duration {
         let has_work = !self.tallies.is_empty() || self.wants_entry || self.before_retiring.is_some();
-        if has_work || !self.stranded.is_empty() { Duration::ZERO } else { Duration::MAX }
+        if has_work || self.stranded.is_some() { Duration::ZERO } else { Duration::MAX }
     }
 
     pub(super) fn take_stranded(&mut self, term: u64) -> Option<Vec<Entry>> {
-        (self.term == term && !self.stranded.is_empty()).then(|| std::mem::take(&mut self.stranded))
+        self.stranded.take().filter(|_| self.term == term)
     }
 
     /// The dots of which waiting offers may have the last copy.

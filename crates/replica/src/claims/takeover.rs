@@ -5,9 +5,11 @@
 //! propose again the entries that were *stranded* behind the lost ones.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use trellis_lattice::{Key, Object};
 
+use crate::RequestId;
 use crate::host::context::Context;
 use crate::object::history::Recorded;
 use crate::object::task::Task;
@@ -16,9 +18,13 @@ use crate::order::entry::{Command, Entry};
 use crate::repair::lineage::lineage_of;
 use crate::replica::Replica;
 
+/// A damaged peer may give no full answer before the term is open.
+const TIME_TO_HEAR_PEERS: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub struct Leadership {
     term: u64,
+    recovery_began: Duration,
     phase: Phase,
     /// The last turn that earlier terms have given out, for each object that may not have taken it yet.
     inherited: BTreeMap<Key, u64>,
@@ -30,7 +36,7 @@ pub struct Leadership {
 enum Phase {
     #[default]
     Elected,
-    /// So many objects with stranded entries have yet to be read in.
+    /// So many objects with stranded or undecided entries have yet to be read in.
     Recovering(usize),
     Open,
 }
@@ -71,13 +77,19 @@ impl Replica {
                 inherited.entry(key).and_modify(|last| *last = turn.max(*last)).or_insert(turn);
             }
             let phase = if self.fragments.is_accepted() { Phase::Elected } else { Phase::Recovering(0) };
-            self.leadership = Leadership { term, phase, inherited, settled: 0 };
+            self.leadership = Leadership { term, phase, inherited, ..Leadership::default() };
         }
         if self.leadership.phase == Phase::Elected && self.group.has_committed_in_term() {
             let mut by_object = BTreeMap::<Key, Vec<Entry>>::new();
             for entry in self.fragments.stranded() {
                 by_object.entry(entry.key.clone()).or_default().push(entry);
             }
+            for (_, entry, _) in
+                self.undecided.tentative().filter(|it| !self.damage.is_provisional(&it.1.key))
+            {
+                by_object.entry(entry.key.clone()).or_default();
+            }
+            self.leadership.recovery_began = cx.now();
             self.leadership.phase = Phase::Recovering(by_object.len());
             self.tasks
                 .extend(by_object.into_iter().map(|(key, entries)| (key, Task::Recover(term, entries))));
@@ -131,18 +143,10 @@ impl<O: Object> Visit<'_, O> {
             self.give_up_turns_before(turn);
             return self.run(Task::Recover(term, stranded));
         }
-        // A withdrawal that was never committed may repeat an operation that has run. Only the outcomes tell.
-        for at in 0..stranded.len() {
-            let entry = &mut stranded[at];
-            let may_repeat = entry.withdraws.is_some() && entry.turn > self.slot.head.turn;
-            match entry.operations.first().filter(|_| may_repeat).map(|it| self.recorded(it.id)) {
-                Some(Recorded::NotKnownYet) => {
-                    return self.leader_state().expect("it leads").stranded = stranded;
-                }
-                Some(Recorded::Yes(_)) => entry.withdraw(),
-                Some(Recorded::No) | None => {}
-            }
-        }
+        let lost = self.drop_repeats(&mut stranded).and_then(|()| self.lost_withdrawals(&stranded));
+        let Some(lost_withdrawals) = lost else {
+            return self.leader_state().expect("it leads").stranded = Some(stranded);
+        };
         for entry in stranded {
             // Replicas fetch a new lineage whole. One that has yet to would take this entry for a sign of a lost turn.
             if lineage_of(entry.turn) < lineage_of(self.slot.head.turn) {
@@ -155,8 +159,58 @@ impl<O: Object> Visit<'_, O> {
                 self.propose_again(entry);
             }
         }
+        for withdrawn in lost_withdrawals {
+            let empty = Entry::new(self.slot.key.clone(), self.last_turn() + 1);
+            self.propose_again(Entry { withdraws: Some(withdrawn), ..empty });
+        }
         if let Phase::Recovering(left) = &mut self.replica.leadership.phase {
             *left -= 1;
+        }
+    }
+
+    /// A withdrawal that was never committed may repeat an operation that has run. None while the outcomes are looked up.
+    fn drop_repeats(&mut self, stranded: &mut [Entry]) -> Option<()> {
+        let turn = self.slot.head.turn;
+        for entry in stranded.iter_mut().filter(|it| it.withdraws.is_some() && it.turn > turn) {
+            if let [operation] = &entry.operations[..]
+                && self.has_outcome(operation.id)?
+            {
+                entry.withdraw();
+            }
+        }
+        Some(())
+    }
+
+    /// The undecided turns that some replica has taken without their steps. Their withdrawals are lost, and `Open` would
+    /// run them at all the others. None while that cannot be told.
+    fn lost_withdrawals(&mut self, stranded: &[Entry]) -> Option<Vec<u64>> {
+        let undecided = self.replica.undecided.tentative().map(|(_, entry, _)| entry);
+        let undecided =
+            undecided.filter(|it| it.key == self.slot.key && !stranded.iter().any(|by| by.withdraws(it)));
+        let step = |it: &Entry| Some((it.turn, it.operations.iter().find(|it| it.step.is_some())?.id));
+        let mut turns = Vec::new();
+        for (turn, id) in Vec::from_iter(undecided.filter_map(step)) {
+            let (peers, since) =
+                (self.replica.peers_in_reach(self.cx), self.replica.leadership.recovery_began);
+            if !self.hear_from(peers, since).covers(peers) && self.cx.since(since) < TIME_TO_HEAR_PEERS {
+                return None;
+            }
+            let head = &self.slot.head;
+            let is_taken = turn <= head.turn && lineage_of(turn) == lineage_of(head.turn);
+            if is_taken
+                && !head.may_have_forgotten(id, self.cx.expiry.forgotten())
+                && !self.has_outcome(id)?
+            {
+                turns.push(turn);
+            }
+        }
+        Some(turns)
+    }
+
+    fn has_outcome(&mut self, id: RequestId) -> Option<bool> {
+        match self.recorded(id) {
+            Recorded::NotKnownYet => None,
+            recorded => Some(matches!(recorded, Recorded::Yes(_))),
         }
     }
 }

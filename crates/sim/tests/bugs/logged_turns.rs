@@ -424,3 +424,40 @@ fn a_stranded_withdrawal_keeps_its_claim_though_the_withdrawn_turn_is_taken() {
 fn a_stranded_withdrawal_keeps_its_claim_if_only_the_store_can_tell_that_its_id_is_new() {
     with_a_stranded_withdrawal("dan@west claim rice aged -20 -> absent");
 }
+
+/// The withdrawal is in no log, and only south has taken the withdrawn turn. North has every edit, so it fetches nothing.
+#[test]
+fn no_replica_runs_a_claim_that_another_has_taken_as_withdrawn_though_the_withdrawal_is_lost() {
+    tell(&format!(
+        "
+        with log holes
+        with checkpoints every 1000000
+        annie@east add milk 1    -> ok
+        wait 1000
+        checkpoint west central north south east
+        drop Raft.Append Progress to south
+        drop Confirmed Undecided
+        drop Report Offer from south
+        hold Change Report from north
+        cathy@north add zebra 5  -> ok
+        checkpoint north
+        annie@east claim milk
+        await Raft.AppendResponse from central to west
+        await Report from north to east
+        pass Report from north
+        await Offer from east to west
+        pass Change
+        drop Raft.Append to east
+        wait 160
+        gus@south claim tea all
+        wait 200
+        checkpoint south
+        crash west central north south east
+        erase zebra west central north
+        heal
+        wait 8000
+        {ACCEPT}
+        fay@north claim milk     -> won 1
+    "
+    ));
+}
