@@ -57,8 +57,6 @@ pub enum Message<'a> {
     Confirmed(LogEnd, Seats),
     /// To the leader: the sender has long been waiting for the fate of the tentative entry at this index.
     Undecided(u64),
-    /// In answer, from one that no longer knows the fate: in this term, it has applied the entry at this index.
-    Applied(LogEnd),
     Verdict(Key, Box<Verdict>),
 
     Raft(Digest, RaftMessage),
@@ -87,6 +85,9 @@ pub enum Message<'a> {
     Probed(Lane, Duration),
     /// A part of the exchange by which a long message travels.
     Paging(Paging),
+
+    /// From the leader: it knows the fates of the entries up to this index. All that withdraws one is in its log, which ends here.
+    Decided(u64, LogEnd),
 }
 
 impl Message<'_> {

@@ -143,7 +143,7 @@ impl<O: Object> Shard<O> {
             (Message::Acked(lives, through), _) => replica.on_acked(cx, from, lives, through),
             (Message::Confirmed(at, late), _) => replica.on_confirmed(cx, at, late),
             (Message::Undecided(index), Some(seat)) => replica.on_undecided(cx, seat, index),
-            (Message::Applied(at), _) => replica.on_applied(cx, at),
+            (Message::Decided(through, end), _) => replica.on_decided(cx, through, end),
 
             (Message::Offer(offer), Some(seat)) if offer.is_well_formed(seat, replica.tenancy.seats()) => {
                 self.run(cx, &offer.key.clone(), Task::Offer(offer));

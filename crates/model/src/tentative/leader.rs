@@ -7,12 +7,12 @@ use crate::search::Broken;
 
 impl State {
     /// How many entries the leader's object has taken.
-    fn taken(&self) -> u8 {
+    pub fn taken(&self) -> u8 {
         let is_final = |index| self.leader.confirmed.has(index) || self.fate_by_log(index).is_some();
         (0..self.commit).find(|index| !is_final(*index)).unwrap_or(self.commit)
     }
 
-    fn is_withdrawn(&self, index: u8) -> bool {
+    pub fn is_withdrawn(&self, index: u8) -> bool {
         self.operations().any(|(_, it)| it.withdraws == Some(index))
     }
 

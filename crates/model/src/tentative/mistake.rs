@@ -8,6 +8,8 @@ use super::Bounds;
 pub enum Mistake {
     /// A replica runs a committed entry without waiting for its fate.
     RunAtCommit,
+    /// A replica runs all that the leader calls decided, and looks for no withdrawal.
+    RunAllThatIsDecided,
 
     DecideBeforeCommit,
     /// A report that comes after the confirmation withdraws the entry.

@@ -82,7 +82,8 @@ impl Tentative {
     fn check(&self, state: &State) -> Result<(), Broken> {
         let mut ids = Set::NONE;
         for (index, entry) in state.operations() {
-            let is_guessed = self.errs(Mistake::RunAtCommit) && index < state.commit;
+            let is_guessed = self.errs(Mistake::RunAtCommit) && index < state.commit
+                || self.errs(Mistake::RunAllThatIsDecided) && index < state.taken();
             let unheard = state.ways_to_run(index);
             if unheard.is_empty() && !is_guessed {
                 continue;

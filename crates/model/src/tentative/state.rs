@@ -104,7 +104,8 @@ impl State {
     /// The unheard witnesses, for each way in which some replica may have run the entry.
     pub fn ways_to_run(&self, index: u8) -> ArrayVec<Set, 2> {
         let Some(it) = self.operation(index) else { return ArrayVec::new() };
-        let by_log = (self.fate_by_log(index) == Some(true)).then_some(it.awaits);
+        let is_by_leaders_word = index < self.taken() && !self.is_withdrawn(index);
+        let by_log = (self.fate_by_log(index) == Some(true) || is_by_leaders_word).then_some(it.awaits);
         it.confirmation.into_iter().chain(by_log).map(|late| late.or(it.unheard)).collect()
     }
 }

@@ -111,27 +111,32 @@ impl Replica {
         let at = log.get(index).map(|(term, _)| LogEnd { term: *term, index });
         match at.and_then(|at| Some(Message::Confirmed(at, log.confirmation(at)?))) {
             Some(confirmed) => self.tell_one(cx, from, &confirmed),
-            None => self.settle_through(cx, index.min(log.end().index)),
-        }
-        if index <= self.group.applied() && self.group.log().era < self.group.term() {
-            self.tell_one(cx, from, &Message::Applied(LogEnd { term: self.group.term(), index }));
+            None => {
+                // The leader may have trimmed the confirmation. And no `Settle` is committed while a majority waits to copy
+                // the shard from the one who asks.
+                let (applied, end) = (self.group.applied(), log.end());
+                if index <= applied && self.is_open_leader() {
+                    self.tell_one(cx, from, &Message::Decided(applied, end));
+                }
+                self.settle_through(cx, index.min(end.index));
+            }
         }
     }
 
-    /// A term may be unable to open until a damaged replica is repaired from this one, which must first take this entry.
-    ///
-    /// If the sender had applied it as withdrawn, the withdrawal would be committed, and so in every log that reaches
-    /// into the sender's term. No leader withdraws an earlier term's entry.
-    pub fn on_applied(&mut self, cx: &mut Context, LogEnd { term, index }: LogEnd) {
+    /// Each entry up to `through` has run, unless one up to `end` withdraws it. That one may not be known as committed yet.
+    pub fn on_decided(&mut self, cx: &mut Context, through: u64, end: LogEnd) {
         let log = self.group.log();
-        let Some((_, entry, _)) = self.undecided.tentative().find(|it| it.0 == index) else { return };
-        if let Some(&(own_term, _)) = log.get(index)
-            && own_term < term
-            && log.end().term == term
-            && !self.group.unapplied_entries().any(|it| it.withdraws(entry))
-        {
-            let late = entry.awaits;
-            self.on_confirmed(cx, LogEnd { term: own_term, index }, late);
+        if log.get(end.index).is_none_or(|(term, _)| *term != end.term) {
+            return;
+        }
+        let later = (self.group.dispatched + 1..=end.index).filter_map(|it| Command::entry(&log.get(it)?.1));
+        let withdrawals = Vec::from_iter(later.filter(|it| it.withdraws.is_some()));
+        let has_run = |(index, entry, _): &(u64, &Entry, Duration)| {
+            *index <= through && !withdrawals.iter().any(|it| it.withdraws(entry))
+        };
+        let run = self.undecided.tentative().filter(has_run);
+        for (at, late) in Vec::from_iter(run.map(|(index, entry, _)| (log.before(index + 1), entry.awaits))) {
+            self.on_confirmed(cx, at, late);
         }
     }
 }

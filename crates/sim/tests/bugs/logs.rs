@@ -1674,3 +1674,71 @@ fn a_loss_is_reported_if_holes_take_both_copies_of_a_shards_last_edit() {
     ",
     );
 }
+
+/// South has the only whole row, and the claim's entry without its confirmation. The leader has trimmed that, and can commit
+/// no `Settle` until the other three have copied the list from south.
+#[test]
+fn the_only_whole_store_learns_the_fate_of_an_entry_that_the_leader_has_trimmed() {
+    tell(
+        "
+        with log holes
+        annie@west add milk 1  -> ok
+        wait 1000
+        checkpoint west central north south east
+        drop Confirmed Progress Fetched Listed to south
+        drop Undecided
+        annie@west claim milk          -> won 1
+        bobby@west claim tea session   -> absent     # south hears of this commit
+        wait 1000
+        checkpoint west central north east
+        cathy@west claim jam session   -> absent     # so every log tells how far it had come
+        wait 600
+        crash west central north south east
+        rot-rows milk west central north east
+        rot-bases central
+        rot-bases north
+        rot-bases east
+        pass Any
+        drop Raft.RequestPreVote Raft.RequestVote from central north south east
+        mend west central north south east
+        wait 30000
+        expect west not lost
+        eve@east claim milk  -> lost to annie
+    ",
+    );
+}
+
+/// The same within one term.
+#[test]
+fn the_only_whole_store_learns_the_fate_of_an_entry_that_its_own_leader_has_trimmed() {
+    tell(
+        "
+        with log holes
+        with no cache
+        annie@west add milk 1  -> ok
+        wait 1000
+        checkpoint west central north south east
+        drop Confirmed Progress Fetched Listed to south
+        drop Undecided
+        annie@west claim milk          -> won 1
+        bobby@west claim tea session   -> absent
+        wait 1000
+        cut south
+        checkpoint west central north east
+        wait 30000
+        drop Raft.AppendResponse
+        cathy@west claim jam session                 # no store takes it, so every log tells how far it had come
+        wait 300
+        crash central north east
+        rot-rows milk central north east
+        rot-bases central
+        rot-bases north
+        rot-bases east
+        ruin west
+        heal
+        wait 30000
+        expect west not lost
+        eve@east claim milk  -> lost to annie
+    ",
+    );
+}
