@@ -601,6 +601,11 @@ impl<O: Object> Host<O> {
         Some((slot.head.turn, &slot.object))
     }
 
+    /// The batch with the last entries that this replica has committed by counting its own copy.
+    pub fn counted_in(&self, id: ShardId) -> BatchId {
+        self.shard(id).map_or_else(BatchId::default, |it| it.replica.group.counted_in)
+    }
+
     /// Of the objects whose latest state is not in the store. `None` if this host has no seat in the shard.
     pub fn unstored_digests(&self, id: ShardId) -> Option<crate::InMemory> {
         self.shard(id)?.unstored_digests(&self.cx)

@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use trellis_lattice::{Key, Object, Point, Seen};
 use trellis_mesh::NodeId;
-use trellis_replica::{Counters, Frontier, Host, Seat, ShardId, ShardStatus, Status};
+use trellis_replica::{BatchId, Counters, Frontier, Host, Seat, ShardId, ShardStatus, Status};
 
 use super::World;
 use super::troubles::MAX_NODES;
@@ -15,6 +15,8 @@ use crate::failure::{Checked, demand};
 pub struct AgreedStates {
     /// By object and turn: who was there first, with what view and edits.
     first: BTreeMap<(usize, u64), (NodeId, Vec<u8>, Seen)>,
+    /// Those of them that only a coordinator has, which has counted a copy that is not on its disk yet: its life, host and batch.
+    unsynced: BTreeMap<(usize, u64), (u64, usize, BatchId)>,
     /// By object and node: the life and turn at which it was last compared.
     compared: Vec<(u64, u64)>,
     /// By object and count of retirements: all that any replica was seen to have agreed on.
@@ -44,15 +46,29 @@ impl World {
         Ok(())
     }
 
+    /// Nothing leaves a host before that sync, so a crash takes back the commit and the turn alike.
+    fn forget_unsynced_turns_of_ended_lives(&mut self) {
+        let AgreedStates { first, unsynced, .. } = &mut self.agreed_states;
+        unsynced.retain(|turn, &mut (life, host, batch)| {
+            let machine = &self.machines[usize::from(first[turn].0.0)];
+            let process = machine.process().filter(|_| machine.life == life);
+            if process.is_none() {
+                first.remove(turn);
+            }
+            process.is_some_and(|it| !it.hosts[host].is_synced(batch))
+        });
+    }
+
     /// Equal turns must mean equal agreed states, at any two replicas and any two times.
     pub(super) fn compare_agreed_states(&mut self, node: NodeId, host: usize) -> Checked {
+        self.forget_unsynced_turns_of_ended_lives();
         let machine = &self.machines[usize::from(node.0)];
         let Some(process) = machine.process() else { return Ok(()) };
         for (number, key) in self.clients.keys.iter().enumerate() {
             let Some((turn, object)) = process.hosts[host].peek(self.clients.shards[number], key) else {
                 continue;
             };
-            let AgreedStates { first, compared, retirable, last_merged } = &mut self.agreed_states;
+            let AgreedStates { first, unsynced, compared, retirable, last_merged } = &mut self.agreed_states;
             // A node alone agrees on all that it has at each turn, and may take two before it is next looked at.
             if self.shape.regions == 1
                 && let Some((life, earlier, merged)) =
@@ -74,6 +90,12 @@ impl World {
                 continue;
             }
             object.view(Point::Agreed, &mut view);
+            let batch = process.hosts[host].counted_in(self.clients.shards[number]);
+            if first.contains_key(&(number, turn)) {
+                unsynced.remove(&(number, turn));
+            } else if !process.hosts[host].is_synced(batch) {
+                unsynced.insert((number, turn), (machine.life, host, batch));
+            }
             let (other, its_view, its_seen) =
                 first.entry((number, turn)).or_insert((node, view.clone(), seen.clone()));
             demand!(
@@ -94,6 +116,7 @@ impl World {
         self.has_given_up_turns = true;
         self.leaders.clear();
         self.agreed_states.first.clear();
+        self.agreed_states.unsynced.clear();
     }
 
     /// How far the node's copy of an object has come, going by its memory and its disk rather than its word.
