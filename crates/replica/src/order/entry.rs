@@ -361,3 +361,15 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 }
+
+/// `store-no-late-index`: listings go by the stored index, and a stranded entry gets a second one.
+#[test]
+fn an_object_is_stored_again_when_a_turn_that_it_has_taken_gets_a_later_index() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    let entry = Entry::new(crate::rig::key(), 1);
+    for (index, is_stored_again) in [(3, true), (3, false), (7, true)] {
+        rig.slot.changed = false;
+        rig.visit().apply(index, &entry);
+        assert_eq!((rig.slot.head.index, rig.slot.changed), (index, is_stored_again));
+    }
+}

@@ -25,7 +25,6 @@ fn a_repeat_that_the_leader_answers_still_names_the_region_that_the_claim_did_no
     );
 }
 
-/// `store-no-late-index`: no peer lists the list as changed, so north stays a turn behind.
 #[test]
 fn a_turn_that_was_stored_before_raft_recorded_it_reaches_a_replica_that_was_away() {
     tell(
@@ -132,6 +131,7 @@ fn sync_all_asks_the_seats_again_once_an_old_tenant_has_been_let_go() {
         reconnect
         lose west-1
         await west-2 settled
+        elect east                               # any other leader would put the milk in the entry
         hold Change Fetched from west-1
         drop Change Listed to east
         drop Fetched from west-1 to east
@@ -140,8 +140,11 @@ fn sync_all_asks_the_seats_again_once_an_old_tenant_has_been_let_go() {
         bob@east claim milk all
         await Fetched from west-2 central north south to east
         pass Change Fetched from west-1 to west-2 central north south
+        pause east                               # so it hears of the last map as soon as of the crash
         destroy west-1                           # which ends east's wait for it
-        bob -> won 2 | not_all_heard             # by whether east hears of the map or of the crash first
+        wait 250
+        mend east
+        bob -> won 2 | not_all_heard
     ",
     );
 }
