@@ -126,6 +126,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [Each repeated edit has a long item counted anew](bug-one-repeat-recounts-its-item.md)
 - [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
 - [Logged claims were trimmed before an operator could accept a loss](bug-claims-trimmed-before-the-word.md)
+- [Tentative entries beside lost ones](bug-tentative-entries-beside-lost-ones.md)
 - [A remove in a hole makes its list as large as its shard is old](bug-remove-in-a-hole-names-every-origin.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
 - [The repeat of a `remove` brings back what its first copy took](bug-repeat-brings-back-what-was-removed.md)

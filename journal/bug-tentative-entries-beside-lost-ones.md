@@ -1,0 +1,39 @@
+# Tentative entries beside lost ones
+
+On `d009ca8f`, `trellis-sim --with log-holes,backups` failed seeds 30028, 30406 and 30442. Reading that path gave two more bugs, which no seed had shown.
+Each has a story in `crates/sim/tests/bugs/{logs,logged_turns}.rs` that fails without its fix.
+
+## A false report of a loss (30406)
+
+The only whole store had entries whose confirmations a hole had cut off. The leader had trimmed them, so it could answer only with `Settle`.
+That needs a majority, and the majority was waiting to copy the shard from that store.
+
+- Salvaging confirmations from behind the hole would miss those in it.
+- Answering only until the term is open left the same deadlock within one term.
+- **Chosen:** the leader says how far it has applied, and where its log ends. The model has the rule, and the mistake of overlooking withdrawals.
+
+## A claim on an item that was never there (30028, 30442)
+
+A hole took an uncommitted entry from the leader's log. After `accept-loss`, the unanswered claim behind it was restored as held, without a position.
+
+- The list alone cannot show that the claim lost, since the lost entry may have brought the item in its `offered_edits`. So an entry now says,
+  in one byte, whether its delta covers all earlier edits. If so, and it has no add of the item, the claim holds nothing.
+- Each restored step without an outcome takes a position, after those that have one.
+
+## A stranded withdrawal lost its claim
+
+A new leader dropped the operation of a stranded withdrawal if the withdrawn turn was taken, believing that it had run there.
+But a turn that is taken as withdrawn looks the same. An answered claim was lost though four logs had it. The leader now looks up the outcome.
+
+## A lost withdrawal forked the list
+
+One replica had fetched the withdrawn turn, and holes took the withdrawal from every log. `Open` then ran the claim at the others.
+The new leader now fetches each undecided object first, and withdraws again what was taken without an outcome.
+
+## What is left
+
+- **An entry that was never committed is still restored.** Its id then gets `id_expired`, which the simulator rightly does not expect of a healed
+  cluster: 1 seed of 2,000 with these features. To drop it, a majority must show that it never had the entry. None can today, because
+  `Record::Reached` also counts the links that a replica has pooled from its peers. Each seat would have to store how far its own log came.
+- Not shown by any story: if the lost withdrawal's own turn survives in a row too, its outcome makes the withdrawn entry look as if it had run.
+  And the leader waits only 3 s for its peers' copies.
