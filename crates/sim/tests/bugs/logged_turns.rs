@@ -292,7 +292,6 @@ fn an_accepted_loss_does_not_wait_for_an_entry_that_only_its_end_can_settle() {
         wait 15000
         settle
         fay@south claim milk    -> lost to annie
-        given-up cathy danny
     ",
     );
 }

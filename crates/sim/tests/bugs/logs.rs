@@ -109,7 +109,6 @@ fn a_claim_that_only_its_coordinator_took_survives_on_the_one_disk_that_has_kept
         erase annie west south
         heal
         wait 8000
-        accept-loss west central north south east
         settle
         rest
         eve@east claim milk    -> lost to annie
