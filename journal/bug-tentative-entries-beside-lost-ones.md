@@ -30,6 +30,13 @@ But a turn that is taken as withdrawn looks the same. An answered claim was lost
 One replica had fetched the withdrawn turn, and holes took the withdrawal from every log. `Open` then ran the claim at the others.
 The new leader now fetches each undecided object first, and withdraws again what was taken without an outcome.
 
+## Two seeds that the new byte drew
+
+- A device's clock was 25 s ahead, so after its last edit the list got a pass and an entry every second, for 27 s. Ids that are left young now share
+  one pass a minute.
+- A coordinator of three regions committed on its own unsynced copy, and crashed before the sync. Nothing had left it, but the simulator held
+  later turns to that state. It now forgets such a state.
+
 ## What is left
 
 - **An entry that was never committed is still restored.** Its id then gets `id_expired`, which the simulator rightly does not expect of a healed

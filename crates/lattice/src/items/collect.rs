@@ -22,6 +22,8 @@ const FEW_ROWS: u32 = 32;
 pub(super) const MANY_ROWS: u32 = 64;
 /// A pass reads every row, also those that it must keep. So it waits until one in this many of the young has aged.
 const RIPE_SHARE: u32 = 4;
+/// The ids of a device whose clock is ahead age one by one, after its edits have stopped. Those within this share a pass.
+const SHARED_PASS_MILLIS: u64 = 60_000;
 
 impl Items {
     pub fn garbage(&self) -> Garbage {
@@ -103,8 +105,11 @@ impl Items {
         forgotten.expire_writers(cut.days);
 
         let (left, in_use) = Default::default();
-        let mut pass = Pass { turn, cut, passed, forgotten, left, has_seal: false, young: 0, in_use };
+        let mut pass =
+            Pass { turn, cut, passed, forgotten, left, has_seal: false, young: 0, in_use, last_young_id: 0 };
         self.piles.rewrite(cx, cx, |pile, out| pass.over(pile, out));
+        pass.left.young_id =
+            pass.left.young_id.map(|first| pass.last_young_id.min(first.saturating_add(SHARED_PASS_MILLIS)));
         pass.left.idle_origins =
             self.retired.idle_elders(&self.seen.agreed, &pass.in_use).iter().len() as u32;
         (settled.left, settled.has_seal, self.young) = (pass.left, pass.has_seal, pass.young);
@@ -152,6 +157,7 @@ struct Pass<'a> {
     young: u32,
     /// Has the origins of the agreed rows that stay.
     in_use: Seen,
+    last_young_id: u64,
 }
 
 impl Pass<'_> {
@@ -264,6 +270,7 @@ impl Pass<'_> {
                 self.has_seal |= is_seal;
                 self.left.standing += u32::from(!row.is_spent);
                 self.left.young_id = earliest(self.left.young_id, row.age.millis());
+                self.last_young_id = self.last_young_id.max(row.age.millis().unwrap_or(0));
                 self.left.sealed_in =
                     earliest(self.left.sealed_in, (is_seal && row.place > 0).then_some(row.place));
             }

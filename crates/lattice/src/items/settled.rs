@@ -24,7 +24,7 @@ pub(super) struct Left {
     /// The standing rows that it passed, and those of them that a checkout has taken since.
     pub standing: u32,
     pub bought: u32,
-    /// The earliest time in an id that was too young, though its row was passed.
+    /// Some passed rows have ids that are still young. They get a pass once this Unix millisecond is old.
     pub young_id: Option<u64>,
     /// The turn of the earliest seal whose rows have yet to be summed.
     pub sealed_in: Option<u64>,
