@@ -1,6 +1,7 @@
 # How scripts/test runs its steps: phase after phase, lanes side by side, and a lane's steps in turn.
 # The caller sets PHASES, MIN_CORES_FOR_LANES and may_skip.
 
+MAX_REASONS=20
 scratch=$(mktemp -d)
 lanes=()
 : >"$scratch/summary"
@@ -23,14 +24,17 @@ skip() {
 run_step() {
   local name=$1 began=$SECONDS verdict=passed log
   shift
+  log=$(mktemp "$scratch/log.XXXXXX")
   if $is_side_by_side; then
     echo "began: $name"
-    log=$(mktemp "$scratch/log.XXXXXX")
     "$@" >"$log" 2>&1 || verdict=FAILED
     printf '\n== %s\n%s\n' "$name" "$(<"$log")"
   else
     printf '\n== %s\n' "$name"
-    "$@" || verdict=FAILED
+    "$@" 2>&1 | tee "$log" || verdict=FAILED
+  fi
+  if [[ $verdict == FAILED ]]; then
+    { echo "$name"; awk -f scripts/failures.awk "$log" | head -n $MAX_REASONS | sed 's/^/  /'; } >>"$scratch/failures"
   fi
   printf '%-7s %5d s  %s\n' $verdict $((SECONDS - began)) "$name" | tee -a "$scratch/summary"
 }
@@ -68,5 +72,7 @@ run_phases() {
     printf '%-7s %5d s  %s\n\n' phase $((SECONDS - began)) "$phase" | tee -a "$scratch/summary"
   done
   printf '\n== Summary\n%s\n%-7s %5d s\n' "$(<"$scratch/summary")" total $SECONDS
+  # Last, since a CI service may show only the end.
+  [[ ! -e $scratch/failures ]] || printf '\n== What failed\n%s\n' "$(<"$scratch/failures")"
   [[ $(grep -c '^passed ' "$scratch/summary") == "$planned" && ! -e $scratch/wrongly-skipped ]]
 }
