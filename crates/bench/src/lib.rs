@@ -7,6 +7,10 @@
 //! Everything about a household follows from the seed (`population`), and one thread of one process speaks for
 //! all its members in a region (`plan`). So generators on many machines need share nothing but a start time.
 
+// The standard macros panic in a closed pipe.
+#[macro_use(eprintln, println)]
+extern crate anstream;
+
 mod args;
 mod cast;
 mod converge;

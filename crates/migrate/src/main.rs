@@ -5,6 +5,10 @@
 //!
 //! All the work is in a [`work_folder`], and the result gets its name only once it is whole.
 
+// The standard macros panic in a closed pipe.
+#[macro_use(eprintln, println)]
+extern crate anstream;
+
 mod convert;
 mod folders;
 mod old_cluster;
