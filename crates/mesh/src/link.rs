@@ -156,7 +156,13 @@ impl DirectLink {
     /// When the link's state next changes if nothing is heard.
     pub fn deadline(&self, now: Duration) -> Option<Duration> {
         let doubted = self.quiet_since + self.interval + DOUBT;
-        self.up.then(|| if now < doubted { doubted } else { self.quiet_since + self.timeout() })
+        let warnings = [doubted, self.silent_from()].into_iter().filter(|at| now < *at);
+        self.up.then(|| warnings.fold(self.quiet_since + self.timeout(), Duration::min))
+    }
+
+    /// On a busy machine or a lossy link, that is no sooner than the timeout.
+    pub fn silent_from(&self) -> Duration {
+        self.quiet_since + self.interval + DOUBT + 4 * self.jitter
     }
 
     pub fn timeout(&self) -> Duration {

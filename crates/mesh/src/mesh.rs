@@ -178,7 +178,7 @@ impl Mesh {
         sender.has_news |= before != (true, sender.link.is_up());
         sender.region = Some(heartbeat.region);
         sender.feel(heartbeat.pulse, heartbeat.ailing, now + sender.link.timeout());
-        sender.ailing = heartbeat.ailing;
+        (sender.ailing, sender.is_felt_through_a_relay) = (heartbeat.ailing, false);
         if !heartbeat.round_trips.is_empty() {
             sender.round_trips.clone_from(&heartbeat.round_trips);
         }
@@ -336,7 +336,8 @@ impl Mesh {
             if let Some(target) = self.neighbours.get_mut(&offer.to) {
                 // Each relay may sit on a pulse until its own next round.
                 let waits = INTERVAL * (offer.relays.len() as u32 + 1);
-                target.feel(offer.pulse, offer.ailing, now + offer.pulse.interval() + waits + slack);
+                target.is_felt_through_a_relay |=
+                    target.feel(offer.pulse, offer.ailing, now + offer.pulse.interval() + waits + slack);
             }
         }
         let sender = self.admit(from);
@@ -349,12 +350,13 @@ impl Mesh {
     fn judge(&mut self, now: Duration) {
         let health = if self.fitness.is_ailing(now) { Health::Ailing } else { Health::Well };
         let mut news = self.publish(self.settings.node, Link { health, round_trip: Duration::ZERO });
-        for neighbour in self.neighbours.values_mut() {
+        for (id, neighbour) in &mut self.neighbours {
             let was_up = neighbour.link.is_up();
             neighbour.link.expire(now);
             neighbour.has_news |= was_up != neighbour.link.is_up();
             neighbour.blockages.expire(now);
             neighbour.measure(now);
+            self.changed |= self.peers.set_silent(*id, neighbour.is_silent(now));
             if !neighbour.is_clear(now) || neighbour.link.is_doubted(now) {
                 news |= now >= neighbour.wanted_until;
                 neighbour.wanted_until = now + WANTED_FOR;

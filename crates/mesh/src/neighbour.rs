@@ -34,6 +34,7 @@ pub(crate) struct Neighbour {
     pub pulse: Option<Pulse>,
     /// Relays are believed until then: one timeout after `pulse` last advanced.
     pub alive_until: Duration,
+    pub is_felt_through_a_relay: bool,
     pub ailing: bool,
     /// This node asks for routes to it until then.
     pub wanted_until: Duration,
@@ -61,6 +62,7 @@ impl Neighbour {
             reports: Vec::new(),
             pulse: None,
             alive_until: Duration::ZERO,
+            is_felt_through_a_relay: false,
             ailing: false,
             wanted_until: Duration::ZERO,
             wants: Vec::new(),
@@ -86,6 +88,11 @@ impl Neighbour {
         self.link.is_steady(now) && !self.is_blocked() && !self.link.quality().is_bad()
     }
 
+    /// Not if a relay has brought later word of it.
+    pub fn is_silent(&self, now: Duration) -> bool {
+        self.link.is_up() && now >= self.link.silent_from() && !self.is_felt_through_a_relay
+    }
+
     pub fn measure(&mut self, now: Duration) {
         self.link.meter.advance(now);
         let is_direct = self.route.as_ref().is_some_and(|route| route.relays.is_empty());
@@ -96,13 +103,15 @@ impl Neighbour {
         }
     }
 
-    /// Takes word of this neighbour, from itself or through a relay. Old word changes nothing.
-    pub fn feel(&mut self, pulse: Pulse, ailing: bool, alive_until: Duration) {
-        if self.pulse.is_none_or(|known| pulse.follows(known)) {
+    /// Takes word of this neighbour, from itself or through a relay. Says whether that is news.
+    pub fn feel(&mut self, pulse: Pulse, ailing: bool, alive_until: Duration) -> bool {
+        let is_news = self.pulse.is_none_or(|known| pulse.follows(known));
+        if is_news {
             self.pulse = Some(pulse);
             self.alive_until = alive_until;
             self.ailing = ailing;
         }
+        is_news
     }
 
     /// Whether it gets a heartbeat now.

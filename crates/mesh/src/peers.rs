@@ -47,16 +47,28 @@ impl Link {
 
 /// How each node looks from this one, itself included.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Peers(Vec<(Link, Duration)>);
+pub struct Peers(Vec<Peer>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Peer {
+    link: Link,
+    cost_of_leading: Duration,
+    is_silent: bool,
+}
 
 impl Peers {
     pub fn link(&self, node: NodeId) -> Link {
-        self.0.get(usize::from(node.0)).map_or_else(Link::default, |it| it.0)
+        self.0.get(usize::from(node.0)).map_or_else(Link::default, |it| it.link)
     }
 
     /// How long the slowest claims take if this node leads, as it says itself. It is much more if the node keeps stalling.
     pub fn cost_of_leading(&self, node: NodeId) -> Duration {
-        self.0.get(usize::from(node.0)).map_or(Duration::ZERO, |it| it.1)
+        self.0.get(usize::from(node.0)).map_or(Duration::ZERO, |it| it.cost_of_leading)
+    }
+
+    /// Its heartbeats were punctual, and have just stopped. That is reason enough to replace a leader, and not yet to call it down.
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.0.get(usize::from(node.0)).is_some_and(|it| it.is_silent)
     }
 
     /// The nodes that are in reach now, and were not `before`.
@@ -68,16 +80,21 @@ impl Peers {
     }
 
     pub fn set(&mut self, node: NodeId, link: Link) {
-        self.entry(node).0 = link;
+        self.entry(node).link = link;
     }
 
     /// Says whether that is a change.
     pub(crate) fn set_cost_of_leading(&mut self, node: NodeId, millis: u16) -> bool {
         let cost = Duration::from_millis(millis.into());
-        std::mem::replace(&mut self.entry(node).1, cost) != cost
+        std::mem::replace(&mut self.entry(node).cost_of_leading, cost) != cost
     }
 
-    fn entry(&mut self, node: NodeId) -> &mut (Link, Duration) {
+    /// Says whether that is a change.
+    pub(crate) fn set_silent(&mut self, node: NodeId, is_silent: bool) -> bool {
+        std::mem::replace(&mut self.entry(node).is_silent, is_silent) != is_silent
+    }
+
+    fn entry(&mut self, node: NodeId) -> &mut Peer {
         let at = usize::from(node.0);
         if self.0.len() <= at {
             self.0.resize(at + 1, Default::default());

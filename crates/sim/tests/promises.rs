@@ -613,3 +613,15 @@ fn limit_an_old_disk_behind_a_cut_shows_no_list_after_an_edit_that_it_cannot_pla
     ",
     );
 }
+
+#[test]
+fn a_leader_that_falls_silent_is_replaced_before_it_is_called_down() {
+    tell(
+        "
+        ann@north add milk 1 -> ok
+        wait 3000
+        pause west
+        ann@north claim milk -> absent
+    ",
+    );
+}

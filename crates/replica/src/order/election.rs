@@ -200,6 +200,7 @@ impl Replica {
     fn is_sound(&self, cx: &Context, leader: Seat) -> bool {
         match cx.health(self.tenancy.node(leader)) {
             _ if self.blocked(cx).has(leader) || self.is_commit_overdue(cx) => false,
+            _ if cx.peers.is_silent(self.tenancy.node(leader)) => false,
             Health::Well => true,
             Health::Ailing => self.voters(cx, Health::Well).is_empty(),
             Health::Down => false,
@@ -230,6 +231,7 @@ impl Replica {
 
     fn is_fit(&self, cx: &Context, seat: Seat) -> bool {
         cx.health(self.tenancy.node(seat)) == Health::Well
+            && !cx.peers.is_silent(self.tenancy.node(seat))
             && !self.tenancy.is_leaving(seat)
             && !self.blocked(cx).has(seat)
     }
@@ -257,7 +259,9 @@ impl Replica {
         let (now, term, step) = (cx.now(), self.group.term(), self.step(cx));
         if self.election.leaderless.is_none_or(|(since_term, _)| since_term != term) {
             let rank = self.candidates(cx).iter().position(|seat| *seat == me).unwrap_or(0) as u32;
-            let ailing = leader.is_some_and(|leader| cx.reaches(self.tenancy.node(leader)));
+            let ailing = leader
+                .map(|it| self.tenancy.node(it))
+                .is_some_and(|it| cx.reaches(it) && !cx.peers.is_silent(it));
             // In a term that has not had a leader, some candidate is counting its votes.
             let voting = leader.is_none() && term > self.group.log().end().term;
             // In a bare majority only the best log can win. Worse ones that come first in the order could keep
