@@ -284,7 +284,7 @@ impl<O: Object> Shard<O> {
     /// Whether news of the peers or the map makes it due at once.
     pub fn heeds_news(&self, cx: &Context) -> bool {
         !self.replica.tenancy.is_gone()
-            && (self.health != self.current_health(cx) || self.replica.is_restless(cx))
+            && (self.health != self.current_health(cx) || self.replica.is_leader_silent(cx) || self.replica.is_restless(cx))
     }
 
     fn is_dozing(&self, cx: &Context) -> bool {
@@ -311,6 +311,7 @@ impl<O: Object> Shard<O> {
         let overdue = cx.now() >= self.next_chores || awake && self.is_dozing(cx);
         self.awaits_leader = self.replica.tenancy.seat.is_some() && !self.replica.can_order(cx);
         self.unable_since = self.awaits_leader.then(|| self.unable_since.unwrap_or(cx.now()));
+        self.awaits_leader |= self.replica.is_leader_silent(cx);
         if changed || overdue || self.awaits_leader {
             self.replica.tick_rejoin(cx, arrived);
             self.replica.tick_fragments(cx);

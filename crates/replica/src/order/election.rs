@@ -83,6 +83,10 @@ impl Replica {
             && self.has_majority(cx)
     }
 
+    pub fn is_leader_silent(&self, cx: &Context) -> bool {
+        self.group.leader().is_some_and(|leader| cx.peers.is_silent(self.tenancy.node(leader)))
+    }
+
     /// Whether a majority has lately agreed to an election, which takes long since most replicas ail.
     pub fn is_electing_slowly(&self, cx: &Context) -> bool {
         let is_recent = |(_, since)| cx.since(since) < self.longest_wait(cx);
@@ -259,9 +263,8 @@ impl Replica {
         let (now, term, step) = (cx.now(), self.group.term(), self.step(cx));
         if self.election.leaderless.is_none_or(|(since_term, _)| since_term != term) {
             let rank = self.candidates(cx).iter().position(|seat| *seat == me).unwrap_or(0) as u32;
-            let ailing = leader
-                .map(|it| self.tenancy.node(it))
-                .is_some_and(|it| cx.reaches(it) && !cx.peers.is_silent(it));
+            let ailing =
+                leader.is_some_and(|it| cx.reaches(self.tenancy.node(it))) && !self.is_leader_silent(cx);
             // In a term that has not had a leader, some candidate is counting its votes.
             let voting = leader.is_none() && term > self.group.log().end().term;
             // In a bare majority only the best log can win. Worse ones that come first in the order could keep
