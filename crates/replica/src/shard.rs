@@ -284,7 +284,9 @@ impl<O: Object> Shard<O> {
     /// Whether news of the peers or the map makes it due at once.
     pub fn heeds_news(&self, cx: &Context) -> bool {
         !self.replica.tenancy.is_gone()
-            && (self.health != self.current_health(cx) || self.replica.is_leader_silent(cx) || self.replica.is_restless(cx))
+            && (self.health != self.current_health(cx)
+                || self.replica.is_leader_silent(cx)
+                || self.replica.is_restless(cx))
     }
 
     fn is_dozing(&self, cx: &Context) -> bool {

@@ -621,7 +621,10 @@ fn a_leader_that_falls_silent_is_replaced_before_it_is_called_down() {
         ann@north add milk 1 -> ok
         wait 3000
         pause west
-        ann@north claim milk -> absent
+        ann@north claim milk
+        wait 600
+        crash central south east
+        ann -> won 1, unheard west
     ",
     );
 }

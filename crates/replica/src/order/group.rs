@@ -336,6 +336,10 @@ impl Replica {
     pub fn propose(&mut self, cx: &mut Context, command: &Command) -> u64 {
         assert!(self.group.leading_term().is_some(), "invariant: only a leader proposes");
         let (index, committed) = (self.group.next_index(), self.group.raft().raft_log.committed);
+        if !self.group.has_committed_in_term() {
+            // Raft would hold it back for a round trip, until each follower has answered the term's first append.
+            self.group.raft_mut().mut_prs().iter_mut().for_each(|(_, follower)| follower.resume());
+        }
         self.group
             .node
             .propose(Vec::new(), wire::encode(command))
