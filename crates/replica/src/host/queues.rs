@@ -14,7 +14,7 @@ const PROBE_EVERY: Duration = Duration::from_millis(100);
 /// A busy machine delays everything a little. Only a full link or a swamped peer delays it this much.
 pub const JAMMED: Duration = Duration::from_millis(150);
 /// A claim may take two round trips through the order lane, so behind a longer queue its client gives up first.
-const BLOCKED: Duration = Duration::from_secs(2);
+pub const BLOCKED: Duration = Duration::from_secs(2);
 /// A hiccup at either end makes one probe late, or a few.
 const LASTING: Duration = Duration::from_secs(1);
 /// A lane that has gone quiet is not probed again, and its queue is soon gone.
@@ -31,8 +31,8 @@ pub fn poll_after(waited: Duration, round_trip: Duration) -> Duration {
 #[derive(Default)]
 pub struct Queues {
     gauges: BTreeMap<(NodeId, Lane), Gauge>,
-    /// The peers whose order lane is too slow for any claim, or carries nothing at all.
-    blocked: Vec<NodeId>,
+    /// The peers whose order lane is too slow for any claim, or carries nothing at all, each with its delay.
+    blocked: Vec<(NodeId, Duration)>,
     /// Those of them that a request or an election has waited for.
     to_go_round: Vec<NodeId>,
 }
@@ -82,7 +82,8 @@ impl Queues {
     pub fn doubt(&mut self, node: NodeId) {
         let gauge = self.gauges.entry((node, Lane::Order)).or_default();
         gauge.is_doubted = true;
-        if self.blocked.contains(&node) && !std::mem::replace(&mut gauge.needs_way_round, true) {
+        let is_blocked = self.blocked.iter().any(|(blocked, _)| *blocked == node);
+        if is_blocked && !std::mem::replace(&mut gauge.needs_way_round, true) {
             self.to_go_round.push(node);
         }
     }
@@ -103,8 +104,9 @@ impl Queues {
             }
             let is_jammed = gauge.wait(now, link.round_trip) > JAMMED;
             gauge.jammed_since = is_jammed.then(|| gauge.jammed_since.unwrap_or(now));
-            if lane == Lane::Order && gauge.delay(now, link.round_trip) > BLOCKED {
-                self.blocked.push(node);
+            let delay = gauge.delay(now, link.round_trip);
+            if lane == Lane::Order && delay > BLOCKED {
+                self.blocked.push((node, delay));
             } else {
                 gauge.needs_way_round = false;
             }
@@ -158,7 +160,7 @@ impl Queues {
         gauge.map_or(Duration::ZERO, |gauge| gauge.wait(now, peers.link(node).round_trip))
     }
 
-    pub fn blocked(&self) -> &[NodeId] {
+    pub fn blocked(&self) -> &[(NodeId, Duration)] {
         &self.blocked
     }
 

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::group::raft_id;
 use super::raft_log::LogEnd;
 use crate::host::context::Context;
+use crate::host::queues::BLOCKED;
 use crate::replica::Replica;
 use crate::{Seat, Seats};
 
@@ -26,6 +27,9 @@ const SLACK: Duration = Duration::from_millis(60);
 /// a slow sync. It doubles with each term that has had no leader, up to [`MAX_DOUBLINGS`] times.
 const SLOW_DISK_SLACK: Duration = Duration::from_millis(500);
 const MAX_DOUBLINGS: u64 = 3;
+/// While most replicas ail, a leader gets so many times as long. Probes and commits then wait for slow syncs at both
+/// ends, whoever leads, and an election takes seconds.
+const SLOW_DISK_FACTOR: u32 = 3;
 /// A pre-vote changes nothing, so it is simply asked again until the voters have lost the leader too.
 const PRE_VOTE_AGAIN: Duration = Duration::from_millis(70);
 /// An ailing leader gets this long to hand over by itself.
@@ -91,9 +95,17 @@ impl Replica {
     pub fn is_electing_slowly(&self, cx: &Context) -> bool {
         let is_recent = |(_, since)| cx.since(since) < self.longest_wait(cx);
         self.has_majority(cx)
-            && self.voters(cx, Health::Well).len() < self.majority()
+            && !self.is_majority_well(cx)
             && self.group.term() > self.group.log().end().term
             && self.election.leaderless.is_some_and(is_recent)
+    }
+
+    fn is_majority_well(&self, cx: &Context) -> bool {
+        self.voters(cx, Health::Well).len() >= self.majority()
+    }
+
+    fn leader_timeout(&self, cx: &Context, usual: Duration) -> Duration {
+        if self.is_majority_well(cx) { usual } else { usual * SLOW_DISK_FACTOR }
     }
 
     pub fn may_lead(&self) -> bool {
@@ -149,8 +161,9 @@ impl Replica {
 
     /// The leader's frames may reach this follower and too few others. Those need its vote, and its longer log.
     fn is_commit_overdue(&self, cx: &Context) -> bool {
-        let is_overdue =
-            |(timed, since)| cx.since(since) > COMMIT_TIMEOUT && self.lagging_commit() == Some(timed);
+        let is_overdue = |(timed, since)| {
+            cx.since(since) > self.leader_timeout(cx, COMMIT_TIMEOUT) && self.lagging_commit() == Some(timed)
+        };
         self.election.timed_commit.is_some_and(is_overdue)
     }
 
@@ -167,7 +180,7 @@ impl Replica {
     /// The time that one candidate is given before the next stands.
     fn step(&self, cx: &Context) -> Duration {
         let failed_terms = self.group.term().saturating_sub(self.group.log().end().term);
-        let slack = if self.voters(cx, Health::Well).len() >= self.majority() {
+        let slack = if self.is_majority_well(cx) {
             SLACK
         } else {
             SLOW_DISK_SLACK * (1 << failed_terms.min(MAX_DOUBLINGS))
@@ -195,19 +208,19 @@ impl Replica {
     /// is better off: the fault may lie with this node's own links, or with everybody's.
     fn blocked(&self, cx: &Context) -> Seats {
         let nodes = cx.outbox.queues.blocked().iter();
-        let blocked: Seats = nodes.filter_map(|node| self.tenancy.seat_of(*node)).collect();
+        let nodes = nodes.filter(|(_, delay)| *delay > self.leader_timeout(cx, BLOCKED));
+        let blocked: Seats = nodes.filter_map(|(node, _)| self.tenancy.seat_of(*node)).collect();
         let can_do_without = || self.voters(cx, Health::Ailing).minus(blocked).len() >= self.majority();
         if blocked.is_empty() || can_do_without() { blocked } else { Seats::NONE }
     }
 
-    /// A leader is sound if it is well, or if it ails and no majority is better off.
+    /// A leader is sound if it is well, or if it ails or is silent and no majority is better off.
     fn is_sound(&self, cx: &Context, leader: Seat) -> bool {
         match cx.health(self.tenancy.node(leader)) {
             _ if self.blocked(cx).has(leader) || self.is_commit_overdue(cx) => false,
-            _ if cx.peers.is_silent(self.tenancy.node(leader)) => false,
-            Health::Well => true,
-            Health::Ailing => self.voters(cx, Health::Well).is_empty(),
             Health::Down => false,
+            Health::Well if !cx.peers.is_silent(self.tenancy.node(leader)) => true,
+            Health::Well | Health::Ailing => !self.is_majority_well(cx),
         }
     }
 
