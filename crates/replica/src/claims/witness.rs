@@ -43,6 +43,10 @@ impl<O: Object> Visit<'_, O> {
     pub fn on_poll(&mut self, poll: &Poll) {
         let Some(me) = self.replica.tenancy.seat else { return };
         let knows_the_same = poll.lives == self.replica.lives.digest();
+        // The coordinator may take this for an earlier incarnation, which had all that it acknowledged.
+        if !knows_the_same && !self.replica.has_earlier_edits() {
+            return;
+        }
         let others = if knows_the_same { poll.speakers.without(me) } else { Seats::NONE };
         let report =
             Report { attempt: poll.attempt, unseen: self.edits_beyond(&poll.seen, others), sent: poll.sent };

@@ -2,14 +2,14 @@
 //!
 //! An edit that an empty, old or damaged disk has lost may be left at just one peer. A claim that hears this replica but not
 //! that peer lacks the edit, so it must name both regions in `unheard`. That lasts until every seat has been compared with.
-//! An old disk that shows no sign cannot be told from a restart, and is not covered.
+//! An old disk that shows no sign cannot be told from a restart, and is not covered: see docs/faults.md.
 
 use trellis_lattice::{Dot, Origin};
 
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::replica::{Replica, node_of};
-use crate::spread::progress::Source;
+use crate::spread::progress::{Progress, Source};
 use crate::{Seat, Seats};
 
 impl Replica {
@@ -47,12 +47,21 @@ impl Replica {
         }
     }
 
-    /// The seats that have said so, this one included.
+    /// `progress` is from the seat's present incarnation.
+    pub fn note_earlier_edits(&mut self, seat: Seat, progress: &Progress) {
+        if progress.rejoined && !progress.may_lack_earlier_edits {
+            self.standing.with_earlier_edits = self.standing.with_earlier_edits.with(seat);
+        }
+    }
+
+    /// Before it has rejoined, it cannot tell.
+    pub fn has_earlier_edits(&self) -> bool {
+        self.is_rejoined() && !self.standing.may_lack_earlier_edits
+    }
+
+    /// A seat may count, by its Raft messages, before its word on this has come. So it lacks them until it says otherwise.
     pub fn lacking_earlier_edits(&self) -> Seats {
-        let may_lack = |seat: &Seat| match self.sources.get(self.tenancy.node(*seat)) {
-            _ if self.tenancy.seat == Some(*seat) => self.standing.may_lack_earlier_edits,
-            source => source.is_some_and(|it| it.progress.may_lack_earlier_edits),
-        };
-        self.tenancy.seats().iter().filter(may_lack).collect()
+        let me = self.tenancy.seat.filter(|_| self.has_earlier_edits());
+        self.tenancy.seats().minus(self.standing.with_earlier_edits).minus(me.into_iter().collect())
     }
 }

@@ -141,7 +141,7 @@ impl Replica {
             // A guest too must hear when a seat has rejoined, since only then can it copy from there.
             let in_step = |seat| {
                 // Its word that it has rejoined may have come before its life was known here.
-                let counts = self.standing.rejoined.has(seat);
+                let counts = self.standing.rejoined.and(self.standing.with_earlier_edits).has(seat);
                 !mine.seated || counts && (theirs.copied, theirs.lives) == (mine.copied, mine.lives)
             };
             theirs.have == mine.have
@@ -224,6 +224,7 @@ impl Replica {
             && progress.rejoined
         {
             self.note_rejoined(cx, seat);
+            self.note_earlier_edits(seat, &progress);
         }
         if self.spell_out(cx, from, baseline, &mut progress.have) {
             self.note_source(cx, from, progress);
