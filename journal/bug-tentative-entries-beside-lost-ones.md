@@ -28,7 +28,11 @@ But a turn that is taken as withdrawn looks the same. An answered claim was lost
 ## A lost withdrawal forked the list
 
 One replica had fetched the withdrawn turn, and holes took the withdrawal from every log. `Open` then ran the claim at the others.
-The new leader now fetches each undecided object first, and withdraws again what was taken without an outcome.
+The new leader now fetches each undecided object first. At first it withdrew again what was taken without an outcome, and waited 3 s for its peers. Stories forked both:
+
+- If the withdrawal's own turn is in the row too, its outcome makes the withdrawn entry look as if it had run. Positions are the same either way, and a turn in every outcome would cost memory for good.
+  So the leader no longer judges. It replaces the entry with a *placeholder*, which no replica can take, and each fetches that turn. This also covers a stranded tentative entry, which was proposed again unchecked.
+- A peer that was silent for 3 s kept the only such row. The leader now waits for every seat, as `accept-loss` does anyway. An acceptance lasts until a term has opened, so the next leader waits too.
 
 ## Two seeds that the new byte drew
 
@@ -42,5 +46,5 @@ The new leader now fetches each undecided object first, and withdraws again what
 - **An entry that was never committed is still restored.** Its id then gets `id_expired`, which the simulator rightly does not expect of a healed
   cluster: 1 seed of 2,000 with these features. To drop it, a majority must show that it never had the entry. None can today, because
   `Record::Reached` also counts the links that a replica has pooled from its peers. Each seat would have to store how far its own log came.
-- Not shown by any story: if the lost withdrawal's own turn survives in a row too, its outcome makes the withdrawn entry look as if it had run.
-  And the leader waits only 3 s for its peers' copies.
+- Not shown by any story: a row goes unheard if the new leader's own has rotted, or if a damaged peer is in reach and gives no whole answer for 3 s.
+  Such a repair may need the term to open, so to wait for it could stop the shard for ever.

@@ -4,12 +4,11 @@
 //! tentative entries of earlier terms, whose withdrawals it could not judge. Only after an accepted loss does it first
 //! propose again the entries that were *stranded* behind the lost ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trellis_lattice::{Key, Object};
 
-use crate::RequestId;
 use crate::host::context::Context;
 use crate::object::history::Recorded;
 use crate::object::task::Task;
@@ -17,9 +16,10 @@ use crate::object::visit::Visit;
 use crate::order::entry::{Command, Entry};
 use crate::repair::lineage::lineage_of;
 use crate::replica::Replica;
+use crate::{RequestId, Seat};
 
 /// A damaged peer may give no full answer before the term is open.
-const TIME_TO_HEAR_PEERS: Duration = Duration::from_secs(3);
+const TIME_TO_HEAR_DAMAGED_PEERS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Leadership {
@@ -143,10 +143,14 @@ impl<O: Object> Visit<'_, O> {
             self.give_up_turns_before(turn);
             return self.run(Task::Recover(term, stranded));
         }
-        let lost = self.drop_repeats(&mut stranded).and_then(|()| self.lost_withdrawals(&stranded));
-        let Some(lost_withdrawals) = lost else {
+        let to_fetch = self.drop_repeats(&mut stranded).and_then(|()| self.turns_to_fetch(&stranded));
+        let Some(to_fetch) = to_fetch else {
             return self.leader_state().expect("it leads").stranded = Some(stranded);
         };
+        stranded.retain(|entry| !to_fetch.contains(&entry.turn));
+        for turn in to_fetch {
+            self.propose_again(Entry::placeholder(self.slot.key.clone(), turn));
+        }
         for entry in stranded {
             // Replicas fetch a new lineage whole. One that has yet to would take this entry for a sign of a lost turn.
             if lineage_of(entry.turn) < lineage_of(self.slot.head.turn) {
@@ -158,10 +162,6 @@ impl<O: Object> Visit<'_, O> {
                 self.cx.counters.entries_recovered += 1;
                 self.propose_again(entry);
             }
-        }
-        for withdrawn in lost_withdrawals {
-            let empty = Entry::new(self.slot.key.clone(), self.last_turn() + 1);
-            self.propose_again(Entry { withdraws: Some(withdrawn), ..empty });
         }
         if let Phase::Recovering(left) = &mut self.replica.leadership.phase {
             *left -= 1;
@@ -181,30 +181,36 @@ impl<O: Object> Visit<'_, O> {
         Some(())
     }
 
-    /// The undecided turns that some replica has taken without their steps. Their withdrawals are lost, and `Open` would
-    /// run them at all the others. None while that cannot be told.
-    fn lost_withdrawals(&mut self, stranded: &[Entry]) -> Option<Vec<u64>> {
-        let undecided = self.replica.undecided.tentative().map(|(_, entry, _)| entry);
-        let undecided =
-            undecided.filter(|it| it.key == self.slot.key && !stranded.iter().any(|by| by.withdraws(it)));
-        let step = |it: &Entry| Some((it.turn, it.operations.iter().find(|it| it.step.is_some())?.id));
-        let mut turns = Vec::new();
-        for (turn, id) in Vec::from_iter(undecided.filter_map(step)) {
-            let (peers, since) =
-                (self.replica.peers_in_reach(self.cx), self.replica.leadership.recovery_began);
-            if !self.hear_from(peers, since).covers(peers) && self.cx.since(since) < TIME_TO_HEAR_PEERS {
-                return None;
-            }
-            let head = &self.slot.head;
-            let is_taken = turn <= head.turn && lineage_of(turn) == lineage_of(head.turn);
-            if is_taken
-                && !head.may_have_forgotten(id, self.cx.expiry.forgotten())
-                && !self.has_outcome(id)?
-            {
-                turns.push(turn);
-            }
+    /// The tentative turns that some row has taken. Their withdrawals may be lost, and `Open` would then run them at all
+    /// other replicas. An outcome in that row settles nothing, since it may be the withdrawal's. None until the peers are heard.
+    fn turns_to_fetch(&mut self, stranded: &[Entry]) -> Option<BTreeSet<u64>> {
+        let is_in_doubt = |it: &&Entry| {
+            it.key == self.slot.key
+                && it.is_tentative()
+                && it.operations.iter().any(|it| it.step.is_some())
+                && !stranded.iter().any(|by| by.withdraws(it) && !by.operations.is_empty())
+        };
+        let entries = self.replica.undecided.tentative().map(|(_, entry, _)| entry).chain(stranded);
+        let mut turns = BTreeSet::from_iter(entries.filter(is_in_doubt).map(|it| it.turn));
+        if !turns.is_empty() && !self.has_heard_every_row() {
+            return None;
         }
+        let taken = self.slot.head.turn;
+        turns.retain(|&turn| turn <= taken && lineage_of(turn) == lineage_of(taken));
         Some(turns)
+    }
+
+    /// An acceptance needs every seat anyway. So one that is silent is waited for, however long that takes.
+    fn has_heard_every_row(&mut self) -> bool {
+        let (others, since) = (self.replica.tenancy.others(), self.replica.leadership.recovery_began);
+        let silent = others.minus(self.hear_from(others, since));
+        let is_excused = |seat: Seat| {
+            let node = self.replica.tenancy.node(seat);
+            self.replica.sources.get(node).is_some_and(|it| it.progress.damaged)
+                && self.cx.reaches(node)
+                && self.cx.since(since) >= TIME_TO_HEAR_DAMAGED_PEERS
+        };
+        silent.iter().all(is_excused)
     }
 
     fn has_outcome(&mut self, id: RequestId) -> Option<bool> {

@@ -7,6 +7,8 @@
 //! - a later entry withdraws it. It then takes its turn and agrees on its edits, without its operation;
 //! - a later entry settles it. No leader appends a withdrawal after that.
 //!
+//! After an accepted loss, a [placeholder](Entry::placeholder) may take its place instead.
+//!
 //! What leaves is final, so objects know nothing of all this.
 
 use std::collections::VecDeque;
@@ -44,6 +46,12 @@ impl Undecided {
     pub fn push(&mut self, index: u64, entry: Box<Entry>, now: Duration, mut release: impl Release) {
         if !entry.is_tentative() && self.0.iter().all(|it| it.entry.key != entry.key) {
             return release(index, entry);
+        }
+        if entry.is_placeholder() {
+            self.0.iter_mut().filter(|it| entry.withdraws(&it.entry)).for_each(|it| it.entry = entry.clone());
+            let key = entry.key.clone();
+            self.0.push_back(Waiting { index, entry, since: now });
+            return self.release(&key, release);
         }
         let withdrawn = self.0.iter().position(|it| entry.withdraws(&it.entry));
         self.0.push_back(Waiting { index, entry, since: now });

@@ -164,6 +164,15 @@ impl Entry {
         }
     }
 
+    /// Stands for a turn that some row has taken, and whose fate the logs may have lost. A replica must fetch that turn.
+    pub fn placeholder(key: Key, turn: u64) -> Self {
+        Self { withdraws: Some(turn), ..Self::new(key, turn) }
+    }
+
+    pub fn is_placeholder(&self) -> bool {
+        self.withdraws == Some(self.turn)
+    }
+
     pub fn is_tentative(&self) -> bool {
         !self.awaits.is_empty()
     }
@@ -184,7 +193,7 @@ impl Entry {
     }
 
     fn skips_from(&self, turn: u64) -> bool {
-        self.turn.saturating_sub(turn) > 1
+        self.turn.saturating_sub(turn) > u64::from(!self.is_placeholder())
     }
 
     /// All that comes before the operations. It needs nothing but the object, so any thread can do it.
@@ -214,8 +223,8 @@ impl<O: Object> Visit<'_, O> {
             early.entries.push_back((index, entry));
             // After an accepted loss, a new lineage's first entry may well come before the fetch that brings the lineage.
             let first = &early.entries[0].1;
-            self.cx.counters.entries_out_of_turn +=
-                u64::from(first.skips_from(turn) && lineage_of(first.turn) == lineage_of(turn));
+            let is_expected = first.is_placeholder() || lineage_of(first.turn) != lineage_of(turn);
+            self.cx.counters.entries_out_of_turn += u64::from(first.skips_from(turn) && !is_expected);
         } else {
             self.apply(index, &entry);
         }

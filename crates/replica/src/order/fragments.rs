@@ -205,7 +205,7 @@ impl Fragments {
                 links.push(link);
             }
         }
-        links.into_iter().rev().filter_map(Link::entry).collect()
+        links.into_iter().rev().filter_map(Link::entry).filter(|it| !it.is_placeholder()).collect()
     }
 
     /// Drops the links that the log has committed, and those that a later leader has recovered or done without.
@@ -233,7 +233,9 @@ impl Replica {
             if !self.may_await_snapshot_in_vain(cx) {
                 (self.fragments.rounds, self.fragments.asks_beside_leader) = (0, 0);
             }
-            if self.fragments.is_accepted() && self.fragments.is_empty() {
+            // A leader may die before it opens its term, and the next must then recover in its place.
+            let is_opened = self.group.log().era >= self.group.term();
+            if self.fragments.is_accepted() && self.fragments.is_empty() && is_opened {
                 self.fragments.acceptance = Acceptance::CarriedOut;
             }
         }

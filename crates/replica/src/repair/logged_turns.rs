@@ -165,6 +165,7 @@ impl<O: Object> Visit<'_, O> {
         let (logged, key) = (&self.replica.damage.logged_turns, &self.slot.key);
         let mut entries = logged.objects.as_ref().and_then(|all| all.get(key)).cloned().unwrap_or_default();
         let outcomes = logged.outcomes.get(key).cloned().unwrap_or_default();
+        entries.retain(|entry| !entry.is_placeholder());
         entries.sort_by_key(|entry| entry.turn);
         let withdrawn: BTreeSet<_> = entries.iter().filter_map(|entry| entry.withdraws).collect();
         let (mut ids, mut restoration) = (BTreeSet::new(), None::<Restoration>);

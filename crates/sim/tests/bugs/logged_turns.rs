@@ -425,8 +425,7 @@ fn a_stranded_withdrawal_keeps_its_claim_if_only_the_store_can_tell_that_its_id_
 }
 
 /// The withdrawal is in no log, and only south has taken the withdrawn turn. North has every edit, so it fetches nothing.
-#[test]
-fn no_replica_runs_a_claim_that_another_has_taken_as_withdrawn_though_the_withdrawal_is_lost() {
+fn with_a_lost_withdrawal(until_south_fetches: u32, after: &str) {
     tell(&format!(
         "
         with log holes
@@ -447,16 +446,47 @@ fn no_replica_runs_a_claim_that_another_has_taken_as_withdrawn_though_the_withdr
         await Offer from east to west
         pass Change
         drop Raft.Append to east
-        wait 160
+        wait {until_south_fetches}
         gus@south claim tea all
         wait 200
         checkpoint south
         crash west central north south east
         erase zebra west central north
         heal
-        wait 8000
-        {ACCEPT}
-        fay@north claim milk     -> won 1
+        {after}
     "
     ));
+}
+
+#[test]
+fn no_replica_runs_a_claim_that_another_has_taken_as_withdrawn_though_the_withdrawal_is_lost() {
+    with_a_lost_withdrawal(160, &format!("wait 8000\n{ACCEPT}\nfay@north claim milk -> won 1"));
+}
+
+#[test]
+fn a_new_leader_waits_for_a_silent_peer_that_may_have_taken_a_lost_withdrawal() {
+    let after = format!(
+        "drop Fetched Raft.RequestPreVote Raft.RequestVote from south
+         wait 8000
+         {ACCEPT}
+         pass Any
+         wait 3000
+         fay@north claim milk  -> won 1
+         fay@south again       -> won 1"
+    );
+    with_a_lost_withdrawal(160, &after);
+}
+
+/// South has the withdrawal's own turn too. The outcome in it does not show that the claim ran in the withdrawn entry.
+#[test]
+fn a_claim_keeps_the_outcome_that_it_got_in_a_lost_withdrawal() {
+    let again = ["west", "central", "north", "south", "east"].map(|it| format!("annie@{it} again -> won 1"));
+    let after = format!(
+        "wait 8000
+         {ACCEPT}
+         fay@north claim milk  -> lost to annie
+         {}",
+        again.join("\n")
+    );
+    with_a_lost_withdrawal(1500, &after);
 }
