@@ -95,7 +95,6 @@ above says otherwise, these are the later word. [The README](../README.md#known-
 
 Each says what is left, and whether a fix for that was tried and failed, cannot exist, or has not been tried.
 
-- [Withdrawals beside lost entries](bug-withdrawals-beside-lost-entries.md)
 - [A second machine on a node's folder made an edit count twice](bug-unknown-copy-repeats-an-edit.md)
 - [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)
 - [Four healthy regions never ordered](bug-bar-outlived-its-leader.md)
