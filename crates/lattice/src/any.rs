@@ -112,6 +112,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.unagreed_beyond(seen, delta), Self::Unknown(_) => ())
     }
 
+    fn last_unagreed_within(&self, seen: &Seen) -> Seen {
+        dispatch!(self, object => object.last_unagreed_within(seen), Self::Unknown(_) => Seen::NONE)
+    }
+
     fn unagreed_edits(&self) -> usize {
         dispatch!(self, object => object.unagreed_edits(), Self::Unknown(_) => 0)
     }

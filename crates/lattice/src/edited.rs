@@ -136,6 +136,10 @@ impl<T: Ordered> Object for Edited<T> {
         self.items.unagreed_beyond(seen, delta);
     }
 
+    fn last_unagreed_within(&self, seen: &Seen) -> Seen {
+        self.items.last_unagreed_within(seen)
+    }
+
     fn unagreed_edits(&self) -> usize {
         self.items.unagreed_edits()
     }

@@ -79,6 +79,11 @@ pub trait Object: Clone + Send + 'static {
     }
     /// The same without the edits that `seen` covers. It may be joined only where those are merged.
     fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>);
+    /// Of each origin's edits that this leaves out, the last. A replica that has those has them all.
+    /// `seen` itself may name edits of other objects, which no replica would find in this one.
+    fn last_unagreed_within(&self, _seen: &Seen) -> Seen {
+        Seen::NONE
+    }
     /// About how many edits that delta has to name. Costs the same however large it is.
     fn unagreed_edits(&self) -> usize;
     /// Joins a delta into `merged`. `retired` covers all that this object has retired, and nothing that it lacks.

@@ -112,6 +112,14 @@ impl Items {
         }
     }
 
+    pub fn last_unagreed_within(&self, seen: &Seen) -> Seen {
+        let (agreed, mut last) = (&self.seen.agreed, Seen::NONE);
+        self.piles.visit(self.context(), Some(agreed), |_, pile| {
+            pile.beyond(agreed).filter(|row| seen.has(row.dot)).for_each(|row| _ = last.add(row.dot));
+        });
+        last
+    }
+
     /// Between collections, items only gain rows and checkouts. So a replica that is some turns behind need not be sent
     /// all that is remembered, which is most when a region is away and nothing is collected.
     pub fn difference(&self, seen: &Seen, out: &mut Vec<u8>) {

@@ -254,6 +254,8 @@ impl<O: Object> Visit<'_, O> {
         if self.slot.seen().iter().all(is_known) || object.unagreed_edits() >= limits.backlog_edits {
             return None;
         }
+        // The leader's progress counts the whole shard's edits, and it will look for these dots in this object.
+        let known = object.last_unagreed_within(&known);
         let (max_bytes, delta) =
             (limits.offered_bytes, self.cx.bytes(|out| object.unagreed_beyond(&known, out)));
         self.cx.counters.slow_large += u64::from(delta.len() > max_bytes);

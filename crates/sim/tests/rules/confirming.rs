@@ -334,3 +334,20 @@ fn an_offer_that_never_reaches_the_leader_leaves_nothing_behind() {
     ",
     );
 }
+
+/// The leader's progress names the eggs, which are in another list of the shard.
+#[test]
+fn a_claim_waits_for_no_edit_of_its_coordinator_that_is_late_at_the_leader() {
+    tell(
+        "
+        with 2 lists
+        with 1 shards
+        ann@east add milk 1    -> ok
+        bob@east:1 add eggs 6  -> ok
+        wait 2500
+        drop Change Fetched Listed from east
+        ann@east add milk 2    -> ok
+        ann@east claim milk    -> won 3
+    ",
+    );
+}
