@@ -1,6 +1,6 @@
 //! What the protocol needs from the object store: an ordered key-value store with three tables.
 //!
-//! Every key starts with its shard, as four big-endian bytes. A running host never calls the store itself;
+//! Every key starts with its shard, as four big-endian bytes. A running host never waits for the store;
 //! it hands out jobs that do, so a slow disk holds up only the objects concerned.
 //!
 //! Rows that the disk has lost leave a [`Hole`]. The danger is to take a hole for "no such row", or an older row
@@ -90,10 +90,19 @@ pub struct Scrubbed {
 /// Is shown the key and value of one row after another, until it breaks.
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
+/// Only a read that may wait for the disk can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WouldBlock;
+
 pub trait Store {
     type Error;
 
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Self::Error>;
+
+    /// What [`get`](Self::get) would give, if that is short, sound and in memory. It never waits for the disk.
+    fn get_cached(&self, _table: Table, _key: &[u8]) -> Result<Option<Bytes>, WouldBlock> {
+        Err(WouldBlock)
+    }
 
     /// About how much [`get`](Self::get) would read into memory at once. It reads no row to tell.
     fn bytes_to_read(&self, _table: Table, _key: &[u8]) -> usize {

@@ -86,6 +86,9 @@ impl Fixture {
     fn lost_keys(&self) -> Vec<Vec<u8>> {
         let mut lost = Vec::new();
         for (key, value) in &self.model {
+            if let Ok(cached) = self.store.get_cached(Table::Objects, key) {
+                assert!(cached.as_deref() == Some(value), "{key:?} reads wrongly from memory");
+            }
             match self.store.get(Table::Objects, key) {
                 Ok(found) => assert!(found.as_deref() == Some(value), "{key:?} reads wrongly"),
                 Err(StoreError::Damaged(holes)) if holes.iter().all(|it| it.matches(key)) => {

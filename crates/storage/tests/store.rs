@@ -179,6 +179,9 @@ proptest! {
             for _ in 0..50 {
                 let key = it.any_key();
                 let found = it.store.get(table, &key).unwrap().map(Vec::from);
+                if let Ok(cached) = it.store.get_cached(table, &key) {
+                    prop_assert_eq!(&cached.map(Vec::from), &found);
+                }
                 prop_assert_eq!(found.as_ref(), it.model.get(&(table, key)));
             }
             let (start, end, backwards) = (it.any_key(), it.any_key(), it.random.random());

@@ -211,6 +211,9 @@ impl Worker {
         deliveries += self.take_requests(inbox, intake_began + lanes::time_for_requests(live_took));
         let sliced = live_took + (uptime() - intake_began);
         self.take_bulk(began);
+        if self.host.load_cached(&*self.node.disk.store) {
+            self.resume_loaded();
+        }
         for (shedding, turnstile) in self.shedding.iter_mut().zip(&inbox.turnstiles) {
             shedding.review_if_due(turnstile, self.now);
         }

@@ -482,6 +482,25 @@ impl<O: Object> Host<O> {
         });
     }
 
+    /// Before a flush: takes in the objects that this turn's inputs have asked for, as far as the store has them in
+    /// memory. That spares each a job, two wake-ups and a turn. Says whether there were any.
+    pub fn load_cached(&mut self, store: &impl Store) -> bool {
+        /// A start or a catch-up asks for thousands at once, and the turn must stay short.
+        const MAX_READS: usize = 64;
+        let (mut budget, before) = (MAX_READS, self.cx.counters.cached_reads);
+        for nth in 0..if self.cx.parked_tasks > 0 { self.stirred.len() } else { 0 } {
+            let at = self.stirred[nth];
+            let shard = self.shards[at].as_mut().expect("shards are never removed");
+            let rows = shard.cache.read_cached(store, shard.replica.id, &mut budget);
+            if !rows.is_empty() {
+                self.cx.counters.cache_misses += rows.len() as u64;
+                self.cx.counters.cached_reads += rows.len() as u64;
+                self.with_index(at, |shard, cx| shard.finished(cx, JobResult::Loaded(rows)));
+            }
+        }
+        self.cx.counters.cached_reads > before
+    }
+
     /// Starts or stops reporting an object's changes in [`Output::changed`].
     pub fn watch(&mut self, id: ShardId, key: Key, watch: bool) {
         self.with(id, |shard, _| shard.replica.watch(key, watch));

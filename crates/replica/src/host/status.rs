@@ -126,6 +126,8 @@ counters! {
     snapshots,
     /// Objects read from the store.
     cache_misses,
+    /// Those of them that the system had in memory, so that no job was needed.
+    cached_reads,
     /// Objects dropped from memory.
     evictions,
     /// Searches of the store for an outcome.

@@ -9,9 +9,10 @@ use trellis_mesh::NodeId;
 use super::slot::Slot;
 use super::slots::Slots;
 use super::task::Task;
-use crate::disk::job::{Job, Work};
+use crate::disk::job::{Job, Loaded, Work, object_key};
 use crate::host::context::Context;
 use crate::spread::listing::Mark;
+use crate::store::{Store, Table};
 use crate::{Answer, Map, Presence, Refusal, ShardId};
 
 const EVICTION_LOOKS: usize = 64;
@@ -110,6 +111,23 @@ impl<O: Object> Cache<O> {
             Vec::with_capacity(1)
         });
         tasks.push(task);
+    }
+
+    /// Reads at most `budget` of the objects that have been asked for in this turn, and leaves the rest to jobs.
+    pub fn read_cached(
+        &mut self,
+        store: &impl Store,
+        shard: ShardId,
+        budget: &mut usize,
+    ) -> Vec<(Key, Loaded)> {
+        let mut rows = Vec::new();
+        self.to_load.retain(|key| {
+            let Some(left) = budget.checked_sub(1) else { return true };
+            *budget = left;
+            let row = store.get_cached(Table::Objects, &object_key(shard, key.as_bytes()));
+            row.map(|row| rows.push((key.clone(), Loaded::Sound(row)))).is_err()
+        });
+        rows
     }
 
     pub fn start_loads(&mut self, cx: &mut Context, shard: ShardId) {

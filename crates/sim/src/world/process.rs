@@ -171,6 +171,10 @@ impl Process {
         Ok(())
     }
 
+    pub fn load_cached(&mut self, host: usize) {
+        self.hosts[host].load_cached(&self.store);
+    }
+
     /// Flushes a host only if it had input or asked for it, so that a wrong `next_wake` shows.
     pub fn flush(&mut self, host: usize, uptime: Duration, output: &mut Output) -> bool {
         if !std::mem::take(&mut self.stirred[host]) && self.hosts[host].next_wake() > uptime {

@@ -113,6 +113,10 @@ impl World {
         }
         let mut output = Output::default();
         for host in 0..self.shape.hosts {
+            // Where inputs pile up, as on a busy node.
+            if !self.shape.turn_delay.is_zero() {
+                self.process(node).load_cached(host);
+            }
             if self.process(node).flush(host, clock.uptime, &mut output) {
                 self.compare_agreed_states(node, host)?;
                 output.blocked.drain(..).for_each(|peer| self.process(node).mesh.note_blocked(clock, peer));

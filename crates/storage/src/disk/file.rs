@@ -138,16 +138,13 @@ impl super::SharedDisk for FileDisk {
     fn create(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
         let path = self.place()?.join(name);
         let file = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
-        Ok(Box::new(RealFile(file, path, self.unreadable.clone())))
+        Ok(Box::new(RealFile::new(file, path, self.unreadable.clone())))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn OpenFile>> {
         let path = self.place()?.join(name);
-        Ok(Box::new(RealFile(
-            File::options().read(true).write(true).open(&path)?,
-            path,
-            self.unreadable.clone(),
-        )))
+        let file = File::options().read(true).write(true).open(&path)?;
+        Ok(Box::new(RealFile::new(file, path, self.unreadable.clone())))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -194,13 +191,40 @@ fn read_at(
     }
 }
 
-struct RealFile(File, PathBuf, Arc<UnreadablePolicy>);
+struct RealFile {
+    file: File,
+    path: PathBuf,
+    unreadable: Arc<UnreadablePolicy>,
+    /// A read that records its time may wait for the file system's journal, even if its bytes are in memory.
+    has_no_access_time: bool,
+}
+
+impl RealFile {
+    fn new(file: File, path: PathBuf, unreadable: Arc<UnreadablePolicy>) -> Self {
+        #[cfg(target_os = "linux")]
+        let has_no_access_time = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME).is_ok();
+        #[cfg(not(target_os = "linux"))]
+        let has_no_access_time = false;
+        Self { file, path, unreadable, has_no_access_time }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn read_without_waiting(file: &File, offset: u64, buffer: &mut [u8]) -> bool {
+    let (length, buffers) = (buffer.len(), &mut [io::IoSliceMut::new(buffer)]);
+    rustix::io::preadv2(file, buffers, offset, rustix::io::ReadWriteFlags::NOWAIT) == Ok(length)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_without_waiting(_: &File, _: u64, _: &mut [u8]) -> bool {
+    false
+}
 
 /// If the file has been removed, this is its last reader letting go.
 impl Drop for RealFile {
     fn drop(&mut self) {
-        if reclaim::is_worthwhile(&self.0)
-            && let Ok(file) = self.0.try_clone()
+        if reclaim::is_worthwhile(&self.file)
+            && let Ok(file) = self.file.try_clone()
         {
             reclaim::gradually(file);
         }
@@ -209,30 +233,34 @@ impl Drop for RealFile {
 
 impl OpenFile for RealFile {
     fn length(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        read_at(&self.2, &self.0, &self.1, offset, buffer)
+        read_at(&self.unreadable, &self.file, &self.path, offset, buffer)
+    }
+
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.has_no_access_time && read_without_waiting(&self.file, offset, buffer)
     }
 
     fn may_give_up(&self) -> bool {
-        self.2.gives_up(self.1.file_name().and_then(|name| shard_of_file(name.to_str()?)))
+        self.unreadable.gives_up(self.path.file_name().and_then(|name| shard_of_file(name.to_str()?)))
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
-        self.0.set_len(length)
+        self.file.set_len(length)
     }
 
     fn uncache(&self, bytes: std::ops::Range<u64>) {
-        uncache(&self.0, bytes);
+        uncache(&self.file, bytes);
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 }

@@ -88,6 +88,11 @@ pub trait OpenFile: Send + Sync {
     /// Fills `buffer`. A bad sector gives `EIO`.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// Fills `buffer` if that needs no wait for the disk, and says whether it did.
+    fn read_cached(&self, _offset: u64, _buffer: &mut [u8]) -> bool {
+        false
+    }
+
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     /// Whether what cannot be read of its present length may be recorded as lost. May block. See [`UnreadablePolicy`].

@@ -358,6 +358,12 @@ impl OpenFile for SimulatedFile {
         self.disk.lock().read(&self.name, offset, buffer)
     }
 
+    /// Three reads in four find their bytes in memory.
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        !xxhash_rust::xxh3::xxh3_64(&offset.to_le_bytes()).is_multiple_of(4)
+            && self.read(offset, buffer).is_ok()
+    }
+
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.disk.lock().write(&self.name, offset, bytes)
     }

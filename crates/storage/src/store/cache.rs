@@ -8,7 +8,7 @@ use foldhash::fast::FixedState;
 use quick_cache::{OptionsBuilder, Weighter};
 
 use super::StoreError;
-use super::piece::{Extent, FileId, ShardFile};
+use super::piece::{Extent, FileId, ReadPiece, ShardFile};
 use super::run::{Index, Run};
 
 /// The cache's own bookkeeping and the allocator's, for one page.
@@ -63,21 +63,39 @@ impl Cache {
 
     /// `None` means that it is lost.
     pub(super) fn index(&self, file: &ShardFile, run: &Run) -> Result<Option<Arc<Index>>, StoreError> {
+        self.index_by(ShardFile::read, file, run)
+    }
+
+    pub(super) fn index_by(
+        &self,
+        read: ReadPiece,
+        file: &ShardFile,
+        run: &Run,
+    ) -> Result<Option<Arc<Index>>, StoreError> {
         let key = (file.id, run.index.offset);
         if let Some(Page::Index(index)) = self.0.get(&key) {
             return Ok(Some(index));
         }
-        let index = file.read(run.index)?.and_then(|bytes| Index::decode(bytes, run.index.offset));
+        let index = read(file, run.index)?.and_then(|bytes| Index::decode(bytes, run.index.offset));
         Ok(index.map(Arc::new).inspect(|index| self.0.insert(key, Page::Index(index.clone()))))
     }
 
     /// `None` means that it is lost.
     pub(super) fn directory(&self, file: &ShardFile, at: Extent) -> Result<Option<Arc<[u8]>>, StoreError> {
+        self.directory_by(ShardFile::read, file, at)
+    }
+
+    pub(super) fn directory_by(
+        &self,
+        read: ReadPiece,
+        file: &ShardFile,
+        at: Extent,
+    ) -> Result<Option<Arc<[u8]>>, StoreError> {
         let key = (file.id, at.offset);
         if let Some(Page::Directory(bytes)) = self.0.get(&key) {
             return Ok(Some(bytes));
         }
-        let bytes = file.read(at)?.map(Arc::<[u8]>::from);
+        let bytes = read(file, at)?.map(Arc::<[u8]>::from);
         Ok(bytes.inspect(|bytes| self.0.insert(key, Page::Directory(bytes.clone()))))
     }
 

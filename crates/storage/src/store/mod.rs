@@ -40,7 +40,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use trellis_replica::IdTimes;
-use trellis_replica::store::{Hole, Row, ScrubCursor, Scrubbed, Store, Table, Visitor};
+use trellis_replica::store::{Hole, Row, ScrubCursor, Scrubbed, Store, Table, Visitor, WouldBlock};
 
 use crate::disk::{FileDisk, SharedDisk};
 use cache::Cache;
@@ -474,6 +474,13 @@ impl Store for ObjectStore {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let shard = shard_of(key).and_then(|number| self.shard(number));
         shard.map_or(Ok(None), |shard| shard.get(&self.cache, table, key))
+    }
+
+    fn get_cached(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, WouldBlock> {
+        // The shard is only borrowed, since the last to let go of a removed file waits for the disk.
+        let shards = self.shards();
+        let shard = shard_of(key).and_then(|number| shards.get(&number));
+        shard.map_or(Ok(None), |shard| shard.get_cached(&self.cache, table, key))
     }
 
     fn bytes_to_read(&self, table: Table, key: &[u8]) -> usize {

@@ -92,6 +92,9 @@ impl FileId {
     }
 }
 
+/// Gives a piece that has passed its check: [`ShardFile::read`], unless the caller must not wait.
+pub(super) type ReadPiece = fn(&ShardFile, Extent) -> Result<Option<Vec<u8>>, StoreError>;
+
 pub(super) struct ShardFile {
     pub(super) id: FileId,
     pub(super) sizes: Sizes,
@@ -150,6 +153,15 @@ impl ShardFile {
         }
         bytes.truncate(bytes.len() - CHECKSUM_BYTES);
         Ok(Some(bytes))
+    }
+
+    /// The same, if it is short, in memory and right. Anything else is for [`Self::read`] to judge.
+    pub(super) fn read_cached(&self, extent: Extent) -> Option<Vec<u8>> {
+        const MAX_BYTES: u64 = 32 << 10;
+        let mut bytes = vec![0; Some(extent.length).filter(|it| *it <= MAX_BYTES)? as usize];
+        self.file.read_cached(extent.offset, &mut bytes).then_some(())?;
+        bytes.truncate(self.check(&bytes, extent.offset)?.len());
+        Some(bytes)
     }
 
     /// Fails if the piece may only be unreadable for now. `failed_reads` is the count from before it was tried.

@@ -11,14 +11,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trellis_replica::IdTimes;
-use trellis_replica::store::{Hole, Row, ScrubCursor, Table, Visitor};
+use trellis_replica::store::{Hole, Row, ScrubCursor, Table, Visitor, WouldBlock};
 
 use super::cache::Cache;
 use super::gap::{Gap, hidden_runs};
 use super::merge::{Runs, Trust, Walk};
 use super::parity::Stripe;
 use super::patch;
-use super::piece::{Appender, Fields, FileId, ShardFile, Written, put_number};
+use super::piece::{Appender, Fields, FileId, ReadPiece, ShardFile, Written, put_number};
 use super::room::Loan;
 use super::run::{Directory, Entry, Fingerprint, Run, RunWriter, fingerprint, next_entry, recorded_at};
 use super::value::Value;
@@ -198,7 +198,7 @@ impl Shard {
     pub(super) fn get(&self, cache: &Cache, table: Table, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let (wanted, hidden, mut patch) = (fingerprint(key), hidden_runs(self.gaps(table), key), None);
         for run in self.runs(table)[hidden.unwrap_or(0)..].iter().rev() {
-            let value = match (self.find(cache, run, key, wanted)?, patch.take()) {
+            let value = match (self.find(ShardFile::read, cache, run, (key, wanted))?, patch.take()) {
                 (Found::Nothing, newer) => {
                     patch = newer;
                     continue;
@@ -214,6 +214,27 @@ impl Shard {
             }
         }
         if patch.is_some() || hidden.is_some() { self.get_past_damage(cache, table, key) } else { Ok(None) }
+    }
+
+    /// Leaves patches, and any table with a gap, to [`Self::get`].
+    pub(super) fn get_cached(
+        &self,
+        cache: &Cache,
+        table: Table,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, WouldBlock> {
+        if !self.gaps(table).is_empty() {
+            return Err(WouldBlock);
+        }
+        let wanted = fingerprint(key);
+        for run in self.runs(table).iter().rev() {
+            match self.find(|file, piece| Ok(file.read_cached(piece)), cache, run, (key, wanted)) {
+                Ok(Found::Nothing) => {}
+                Ok(Found::Value(Value::Patch(_)) | Found::Unreadable) | Err(_) => return Err(WouldBlock),
+                Ok(Found::Value(complete)) => return Ok(complete.bytes().map(Bytes::from)),
+            }
+        }
+        Ok(None)
     }
 
     /// The length of the longest block that may hold the key. What cannot be read is left for `get` to report.
@@ -252,12 +273,18 @@ impl Shard {
     }
 
     #[inline]
-    fn find(&self, cache: &Cache, run: &Run, key: &[u8], wanted: Fingerprint) -> Result<Found, StoreError> {
-        let Some(index) = cache.index(&self.file, run)? else { return Ok(Found::Unreadable) };
+    fn find(
+        &self,
+        read: ReadPiece,
+        cache: &Cache,
+        run: &Run,
+        (key, wanted): (&[u8], Fingerprint),
+    ) -> Result<Found, StoreError> {
+        let Some(index) = cache.index_by(read, &self.file, run)? else { return Ok(Found::Unreadable) };
         let Some(section) = index.section_of(key).map(|number| &index.sections[number]) else {
             return Ok(Found::Nothing);
         };
-        let directory = cache.directory(&self.file, section.directory)?;
+        let directory = cache.directory_by(read, &self.file, section.directory)?;
         let Some(mut directory) = directory.as_ref().and_then(|bytes| Directory::decode(bytes, section))
         else {
             return Ok(Found::Unreadable);
@@ -265,7 +292,7 @@ impl Shard {
         while directory.may_hold(wanted) {
             let mut blocks = std::iter::from_fn(|| directory.next_block());
             let block = blocks.find(|(_, fingerprints)| fingerprints.contains(&wanted));
-            let Some(block) = block.map(|(block, _)| self.file.read(block)).transpose()?.flatten() else {
+            let Some(block) = block.map(|(block, _)| read(&self.file, block)).transpose()?.flatten() else {
                 return Ok(Found::Unreadable);
             };
             let mut rows = Fields(&block);
