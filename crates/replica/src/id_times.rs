@@ -11,6 +11,7 @@ use std::sync::Arc;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 /// Beyond this, the narrowest gap is filled. That refuses more ids, and never lets one run twice.
 const MAX_INTERVALS: usize = 64;
@@ -19,7 +20,10 @@ const LIST_TAG: u64 = 1 << 63;
 
 /// The intervals are in order, and neither touch nor are empty. Most sets have none, and then take no memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct IdTimes(Option<Arc<Vec<Range<u64>>>>);
+pub struct IdTimes(Option<Arc<Intervals>>);
+
+/// An object's [used ids](crate::object::used_ids) fit inline, also while one is being added.
+type Intervals = SmallVec<[Range<u64>; 5]>;
 
 impl IdTimes {
     pub fn of(interval: Range<u64>) -> Self {
@@ -61,6 +65,18 @@ impl IdTimes {
         self.intervals().last().map_or(0, |it| it.end)
     }
 
+    pub fn prefetch(&self) {
+        self.0.as_deref().map(trellis_lattice::prefetch);
+    }
+
+    pub fn add(&mut self, interval: Range<u64>) {
+        if !interval.is_empty() && !self.covers(&interval) {
+            let intervals = Arc::make_mut(self.0.get_or_insert_default());
+            intervals.push(interval);
+            normalize(intervals);
+        }
+    }
+
     pub fn join(&mut self, other: &Self) {
         if !other.intervals().all(|it| self.covers(&it)) {
             *self = self.intervals().chain(other.intervals()).collect();
@@ -81,22 +97,26 @@ impl IdTimes {
     }
 }
 
+fn normalize(intervals: &mut Intervals) {
+    intervals.sort_unstable_by_key(|it| it.start);
+    intervals.dedup_by(|next, kept| {
+        let touches = next.start <= kept.end;
+        if touches {
+            kept.end = kept.end.max(next.end);
+        }
+        touches
+    });
+    while intervals.len() > MAX_INTERVALS {
+        let gap_below = |at: &usize| intervals[*at].start - intervals[at - 1].end;
+        let at = (1..intervals.len()).min_by_key(gap_below).expect("there are several");
+        intervals[at - 1].end = intervals.remove(at).end;
+    }
+}
+
 impl FromIterator<Range<u64>> for IdTimes {
     fn from_iter<I: IntoIterator<Item = Range<u64>>>(intervals: I) -> Self {
-        let mut intervals: Vec<_> = intervals.into_iter().filter(|it| !it.is_empty()).collect();
-        intervals.sort_unstable_by_key(|it| it.start);
-        intervals.dedup_by(|next, kept| {
-            let touches = next.start <= kept.end;
-            if touches {
-                kept.end = kept.end.max(next.end);
-            }
-            touches
-        });
-        while intervals.len() > MAX_INTERVALS {
-            let gap_below = |at: &usize| intervals[*at].start - intervals[at - 1].end;
-            let at = (1..intervals.len()).min_by_key(gap_below).expect("there are several");
-            intervals[at - 1].end = intervals.remove(at).end;
-        }
+        let mut intervals: Intervals = intervals.into_iter().filter(|it| !it.is_empty()).collect();
+        normalize(&mut intervals);
         Self((!intervals.is_empty()).then(|| Arc::new(intervals)))
     }
 }

@@ -30,6 +30,10 @@ impl UsedIds {
         self.0.end()
     }
 
+    pub fn prefetch(&self) {
+        self.0.prefetch();
+    }
+
     pub fn may_include(&self, id: RequestId) -> bool {
         self.0.contains(place(id))
     }
@@ -38,14 +42,14 @@ impl UsedIds {
     /// are those in which the next ids are likely to fall, also if the clocks leap back.
     pub fn note(&mut self, id: RequestId) {
         let at = place(id);
-        self.0.join(&IdTimes::of(at..at + 1));
+        self.0.add(at..at + 1);
         let worth = |gap: &Range<u64>| {
             let distance = at.abs_diff(gap.start).max(at.abs_diff(gap.end));
             (u128::from(gap.end - gap.start) << 64) / u128::from(distance)
         };
         if self.0.intervals().count() > MAX_INTERVALS {
             let gap = self.0.gaps().min_by_key(worth).expect("there are several intervals");
-            self.0.join(&IdTimes::of(gap));
+            self.0.add(gap);
         }
     }
 }
