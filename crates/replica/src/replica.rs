@@ -40,18 +40,23 @@ use crate::{Seat, Seats, ShardId};
 /// An origin carries its node's number in its top bits, and chance in the rest.
 pub const ORIGIN_NODE_SHIFT: u32 = 48;
 
+/// What every edit needs comes first.
+#[repr(C)]
 pub struct Replica {
     pub id: ShardId,
     pub origin: Origin,
     /// Work for particular objects, which the shard hands to them.
     pub tasks: VecDeque<(Key, Task)>,
     pub watched: BTreeSet<Key>,
+    pub deadlines: trellis_lattice::Deadlines<Key>,
+    /// Objects with origins to retire. A restart forgets them until their next edit or entry.
+    pub crowded: BTreeSet<Key>,
+    pub streams: Streams,
 
     pub tenancy: Tenancy,
     pub lives: Lives,
     pub standing: Standing,
 
-    pub streams: Streams,
     pub baselines: Baselines,
     pub sent: Sent,
     pub sources: Sources,
@@ -71,9 +76,6 @@ pub struct Replica {
     pub undecided: Undecided,
     pub stability: Stability,
     pub untidy: Untidy,
-    pub deadlines: trellis_lattice::Deadlines<Key>,
-    /// Objects with origins to retire. A restart forgets them until their next edit or entry.
-    pub crowded: BTreeSet<Key>,
 
     pub checkpoints: Checkpoints,
     pub damage: Damage,

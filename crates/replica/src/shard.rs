@@ -1,8 +1,10 @@
 //! One shard on one node: its protocol state and its cache of objects, and the routing of inputs to them.
 
+mod fast_path;
+
 use std::time::Duration;
 
-use trellis_lattice::{Key, Object};
+use trellis_lattice::{Key, Object, prefetch};
 use trellis_mesh::{Health, NodeId};
 
 use crate::disk::job::{JobResult, Loaded};
@@ -13,6 +15,7 @@ use crate::object::cache::Cache;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
+use crate::spread::stream::Change;
 use crate::{Action, Answer, BatchId, Refusal, Request, Seats, ShardId, ShardStatus};
 
 /// How often a shard with nothing waiting looks after its peers, its log and its checkpoint.
@@ -42,12 +45,16 @@ pub struct Schedule {
     pub dozes_until: Duration,
 }
 
+/// What every input needs comes first, here and in the cache and the replica.
+#[repr(C, align(64))]
 pub struct Shard<O> {
-    pub replica: Replica,
-    pub cache: Cache<O>,
-    pub stirred: Stirred,
-    last_input: Duration,
+    /// See [`fast_path`]. It is false from any other input until the flush.
+    is_healthy: bool,
+    stirred: Stirred,
     next_chores: Duration,
+    pub cache: Cache<O>,
+    last_input: Duration,
+    pub replica: Replica,
     /// When to look again at what waits on its objects, unless this term ends first.
     next_look: (Duration, u64),
     last_look: Duration,
@@ -66,6 +73,7 @@ impl<O: Object> Shard<O> {
         Self {
             replica: Replica::new(cx, id),
             cache: Cache::new(cx),
+            is_healthy: false,
             stirred: Stirred::No,
             last_input: cx.now(),
             next_chores: Duration::ZERO,
@@ -77,6 +85,17 @@ impl<O: Object> Shard<O> {
             health: Default::default(),
             last_glance: Glance::default(),
         }
+    }
+
+    pub fn stirred(&self) -> Stirred {
+        self.stirred
+    }
+
+    /// Notes an input. Says whether it is the first of this turn.
+    pub fn stir(&mut self, stirred: Stirred) -> bool {
+        let before = self.stirred;
+        (self.stirred, self.is_healthy) = (before.max(stirred), false);
+        before == Stirred::No
     }
 
     pub fn request(&mut self, cx: &mut Context, request: Request, may_overfill: bool) {
@@ -92,6 +111,13 @@ impl<O: Object> Shard<O> {
             cx.outbox.answer(ticket, Answer::Refused(refusal));
         } else {
             self.run(cx, &key, Task::request(ticket, session, action, cx.now()));
+        }
+    }
+
+    pub fn receive_change(&mut self, cx: &mut Context, change: &Change) {
+        if self.is_healthy || self.replica.is_open() {
+            self.last_input = cx.now();
+            self.on_change(cx, change);
         }
     }
 
@@ -243,6 +269,7 @@ impl<O: Object> Shard<O> {
             *schedule = self.schedule(cx);
         }
         self.settled_by = self.replica.is_settled().then(|| self.settled_by.unwrap_or(cx.outbox.newest()));
+        self.is_healthy = self.replica.is_healthy();
     }
 
     fn advance_stirred(&mut self, cx: &mut Context) {
@@ -421,6 +448,24 @@ impl<O: Object> Shard<O> {
             collection_waits_for: replica.absent_seats(cx),
             pending: replica.undecided.len() + replica.strays.len() + self.cache.pending(),
         }
+    }
+}
+
+impl<O> Shard<O> {
+    /// Its first line is all that a read needs.
+    pub fn prefetch_for_read(&self) {
+        prefetch(&self.is_healthy);
+    }
+
+    pub fn prefetch_for_visit(&self) {
+        prefetch(&self.is_healthy);
+        self.cache.prefetch_lists();
+        prefetch(&self.last_input);
+    }
+
+    pub fn prefetch_for_flush(&self) {
+        prefetch(&self.settled_by);
+        self.replica.prefetch_health();
     }
 }
 

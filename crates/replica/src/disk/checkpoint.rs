@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::list::BYTES_PER_YOUNG_EDIT;
-use trellis_lattice::{Dot, Key, Object, Seen};
+use trellis_lattice::{Dot, Key, Object, Seen, prefetch};
 
 use super::job::{CopiedRow, Job, Work, base_row, object_key, outcome_rows};
 use super::record::Record;
@@ -111,8 +111,16 @@ pub fn discard_shard<S: Store>(store: &S, shard: ShardId) -> Result<(), S::Error
     store.reset(base_row(shard, wire::encode(&tombstone)))
 }
 
+/// What every record needs comes first.
+#[repr(C)]
 pub struct Checkpoints {
     pub generation: u64,
+    /// The generation whose first record has been written.
+    pub opened: Option<u64>,
+    /// The first batch with a record of this generation.
+    first_batch: Option<BatchId>,
+    /// How many records this generation has.
+    records: usize,
     /// The generation that the store has.
     pub stored: u64,
     /// Of the checkpoint that the store had at the start, and of the latest that was begun. 0 if there is none.
@@ -131,18 +139,12 @@ pub struct Checkpoints {
     /// The refill is for a base that rot has taken, and not for an empty disk.
     pub was_base_lost: bool,
     pub logged_runs: LoggedRuns,
-    /// The generation whose first record has been written.
-    pub opened: Option<u64>,
     /// The generation that will hold the last object that was repaired.
     pub repaired_by: u64,
-    /// The first batch with a record of this generation.
-    first_batch: Option<BatchId>,
     /// The latest time in the id of a stored outcome, until the store has been told that it may drop that one.
     newest_outcome: Option<u64>,
     /// The same for receipts, whose times are a day later.
     newest_receipt: Option<u64>,
-    /// How many records this generation has.
-    records: usize,
     times_put_off: u8,
     draft: Option<Draft>,
     writing: Option<Writing>,
@@ -203,6 +205,12 @@ impl Checkpoints {
     /// builds on turns that were given up. One that follows records of the present copy is of a run without this store.
     pub fn has_discarded(&self, generation: u64) -> bool {
         generation / GENERATIONS_SKIPPED < self.stored / GENERATIONS_SKIPPED && self.opened.is_none()
+    }
+
+    /// For [`Replica::write`].
+    pub fn prefetch(&self) {
+        prefetch(&self.generation);
+        prefetch(&self.records);
     }
 
     pub fn note_write(&mut self, batch: BatchId) {

@@ -110,6 +110,11 @@ pub struct Salvage {
 }
 
 impl Salvage {
+    /// For [`Self::is_done`].
+    pub fn prefetch(&self) {
+        trellis_lattice::prefetch(&self.objects);
+    }
+
     pub fn is_done(&self) -> bool {
         self.objects.is_empty()
     }

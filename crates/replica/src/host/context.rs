@@ -72,6 +72,8 @@ pub struct Context {
     /// Of the objects that jobs are [collecting](crate::order::collecting).
     pub copied_bytes: usize,
     pub scratch: Vec<u8>,
+    /// The same, for a change whose payload is in that.
+    pub piece: Vec<u8>,
     pub long_view: LongView,
     pub grown_views: GrownViews,
     pub long_reads: LongReads,
@@ -110,6 +112,7 @@ impl Context {
             busy_objects: 0,
             copied_bytes: 0,
             scratch: Vec::new(),
+            piece: Vec::new(),
             long_view: LongView::default(),
             grown_views: GrownViews::default(),
             long_reads: LongReads::default(),

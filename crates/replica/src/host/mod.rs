@@ -58,6 +58,8 @@ pub struct Host<O> {
     schedules: Vec<Schedule>,
     /// Shards that have had input in this turn.
     stirred: Vec<usize>,
+    /// In this turn. Their shards need not be among those.
+    has_had_edits: bool,
     /// Shards that are catching up, oldest first.
     pulling: VecDeque<usize>,
     last_tick: Duration,
@@ -94,6 +96,7 @@ impl<O: Object> Host<O> {
             shards: Vec::new(),
             schedules: Vec::new(),
             stirred: Vec::new(),
+            has_had_edits: false,
             pulling: VecDeque::new(),
             last_tick: clock.uptime,
             next_tick: clock.uptime,
@@ -347,13 +350,27 @@ impl<O: Object> Host<O> {
         self.take_request(request, true);
     }
 
-    fn take_request(&mut self, request: Request, may_overfill: bool) {
-        let ticket = request.ticket;
-        if self
-            .stir(request.shard, Stirred::Objects, |shard, cx| shard.request(cx, request, may_overfill))
-            .is_none()
-        {
-            self.cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
+    fn take_request(&mut self, mut request: Request, may_overfill: bool) {
+        let found =
+            self.index_of(request.shard).and_then(|at| Some((at, self.shards.get_mut(at)?.as_mut()?)));
+        let Some((at, shard)) = found else {
+            return self.cx.outbox.answer(request.ticket, Answer::Refused(Refusal::NotHere));
+        };
+        if matches!(request.action, Action::Read) && shard.read_at_once(&mut self.cx, &mut request) {
+            return;
+        }
+        let is_edit = matches!(request.action, Action::Edit(_));
+        let take = |shard: &mut Shard<O>, cx: &mut Context| shard.request(cx, request, may_overfill);
+        if is_edit { self.take_edit(at, take) } else { _ = self.stir_index(at, Stirred::Objects, take) }
+    }
+
+    /// A client's or a peer's. Most leave nothing for the shard's flush to do.
+    fn take_edit(&mut self, at: usize, take: impl FnOnce(&mut Shard<O>, &mut Context)) {
+        let Some(Some(shard)) = self.shards.get_mut(at) else { return };
+        take(shard, &mut self.cx);
+        self.has_had_edits = true;
+        if !shard.can_skip_flush(&self.cx) {
+            self.stir_index(at, Stirred::Objects, |_, _| ());
         }
     }
 
@@ -423,6 +440,10 @@ impl<O: Object> Host<O> {
             let spares_raft = message.key().is_some() || matches!(message, Message::Progress(..));
             let stirred = if spares_raft { Stirred::Objects } else { Stirred::Wholly };
             match message {
+                Message::Change(change) => {
+                    let at = self.index_of(id).expect("other hosts' messages were skipped");
+                    self.take_edit(at, |shard, cx| shard.receive_change(cx, &change));
+                }
                 Message::Probe(lane, sent) => {
                     self.cx.outbox.send([from].into_iter(), lane, id, &Message::Probed(lane, sent));
                 }
@@ -508,7 +529,7 @@ impl<O: Object> Host<O> {
 
     pub fn flush(&mut self, out: &mut Output) {
         self.download();
-        if !self.stirred.is_empty() {
+        if std::mem::take(&mut self.has_had_edits) || !self.stirred.is_empty() {
             self.next_tick = self.next_tick.min(self.last_tick + TICK);
         }
         if self.cx.now() >= self.next_tick {
@@ -561,7 +582,7 @@ impl<O: Object> Host<O> {
         // Raft goes first in all shards, so that the objects of its entries can be prefetched together.
         for at in &self.stirred {
             let shard = self.shards[*at].as_mut().expect("shards are never removed");
-            if shard.stirred == Stirred::Wholly {
+            if shard.stirred() == Stirred::Wholly {
                 shard.replica.drive_raft(&mut self.cx);
             }
         }
@@ -692,10 +713,9 @@ impl<O: Object> Host<O> {
         let shard = self.shards.get_mut(at)?.as_mut()?;
         let result = work(shard, &mut self.cx);
         shard.run_tasks(&mut self.cx);
-        if shard.stirred == Stirred::No {
+        if shard.stir(stirred) {
             self.stirred.push(at);
         }
-        shard.stirred = shard.stirred.max(stirred);
         Some(result)
     }
 

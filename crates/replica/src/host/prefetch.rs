@@ -83,6 +83,11 @@ pub fn prefetch_inputs<'a, O: Object>(inputs: impl Iterator<Item = Needs<'a, O>>
         if matches!(input, Input::Edit | Input::Change | Input::Progress | Input::Note | Input::Other) {
             replica.streams.prefetch();
         }
+        match input {
+            Input::Read => replica.stability.everywhere().prefetch(),
+            Input::Edit => replica.sent.prefetch(),
+            _ => {}
+        }
         if matches!(input, Input::Progress | Input::Other) {
             prefetch(&replica.sources.known[..]);
         }
@@ -109,52 +114,43 @@ fn prefetch_for<'a, O: Object>(objects: impl Iterator<Item = (&'a Slots<O>, &'a 
     }
     for &(slot, purpose) in &found {
         slot.object.prefetch(purpose);
-        slot.busy.as_deref().map(prefetch);
+        if purpose != Purpose::View {
+            slot.busy.as_deref().map(prefetch);
+        }
+        if purpose == Purpose::Anything {
+            slot.head.used_ids.prefetch();
+        }
     }
 }
 
 impl<O> Shard<O> {
     fn prefetch_fields(&self, input: Input) {
         let replica = &self.replica;
-        if input == Input::Other {
-            return prefetch(self);
-        }
-        if input == Input::Note {
-            prefetch(&replica.id);
-            prefetch(&replica.tenancy);
-            prefetch(&replica.standing.disk);
-            prefetch(&replica.streams);
-            prefetch(&replica.fragments);
-            prefetch(&replica.checkpoints.generation);
-            return prefetch(&replica.checkpoints.salvage);
-        }
-        prefetch(&self.stirred);
-        prefetch(&self.cache);
-        prefetch(&replica.tasks);
-        prefetch(&replica.tenancy.seat);
-        prefetch(&replica.standing.verified);
-        replica.damage.prefetch();
-        if input != Input::Read {
-            prefetch(&replica.tenancy);
-        }
         match input {
-            Input::Read | Input::Note | Input::Other => {
-                prefetch(&replica.checkpoints.salvage);
-                prefetch(&replica.sources.has_heard_of_damage);
-                return;
+            Input::Other => return prefetch(self),
+            Input::Read => {
+                self.prefetch_for_read();
+                return prefetch(replica.stability.everywhere());
+            }
+            Input::Note => {
+                prefetch(&replica.id);
+                prefetch(&replica.tenancy);
+                prefetch(&replica.standing.disk);
+                prefetch(&replica.streams);
+                prefetch(&replica.fragments);
+                return replica.checkpoints.prefetch();
+            }
+            Input::Change => prefetch(&replica.streams),
+            Input::Edit => {
+                prefetch(&replica.streams);
+                prefetch(&replica.sent);
             }
             Input::Progress => {
                 prefetch(&replica.streams);
                 prefetch(&replica.lives);
                 prefetch(&replica.sources);
                 replica.stability.prefetch();
-                return;
             }
-            Input::Edit => {
-                prefetch(&replica.streams);
-                prefetch(&replica.sent);
-            }
-            Input::Change => prefetch(&replica.streams),
             Input::Order | Input::Raft => {
                 prefetch(&replica.lives);
                 prefetch(&replica.standing);
@@ -163,9 +159,15 @@ impl<O> Shard<O> {
                 prefetch(&replica.undecided);
             }
         }
-        prefetch(&replica.watched);
-        prefetch(&replica.untidy);
+        self.prefetch_for_visit();
+        prefetch(&replica.tasks);
         prefetch(&replica.crowded);
-        prefetch(&replica.checkpoints);
+        replica.untidy.prefetch();
+        replica.checkpoints.prefetch();
+        if input == Input::Change {
+            return replica.losses.prefetch();
+        }
+        prefetch(&replica.tenancy);
+        self.prefetch_for_flush();
     }
 }

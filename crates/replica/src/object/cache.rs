@@ -20,15 +20,16 @@ const EVICTION_LOOKS: usize = 64;
 /// as it served a catch-up, which asks for hundreds of objects at once.
 const MAX_LOADS_IN_A_JOB: usize = 8;
 
+#[repr(C)]
 pub struct Cache<O> {
     pub slots: Slots<O>,
+    to_load: Vec<Key>,
     pub lists: Lists,
     /// Covers every object that is only in the store, so that a short catch-up need not scan it.
     pub evicted: Evicted,
     /// Every cached object, in the order in which eviction looks at them.
     round: VecDeque<Key>,
     parked: Map<Key, Vec<Task>>,
-    to_load: Vec<Key>,
 }
 
 /// Objects that need attention, so that no one has to look through them all.
@@ -52,6 +53,18 @@ impl Evicted {
     pub fn cover(&mut self, mark: &Mark) {
         self.seen.join(&mark.have);
         self.index = self.index.max(mark.index);
+    }
+}
+
+impl<O> Cache<O> {
+    pub fn prefetch_lists(&self) {
+        prefetch(&self.to_load);
+        prefetch(&self.lists);
+    }
+
+    /// Whether this turn has left nothing to load or to look at again.
+    pub fn is_at_rest(&self) -> bool {
+        self.to_load.is_empty() && self.lists.stirred.is_empty()
     }
 }
 

@@ -52,6 +52,10 @@ impl Untidy {
         self.keys.iter()
     }
 
+    pub fn prefetch(&self) {
+        trellis_lattice::prefetch(&self.keys);
+    }
+
     pub fn insert(&mut self, key: &Key) {
         if self.keys.len() < MAX_LISTED && !self.keys.contains(key) {
             self.keys.insert(key.clone());

@@ -141,6 +141,11 @@ impl Losses {
         Self { shard, record, details, lacks_edits: false, by_key, turned_up, doubted, digest: 0 }
     }
 
+    /// For [`Self::is_empty`].
+    pub fn prefetch(&self) {
+        trellis_lattice::prefetch(&self.digest);
+    }
+
     pub fn details(&self) -> &LossDetails {
         &self.details
     }

@@ -310,6 +310,9 @@ impl Damage {
     /// Every visit to an object asks whether it is provisional.
     pub fn prefetch(&self) {
         trellis_lattice::prefetch(&self.objects);
+        trellis_lattice::prefetch(&self.holes);
+        trellis_lattice::prefetch(&self.lineages_begun);
+        self.outcome_search.prefetch();
     }
 
     /// Whether there is anything to repair.

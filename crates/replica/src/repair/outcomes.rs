@@ -297,6 +297,12 @@ impl OutcomeSearch {
         !self.doubted.is_empty() || self.stage != Stage::Idle
     }
 
+    /// For [`Self::wants_any`].
+    pub(super) fn prefetch(&self) {
+        trellis_lattice::prefetch(&self.doubted);
+        trellis_lattice::prefetch(&self.stage);
+    }
+
     pub(super) fn is_lost(&self) -> bool {
         self.is_lost
     }

@@ -10,7 +10,7 @@ use crate::disk::record::Record;
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
-use crate::{Answer, EditRequest, Frontier, Refusal};
+use crate::{Answer, EditRequest, Frontier, Refusal, wire};
 
 /// How long an edit waits for an object that this disk lacks. With a tick and a sync, that stays within a second.
 const OBJECT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -196,12 +196,16 @@ impl<O: Object> Visit<'_, O> {
         self.log(&Record::Change(change.clone()));
         self.replica.unspread.note_change(self.cx, &change);
         self.merge_change(&change);
-        let piece = self.replica.sent.push(self.cx, self.replica.id, dot.number, &Message::Change(change));
+        let mut piece = std::mem::take(&mut self.cx.piece);
+        piece.clear();
+        wire::append_piece(&mut piece, self.replica.id, &Message::Change(change));
+        self.replica.sent.push(self.cx, dot.number, &piece);
         for node in self.replica.tenancy.listeners() {
             if node != self.cx.settings.node && self.cx.reaches(node) {
-                self.cx.outbox.send_pieces(node, Lane::Live, piece);
+                self.cx.outbox.send_pieces(node, Lane::Live, &piece);
             }
         }
+        self.cx.piece = piece;
     }
 }
 

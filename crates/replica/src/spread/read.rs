@@ -75,7 +75,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// An answer that shows the object takes the caller's token.
-    fn try_view(&mut self, caller: &mut Caller) -> Option<Answer> {
+    pub fn try_view(&mut self, caller: &mut Caller) -> Option<Answer> {
         // A sound disk shows nothing older than it did before.
         let has_lost_state = self.replica.standing.disk.forgot.is_some() || self.replica.is_refilling();
         if has_lost_state && self.replica.have_all_forgotten(self.cx) {
@@ -98,7 +98,11 @@ impl<O: Object> Visit<'_, O> {
         if self.unsalvaged().next().is_some() {
             return self.has_waited_for_peers(caller).then_some(Answer::Refused(Refusal::Behind));
         }
-        // The read can wait for the next turn of grown views.
+        self.show(caller, unverified)
+    }
+
+    /// None if the read must wait for the next turn of grown views.
+    pub fn show(&mut self, caller: &mut Caller, unverified: bool) -> Option<Answer> {
         let view = self.view_for(caller.view_bytes, Point::Merged)?;
         let token = self.show_to(std::mem::take(&mut caller.token), &self.slot.frontier(Point::Merged), 0);
         Some(Answer::Shown { token, view, unverified, unheard: Seats::NONE })

@@ -12,7 +12,6 @@ use trellis_mesh::{Lane, NodeId};
 use crate::host::context::Context;
 use crate::message::Message;
 use crate::replica::Replica;
-use crate::{ShardId, wire};
 
 pub const KEEP_FOR: Duration = Duration::from_secs(15);
 const CHUNK_CHANGES: u64 = 64;
@@ -32,8 +31,12 @@ struct Chunk {
 }
 
 impl Sent {
-    /// Keeps the next change, and returns it as a piece of a frame.
-    pub fn push(&mut self, cx: &Context, shard: ShardId, number: u64, change: &Message) -> &[u8] {
+    pub fn prefetch(&self) {
+        self.0.back().map(trellis_lattice::prefetch);
+    }
+
+    /// Keeps the next change, as a piece of a frame. That memory is cold, so nothing reads it back.
+    pub fn push(&mut self, cx: &Context, number: u64, piece: &[u8]) {
         let is_closed = |chunk: &Chunk| {
             number >= chunk.first.saturating_add(CHUNK_CHANGES) || cx.since(chunk.began) > CHUNK_SPAN
         };
@@ -44,9 +47,7 @@ impl Sent {
             let room = self.0.back().map_or(0, |chunk| chunk.pieces.len() * 9 / 8);
             self.0.push_back(Chunk { first: number, began: cx.now(), pieces: Vec::with_capacity(room) });
         }
-        let chunk = self.0.back_mut().expect("just made sure");
-        let start = wire::append_piece(&mut chunk.pieces, shard, change);
-        &chunk.pieces[start..]
+        self.0.back_mut().expect("just made sure").pieces.extend_from_slice(piece);
     }
 
     pub fn heap_bytes(&self) -> usize {

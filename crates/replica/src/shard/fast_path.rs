@@ -1,0 +1,70 @@
+//! Reads and edits in a shard with which nothing is wrong.
+//!
+//! The general path asks a dozen parts of a replica whether they object, and again at the end of the turn whether anything
+//! has changed. Each finds its memory cold. So every flush sums those answers up in one flag, and any input that might
+//! change one of them clears it. A read then needs four lines of its shard, and neither a read nor an edit needs a flush.
+
+use trellis_lattice::{Object, prefetch};
+
+use super::{EASY_CHORES_EVERY, Shard};
+use crate::Request;
+use crate::host::context::Context;
+use crate::object::task::Caller;
+use crate::object::visit::Visit;
+use crate::replica::Replica;
+
+impl Replica {
+    /// Whether every object may be shown as it is. No read or edit makes this false.
+    ///
+    /// Whatever can make [`Visit::try_view`] wait or refuse, other than a token, must be ruled out here.
+    pub(super) fn is_healthy(&self) -> bool {
+        self.is_open()
+            && self.is_settled()
+            && !self.may_be_set_back()
+            && !self.damage.exists()
+            && self.losses.is_empty()
+            && !self.is_storing_a_lineage()
+    }
+
+    /// For [`Self::is_healthy`].
+    pub fn prefetch_health(&self) {
+        prefetch(&self.tenancy.seat);
+        prefetch(&self.standing.verified);
+        prefetch(&self.standing.disk);
+        prefetch(&self.sources.has_heard_of_damage);
+        self.checkpoints.salvage.prefetch();
+        self.damage.prefetch();
+        self.losses.prefetch();
+    }
+}
+
+impl<O: Object> Shard<O> {
+    /// Answers a read of a short object that is in memory and covers the session. Says whether it did.
+    pub fn read_at_once(&mut self, cx: &mut Context, request: &mut Request) -> bool {
+        let Some(slot) = self.cache.slots.get_mut(&request.key).filter(|_| self.is_healthy) else {
+            return false;
+        };
+        let session = &request.session.frontier;
+        if slot.is_long() || slot.head.turn < session.turn || !slot.seen().covers(&session.seen) {
+            return false;
+        }
+        slot.used = true;
+        let (token, view_bytes) = (std::mem::take(&mut request.session), slot.object.view_bytes());
+        let mut caller = Caller { ticket: request.ticket, token, arrived: cx.now(), view_bytes };
+        let mut visit = Visit { replica: &mut self.replica, cx, slot };
+        let expected = cfg!(debug_assertions).then(|| visit.try_view(&mut caller.clone()));
+        let answer = visit.show(&mut caller, false).expect("the view has not grown meanwhile");
+        debug_assert!(visit.replica.is_healthy() && expected.flatten().as_ref() == Some(&answer));
+        visit.answer(&caller, answer);
+        true
+    }
+
+    /// After an edit, be it a client's or a peer's: whether a flush would find nothing to do.
+    pub fn can_skip_flush(&self, cx: &Context) -> bool {
+        debug_assert!(!self.is_healthy || self.replica.is_healthy());
+        self.is_healthy
+            && self.next_chores <= cx.now() + EASY_CHORES_EVERY
+            && self.replica.tasks.is_empty()
+            && self.cache.is_at_rest()
+    }
+}
