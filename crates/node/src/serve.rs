@@ -51,8 +51,8 @@ const HAS_MISSED_A_LOSS: &str = "TRELLIS_HAS_MISSED_A_LOSS";
 pub fn serve(args: ServeArgs) -> Result<()> {
     uptime();
     let config = Config::load(args)?;
-    if Memory::new(config.memory_mib, config.threads).is_tight {
-        return_freed_memory_sooner()?;
+    if let Some((setting, value)) = allocator_setting(&config) {
+        set_up_allocator(setting, value)?;
     }
     logging::start(config.log_format)?;
     let ended = run(&config);
@@ -160,21 +160,31 @@ fn find_place(config: &Config, ports: &Ports, tls: Option<Tls>) -> Result<Admitt
     Ok(Admitted { folder: data, secret, tls, reception, place: place? })
 }
 
-/// The allocator keeps freed memory for a second, which in a flood is some 20 MiB for each worker. It reads its settings
-/// before `main`, so the process begins anew.
-fn return_freed_memory_sooner() -> Result<()> {
-    // With 8 workers and a budget of 256 MiB, this and a smaller slack of the cache took a flood's peak from 347 to
-    // 233 MiB. Off once a worker has 256 MiB or more, since its CPU was not measured. Set the variable yourself if a
-    // larger node overruns its budget. See journal/small-budgets.md.
-    const SETTING: &str = "MIMALLOC_PURGE_DELAY";
-    const MILLIS: &str = "10";
-    if std::env::var_os(SETTING).is_some() {
+/// A variable of the environment, where the allocator's defaults do not suit the budget.
+fn allocator_setting(config: &Config) -> Option<(&'static str, &'static str)> {
+    const LARGE_MIB: usize = 2048;
+    if Memory::new(config.memory_mib, config.threads).is_tight {
+        // It keeps freed memory for a second, which in a flood is some 20 MiB for each worker.
+        // With 8 workers and a budget of 256 MiB, this and a smaller slack of the cache took a flood's peak from 347 to
+        // 233 MiB. Off once a worker has 256 MiB or more, since its CPU was not measured. Set the variable yourself if a
+        // larger node overruns its budget. See journal/small-budgets.md.
+        Some(("MIMALLOC_PURGE_DELAY", "10"))
+    } else {
+        // It walks a thread's pages after every 10,000 slow allocations, which took a tenth of the CPU with a heap of
+        // 4 GB. Off for smaller budgets, where the walk is short and returns memory sooner. See journal/fast-path.md.
+        (config.memory_mib >= LARGE_MIB).then_some(("MIMALLOC_GENERIC_COLLECT", "500000"))
+    }
+}
+
+/// It reads its settings before `main`, so the process begins anew.
+fn set_up_allocator(setting: &str, value: &str) -> Result<()> {
+    if std::env::var_os(setting).is_some() {
         return Ok(());
     }
     let mut args = std::env::args_os();
     let mut command = Command::new(std::env::current_exe()?);
-    let error = command.arg0(args.next().unwrap_or_default()).args(args).env(SETTING, MILLIS).exec();
-    Err(error).context(format!("the node cannot start itself again; set {SETTING}={MILLIS}"))
+    let error = command.arg0(args.next().unwrap_or_default()).args(args).env(setting, value).exec();
+    Err(error).context(format!("the node cannot start itself again; set {setting}={value}"))
 }
 
 pub fn start_again_after_a_loss() -> ! {
