@@ -1,6 +1,6 @@
 # A node that waits to enter its cluster relays nothing
 
-Status: open. No fix has been tried. Claims wait, and nothing is lost.
+Status: fixed, where most founders run.
 
 ## How it showed
 
@@ -14,11 +14,15 @@ Until it has entered, it has no links to relay on.
 
 ## Fix
 
-None. That wait keeps edits out of a cluster that is being replaced, which is the worse harm.
+That wait keeps edits out of a cluster that is being replaced, which is the worse harm, so it stays. But a member now tells an empty folder whom it hears,
+and those founders count as if they had answered. They run as members of the same cluster, which is all that an answer would show.
+
+To relay from the lobby was not built. It would carry frames for a cluster that the node has not accepted.
+While half of the other founders are down, the node still waits and relays nothing. Too few regions are left to order then.
 
 ## Test
 
-`tests/cases/order-12-waiting-node-relays-nothing`, which is expected to fail.
+`tests/cases/order-12-waiting-node-relays-nothing`, and `an_empty_founder_enters_beside_few_members_only_once_every_founder_has_answered` in `crates/map`.
 
 ## Cost
 

@@ -271,15 +271,19 @@ impl ClusterMap {
     ///
     /// The members that answer may have been forgotten in a restore, and all that the empty folder then acknowledged
     /// would be thrown away with their cluster. So it takes most of the other founders as members, or an answer from all.
+    /// A founder that a member has `reached` runs as one too, and may be beyond a cut that this node could bridge.
     pub fn founder_to_wait_for<'a>(
         &self,
         others: &[(&'a Member, Option<&Introduction>)],
+        reached: &[NodeId],
     ) -> Option<&'a Member> {
         let is_restored = |it: &Introduction| matches!(it.role, Role::Founder { backup: Some(_), .. });
         let restored = others.iter().find(|(_, answer)| answer.is_some_and(is_restored));
         let expected = || others.iter().filter(|(founder, _)| !self.has_let_go_of(founder));
-        let members =
-            expected().filter(|(_, it)| it.and_then(Introduction::cluster) == Some(self.charter.id));
+        let members = expected().filter(|(founder, answer)| match answer {
+            Some(it) => it.cluster() == Some(self.charter.id),
+            None => self.number_at_address(founder).is_some_and(|node| reached.contains(&node)),
+        });
         let is_alive = 2 * members.count() > expected().count();
         let silent = expected().find(|(_, answer)| answer.is_none() && !is_alive);
         restored.or(silent).map(|(founder, _)| *founder)

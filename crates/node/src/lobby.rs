@@ -75,7 +75,7 @@ pub async fn wait(
     let (obstacle, answerer) = (arrival.obstacle.subscribe(), reception.clone());
     let lobby =
         Lobby { reception: reception.clone(), signer, obstacle, has_arrived: has_arrived.subscribe() };
-    let reply = move |question: &[u8]| answerer.answer(question).map(|it| it.0).unwrap_or_default();
+    let reply = move |question: &[u8]| answerer.answer(question, Vec::new).map(|it| it.0).unwrap_or_default();
 
     // A node that finds its place at once has turned nobody away.
     let mut obstacle = lobby.obstacle.clone();

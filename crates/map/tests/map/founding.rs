@@ -257,20 +257,24 @@ fn only_one_other_cluster_at_the_addresses_of_members_in_most_regions_displaces_
 #[test]
 fn an_empty_founder_enters_beside_few_members_only_once_every_founder_has_answered() {
     let (mut map, founders) = (found(|_| ()).unwrap(), founders());
-    // One letter for each of the other nine: a member, empty, restored or silent.
+    // One letter for each of the other nine: a member, empty, restored, silent, or silent but in a member's reach.
     let awaited = |map: &ClusterMap, others: &str| {
         let answer = |(at, kind): (usize, char)| {
             let folder = if kind == 'r' { restored(at, 1) } else { blank(at) };
             let it = introduce(&folder, &intent(at));
             let role = if kind == 'm' { map.role_of(NodeId(at as u16)) } else { it.role };
-            (kind != '-').then_some(Introduction { role, ..it })
+            (!"-~".contains(kind)).then_some(Introduction { role, ..it })
         };
         let answers = Vec::from_iter((1..).zip(others.chars()).map(answer));
+        let reached = Vec::from_iter(others.match_indices('~').map(|(at, _)| NodeId(at as u16 + 1)));
         let others = Vec::from_iter(founders[1..].iter().zip(answers.iter().map(Option::as_ref)));
-        map.founder_to_wait_for(&others).map(|it| it.name.clone())
+        map.founder_to_wait_for(&others, &reached).map(|it| it.name.clone())
     };
     assert_eq!(awaited(&map, "meeeeeeee"), None);
     assert_eq!(awaited(&map, "mmmmm----"), None);
+    assert_eq!(awaited(&map, "mm~~~----"), None);
+    assert_eq!(awaited(&map, "mm~~-----").as_deref(), Some("n3"));
+    assert_eq!(awaited(&map, "mm~~~---r").as_deref(), Some("n9"));
     assert_eq!(awaited(&map, "mmmmeeee-").as_deref(), Some("n9"));
     assert_eq!(awaited(&map, "meeeeeere").as_deref(), Some("n8"));
     map.apply(&Change::Dismiss { node: NodeId(9), destroyed: true }).unwrap();

@@ -422,7 +422,10 @@ impl Arrival<'_> {
         let others = Vec::from_iter(self.intent.members.iter().filter(|it| it.name != self.intent.me.name));
         let contacts = Vec::from_iter(others.iter().map(|it| Contact::Peer(it.peer.clone())));
         let answers: BTreeMap<_, _> = self.reception.ask_all(&contacts, SURVEY_PATIENCE).collect().await;
-        map.founder_to_wait_for(&Vec::from_iter(others.into_iter().zip(answers.values().map(who_answered))))
+        let members = answers.values().flatten().filter(|it| it.from.cluster() == Some(map.charter.id));
+        let reached = Vec::from_iter(members.flat_map(|it| it.in_reach.iter().copied()));
+        let others = Vec::from_iter(others.into_iter().zip(answers.values().map(who_answered)));
+        map.founder_to_wait_for(&others, &reached)
     }
 
     /// Asks the configured contacts, and a member that has called here.

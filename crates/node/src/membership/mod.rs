@@ -30,7 +30,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
 use trellis_lattice::Malformed;
 use trellis_map::{Change, Folder, Loss, Place, Role};
-use trellis_mesh::NodeId;
+use trellis_mesh::{Health, NodeId};
 use trellis_replica::FilesId;
 use trellis_storage::DataFolder;
 
@@ -179,7 +179,11 @@ pub fn spawn(node: Arc<Node>, mailbox: Mailbox) -> std::io::Result<()> {
 
 /// Replies to an inquiry. `None` if the asker lacks the secret.
 pub fn answer(node: &Node, question: &[u8]) -> Option<Vec<u8>> {
-    let (answer, asker, change) = node.membership.reception.answer(question)?;
+    let in_reach = || {
+        let (map, peers) = (current(node), node.transport.peers());
+        map.members.keys().copied().filter(|it| peers.link(*it).health != Health::Down).collect()
+    };
+    let (answer, asker, change) = node.membership.reception.answer(question, in_reach)?;
     scout::note_address(node, &asker);
     change.into_iter().for_each(|change| Message::Wish(change).send_to_stewards(node));
     Some(answer)

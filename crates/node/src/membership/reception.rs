@@ -90,6 +90,8 @@ pub struct Answer {
     map: Option<Bytes>,
     /// Where the answerer has found other nodes of its cluster.
     pub found: Vec<(NodeId, String)>,
+    /// The nodes that it hears, for an asker that is no member yet.
+    pub in_reach: Vec<NodeId>,
     /// What came of an earlier [`Plea::LookForTwin`] from this very process.
     pub has_seen_twin: bool,
     /// How long ago the answerer's folder entered the cluster empty.
@@ -315,7 +317,11 @@ impl Reception {
     }
 
     /// The answer, who asked, and any change that it wants. `None` if the asker lacks the secret.
-    pub fn answer(&self, bytes: &[u8]) -> Option<(Vec<u8>, Introduction, Option<Change>)> {
+    pub fn answer(
+        &self,
+        bytes: &[u8],
+        in_reach: impl FnOnce() -> Vec<NodeId>,
+    ) -> Option<(Vec<u8>, Introduction, Option<Change>)> {
         let (tag, question) = bytes.split_at_checked(TAG_BYTES)?;
         hmac::verify(&self.key, &[b"question", question].concat(), tag).ok()?;
         let Question { cluster_name, from: asker, plea, .. } = postcard::from_bytes(question).ok()?;
@@ -366,8 +372,18 @@ impl Reception {
         let map = lacks_map.then(|| state.encoded_map.clone());
         let (is_founding, has_settled) = (state.is_founding, state.has_settled);
         drop(state);
-        let answer =
-            Answer { from, map, found, has_seen_twin, since_entry, is_founding, has_settled, vacancy };
+        let in_reach = if asker.cluster().is_none() { in_reach() } else { Vec::new() };
+        let answer = Answer {
+            from,
+            map,
+            found,
+            in_reach,
+            has_seen_twin,
+            since_entry,
+            is_founding,
+            has_settled,
+            vacancy,
+        };
         Some((self.sign_reply(tag, &Reply::Answer(answer)), asker, change))
     }
 
