@@ -49,7 +49,9 @@ Any other lost row may now have had it. If such a row is repaired before the edi
 **Tried, and not kept:** each checkpoint also names the lists of the edits that wait. The story then passes. But the name replaces that of the list's last *stored* edit, and keeps the list under repair until every region has answered.
 It also ends the doubt about that origin's edits which the log had as fetched differences, and which a rotten row drops. That this hides no true loss was not shown.
 
-`known_issue_edits_may_be_called_lost_if_a_checkpoint_passes_an_edit_that_waits_for_its_rotten_row` in `crates/sim/tests/bugs/holes.rs` shows it.
+**Chosen:** the repair keeps the exact dots of the edits that the log had for lost rows, and a doubt ends only if it consists of those. Each is in hand, so this hides no loss.
+The dots are in memory. A restart gets back those that still wait, so one between the repairs of the two lists can still raise the alarm.
+`no_edit_is_called_lost_if_a_checkpoint_passes_an_edit_that_waits_for_its_rotten_row` in `crates/sim/tests/bugs/holes.rs` is the test.
 
 ## Test
 

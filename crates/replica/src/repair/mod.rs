@@ -266,6 +266,8 @@ pub struct Damage {
     objects: BTreeMap<Key, Provisional>,
     /// Dots that were merged ahead of their streams when the damage was found.
     strays: Seen,
+    /// The edits that the log had for lost rows. A checkpoint counts them without storing them, so no row has lost them.
+    logged_edits: BTreeSet<Dot>,
     /// The shard's `have` in an older base, beneath a lost one. It covers what the rows of that time had retired.
     former_have: Seen,
     /// With all that the lost rows can have held. None until the replica knows that.
@@ -363,7 +365,9 @@ impl Damage {
 
     pub fn restore(&mut self, stored: StoredDamage) -> Result<(), Malformed> {
         let mut changes = stored.objects.iter().flat_map(|(.., changes)| changes);
-        changes.try_for_each(|encoded| crate::wire::decode::<Change>(encoded).map(drop))?;
+        changes.try_for_each(|encoded| {
+            crate::wire::decode::<Change>(encoded).map(|it| _ = self.logged_edits.insert(it.dot))
+        })?;
         self.objects.extend(
             stored.objects.into_iter().map(|(key, row, changes)| (key, Provisional::with(row, changes))),
         );

@@ -202,7 +202,9 @@ impl<O: Object> Visit<'_, O> {
             Task::Replay(replay) => {
                 // A delta or an entry needs the very state that was lost. The peers and Raft still have them.
                 if let Replay::Change(encoded) = replay {
-                    self.replica.damage.strays.add(Change::from_bytes(&encoded).dot);
+                    let dot = Change::from_bytes(&encoded).dot;
+                    self.replica.damage.strays.add(dot);
+                    self.replica.damage.logged_edits.insert(dot);
                     self.provisional().changes.push(encoded);
                     self.merge_waiting_changes(false);
                 }
@@ -545,8 +547,9 @@ impl<O: Object> Visit<'_, O> {
     fn note_missing_edits(&mut self) {
         let Some((_, mark)) = &self.replica.damage.case else { return };
         let (key, unspread) = (&self.slot.key, &self.replica.unspread_edits);
-        let may_be_missing = |last: &Dot| {
-            self.saved_through(last.origin) < last.number.min(unspread.unnamed_through(last.origin))
+        let may_be_missing = |&Dot { origin, number }: &Dot| {
+            let mut in_doubt = self.saved_through(origin) + 1..=number.min(unspread.unnamed_through(origin));
+            in_doubt.any(|number| !self.replica.damage.logged_edits.contains(&Dot { origin, number }))
         };
         let is_intact = self.replica.damage.objects[key].is_intact;
         let unnamed: Vec<Dot> = mark.have.iter().filter(|it| !is_intact && may_be_missing(it)).collect();

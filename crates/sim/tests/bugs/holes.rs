@@ -1044,10 +1044,9 @@ fn a_backup_is_not_whole_if_rot_takes_an_edit_and_the_log_but_not_the_base() {
     with_a_lost_row_and_no_log("rot-rows zebra south", "backup falls short");
 }
 
-/// The checkpoint counts the eggs, but stores no list with them, and so names none. The other list is then in doubt.
+/// The checkpoint counts the eggs, but stores no list with them, and so names none. The other list's row cannot have had them.
 #[test]
-#[should_panic(expected = "the backup is not whole")]
-fn known_issue_edits_may_be_called_lost_if_a_checkpoint_passes_an_edit_that_waits_for_its_rotten_row() {
+fn no_edit_is_called_lost_if_a_checkpoint_passes_an_edit_that_waits_for_its_rotten_row() {
     tell(
         "
         with log holes
