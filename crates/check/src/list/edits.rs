@@ -71,6 +71,8 @@ pub struct Edit<'a> {
     pub horizon_us: u64,
     /// The most copies that there may be.
     pub copies: u32,
+    /// There was no second copy before this.
+    pub repeated_us: u64,
     /// False if a copy may have come after its name was forgotten, so that each is bought or removed by itself.
     pub counts_once: bool,
     /// No disk that may have taken a copy was lost, so all copies meet in the end.
@@ -290,6 +292,7 @@ impl<'a> Edit<'a> {
             done_us: 0,
             horizon_us: 0,
             copies: 0,
+            repeated_us: sent_us,
             counts_once: true,
             copies_meet: tries().all(|attempt| run.keeps_disk(attempt)),
             copies_agree: tries()
@@ -335,6 +338,11 @@ impl<'a> Edit<'a> {
         }
         let forgotten = forgotten.min(edit.copies - 1);
         edit.copies += u32::from(first.route.through_library);
+        if !first.route.through_library {
+            let mut sent = Vec::from_iter(edit.makers.iter().map(|&at| timeline.attempts[at].sent_us));
+            sent.sort_unstable();
+            edit.repeated_us = sent.get(1).copied().unwrap_or(sent_us);
+        }
         edit.counts_once = forgotten == 0;
         (edit, forgotten)
     }

@@ -51,6 +51,14 @@ impl Refused<'_> {
     fn may_be_unseen(&self, edit: usize) -> bool {
         let route = &self.attempt.route;
         let is_unreadable = route.predates_token && self.run.had_failed_disk(self.attempt);
-        !self.past.arrived[edit] || self.edits.all[edit].copies > 1 || route.through_library || is_unreadable
+        !self.past.arrived[edit] || self.may_be_another_copy(edit) || route.through_library || is_unreadable
+    }
+
+    /// `after` sees every copy of the edits that it names.
+    fn may_be_another_copy(&self, edit: usize) -> bool {
+        let edit = &self.edits.all[edit];
+        let is_named = edit.acks.iter().any(|it| self.attempt.after.contains(&it.attempt.id));
+        let is_repeated = edit.copies > 1 && !self.run.precedes(self.attempt.answered_us, edit.repeated_us);
+        !edit.is_genuine() || is_repeated && !is_named
     }
 }

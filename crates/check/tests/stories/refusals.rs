@@ -41,6 +41,19 @@ fn a_token_is_stale_if_and_only_if_an_unseen_edit_changes_the_result() {
 }
 
 #[test]
+fn a_second_copy_makes_a_token_stale_only_once_it_is_sent_and_if_it_is_not_named() {
+    let again = "bob east add milk 1 #x token=none -> ok";
+    judge(
+        "bob west add milk 1 #x -> ok\nann west read -> milk=1",
+        &[
+            (&format!("{again}; ann east remove milk #r -> stale_token"), None),
+            (&format!("ann east remove milk #r -> stale_token; {again}"), Some(ErrorsJustified)),
+            (&format!("{again}; ann east remove milk #r after=x -> stale_token"), Some(ErrorsJustified)),
+        ],
+    );
+}
+
+#[test]
 fn a_token_is_too_old_only_after_many_edits() {
     for (before, since, broken) in
         [(257, 256, None), (256, 256, Some(ErrorsJustified)), (258, 255, Some(ErrorsJustified))]

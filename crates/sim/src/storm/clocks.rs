@@ -62,7 +62,6 @@ impl Misled {
 impl World {
     /// Sets some or all wall clocks wrong before the nodes first start, for up to most of the storm.
     pub fn begin_with_wrong_clocks(&mut self) -> Checked {
-        self.history.setup.node_clocks_skewed = true;
         let share = self.dice.one_of(&[0.5, 0.8, 1.0]);
         let nodes = self.shape.nodes().filter(|_| self.dice.chance(share)).collect();
         let span = self.dice.up_to(self.shape.storm);
@@ -73,10 +72,15 @@ impl World {
         Ok(())
     }
 
+    /// How far the node's wall clock is ahead.
+    pub fn lead_micros(&self, node: NodeId) -> u64 {
+        self.clock_of(node).system_micros.saturating_sub(self.unix_micros())
+    }
+
     /// After any change of a wall clock.
     pub fn review_clocks(&mut self) {
         for node in self.shape.nodes() {
-            let lead = self.clock_of(node).system_micros.saturating_sub(self.unix_micros());
+            let lead = self.lead_micros(node);
             let max = &mut self.misled.max_lead_micros[self.shape.region_of(node)];
             *max = lead.max(*max);
         }
@@ -97,10 +101,10 @@ impl World {
     }
 
     /// A restarted node cannot tell clocks that are ahead from a long time spent down. It goes by the last that it has
-    /// heard of most regions' clocks, or else by its own.
-    pub fn may_look_old_at(&self, node: NodeId, edit: RequestId) -> bool {
+    /// heard of most regions' clocks, or else by its own as it is during the request.
+    pub fn may_look_old_at(&self, node: NodeId, edit: RequestId, lead_when_sent: u64) -> bool {
         let mut leads = self.misled.max_lead_micros;
-        let own = leads[self.shape.region_of(node)];
+        let own = self.lead_micros(node).max(lead_when_sent);
         leads.sort_unstable();
         let lead = own.max(leads[leads.len() - self.shape.majority()]);
         let expires_millis = edit.unix_millis() + self.shape.limits().unverified_id_life().as_millis() as u64;
@@ -116,7 +120,6 @@ impl World {
     /// Leaps the monotonic clocks of the victim and perhaps of others, for good. Or else returns the troubles
     /// that set their wall clocks wrong, or that suspend them with their monotonic clocks standing still.
     pub fn leap_clocks(&mut self, victim: NodeId) -> Vec<Trouble> {
-        self.history.setup.node_clocks_skewed = true;
         let share = self.dice.one_of(&[0.0, 0.5, 0.5, 1.0]);
         let nodes: Vec<_> =
             self.shape.nodes().filter(|node| *node == victim || self.dice.chance(share)).collect();
@@ -132,6 +135,7 @@ impl World {
     }
 
     fn wrong_clocks(&mut self, nodes: Vec<NodeId>) -> Vec<Trouble> {
+        self.history.setup.node_clocks_skewed = true;
         // One bad time server makes many clocks wrong in the same way, and then they outvote the rest.
         let common = Some(self.some_wrong_clock()).filter(|_| self.dice.chance(0.7));
         let wrong = |node| Trouble::Node(node, common.unwrap_or_else(|| self.some_wrong_clock()));

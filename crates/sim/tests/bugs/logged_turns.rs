@@ -355,6 +355,16 @@ fn a_stranded_claim_that_holds_its_item_takes_a_position() {
     );
 }
 
+/// Only west ever had the entry, so nobody can have been told its outcome.
+#[test]
+#[should_panic(expected = "but it was: id_expired")]
+fn known_issue_a_stranded_claim_that_was_never_committed_gets_no_outcome() {
+    stranded_behind_an_uncommitted_entry(
+        "cathy@west claim tea session\n wait 20\n danny@west claim milk session",
+        "danny@south again -> won 1",
+    );
+}
+
 /// The leader lacks the rice, so only cathy's entry has it.
 #[test]
 fn a_stranded_claim_holds_an_item_that_the_lost_entry_may_have_brought() {
