@@ -33,6 +33,7 @@ The new leader now fetches each undecided object first. At first it withdrew aga
 - If the withdrawal's own turn is in the row too, its outcome makes the withdrawn entry look as if it had run. Positions are the same either way, and a turn in every outcome would cost memory for good.
   So the leader no longer judges. It replaces the entry with a *placeholder*, which no replica can take, and each fetches that turn. This also covers a stranded tentative entry, which was proposed again unchecked.
 - A peer that was silent for 3 s kept the only such row. The leader now waits for every seat, as `accept-loss` does anyway. An acceptance lasts until a term has opened, so the next leader waits too.
+- A leader whose own row had rotted did not ask at all, since its repair may need the term to open. It now asks without waiting for that repair.
 
 ## Two seeds that the new byte drew
 
@@ -46,5 +47,8 @@ The new leader now fetches each undecided object first. At first it withdrew aga
 - **An entry that was never committed is still restored.** Its id then gets `id_expired`, which the simulator rightly does not expect of a healed
   cluster: 1 seed of 2,000 with these features. To drop it, a majority must show that it never had the entry. None can today, because
   `Record::Reached` also counts the links that a replica has pooled from its peers. Each seat would have to store how far its own log came.
-- Not shown by any story: a row goes unheard if the new leader's own has rotted, or if a damaged peer is in reach and gives no whole answer for 3 s.
-  Such a repair may need the term to open, so to wait for it could stop the shard for ever.
+  `known_issue_a_stranded_claim_that_was_never_committed_gets_no_outcome` shows it.
+- An edit that the log has behind a hole may wait for the peers. Meanwhile its node says `behind` to an edit that names it in `after` (seed 7002082 on `eab87a90`).
+  To take that one, the lattice would have to place it after an edit that it has not merged.
+- Not shown by any story: a row goes unheard if its replica is damaged elsewhere, is in reach, and gives no whole answer for 3 s.
+  Its repair may need the term to open, so to wait for it could stop the shard for ever.

@@ -84,9 +84,7 @@ impl Replica {
             for entry in self.fragments.stranded() {
                 by_object.entry(entry.key.clone()).or_default().push(entry);
             }
-            for (_, entry, _) in
-                self.undecided.tentative().filter(|it| !self.damage.is_provisional(&it.1.key))
-            {
+            for (_, entry, _) in self.undecided.tentative() {
                 by_object.entry(entry.key.clone()).or_default();
             }
             self.leadership.recovery_began = cx.now();
@@ -192,10 +190,10 @@ impl<O: Object> Visit<'_, O> {
         };
         let entries = self.replica.undecided.tentative().map(|(_, entry, _)| entry).chain(stranded);
         let mut turns = BTreeSet::from_iter(entries.filter(is_in_doubt).map(|it| it.turn));
-        if !turns.is_empty() && !self.has_heard_every_row() {
+        let taken = self.slot.head.turn;
+        if turns.last() > Some(&taken) && !self.has_heard_every_row() {
             return None;
         }
-        let taken = self.slot.head.turn;
         turns.retain(|&turn| turn <= taken && lineage_of(turn) == lineage_of(taken));
         Some(turns)
     }

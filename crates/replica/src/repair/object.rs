@@ -226,6 +226,8 @@ impl<O: Object> Visit<'_, O> {
                 }
             }
             Task::Request(_, Action::Edit { .. }) => return Some(task),
+            // With nothing stranded it only asks how far the peers' rows have come. The repair may need the term to open.
+            Task::Recover(_, ref stranded) if stranded.is_empty() => return Some(task),
             Task::Request(caller, _) if self.provisional().waiting.len() >= most => {
                 self.refuse(&caller, Refusal::Overloaded);
             }

@@ -462,7 +462,6 @@ fn with_a_lost_withdrawal(until_south_fetches: u32, after: &str) {
         checkpoint south
         crash west central north south east
         erase zebra west central north
-        heal
         {after}
     "
     ));
@@ -470,13 +469,14 @@ fn with_a_lost_withdrawal(until_south_fetches: u32, after: &str) {
 
 #[test]
 fn no_replica_runs_a_claim_that_another_has_taken_as_withdrawn_though_the_withdrawal_is_lost() {
-    with_a_lost_withdrawal(160, &format!("wait 8000\n{ACCEPT}\nfay@north claim milk -> won 1"));
+    with_a_lost_withdrawal(160, &format!("heal\nwait 8000\n{ACCEPT}\nfay@north claim milk -> won 1"));
 }
 
 #[test]
 fn a_new_leader_waits_for_a_silent_peer_that_may_have_taken_a_lost_withdrawal() {
     let after = format!(
-        "drop Fetched Raft.RequestPreVote Raft.RequestVote from south
+        "heal
+         drop Fetched Raft.RequestPreVote Raft.RequestVote from south
          wait 8000
          {ACCEPT}
          pass Any
@@ -492,11 +492,27 @@ fn a_new_leader_waits_for_a_silent_peer_that_may_have_taken_a_lost_withdrawal() 
 fn a_claim_keeps_the_outcome_that_it_got_in_a_lost_withdrawal() {
     let again = ["west", "central", "north", "south", "east"].map(|it| format!("annie@{it} again -> won 1"));
     let after = format!(
-        "wait 8000
+        "heal
+         wait 8000
          {ACCEPT}
          fay@north claim milk  -> lost to annie
          {}",
         again.join("\n")
     );
     with_a_lost_withdrawal(1500, &after);
+}
+
+#[test]
+fn a_new_leader_whose_row_has_rotted_heeds_a_lost_withdrawal_too() {
+    let after = format!(
+        "rot-rows milk west
+         heal
+         drop Raft.RequestPreVote Raft.RequestVote from central north south east
+         wait 8000
+         {ACCEPT}
+         pass Any
+         wait 5000
+         fay@north claim milk  -> won 1"
+    );
+    with_a_lost_withdrawal(160, &after);
 }
