@@ -48,7 +48,9 @@ The new leader now fetches each undecided object first. At first it withdrew aga
   cluster: 1 seed of 2,000 with these features. To drop it, a majority must show that it never had the entry. None can today, because
   `Record::Reached` also counts the links that a replica has pooled from its peers. Each seat would have to store how far its own log came.
   `known_issue_a_stranded_claim_that_was_never_committed_gets_no_outcome` shows it.
-- An edit that the log has behind a hole may wait for the peers. Meanwhile its node says `behind` to an edit that names it in `after` (seed 7002082 on `eab87a90`).
+- An edit that the log has behind a hole may wait for the peers. Meanwhile its node says `behind` to an edit that names it in `after` (seed 7002082 `--with log-holes,backups`, with `5418de60` applied to `b05f936a`).
   To take that one, the lattice would have to place it after an edit that it has not merged.
+- Seed 7006004 `--with log-holes,early-acceptance` on the same code ends in a stop. Three replicas have holes in their logs and stores, and refill from the leader, whose store is the only whole one.
+  Their copies stall, two lists short, and without them the leader commits nothing. No entry is undecided. It is not traced further, and has no story.
 - Not shown by any story: a row goes unheard if its replica is damaged elsewhere, is in reach, and gives no whole answer for 3 s.
   Its repair may need the term to open, so to wait for it could stop the shard for ever.
