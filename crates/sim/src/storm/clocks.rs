@@ -120,6 +120,8 @@ impl World {
     /// Leaps the monotonic clocks of the victim and perhaps of others, for good. Or else returns the troubles
     /// that set their wall clocks wrong, or that suspend them with their monotonic clocks standing still.
     pub fn leap_clocks(&mut self, victim: NodeId) -> Vec<Trouble> {
+        // A node trusts its monotonic clock over a wall clock that seems to leap, so these mislead it too.
+        self.history.setup.node_clocks_skewed = true;
         let share = self.dice.one_of(&[0.0, 0.5, 0.5, 1.0]);
         let nodes: Vec<_> =
             self.shape.nodes().filter(|node| *node == victim || self.dice.chance(share)).collect();
