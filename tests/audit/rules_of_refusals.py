@@ -82,8 +82,6 @@ def check_freshness(edits, attempt):
 
 def check_moving_on(edits, attempt):
     """Such a session has read nothing, so all that it needs is at the node that took its edits again."""
-    if edits.timeline.since_rest(attempt.ended, "disk"):
-        return  # It keeps its position, which a harmed majority may lack.
     if all("answered" in parent.body and parent.node == attempt.node and edits.had(attempt, parent.call) for parent in attempt.parents):
         edits.findings.count("stranded_moves_on")
         if attempt.code in ("session_unreachable", "session_lost"):

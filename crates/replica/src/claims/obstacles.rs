@@ -95,11 +95,14 @@ impl<O: Object> Visit<'_, O> {
             let Some(refusal) = self.seek_session(&ask.caller, Refusal::SessionUnreachable) else {
                 return Some(Next::Wait);
             };
-            if ask.offers > 0
-                || refusal == Refusal::SessionLost
-                || !self.may_be_given_up(ask.caller.token.frontier.turn)
-            {
+            let session = &ask.caller.token.frontier;
+            if ask.offers > 0 || refusal == Refusal::SessionLost {
                 return refuse(refusal);
+            }
+            if !self.may_be_given_up(session.turn) {
+                // A majority has every decided turn, though it may need a leader to tell, and this replica may lag.
+                let lacks_only_turn = session.seen.iter().all(|dot| self.can_show(dot));
+                return if lacks_only_turn { Some(Next::Wait) } else { refuse(refusal) };
             }
             let barrier = Barrier::for_token(refusal);
             *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));

@@ -97,3 +97,23 @@ fn a_stranded_session_goes_on_by_resending_unless_it_has_read_what_is_out_of_rea
         ));
     }
 }
+
+/// Its token keeps a position that only the cut-off leader knows to be decided. The next leader will find it.
+#[test]
+fn a_session_that_has_resent_its_edits_waits_for_the_majority_to_learn_its_position() {
+    tell(
+        "
+        bob@west add tea 1    -> ok
+        bob@west claim tea    -> won 1
+        cut west
+        hold Raft
+        wait 3000
+        ann@west add milk 2   -> ok
+        ann@east resend       -> ok
+        ann@east claim milk
+        wait 300
+        pass Raft
+        ann                   -> won 2, unheard west
+    ",
+    );
+}
