@@ -10,6 +10,7 @@ Start with the first two.
 | [protocol](protocol.md) | Where Trellis departs from the paper: two points instead of a freeze, and entries that name their turn |
 | [lattice](lattice.md) | How a list is held, so that an edit costs the same on a long list and a removal leaves nothing |
 | [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md) | Fixing what an edit takes in its request. It replaces the rules of `lattice`, `edit-names` and `late-copies-and-gaps` |
+| [order-of-edits](order-of-edits.md) | Keeping each edit before those that saw it, whichever copies a replica has |
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
 | [one-round-trip](one-round-trip.md) | Claims at the floor from any region: three designs, built and measured |
 | [claims-without-holds](claims-without-holds.md) | Tentative Raft entries. They replace the holds of `one-round-trip` |

@@ -1,19 +1,27 @@
 # A second machine on a node's folder made an edit count twice
 
-Status: open. No fix has been tried, and it has no story yet.
+Status: a limit, which [the faults page](../docs/faults.md#lists-and-tokens-are-bounded) names.
 
 ## How it showed
 
-`trellis-sim --seed 20114 --with total-loss` on `d009ca8` broke `removals_hold`.
+`trellis-sim --seed 20114 --with total-loss` on `d009ca8` broke `removals_hold`. A copy of west's folder ran behind a cut, beside the real west, and took a repeat of an add.
+The cluster removed the add. It knew nothing of the copy, so its cut did not wait for that, and it forgot the add once the id was old. At the heal the add showed again.
 
-## Cause
+## The two histories
 
-As read from the seed's events: a copy of west's folder ran behind a cut, beside the real west, and took a repeat of an add.
-The cluster removed the add. It knew nothing of the copy, so its cut did not wait for that, and it forgot the add once the id was old. That takes a minute, or 2 s in this seed.
-At the heal the copy handed its row over, and the add showed again.
+In both, the copy takes add A behind a cut, and the cluster takes an add of the same item and millisecond, removes it, and forgets it.
 
-To drop such a row would lose an acknowledged edit whenever it is the only copy. To tell the two apart, a list would have to keep every id.
-[The faults page](../docs/faults.md) admits the same for a disk that was declared destroyed, but not for this one.
+1. The cluster's add was A. After the heal the item must stay away.
+2. The cluster's add was another. A was acknowledged and has one copy, so it must show.
+
+Just before the heal, every replica has the same bytes in both. `limit_the_repeat_of_a_forgotten_add_at_an_unknown_copy_looks_like_an_add_that_only_it_has` compares them.
+
+## The options
+
+- Drop what such a copy brings from below the watermark. That loses an acknowledged edit in the second history.
+- Let the copy refuse. To itself it is a restarted node behind a cut, which must take edits, and A's id is young when it comes.
+- Keep ids for longer. Nobody knows that the copy runs, so any term can be outlasted. For good, that is 8 bytes an edit, or 200 GB a day at the peak, on every region.
+- **Chosen:** the edit counts. An item that comes back can be removed, and a lost one cannot be noticed.
 
 ## Other seeds of that run
 

@@ -45,7 +45,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                     token: &Default::default(),
                     ahead: &Seen::default(),
                     lacks_object: false,
-                    unverified_before: 0,
+                    old_ids_before: 0, is_unverified: false,
                 };
                 if object.prepare(&submission, &mut change).is_ok() {
                     let _ = object.apply(dot, &seen, &change);

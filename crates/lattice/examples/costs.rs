@@ -45,8 +45,14 @@ fn accept(list: &mut AnyObject, origin: u64, request: &EditRequest) -> Change {
     let (token, origin, author) = (&Token::default(), Origin(origin), list.seen(Point::Merged).clone());
     let dot = Dot { origin, number: author.get(origin).max(FIRST_NUMBER) + 1 };
     let mut change = Change { dot, author, bytes: Vec::with_capacity(128) };
-    let submission =
-        Submission { request, token, ahead: &Seen::NONE, lacks_object: false, unverified_before: 0 };
+    let submission = Submission {
+        request,
+        token,
+        ahead: &Seen::NONE,
+        lacks_object: false,
+        old_ids_before: 0,
+        is_unverified: false,
+    };
     list.prepare(&submission, &mut change.bytes).unwrap();
     change.apply(list);
     change

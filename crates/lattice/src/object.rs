@@ -198,8 +198,10 @@ pub struct Submission<'a> {
     pub ahead: &'a Seen,
     /// The replica has lost its disk and could not get the object, so a removal takes only what its token covers.
     pub lacks_object: bool,
-    /// The disk may be an old one, which cannot tell whether an id from before this Unix millisecond is forgotten.
-    pub unverified_before: u64,
+    /// Ids from before this Unix millisecond are so old that a collection may have forgotten them.
+    pub old_ids_before: u64,
+    /// The disk may be an old one, which cannot tell whether an old id is forgotten.
+    pub is_unverified: bool,
 }
 
 /// What the answer's token must [note](Token::note_edit) of an edit that is taken, now or earlier.

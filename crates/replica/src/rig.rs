@@ -126,7 +126,8 @@ pub fn change_that_adds(item: &str) -> Vec<u8> {
         token: &Default::default(),
         ahead: &Seen::NONE,
         lacks_object: false,
-        unverified_before: 0,
+        old_ids_before: 0,
+        is_unverified: false,
     };
     let mut change = Vec::new();
     list::List::default().prepare(&submission, &mut change).unwrap();

@@ -5,12 +5,24 @@ use smallvec::SmallVec;
 use crate::wire::{Origins, Put, Reader};
 use crate::{Dot, EditId, Malformed};
 
-/// Three sized parts, read only when they are needed: the dots that it saw, the ids that it names, and the dots that it awaits.
-/// Empty parts at the end are left out.
+/// Four sized parts, read only when they are needed: the dots that it saw, the ids that it names, the dots that it awaits,
+/// and its [`Order`]. Empty parts at the end are left out.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Binding<'a> {
     bytes: &'a [u8],
     origins: Origins<'a>,
+}
+
+/// What a binding's first names are there for. Each count includes the one before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Order {
+    /// Other replicas may take these at any later time, so the row is kept until they have come.
+    pub awaited: usize,
+    /// These go just before the row at the latest. See [`order`](super::order).
+    pub followed: usize,
+    /// The rest of these go no higher than `clock`.
+    pub held: usize,
+    pub clock: u64,
 }
 
 /// A binding that is in no row yet.
@@ -21,9 +33,10 @@ impl NewBinding {
         saw: impl Iterator<Item = Dot>,
         names: impl Iterator<Item = EditId>,
         awaits: impl Iterator<Item = Dot>,
+        order: Order,
     ) -> Self {
         let mut bytes = SmallVec::new();
-        write(&mut bytes, Origins::default(), saw, names, awaits);
+        write(&mut bytes, Origins::default(), saw, names, awaits, order);
         Self(bytes)
     }
 
@@ -50,6 +63,9 @@ impl<'a> Binding<'a> {
                 if part == 1 { _ = bytes.fixed()? } else { _ = self.origins.read_dot(&mut bytes)? }
             }
         }
+        if !reader.0.is_empty() {
+            reader.sized()?;
+        }
         reader.finish()
     }
 
@@ -70,6 +86,16 @@ impl<'a> Binding<'a> {
         self.dots(2)
     }
 
+    #[inline]
+    pub fn order(&self) -> Order {
+        let mut reader = Reader(self.part(3));
+        if reader.0.is_empty() {
+            return Order::default();
+        }
+        let [awaited, followed, held, clock] = [(); 4].map(|()| reader.number().unwrap_or(0));
+        Order { awaited: awaited as usize, followed: followed as usize, held: held as usize, clock }
+    }
+
     pub fn retirements(&self) -> u64 {
         self.saw().find(|dot| !dot.is_edit()).map_or(0, |dot| dot.number)
     }
@@ -79,7 +105,7 @@ impl<'a> Binding<'a> {
         if self.is_empty() || !self.origins.0.is_empty() && origins.0.starts_with(self.origins.0) {
             out.put(self.bytes);
         } else {
-            write(out, origins, self.saw(), self.names(), self.awaits());
+            write(out, origins, self.saw(), self.names(), self.awaits(), self.order());
         }
     }
 
@@ -102,11 +128,17 @@ fn write(
     saw: impl Iterator<Item = Dot>,
     names: impl Iterator<Item = EditId>,
     awaits: impl Iterator<Item = Dot>,
+    Order { awaited, followed, held, clock }: Order,
 ) {
-    let mut parts: [SmallVec<[u8; 64]>; 3] = Default::default();
+    let mut parts: [SmallVec<[u8; 64]>; 4] = Default::default();
     saw.for_each(|dot| origins.put_dot(&mut parts[0], dot));
     names.for_each(|id| parts[1].put(&id.0.to_le_bytes()));
     awaits.for_each(|dot| origins.put_dot(&mut parts[2], dot));
+    if held > 0 {
+        [awaited as u64, followed as u64, held as u64, clock]
+            .into_iter()
+            .for_each(|it| parts[3].put_number(it));
+    }
     let used = parts.iter().rposition(|part| !part.is_empty()).map_or(0, |last| last + 1);
     parts[..used].iter().for_each(|part| out.put_sized(part));
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::binding::{Binding, NewBinding};
+use super::binding::{Binding, NewBinding, Order};
 use super::count::{Context, Fate};
 use super::forgotten::{Forgotten, Memory};
 use super::pile::{Judged, Pile};
@@ -146,6 +146,13 @@ fn is_old(row: &Row, passed: &Seen, cut: &Cut) -> bool {
         || passed.has(row.dot) && row.age.millis().is_none_or(|millis| millis < cut.ids_before)
 }
 
+/// What the copies of one decrease share.
+type Edit = (EditId, u8, u32, i64);
+
+fn edit_of(row: &Row) -> Edit {
+    (row.id, row.part, row.batch, row.amount)
+}
+
 /// One collection's way over the piles.
 struct Pass<'a> {
     turn: u64,
@@ -169,42 +176,43 @@ impl Pass<'_> {
             return false;
         }
         let mut rows = Judged::new();
-        self.judge(pile, &mut rows);
+        let idle = self.judge(pile, &mut rows);
         let summed = sum::step(pile, &mut rows, self.turn, self.cut, self.passed);
         let was_taken = |row: &Row| self.forgotten.recall(row.age) == Memory::Taken;
         let (has_repeats, mut standing_numbers) =
             (unpack(pile.beyond(agreed)).any(|row| was_taken(&row)), BTreeSet::new());
         for &(mut row, fate) in &rows {
             let is_old = is_old(&row, self.passed, self.cut);
-            let waits = (row.kind.is_removal() || fate == Fate::Idle) && self.waits(&row, agreed);
+            let waits = (row.kind.is_removal() || idle.contains(&edit_of(&row))) && self.waits(pile, &row);
             if is_old && waits {
                 let awaited: Seen = self.awaited(&row, agreed).collect();
                 self.left.awaited.join(&awaited);
             } else if is_old && fate == Fate::Spent {
                 continue;
             } else if is_old && row.kind.is_removal() {
-                (row.binding, row.unplaced) = (Binding::default(), 0);
+                row.binding = Binding::default();
             }
             (row.is_spent, row.age) = (fate == Fate::Spent, if is_old { Age::Old } else { row.age });
             standing_numbers.extend((!row.is_spent && has_repeats).then_some(row.id));
-            if row.unplaced == 0 && !summed.has_increases() && row.binding.awaits().next().is_none() {
+            let order = row.binding.order();
+            if order.awaited == 0 && !summed.has_increases() && row.binding.awaits().next().is_none() {
                 row.write(out, origins);
                 continue;
             }
             let (came, lacking): (Vec<_>, Vec<_>) =
-                row.unplaced_names().partition(|id| self.has_come(pile, *id));
-            let placed =
-                row.binding.names().skip(std::mem::replace(&mut row.unplaced, lacking.len() as u16).into());
-            let names = lacking.into_iter().chain(came).chain(placed).filter(|id| *id != EditId::SUM);
+                row.binding.names().take(order.awaited).partition(|id| self.has_come(pile, *id));
+            let (rest, order) =
+                (row.binding.names().skip(order.awaited), Order { awaited: lacking.len(), ..order });
+            let names = lacking.into_iter().chain(came).chain(rest).filter(|id| *id != EditId::SUM);
             let names = names.chain(summed.is_named_by(pile.cx, &row).then_some(EditId::SUM));
-            let binding = NewBinding::new(row.binding.saw(), names, self.awaited(&row, agreed));
+            let binding = NewBinding::new(row.binding.saw(), names, self.awaited(&row, agreed), order);
             Row { binding: binding.get(), ..row }.write(out, origins);
         }
         summed.merge_into(out, origins);
         for row in unpack(pile.beyond(agreed)) {
             // As if it had come after this collection.
             let is_spent = was_taken(&row) && !standing_numbers.contains(&row.id);
-            row.spent_if(is_spent).write(out, origins);
+            Row { is_spent, ..row }.write(out, origins);
         }
         self.note_left(Rows { bytes: out, origins }, agreed);
         pile.long.is_some() || out != pile.short.bytes
@@ -217,31 +225,26 @@ impl Pass<'_> {
         };
         row.kind.is_increase()
             && row.binding.is_empty()
-            && row.unplaced == 0
             && cx.seen.agreed.has(row.dot)
             && !cx.is_spent_alone(&row)
             && (row.age == Age::Old || !is_old(&row, self.passed, self.cut))
             && self.cut.unsummed != Some(0)
     }
 
-    /// Gives the agreed rows with their fates. Decreases that can never count again are spent.
-    fn judge<'p>(&self, pile: Pile<'p>, rows: &mut Judged<'p>) {
-        let agreed = &pile.cx.seen.agreed;
+    /// Gives the agreed rows with their fates. Idle decreases that can never count again are spent. Returns the others.
+    fn judge<'p>(&self, pile: Pile<'p>, rows: &mut Judged<'p>) -> BTreeSet<Edit> {
         pile.judge_agreed(rows);
-        for (row, _) in rows.iter_mut().filter(|(row, _)| row.unplaced > 0) {
-            let awaited = row.unplaced_names().take(row.awaited_names.into());
-            row.awaited_names = awaited.filter(|id| !self.has_come(pile, *id)).count() as u16;
-            row.place = pile.agreed_place(row, |id| self.has_come(pile, *id));
+        let idle: BTreeSet<_> =
+            rows.iter().filter(|it| it.1 == Fate::Idle).map(|it| edit_of(&it.0)).collect();
+        let copies = || rows.iter().map(|it| &it.0).filter(|row| idle.contains(&edit_of(row)));
+        let old: BTreeSet<_> =
+            copies().filter(|row| is_old(row, self.passed, self.cut)).map(edit_of).collect();
+        let may_count = |row: &&Row| !old.contains(&edit_of(row)) || self.waits(pile, row);
+        let kept: BTreeSet<_> = copies().filter(may_count).map(edit_of).collect();
+        for (row, fate) in rows.iter_mut().filter(|it| old.contains(&edit_of(&it.0))) {
+            *fate = if kept.contains(&edit_of(row)) { *fate } else { Fate::Spent };
         }
-        let is_over = |row: &Row| is_old(row, self.passed, self.cut) && !self.waits(row, agreed);
-        let edit = |row: &Row| (row.id, row.part, row.batch, row.amount);
-        let over: BTreeSet<_> =
-            rows.iter().filter(|it| it.1 == Fate::Idle && is_over(&it.0)).map(|it| edit(&it.0)).collect();
-        for (_, fate) in
-            rows.iter_mut().filter(|(row, _)| row.kind == Kind::Decrease && over.contains(&edit(row)))
-        {
-            *fate = Fate::Spent;
-        }
+        kept
     }
 
     /// Whether the edit is old. It then has all its copies, and may be dropped or summed in this pass.
@@ -249,8 +252,9 @@ impl Pass<'_> {
         pile.rows_with(id).any(|row| is_old(&row, self.passed, self.cut))
     }
 
-    fn waits(&self, row: &Row, agreed: &Seen) -> bool {
-        row.awaited_names > 0 || self.awaited(row, agreed).next().is_some()
+    fn waits(&self, pile: Pile, row: &Row) -> bool {
+        row.binding.names().take(row.binding.order().awaited).any(|id| !self.has_come(pile, id))
+            || self.awaited(row, &pile.cx.seen.agreed).next().is_some()
     }
 
     fn awaited(&self, row: &Row, agreed: &Seen) -> impl Iterator<Item = Dot> {

@@ -2,8 +2,8 @@
 //!
 //! 1. Copies with one id are one *edit*. The copy with the lowest place, and then dot, speaks for it.
 //! 2. An edit is *spent* if a checkout or another edit's removal covers any copy. Otherwise it *stands*.
-//! 3. A standing decrease is *idle* unless it covers some standing increase.
-//! 4. The quantity is a replay of the other standing edits by place, increases first, which stops at zero.
+//! 3. A standing decrease is *idle* unless a copy of it covers some standing increase.
+//! 4. The quantity is a replay of the other standing edits by [place](super::order), increases first, which stops at zero.
 //!    A set gives what it has above the largest set before it.
 //! 5. A field shows its standing put with the highest place, and then id.
 //!
@@ -82,21 +82,17 @@ pub(super) fn judge(cx: Context, rows: &[Row], fates: &mut [Fate]) {
         }
     }
     for (at, row) in rows.iter().enumerate().filter(|(_, row)| row.kind == Kind::Decrease) {
-        let backs = |(it, fate): (&Row, &Fate)| {
-            it.kind.is_increase() && *fate != Fate::Spent && cx.covers(row.binding, it)
+        let is_backed = |copy: &Row| {
+            let mut standing = rows.iter().zip(&*fates).filter(|(_, fate)| **fate != Fate::Spent);
+            standing.any(|(it, _)| it.kind.is_increase() && cx.covers(copy.binding, it))
         };
-        if fates[at] == Fate::Counts && !rows.iter().zip(&*fates).any(backs) {
+        if fates[at] == Fate::Counts
+            && !is_backed(row)
+            && !rows.iter().any(|copy| copy.is_copy_of(row) && is_backed(copy))
+        {
             fates[at] = Fate::Idle;
         }
     }
-}
-
-/// Where a row goes in the replay. A decrease may meet a copy of an increase which it names at a place that it did not
-/// know, and would take nothing from that if it stayed below. `named` has at least the rows that it names.
-pub(super) fn place_of(row: &Row, named: &[Row]) -> u64 {
-    let is_named = |it: &&Row| it.kind.is_increase() && row.unplaced_names().any(|id| id == it.id);
-    let lowest = |it: &Row| named.iter().filter(|copy| copy.is_copy_of(it)).map(|copy| copy.place).min();
-    named.iter().filter(is_named).filter_map(lowest).fold(row.place, u64::max)
 }
 
 /// The order of a replay. Amounts in one slot have one sign, so their order does not matter.

@@ -91,12 +91,12 @@ impl Items {
                 let is_late = matches!(row.age, Age::Numbered(..))
                     && settled.forgotten.recall(row.age) == Memory::Taken
                     && !pile.rows_with(row.id).any(|it| !it.is_spent && cx.seen.agreed.has(it.dot));
-                let (start, place, row) = (out.len(), row.place, row.spent_if(is_late));
+                let (start, row) = (out.len(), Row { is_spent: is_late, ..row });
                 row.write(out, cx.seen.origins());
                 let weight = weight_of(out.len() - start, || row.binding.awaits().count());
                 self.young = self.young.saturating_add(weight);
                 self.unagreed = self.unagreed.saturating_add(1);
-                self.clock = self.clock.max(place);
+                self.clock = self.clock.max(row.place);
                 retirements = retirements.max(row.binding.retirements());
                 self.index.iter_mut().for_each(|index| index.note(item, &row));
                 self.unreplicated.take_if(|record| !record.note(item, &row));

@@ -7,7 +7,8 @@
 //!
 //! - [`row`] is one copy, and its [`binding`] says what it has seen;
 //! - [`count`] is the rule that says what a pile shows, and [`long`] keeps that result up to date for a long one;
-//! - [`accept`] makes rows of a request, or refuses it, with the help of [`index`] and [`forgotten`];
+//! - [`order`] keeps each edit before those that have seen it;
+//! - [`accept`] takes or refuses a request, with the help of [`index`] and [`forgotten`], and [`bind`] makes its rows;
 //! - [`piles`] stores the rows, and [`pile`] reads one item's;
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
 //! - [`import`] takes rows from another history;
@@ -16,6 +17,7 @@
 //! - [`retired`] keeps the version vectors short.
 
 mod accept;
+mod bind;
 mod binding;
 mod collect;
 mod count;
@@ -24,6 +26,7 @@ mod forgotten;
 mod import;
 mod index;
 mod long;
+mod order;
 mod pile;
 mod piles;
 mod retired;

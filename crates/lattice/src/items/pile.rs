@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::count::{self, Context, Effect, Fate};
 use super::long::{Long, Source, Tally};
+use super::order;
 use super::piles::Summary;
 use super::row::{Kind, Packed, Row, Rows, unpack};
 use crate::{EditId, Point, Seen};
@@ -44,13 +45,6 @@ impl<'a> Pile<'a> {
         unpack(self.short).filter(move |row| row.id == id).chain(long)
     }
 
-    /// [`count::place_of`], by the agreed copies of the edits that are `chosen`.
-    pub fn agreed_place(&self, row: &Row, chosen: impl Fn(&EditId) -> bool) -> u64 {
-        let named =
-            row.unplaced_names().filter(|id| row.floats() && chosen(id)).flat_map(|id| self.rows_with(id));
-        count::place_of(row, &Vec::from_iter(named.filter(|it| self.cx.seen.agreed.has(it.dot))))
-    }
-
     #[inline]
     pub fn unagreed_rows(&self) -> usize {
         let short = || self.short.filter(|row| !self.cx.seen.agreed.has(row.dot)).count();
@@ -87,7 +81,7 @@ impl<'a> Pile<'a> {
     #[inline]
     pub fn summary_after(&self, mut new: Rows, max_rows: usize) -> Option<Summary> {
         let new = new.next().filter(|_| new.bytes.is_empty())?.read().ok()?;
-        if new.is_spent || new.unplaced > 0 || self.cx.bought.has(new.dot) {
+        if new.is_spent || order::held_by(&new).next().is_some() || self.cx.bought.has(new.dot) {
             return None;
         }
         for (at, old) in unpack(self.short).enumerate() {
@@ -117,14 +111,14 @@ impl<'a> Pile<'a> {
     /// The agreed rows with their fates.
     #[inline]
     pub fn judge_agreed(&self, judged: &mut Judged<'a>) {
-        let counted = self.count(Point::Agreed);
-        match &counted.long {
-            Some(long) => {
-                let agreed = self.rows().filter(|row| self.cx.seen.agreed.has(row.dot));
-                judged.extend(agreed.map(|row| (row, long.0.fate(&row))))
-            }
-            None => judged.extend(counted.rows.iter().copied().zip(counted.fates.iter().copied())),
+        let agreed = self.rows().filter(|row| self.cx.seen.agreed.has(row.dot));
+        if let Some(long) = self.long {
+            return judged.extend(agreed.map(|row| (row, long.tally(Point::Agreed).fate(&row))));
         }
+        let rows = SmallVec::<[Row; 8]>::from_iter(agreed);
+        let mut fates = SmallVec::<[Fate; 32]>::from_elem(Fate::Spent, rows.len());
+        count::judge(self.cx, &rows, &mut fates);
+        judged.extend(rows.iter().copied().zip(fates));
     }
 
     /// What it would be with these rows too.
@@ -144,10 +138,8 @@ impl<'a> Pile<'a> {
             counted.rows.extend_from_slice(on_trial);
             counted.fates.resize(counted.rows.len(), Fate::Spent);
             count::judge(self.cx, &counted.rows, &mut counted.fates);
-            for at in 0..counted.rows.len() {
-                if counted.rows[at].floats() {
-                    counted.rows[at].place = count::place_of(&counted.rows[at], &counted.rows);
-                }
+            if counted.rows.iter().any(|row| order::held_by(row).next().is_some()) {
+                order::settle(&mut counted.rows, &counted.fates);
             }
         }
         counted
@@ -198,6 +190,14 @@ impl<'a> Counted<'a> {
                 let at = self.rows.iter().position(|it| (it.dot, it.part) == (row.dot, row.part));
                 at.map_or(Fate::Spent, |at| self.fates[at])
             }
+        }
+    }
+
+    /// Where a row that counts goes in the replay.
+    pub fn place(&self, row: &Row) -> u64 {
+        match &self.long {
+            Some(long) => long.0.place(row),
+            None => self.rows.iter().find(|it| (it.dot, it.part) == (row.dot, row.part)).unwrap_or(row).place,
         }
     }
 

@@ -171,7 +171,7 @@ impl Items {
                 };
                 let saw = row.binding.saw().map(known).filter(|dot| !idle.has(*dot));
                 let awaits = row.binding.awaits().filter(|dot| !idle.has(*dot));
-                let binding = NewBinding::new(saw, row.binding.names(), awaits);
+                let binding = NewBinding::new(saw, row.binding.names(), awaits, row.binding.order());
                 Row { binding: binding.get(), ..row }.write(out, cx.seen.origins());
             }
             true

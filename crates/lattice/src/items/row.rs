@@ -103,12 +103,8 @@ pub(super) struct Row<'a> {
     pub kind: Kind,
     /// What spent it may be forgotten. This never travels: every replica comes to it by itself.
     pub is_spent: bool,
-    /// How many of its first names are of edits that may turn out to be placed above it. See [`place_of`](super::count::place_of).
-    pub unplaced: u16,
-    /// How many of the first of those other replicas may take at any later time. It is kept until they have come.
-    pub awaited_names: u16,
     pub age: Age,
-    /// Where it goes in the replay of its item. It is a logical number, which no wall clock affects.
+    /// The latest that it [goes](super::order) in the replay of its item. It is a logical number, which no wall clock affects.
     pub place: u64,
     pub amount: i64,
     pub field: &'a [u8],
@@ -120,7 +116,6 @@ pub(super) struct Row<'a> {
 const AGE_SHIFT: u8 = 3;
 const IS_SPENT: u8 = 1 << 5;
 const HAS_PART: u8 = 1 << 6;
-const HAS_UNPLACED: u8 = 1 << 7;
 
 impl<'a> Row<'a> {
     /// Beyond every real dot, for a row that has yet to get one.
@@ -134,8 +129,6 @@ impl<'a> Row<'a> {
             batch: 0,
             kind,
             is_spent: false,
-            unplaced: 0,
-            awaited_names: 0,
             age: Age::Old,
             place: 0,
             amount,
@@ -153,19 +146,6 @@ impl<'a> Row<'a> {
             && (self.part, self.batch, self.kind, self.amount)
                 == (other.part, other.batch, other.kind, other.amount)
             && (self.field, self.text) == (other.field, other.text)
-    }
-
-    /// The repeat of a forgotten edit is spent. It has no place either, or a decrease that names it would move.
-    pub fn spent_if(self, is_so: bool) -> Self {
-        Self { is_spent: is_so, place: if is_so { 0 } else { self.place }, ..self }
-    }
-
-    pub fn floats(&self) -> bool {
-        self.unplaced > 0 && self.kind == Kind::Decrease
-    }
-
-    pub fn unplaced_names(&self) -> impl Iterator<Item = EditId> + use<'a> {
-        self.binding.names().take(self.unplaced.into())
     }
 
     /// A hash of all that its request asked for.
@@ -210,13 +190,8 @@ impl<'a> Row<'a> {
         };
         let has_part = self.part != 0 || self.batch != 0;
         let flags = (u8::from(self.is_spent) * IS_SPENT) | (u8::from(has_part) * HAS_PART);
-        out.put_byte(
-            self.kind as u8 | age << AGE_SHIFT | flags | (u8::from(self.unplaced > 0) * HAS_UNPLACED),
-        );
+        out.put_byte(self.kind as u8 | age << AGE_SHIFT | flags);
         out.put(&self.id.0.to_le_bytes());
-        if self.unplaced > 0 {
-            out.put_number(u64::from(self.awaited_names) << 16 | u64::from(self.unplaced));
-        }
         if has_part {
             out.put_byte(self.part);
             out.put(&self.batch.to_le_bytes());
@@ -239,10 +214,6 @@ impl<'a> Row<'a> {
         let head = reader.byte()?;
         let mut row = Self::new(dot, Kind::ALL[usize::from(head & 7)], 0);
         (row.id, row.is_spent) = (EditId(reader.fixed()?), head & IS_SPENT != 0);
-        if head & HAS_UNPLACED != 0 {
-            let number = reader.number()?;
-            (row.awaited_names, row.unplaced) = ((number >> 16) as u16, number as u16);
-        }
         if head & HAS_PART != 0 {
             (row.part, row.batch) = (reader.byte()?, u32::from_le_bytes(reader.array()?));
         }

@@ -20,7 +20,8 @@ pub fn shadow_of_change(change: &[u8], author: &Seen, new_author: &Seen) -> Resu
         (author.origins(), new_author.origins(), Vec::new());
     for (item, row) in read_change(Row::NEXT_DOT, &old, change)? {
         let awaits: Seen = row.binding.awaits().chain(row.binding.saw()).filter(Dot::is_edit).collect();
-        let binding = NewBinding::new(row.binding.saw(), row.binding.names(), awaits.iter());
+        let binding =
+            NewBinding::new(row.binding.saw(), row.binding.names(), awaits.iter(), row.binding.order());
         put_part(&mut shadow, item, &Row { binding: binding.get(), ..row }, &new);
     }
     Ok(shadow)

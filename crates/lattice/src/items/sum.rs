@@ -9,12 +9,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::binding::NewBinding;
+use super::binding::{NewBinding, Order};
 use super::count::{self, Context, Fate};
-use super::pile::Pile;
+use super::pile::{Counted, Pile};
 use super::row::{Kind, Packed, Row, Rows};
 use crate::wire::Origins;
-use crate::{Cut, Dot, EditId, Origin, Seen};
+use crate::{Cut, Dot, EditId, Origin, Point, Seen};
 
 /// For each origin.
 const MAX_SUBTOTALS: usize = 8;
@@ -60,13 +60,14 @@ pub(super) fn step(pile: Pile, rows: &mut [(Row, Fate)], turn: u64, cut: &Cut, p
     }
     let mut line: Vec<usize> =
         (0..rows.len()).filter(|at| rows[*at].1 == Fate::Counts && rows[*at].0.kind.has_amount()).collect();
+    let counted = pile.count(Point::Agreed);
     line.sort_by_cached_key(|at| {
         let row = &rows[*at].0;
-        (count::slot(pile.agreed_place(row, |_| true), row.amount), row.dot, row.part)
+        (count::slot(counted.place(row), row.amount), row.dot, row.part)
     });
     if sealed_in > Some(0) {
         let end = line.iter().take_while(|at| sealed.has(rows[**at].0.dot)).count();
-        summed.sum_up(pile.cx, rows, &line[..end], &sealed);
+        summed.sum_up(pile.cx, &counted, rows, &line[..end], &sealed);
         line.drain(..end);
     }
     let edits = |line: &[usize]| line.iter().filter(|at| rows[**at].0.part < Role::Subtotal as u8).count();
@@ -107,7 +108,14 @@ impl Summed {
     }
 
     /// `start` is the start of the replay.
-    fn sum_up(&mut self, cx: Context, rows: &mut [(Row, Fate)], start: &[usize], sealed: &Seen) {
+    fn sum_up(
+        &mut self,
+        cx: Context,
+        counted: &Counted,
+        rows: &mut [(Row, Fate)],
+        start: &[usize],
+        sealed: &Seen,
+    ) {
         let replay = || start.iter().map(|at| &rows[*at].0);
         if let Some(first) = replay().find(|row| row.kind.is_increase()) {
             self.add(Row { id: EditId::SUM, ..made(Role::Anchor, first.dot, Kind::Add, 0, 0) });
@@ -125,7 +133,7 @@ impl Summed {
             if share > 0 {
                 // Retired origins share their subtotals, so that most of them can be forgotten.
                 let origin = (!cx.retired.has(row.dot)).then_some(row.dot.origin);
-                shares.entry(origin).or_default().push((row.dot, row.place.max(1), share));
+                shares.entry(origin).or_default().push((row.dot, counted.place(row).max(1), share));
             }
         }
         for (dot, place, amount) in shares.into_values().flat_map(subtotals) {
@@ -164,7 +172,7 @@ impl Summed {
         }
         let mut all = std::mem::take(bytes);
         for (row, sealed) in &self.rows {
-            let binding = NewBinding::new(sealed.iter(), [].into_iter(), [].into_iter());
+            let binding = NewBinding::new(sealed.iter(), [].into_iter(), [].into_iter(), Order::default());
             Row { binding: binding.get(), ..*row }.write(&mut all, origins);
         }
         let mut sorted: Vec<Packed> = Rows { bytes: &all, origins }.collect();

@@ -120,8 +120,14 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
         let request =
             &EditRequest { edit, id: Some(RequestId([number as u8; 16])), ..EditRequest::default() };
         let token = &Token::default();
-        let submission =
-            Submission { request, token, ahead: &Seen::NONE, lacks_object: false, unverified_before: 0 };
+        let submission = Submission {
+            request,
+            token,
+            ahead: &Seen::NONE,
+            lacks_object: false,
+            old_ids_before: 0,
+            is_unverified: false,
+        };
         list.prepare(&submission, &mut change).unwrap();
         list.apply(Dot { origin, number }, &seen, &change).unwrap();
         let mut delta = Vec::new();

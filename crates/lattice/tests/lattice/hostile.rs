@@ -1,7 +1,7 @@
 //! Damaged bytes are refused and change nothing, or else leave an object that still works.
 
 use rand::prelude::*;
-use trellis_lattice::{AnyObject, Dot, Object, Origin, Point, Token, counter, list, register};
+use trellis_lattice::{AnyObject, Dot, EditRequest, Object, Origin, Point, Token, counter, list, register};
 
 use crate::replica::{Entry, Replica, sealed, written};
 use crate::search::history;
@@ -117,5 +117,31 @@ fn registers_withstand_damage() {
             register::View::decode(&survivor.view(Point::Merged)).unwrap();
         }
         register.object.step(&operation, &mut Vec::new()).unwrap();
+    }
+}
+
+/// Each replica is told another order, so the add and the decrease hold each other down.
+#[test]
+fn a_ring_of_after_lists_counts_the_same_in_short_and_long_items() {
+    use trellis_lattice::list::Edit;
+
+    use crate::replica::{Replica, sealed};
+
+    for spent_rows in [0, 40] {
+        let [mut west, mut east] = [1, 2].map(Replica::list);
+        (0..spent_rows).for_each(|_| east.apply(&west.plain(Edit::Remove { item: "milk" })));
+        (0..1000).for_each(|_| east.apply(&west.plain(Edit::Add { item: "eggs", quantity: 1 })));
+        let edits =
+            [(1, 2), (2, -3), (3, 4)].map(|(id, by)| sealed(id, &[Edit::Change { item: "milk", by }]));
+        for (replica, order) in [(&mut west, [0, 1, 2]), (&mut east, [2, 1, 0])] {
+            for (nth, at) in order.into_iter().enumerate() {
+                let after = order[..nth].iter().filter_map(|it| edits[*it].id).collect();
+                replica.submit(&EditRequest { after, ..edits[at].clone() }, &Token::default()).unwrap();
+            }
+        }
+        west.merge(&east);
+        east.merge(&west);
+        east.reload();
+        assert_eq!([west.shown().quantity("milk"), east.shown().quantity("milk")], [3, 3]);
     }
 }

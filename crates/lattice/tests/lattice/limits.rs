@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit, Operation};
-use trellis_lattice::{Garbage, Object, Origin, Point, Rejected, Token};
+use trellis_lattice::{EditRequest, Garbage, Object, Origin, Point, Rejected, Token};
 
-use crate::replica::{Entry, Replica, sealed, written};
+use crate::replica::{Entry, Replica, id, sealed, written};
 
 /// Twenty bytes, in no particular order.
 fn name(number: usize) -> String {
@@ -197,4 +197,23 @@ fn a_token_stays_short_after_any_run_of_calls() {
             assert!(characters(&token) < most, "{} characters", characters(&token));
         }
     }
+}
+
+/// A copy of a folder takes an add behind a cut, unknown to the cluster. The cluster has removed and forgotten either
+/// that very add, or another. So the add must stay away in one history and show in the other.
+#[test]
+fn limit_the_repeat_of_a_forgotten_add_at_an_unknown_copy_looks_like_an_add_that_only_it_has() {
+    let [repeat, only_copy] = [1, 2].map(|serial| {
+        let [mut cluster, mut unknown] = [1, 2].map(Replica::list);
+        let add_with = |serial| EditRequest { id: Some(id(1000, serial)), ..sealed(0, &[add("milk")]) };
+        cluster.submit(&add_with(serial), &Token::default()).unwrap();
+        unknown.submit(&add_with(1), &Token::default()).unwrap();
+        cluster.plain(Edit::Remove { item: "milk" });
+        cluster.collect(256);
+        let before_the_heal = (cluster.bytes(), unknown.bytes());
+        cluster.merge(&unknown);
+        (before_the_heal, cluster.shown().quantity("milk"))
+    });
+    assert_eq!(repeat, only_copy);
+    assert_eq!(only_copy.1, 1);
 }

@@ -4,6 +4,7 @@ mod hostile;
 mod imports;
 mod limits;
 mod oracle;
+mod promises;
 mod replica;
 mod search;
 mod shapes;

@@ -75,6 +75,9 @@ pub struct Copy {
     pub names: Vec<EditId>,
     /// Those in its `after` that neither its token nor its replica had.
     pub lacked: Vec<EditId>,
+    /// Its `after`, and its token's clock.
+    pub follows: Vec<EditId>,
+    pub clock: u64,
     /// Of each part.
     pub places: Vec<u64>,
 }
@@ -82,7 +85,7 @@ pub struct Copy {
 pub struct Edit<'a> {
     /// The one that counts comes first.
     pub copies: Vec<&'a Copy>,
-    part: usize,
+    pub part: usize,
     pub item: &'static str,
     pub op: Op,
 }
@@ -111,21 +114,30 @@ impl<'a> Oracle<'a> {
             || edit.copies.iter().any(|it| by.saw.has(it.dot) || retired.has(it.dot))
     }
 
-    /// A decrease goes after the increases that it names.
-    fn place(&self, edit: &Edit) -> u64 {
-        let (first, mut lowest) = (edit.copies[0], BTreeMap::new());
-        let floats = matches!(edit.op, Op::Change(..0));
-        for copy in
-            self.copies.iter().filter(|it| floats && it.id != first.id && first.names.contains(&it.id))
-        {
-            for (part, _) in
-                copy.parts.iter().enumerate().filter(|(_, it)| it.0 == edit.item && it.1.is_increase())
-            {
-                let place = lowest.entry((copy.id, part)).or_insert(u64::MAX);
-                *place = copy.places[part].min(*place);
+    /// Each edit goes at its lowest copy, or as much lower as it takes to come before all that have seen it.
+    fn places(edits: &[Edit]) -> Vec<u64> {
+        let mut places = Vec::from_iter(edits.iter().map(|it| it.copies[0].places[it.part]));
+        let mut pairs = Vec::new();
+        for (later, edit) in edits.iter().enumerate() {
+            for (earlier, other) in edits.iter().enumerate().filter(|it| it.1.item == edit.item) {
+                let gap = match (edit.op, other.op) {
+                    (Op::Change(..=-1), op) if op.is_increase() => 0,
+                    (Op::Change(1..), Op::Change(..=-1)) => 1,
+                    _ => continue,
+                };
+                for copy in &edit.copies {
+                    if copy.id == other.id() && other.part < edit.part || copy.follows.contains(&other.id()) {
+                        pairs.push((later, earlier, gap));
+                    } else if copy.id != other.id() && copy.names.contains(&other.id()) {
+                        places[earlier] = places[earlier].min(copy.clock);
+                    }
+                }
             }
         }
-        lowest.into_values().fold(first.places[edit.part], u64::max)
+        while let Some((later, earlier, gap)) = pairs.iter().find(|it| places[it.1] + it.2 > places[it.0]) {
+            places[*earlier] = places[*later] - gap;
+        }
+        places
     }
 
     pub fn standing(&self) -> Vec<Edit<'a>> {
@@ -155,18 +167,25 @@ impl<'a> Oracle<'a> {
         edits.into_iter().zip(spent).filter(|it| !it.1).map(|it| it.0).collect()
     }
 
+    /// Whether it is an increase, or a decrease that has seen one which stands.
+    pub fn has_quantity(&self, edit: &Edit, standing: &[Edit]) -> bool {
+        let backs = |it: &Edit| {
+            it.item == edit.item
+                && it.op.is_increase()
+                && edit.copies.iter().any(|copy| self.covers(copy, edit.part, it))
+        };
+        edit.op.is_increase() || matches!(edit.op, Op::Change(_)) && standing.iter().any(backs)
+    }
+
     pub fn shown(&self) -> Shown {
-        let (mut standing, mut shown, mut largest_sets) =
-            (self.standing(), Shown::default(), BTreeMap::new());
-        standing.sort_by_key(|edit| (self.place(edit), !edit.op.is_increase(), edit.id()));
-        for edit in &standing {
-            let backs = |it: &Edit| {
-                it.item == edit.item && it.op.is_increase() && self.covers(edit.copies[0], edit.part, it)
-            };
+        let (standing, mut shown, mut largest_sets) = (self.standing(), Shown::default(), BTreeMap::new());
+        let mut line = Vec::from_iter(Self::places(&standing).into_iter().zip(&standing));
+        line.sort_by_key(|(place, edit)| (*place, !edit.op.is_increase(), edit.id()));
+        for (_, edit) in line {
             let quantity = shown.items.entry(edit.item.into()).or_default();
             let largest_set = largest_sets.entry(edit.item).or_insert(0);
             match edit.op {
-                Op::Change(by) if by > 0 || standing.iter().any(backs) => *quantity = (*quantity + by).max(0),
+                Op::Change(by) if self.has_quantity(edit, &standing) => *quantity = (*quantity + by).max(0),
                 Op::Set(to) if to > *largest_set => *quantity += to - std::mem::replace(largest_set, to),
                 Op::Count(by) => *quantity += by,
                 Op::Put(field, text) => {

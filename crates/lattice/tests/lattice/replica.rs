@@ -18,7 +18,8 @@ pub struct Replica {
     pub have: Seen,
     /// What it knows that all replicas have.
     pub everywhere: Seen,
-    pub unverified_before: u64,
+    pub old_ids_before: u64,
+    pub is_unverified: bool,
 }
 
 /// A change as it travels.
@@ -89,7 +90,16 @@ impl Replica {
     pub fn new(kind: char, origin: u64) -> Self {
         let (key, none) = (Key::new(kind, "home"), Seen::default());
         let (object, origin) = (AnyObject::empty(&key), Origin(origin));
-        Self { key, object, origin, turn: 0, have: none.clone(), everywhere: none, unverified_before: 0 }
+        Self {
+            key,
+            object,
+            origin,
+            turn: 0,
+            have: none.clone(),
+            everywhere: none,
+            old_ids_before: 0,
+            is_unverified: false,
+        }
     }
 
     pub fn list(origin: u64) -> Self {
@@ -144,8 +154,10 @@ impl Replica {
     ) -> Result<(Accepted, Option<Sent>), Rejected> {
         let seen = token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
         let ahead = &seen.filter(|dot| !self.have.has(*dot)).collect();
-        let (unverified_before, mut change) = (self.unverified_before, Vec::new());
-        let submission = Submission { request, token, ahead, lacks_object: false, unverified_before };
+        let (old_ids_before, is_unverified, mut change) =
+            (self.old_ids_before, self.is_unverified, Vec::new());
+        let submission =
+            Submission { request, token, ahead, lacks_object: false, old_ids_before, is_unverified };
         let accepted = self.object.prepare(&submission, &mut change)?;
         let dot = Dot { origin: self.origin, number: self.have.get(self.origin) + 2 };
         let sent = (!change.is_empty()).then(|| Sent { dot, author: self.frontier(), change });

@@ -93,6 +93,57 @@ pub fn history(seed: u64) -> (World, Vec<Step>) {
     (world, steps)
 }
 
+/// One session has the milk almost to itself, and its copies go astray. Others' eggs drive the replicas' clocks apart.
+fn script(seed: u64) -> (World, Vec<Step>) {
+    use Manner::*;
+    let r = &mut SmallRng::seed_from_u64(seed);
+    let world = World::new(list::KIND, 4, 3, *[1, 256, 256].choose(r).unwrap());
+    let mix =
+        Mix { kind: list::KIND, items: &["milk"], removals: r.random_range(0..2) * 4, has_fields: false };
+    let (manner, answered, home) =
+        (*[Sealed, Queued].choose(r).unwrap(), r.random_range(1..=4), r.random_range(0..4));
+    let rare = [(); 8].map(|()| r.random_range(0..2));
+    let weights: Vec<u32> = [8, 8, 3, 2, r.random_range(0..4)].into_iter().chain(rare).collect();
+    let (mut steps, mut own, mut made) = (vec![], vec![], 0);
+    for _ in 0..r.random_range(10..50) {
+        let (at, millis) = (r.random_range(0..4), 50 + made as u64);
+        let mut edit = |session, parts, manner, at, heard| {
+            made += 1;
+            Step::Edit { session, parts, millis, manner, at: Some(at), heard }
+        };
+        match *Vec::from_iter(0..weights.len()).choose_weighted(r, |it| weights[*it]).unwrap() {
+            1 if !own.is_empty() => {
+                let (request, newer_token) = (*own.choose(r).unwrap(), r.random_ratio(1, 20));
+                steps.push(Step::Copy { request, at, heard: r.random_ratio(1, 5), newer_token })
+            }
+            0 | 1 => {
+                let parts = (0..*[1, 1, 1, 1, 3].choose(r).unwrap()).map(|_| mix.part(r)).collect();
+                let at = if r.random_range(0..3) < home { 0 } else { at };
+                steps.push(edit(0, parts, manner, at, r.random_ratio(answered, 4)));
+                own.push(made - 1);
+            }
+            2 => steps.push(edit(1, vec![("eggs", Op::Change(1)); r.random_range(1..9)], Plain, at, false)),
+            3 => steps.push(Step::Resend { session: 0, at }),
+            4 => steps.push(Step::Pass { from: r.random_range(0..4), to: at, way: Way::Fetch }),
+            5 => steps.push(edit(2, vec![mix.part(r)], Sealed, at, true)),
+            6 => steps.push(Step::Read { session: 2 * r.random_range(0..2), at }),
+            7 => steps.extend((0..9).map(|_| edit(0, vec![("eggs", Op::Change(1))], manner, 0, true))),
+            8 => steps.extend([Step::Age(millis), Step::Restart { at }]),
+            9 => steps.push(Step::Swap { at, empty: true }),
+            10 => steps.extend([Step::Age(millis), Step::Heal, Step::Collect { at }]),
+            11 => steps.push(Step::Agree { at, checkout: false }),
+            // Rows that are spent make the pile long.
+            _ if millis == 50 => {
+                let churn = [Op::Change(1), Op::Remove].repeat(17).into_iter();
+                steps.extend(churn.map(|op| edit(1, vec![("milk", op)], Plain, at, false)));
+                steps.push(Step::Heal);
+            }
+            _ => {}
+        }
+    }
+    (world, steps)
+}
+
 fn run(world: &World, steps: &[Step]) -> Result<Met, String> {
     let mut world = world.clone();
     steps.iter().try_for_each(|step| world.step(step))?;
@@ -120,10 +171,8 @@ fn shrink(world: &World, mut steps: Vec<Step>) -> Vec<Step> {
     steps
 }
 
-#[test]
-fn random_histories_show_what_the_oracle_says() {
+fn search(history: fn(u64) -> (World, Vec<Step>), found_bugs: &[u64]) -> Met {
     const THREADS: u64 = 4;
-    const FOUND_BUGS: [u64; 7] = [24_497, 25_453, 51_241, 155_028, 243_735, 265_423, 283_601];
     let histories = std::env::var("HISTORIES").map_or(20_000, |it| it.parse().unwrap());
     let (met, failures) = (Mutex::new(Met::new()), Mutex::new(Vec::new()));
     let try_seed = |seed| {
@@ -141,7 +190,7 @@ fn random_histories_show_what_the_oracle_says() {
             }
         }
     };
-    FOUND_BUGS.into_iter().for_each(try_seed);
+    found_bugs.iter().copied().for_each(try_seed);
     std::thread::scope(|scope| {
         for first in 0..THREADS {
             let seeds = (first..histories).step_by(THREADS as usize);
@@ -151,7 +200,19 @@ fn random_histories_show_what_the_oracle_says() {
     let (met, mut failures) = (met.into_inner().unwrap(), failures.into_inner().unwrap());
     failures.sort_by_key(Vec::len);
     assert!(failures.is_empty(), "\n{}", failures.concat().join("\n"));
+    met
+}
+
+#[test]
+fn random_histories_show_what_the_oracle_says() {
+    let met = search(history, &[24_497, 25_453, 51_241, 155_028, 243_735, 265_423, 283_601]);
     assert!(met.len() == 12 && met.values().all(|times| *times > 200), "too tame: {met:#?}");
+}
+
+#[test]
+fn a_sessions_edits_keep_their_order_whichever_copies_a_replica_has() {
+    let met = search(script, &[]);
+    assert!(met["a resent copy"] > 200 && met["an exact view of a long item"] > 200, "too tame: {met:#?}");
 }
 
 /// Three replicas and one item. Replicas that no step has named yet are alike, so only the first of them is tried.

@@ -184,6 +184,18 @@ fn a_stranded_sessions_edits_mean_the_same_at_the_majority() {
 }
 
 #[test]
+fn a_sessions_order_holds_where_only_higher_copies_of_its_earlier_edits_are() {
+    tell(&[
+        // The last add is there before the decrease is resent above the first add's other copy.
+        ("a0+2 a0-5 a0+3 @2,1 9#B1o @0,1 a1s 1:3", 3),
+        ("a0+2 9#a0o a0-5 9#a0o a0+3 20#B1o @0,1 a1s 1:3", 3),
+        // The decrease's copy knows the add only by a dot that is out of reach.
+        ("a0+5 8#a0o a0-1 @9,1 a1s 1:4", 4),
+        ("a0+2 a0-5 a1+3 9#B1o @0,1 @1,1 1:3", 3),
+    ]);
+}
+
+#[test]
 fn tokens_from_before_and_after_a_retirement_take_the_same() {
     tell(&[
         ("a0+5 b0r %0 ~ a0+1 b1x", 1),

@@ -9,7 +9,8 @@ use trellis_lattice::{
     counter,
 };
 
-use crate::oracle::{Copy, Op, Oracle, Part, Sight};
+use crate::oracle::{self, Copy, Op, Oracle, Part, Sight};
+use crate::promises;
 use crate::replica::{Entry, Replica, Sent, Shown, id};
 
 pub type Verdict = Result<(), String>;
@@ -136,7 +137,8 @@ pub struct Fact {
     pub sent: Sent,
     /// What its replica had, with the retired dots.
     had: Seen,
-    is_resent: bool,
+    /// Its replica had not caught up since it was given an old or empty disk.
+    was_on_old_disk: bool,
     was_unverified: bool,
 }
 
@@ -159,6 +161,7 @@ pub struct World {
     pub replicas: Vec<Replica>,
     snapshots: Vec<Replica>,
     is_unverified: Vec<bool>,
+    has_old_disk: Vec<bool>,
     given_up: Seen,
     had_disk_fault: bool,
     /// What each replica last said that it has, its turn, and which ids were old.
@@ -170,6 +173,8 @@ pub struct World {
     sessions: Vec<Session>,
     requests: Vec<Rc<Request>>,
     pub facts: Vec<Rc<Fact>>,
+    /// Each request that was resent with its `after`, and what the answer's replica had.
+    resent: Vec<(usize, Vec<EditId>, Seen)>,
     origins: u64,
     pub met: Met,
 }
@@ -214,6 +219,7 @@ impl World {
             snapshots: replicas.clone(),
             replicas,
             is_unverified: vec![false; count],
+            has_old_disk: vec![false; count],
             given_up: Seen::default(),
             had_disk_fault: false,
             reports: vec![Default::default(); count],
@@ -224,6 +230,7 @@ impl World {
             sessions: vec![Session::default(); sessions],
             requests: vec![],
             facts: vec![],
+            resent: vec![],
             origins: count as u64,
             met: Met::new(),
         }
@@ -288,7 +295,7 @@ impl World {
             Step::Snapshot { at } => self.snapshots[at] = self.replicas[at].clone(),
             Step::Swap { at, empty } => {
                 self.given_up.join(&self.replicas[at].have);
-                self.had_disk_fault = true;
+                (self.had_disk_fault, self.has_old_disk[at]) = (true, true);
                 self.replicas[at] =
                     if empty { Replica::new(self.kind, 0) } else { self.snapshots[at].clone() };
                 self.step(&Step::Restart { at })?;
@@ -299,7 +306,7 @@ impl World {
                 for at in 0..self.replicas.len() {
                     self.pass(&all, at, usize::MAX)?;
                     self.learn(at, u64::MAX)?;
-                    self.is_unverified[at] = false;
+                    (self.is_unverified[at], self.has_old_disk[at]) = (false, false);
                     self.report(at);
                 }
             }
@@ -422,7 +429,12 @@ impl World {
             again.request.after.extend(known.filter_map(|it: &usize| self.requests[*it].request.id));
             (again.request.only_seen, again.request.answered) = (true, Some(Box::new(answered)));
             match self.send(index, &again, at, false)? {
-                None => sent.push(index),
+                None => {
+                    sent.push(index);
+                    let after = again.request.after.iter().map(|it| EditId::from(*it)).collect();
+                    self.resent.push((index, after, self.replicas[at].have.clone()));
+                    self.check(at)?;
+                }
                 Some(Rejected::IdExpired(_)) => {}
                 Some(_) => break,
             }
@@ -437,7 +449,8 @@ impl World {
         at: usize,
         heard: bool,
     ) -> Result<Option<Rejected>, String> {
-        self.replicas[at].unverified_before = if self.is_unverified[at] { self.aged } else { 0 };
+        (self.replicas[at].old_ids_before, self.replicas[at].is_unverified) =
+            (self.aged, self.is_unverified[at]);
         let (Request { request, parts, then, .. }, before) = (sent, self.replicas[at].clone());
         let is_fresh = Sight::of(&then.token).saw.covers(&before.frontier().seen);
         let due = plain_result(before.shown(), parts);
@@ -473,8 +486,16 @@ impl World {
             let is_due = !parts.iter().any(|part| part.1.takes()) || is_fresh || !request.only_seen;
             let shown = self.replicas[at].shown();
             let is_overtaken = self.facts.iter().any(|fact| fact.copy.names.contains(&request.edit_id()));
+            // Its caller cannot read here, and it tells of a lower copy of an edit that is here.
+            let lowest = |id| {
+                let copies = self.facts.iter().filter(|it| it.copy.id == id && before.have.has(it.copy.dot));
+                copies.filter_map(|it| it.copy.places.iter().max().copied()).min()
+            };
+            let sight = Sight::of(&then.token);
+            let reorders = !before.have.covers(&then.token.frontier.seen)
+                && sight.names().any(|id| lowest(id) > Some(sight.clock));
             demand!(
-                !is_first || !is_due || is_overtaken || shown == due,
+                !is_first || !is_due || is_overtaken || reorders || shown == due,
                 "its caller reads {shown:?}, not {due:?}"
             );
             let (copy, is_resent) = (self.meaning(sent, &before, change.dot), request.answered.is_some());
@@ -483,7 +504,7 @@ impl World {
                 request: index,
                 sent: change,
                 had: before.have,
-                is_resent,
+                was_on_old_disk: self.has_old_disk[at],
                 was_unverified: self.is_unverified[at],
             }));
             self.note("a second copy", !is_first);
@@ -506,8 +527,16 @@ impl World {
         let after: Vec<_> = request.after.iter().map(|it| EditId::from(*it)).collect();
         let (mut saw, mut clock, mut base) =
             (sight.saw.clone(), sight.clock, replica.object.clock().max(sight.clock));
-        if request.after.iter().any(|it| it.unix_millis() < replica.unverified_before) {
-            base = base.max(1024 * replica.unverified_before);
+        let is_unknown = |id: &&EditId| {
+            let mut again =
+                self.requests.iter().find(|it| it.request.edit_id() == **id).unwrap().request.clone();
+            (again.only_seen, again.is_first_copy) = (true, false);
+            let is_here = matches!(replica.clone().submit(&again, &Token::default()), Ok((_, None)));
+            !is_here && sight.names().all(|it| it != **id)
+        };
+        if let unknown @ 1.. = after.iter().filter(is_unknown).count() as u64 {
+            base += unknown << 24;
+            clock = base;
         }
         if request.is_first_copy {
             (saw, clock) = (replica.have.iter().chain(then.token.dots()).collect(), base);
@@ -522,8 +551,7 @@ impl World {
             })
         };
         if let Some(answered) = &request.answered {
-            base =
-                parts.iter().flat_map(|it| named(it.0)).fold(Sight::of(answered).answer.unwrap().1, u64::max);
+            base = Sight::of(answered).answer.unwrap().1;
         }
         saw.join(&self.whole(&saw).meet(&self.log[replica.turn as usize].agreed));
         let mut places = Vec::<u64>::new();
@@ -541,6 +569,8 @@ impl World {
         let is_lacked = |id: &EditId| here().all(|it| it.id != *id) && sight.names().all(|it| it != *id);
         let lacked = after.iter().copied().filter(is_lacked).collect();
         Copy {
+            follows: after.clone(),
+            clock: sight.clock,
             id,
             dot,
             parts: parts.clone(),
@@ -682,30 +712,61 @@ impl World {
         self.log.iter().flat_map(|it| &it.entry.cut).any(sums)
     }
 
-    /// A copy that a collection did not wait for. That takes an old, empty or given-up disk.
-    fn straggles(&self, fact: &Fact, turn: u64) -> bool {
-        let missed = |it: &Fact, cut: &Cut| !it.had.covers(&cut.seen) || it.sent.author.turn < cut.turn;
-        let is_source = |it: &&Rc<Fact>| {
-            it.copy.dot == fact.copy.dot
-                || (fact.is_resent || self.given_up.has(it.copy.dot)) && it.request == fact.request
+    /// The entries, up to `turn`, that collected without waiting for this copy. That takes an old, empty or given-up disk.
+    fn passed_over(&self, fact: &Fact, turn: u64) -> impl Iterator<Item = &Turn> {
+        let was_missed = move |it: &&Turn| {
+            let is_unaware = |cut: &Cut| !fact.had.covers(&cut.seen) || fact.sent.author.turn < cut.turn;
+            !it.agreed.has(fact.copy.dot)
+                && it.entry.cut.is_some()
+                && it.stable.as_ref().is_some_and(is_unaware)
         };
-        let cuts = self.log[..=turn as usize]
-            .iter()
-            .filter(|it| !it.agreed.has(fact.copy.dot))
-            .flat_map(|it| &it.stable);
-        self.had_disk_fault
-            && cuts.into_iter().any(|cut| self.facts.iter().filter(is_source).any(|it| missed(it, cut)))
+        let is_of_bad_disk = fact.was_on_old_disk || self.given_up.has(fact.copy.dot);
+        self.log[..=turn as usize].iter().map(|it| &**it).filter(was_missed).filter(move |_| is_of_bad_disk)
     }
 
-    /// The contract's two limits: a straggler may meet a sum, or a given-up disk's copy an id that is forgotten.
-    fn may_miscount(&self, fact: &Fact, turn: u64) -> bool {
-        self.straggles(fact, turn) && (self.may_be_summed() || self.may_be_forgotten(fact))
+    /// The contract's first limit: such a copy may meet a sum of its item.
+    fn may_meet_a_sum(&self, fact: &Fact, item: &str, turn: u64) -> bool {
+        let sums = |it: &Turn| {
+            let agreed = self.facts.iter().filter(|fact| it.agreed.has(fact.copy.dot));
+            let edits =
+                agreed.flat_map(|it| &it.copy.parts).filter(|it| it.0 == item && it.1.field().is_empty());
+            let unsummed = it.entry.cut.as_ref().and_then(|cut| cut.unsummed);
+            unsummed.is_some_and(|it| edits.count() > 2 * it as usize)
+        };
+        self.passed_over(fact, turn).any(sums)
     }
 
-    fn may_be_forgotten(&self, fact: &Fact) -> bool {
+    /// The second: a given-up disk's copy may meet an id that is forgotten.
+    fn may_be_forgotten(&self, fact: &Fact, turn: u64) -> bool {
         let id = fact.copy.id;
-        let knows_id = |it: &Copy| it.dot != fact.copy.dot && (it.id == id || it.names.contains(&id));
-        self.given_up.has(fact.copy.dot) && self.facts.iter().any(|it| knows_id(&it.copy))
+        let knew_id = |turn: &Turn| {
+            let mut agreed = self.facts.iter().map(|it| &it.copy).filter(|it| turn.agreed.has(it.dot));
+            agreed.any(|it| it.id == id || it.names.contains(&id))
+        };
+        self.given_up.has(fact.copy.dot) && self.passed_over(fact, turn).any(knew_id)
+    }
+
+    /// What these edits of one item may come to at a replica that has `seen`. None if the order cannot matter.
+    fn promised(&self, edits: &[&oracle::Edit], seen: &Seen) -> Option<BTreeSet<i64>> {
+        edits.iter().find(|it| !it.op.is_increase())?;
+        let sights = Vec::from_iter(edits.iter().map(|edit| {
+            let index = self.facts.iter().find(|it| it.copy.id == edit.id()).unwrap().request;
+            let Request { request, then, .. } = &*self.requests[index];
+            let resent = self.resent.iter().filter(|it| it.0 == index && seen.covers(&it.2));
+            let (sight, after) = (Sight::of(&then.token), request.after.iter().map(|it| EditId::from(*it)));
+            let names = Vec::from_iter(sight.names().chain(after).chain(resent.flat_map(|it| it.1.clone())));
+            // A repeat with a newer token has seen what that covers.
+            let has_one_token = edit.copies.iter().all(|it| it.clock == sight.clock);
+            if has_one_token { (self.whole(&sight.saw), names) } else { Default::default() }
+        }));
+        promises::quantities(&Vec::from_iter(edits.iter().map(|it| it.op)), |later, earlier| {
+            let ((saw, names), later, earlier) = (&sights[later], edits[later], edits[earlier]);
+            match later.id() == earlier.id() {
+                _ if later.op.is_increase() == earlier.op.is_increase() => false,
+                true => earlier.part < later.part,
+                false => names.contains(&earlier.id()) || earlier.copies.iter().any(|it| saw.has(it.dot)),
+            }
+        })
     }
 
     fn check(&mut self, at: usize) -> Verdict {
@@ -717,8 +778,13 @@ impl World {
             let oracle =
                 Oracle { copies: facts().map(|it| &it.copy).collect(), bought: &turn.bought, retired };
             let (mut shown, mut due) = (replica.shown_at(point), oracle.shown());
-            let stragglers = facts().filter(|it| self.may_miscount(it, replica.turn));
-            for (fact, item) in stragglers.flat_map(|it| it.copy.parts.iter().map(move |part| (it, part.0))) {
+            let mut inexact = BTreeSet::new();
+            let parts = facts().flat_map(|it| it.copy.parts.iter().map(move |part| (it, part.0)));
+            for (fact, item) in parts.filter(|_| self.had_disk_fault) {
+                let is_forgotten = self.may_be_forgotten(fact, replica.turn);
+                if !is_forgotten && !self.may_meet_a_sum(fact, item, replica.turn) {
+                    continue;
+                }
                 let amount = |part: &Part| match part.1 {
                     Op::Change(by) | Op::Set(by) | Op::Count(by) if part.0 == item => by.max(0),
                     _ => 0,
@@ -728,9 +794,20 @@ impl World {
                 for it in [&mut shown, &mut due] {
                     it.items.remove(item);
                     // Fields are never summed.
-                    it.fields.retain(|(of, _), _| of != item || !self.may_be_forgotten(fact));
+                    it.fields.retain(|(of, _), _| of != item || !is_forgotten);
                 }
+                inexact.insert(item);
                 is_exact = false;
+            }
+            let standing = oracle.standing();
+            for item in ["milk", "eggs"].into_iter().filter(|it| !inexact.contains(it)) {
+                let counts = |it: &&oracle::Edit| it.item == item && oracle.has_quantity(it, &standing);
+                let fair = self.promised(&Vec::from_iter(standing.iter().filter(counts)), seen);
+                demand!(
+                    self.kind != list::KIND
+                        || fair.as_ref().is_none_or(|it| it.contains(&shown.quantity(item))),
+                    "replica {at} shows {shown:?} at {point:?}, but its sessions' order gives {item} {fair:?}"
+                );
             }
             demand!(shown == due, "replica {at} shows {shown:?} at {point:?}, not {due:?}");
         }

@@ -313,7 +313,8 @@ mod tests {
                 token: &Token::default(),
                 ahead: &Seen::NONE,
                 lacks_object: false,
-                unverified_before: 0,
+                old_ids_before: 0,
+                is_unverified: false,
             };
             object.prepare(&submission, &mut change).unwrap();
             object.apply(Dot { origin: Origin(1), number }, &author, &change).unwrap();

@@ -115,11 +115,8 @@ impl<O: Object> Visit<'_, O> {
             token: &caller.token,
             ahead: &ahead,
             lacks_object: *lacks_object && !is_in_hole,
-            unverified_before: if may_be_old {
-                (self.cx.clock.wall_micros / 1000).saturating_sub(age)
-            } else {
-                0
-            },
+            old_ids_before: (self.cx.clock.wall_micros / 1000).saturating_sub(age),
+            is_unverified: may_be_old,
         };
         let mut change = std::mem::take(&mut self.cx.scratch);
         change.clear();

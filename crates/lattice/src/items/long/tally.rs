@@ -22,6 +22,8 @@ pub(in crate::items) struct Tally {
     /// Each counting decrease under the last dot that it covers of one origin which has an increase for it. Each idle one
     /// under all its dots and [names](name_as_dot). It is judged again only when the increases up to such a dot come or go.
     pub(super) watching: Tree<Only<(Dot, Dot, u8)>>,
+    /// The rows that may [hold down](crate::items::order) each edit.
+    pub(super) holders: Tree<Only<(EditId, Dot, u8)>>,
     pub(super) sets: Tree<Set>,
     pub(super) line: Tree<Step, Effect>,
     pub(super) field_bytes: usize,
@@ -72,6 +74,8 @@ pub(super) struct Standing {
     pub kind: Kind,
     pub fate: Fate,
     pub has_duplicate: bool,
+    /// `place` is below the row's own.
+    pub is_lowered: bool,
 }
 
 impl Standing {
@@ -80,7 +84,17 @@ impl Standing {
         let Row { dot, place, part, kind, .. } = *row;
         let amount = if kind == Kind::Put { group_of_field(row.field) as i64 } else { row.amount };
         let field_bytes = row.field_bytes() as u16;
-        Self { dot, place, amount, field_bytes, part, kind, fate: Fate::Duplicate, has_duplicate: false }
+        Self {
+            dot,
+            place,
+            amount,
+            field_bytes,
+            part,
+            kind,
+            fate: Fate::Duplicate,
+            has_duplicate: false,
+            is_lowered: false,
+        }
     }
 }
 
@@ -179,7 +193,8 @@ impl Tally {
     pub const BYTES_PER_ROW: usize = size_of::<(EditId, Dot, Standing, Step)>();
 
     pub fn heap_bytes(&self) -> usize {
-        let removals = self.removed.heap_bytes() + self.removed_by_name.heap_bytes();
+        let removals =
+            self.removed.heap_bytes() + self.removed_by_name.heap_bytes() + self.holders.heap_bytes();
         let replay = self.watching.heap_bytes() + self.sets.heap_bytes() + self.line.heap_bytes();
         self.copies.heap_bytes() + self.standing.heap_bytes() + removals + replay
     }
@@ -203,6 +218,10 @@ impl Tally {
 
     pub fn fate(&self, row: &Row) -> Fate {
         self.entry_of(row).map_or(Fate::Spent, |entry| entry.fate)
+    }
+
+    pub fn place(&self, row: &Row) -> u64 {
+        self.entry_of(row).map_or(row.place, |entry| entry.place)
     }
 
     pub fn puts<'a>(&self, source: Source<'a>) -> impl Iterator<Item = Row<'a>> {

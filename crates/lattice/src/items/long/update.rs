@@ -9,7 +9,7 @@ use super::tally::{
     ALL_GROUPS, FIRST_DOT, Group, INCREASES, OTHER_AMOUNTS, Removed, SEALS, Set, Standing, Step, Tally,
     after, after_origin, group_of_field, name_as_dot,
 };
-use crate::items::count::{Fate, place_of, slot, worth_of_set};
+use crate::items::count::{Fate, slot, worth_of_set};
 use crate::items::row::{Kind, Row};
 use crate::items::tree::{Entry, Only};
 use crate::{Dot, Origin};
@@ -47,9 +47,11 @@ impl Tally {
 
 type SetKey = <Set as Entry>::Key;
 
-struct Update<'t, 'a> {
-    tally: &'t mut Tally,
-    source: Source<'a>,
+pub(super) struct Update<'t, 'a> {
+    pub(super) tally: &'t mut Tally,
+    pub(super) source: Source<'a>,
+    /// The rows that have come or gone, while any row holds another down.
+    pub(super) moved: Vec<(Dot, u8)>,
     /// The decreases that must look for an increase that they saw.
     unbacked: SmallVec<[(Dot, u8); 2]>,
     /// The first and the last of the sets that have come or gone.
@@ -58,13 +60,14 @@ struct Update<'t, 'a> {
 
 impl<'t, 'a> Update<'t, 'a> {
     fn new(tally: &'t mut Tally, source: Source<'a>) -> Self {
-        Self { tally, source, unbacked: SmallVec::new(), changed_sets: None }
+        Self { tally, source, moved: Vec::new(), unbacked: SmallVec::new(), changed_sets: None }
     }
 
     fn finish(mut self) {
         while let Some((dot, part)) = self.unbacked.pop() {
             self.judge_decrease(dot, part);
         }
+        self.settle();
         self.recount_sets();
     }
 
@@ -100,7 +103,10 @@ impl<'t, 'a> Update<'t, 'a> {
                 Standing { has_duplicate: true, ..copy },
                 if speaks { Fate::Duplicate } else { copy.fate },
             );
+            // The new copy may have seen more.
+            self.unbacked.extend((copy.fate == Fate::Idle).then_some((copy.dot, copy.part)));
         }
+        self.note_order(row);
         if is_watched && self.tally.first_increase(row.dot.origin).is_none() {
             self.wake(row.dot, u64::MAX);
             self.wake(Dot { origin: row.dot.origin.original(), ..row.dot }, u64::MAX);
@@ -116,7 +122,7 @@ impl<'t, 'a> Update<'t, 'a> {
     }
 
     /// The one place where a row enters or leaves the count.
-    fn set_fate(&mut self, entry: Standing, fate: Fate) {
+    pub(super) fn set_fate(&mut self, entry: Standing, fate: Fate) {
         self.tally
             .standing
             .update(entry.key(), |_| (fate != Fate::Spent).then_some(Standing { fate, ..entry }));
@@ -261,6 +267,7 @@ impl<'t, 'a> Update<'t, 'a> {
                 self.let_speak(uncounted)
             }
         }
+        self.moved.extend(left.iter().filter(|it| it.is_lowered).map(|it| (it.dot, it.part)));
         for entry in left.into_iter().filter(|it| it.has_duplicate) {
             let has_spent_copy = |it: &Standing| self.duplicates_of(*it).iter().any(Option::is_none);
             if let Some(entry) = self.tally.standing.get(entry.key()).filter(has_spent_copy) {
@@ -273,6 +280,7 @@ impl<'t, 'a> Update<'t, 'a> {
     fn spend(&mut self, entry: Standing) {
         for copy in self.duplicates_of(entry).into_iter().flatten().chain([entry]) {
             self.set_fate(copy, Fate::Spent);
+            self.moved.extend((self.tally.holders.len() > 0).then_some((copy.dot, copy.part)));
             if copy.kind.is_increase() && self.tally.watching.len() > 0 {
                 let bare_through =
                     self.tally.first_increase(copy.dot.origin).map_or(u64::MAX, |it| it.number - 1);
@@ -293,32 +301,30 @@ impl<'t, 'a> Update<'t, 'a> {
     fn judge_decrease(&mut self, dot: Dot, part: u8) {
         let entry =
             self.tally.standing.get((OTHER_AMOUNTS, dot, part)).filter(|it| it.fate != Fate::Duplicate);
-        let Some((mut entry, row)) = entry.and_then(|it| Some((it, self.source.row(dot, part)?))) else {
+        let Some((entry, row)) = entry.and_then(|it| Some((it, self.source.row(dot, part)?))) else {
             return;
         };
-        let binding = row.binding;
-        if row.floats() {
-            let named =
-                Vec::from_iter(row.unplaced_names().flat_map(|id| self.tally.rows_with(self.source, id)));
-            row.unplaced_names()
-                .for_each(|id| self.tally.watching.insert(Only((name_as_dot(id), dot, part))));
-            self.set_fate(entry, Fate::Duplicate);
-            entry = Standing { place: place_of(&row, &named), fate: Fate::Duplicate, ..entry };
+        let mut bindings = SmallVec::<[_; 2]>::from_buf_and_len([row.binding; 2], 1);
+        if entry.has_duplicate {
+            let copies =
+                self.tally.rows_with(self.source, row.id).filter(|it| it.dot != dot && it.is_copy_of(&row));
+            bindings.extend(copies.map(|copy| copy.binding));
         }
+        let names = || bindings.iter().flat_map(|binding| binding.names());
         // The origin of which it covers the most is likely to be the last that removals leave bare.
         let by_dot = self.tally.first_increases().filter_map(|first| {
-            let number = self.source.cx.reach(binding, first.origin);
+            let number = bindings.iter().map(|binding| self.source.cx.reach(*binding, first.origin)).max()?;
             Some((number.checked_sub(first.number)?, Dot { number, ..first }))
         });
         let by_name = || {
-            let mut named = binding.names().flat_map(|id| self.tally.rows_with(self.source, id));
+            let mut named = names().flat_map(|id| self.tally.rows_with(self.source, id));
             named.find(|row| row.kind.is_increase() && self.tally.entry_of(row).is_some()).map(|row| row.dot)
         };
         let backer = by_dot.max().map(|(_, dot)| dot).or_else(by_name);
         let mut watch = |watched| self.tally.watching.insert(Only((watched, dot, part)));
         match backer {
             Some(backer) => watch(backer),
-            None => binding.saw().chain(binding.names().map(name_as_dot)).for_each(watch),
+            None => bindings.iter().flat_map(|it| it.saw()).chain(names().map(name_as_dot)).for_each(watch),
         }
         let fate = if backer.is_some() { Fate::Counts } else { Fate::Idle };
         if fate != entry.fate {

@@ -1,0 +1,221 @@
+//! From a request to rows. This is the only place where a replica's own state has a say in what an edit means.
+//!
+//! - An edit that takes is bound to what its token saw and what `after` names. Only one that can have no other copy is
+//!   bound to all that the replica has.
+//! - An increase is placed above all that the replica or the token knows. A decrease is placed with the newest that it saw,
+//!   so it never takes from an add that came after it.
+//! - Either [holds down](super::order) each edit that it names, unless that has a copy here within its token's clock.
+//!   Whoever merges this change has all that this replica has, and no copy of it goes below that clock.
+
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::binding::{NewBinding, Order};
+use super::pile::Pile;
+use super::row::{Age, Kind, MAX_PLACE, Row};
+use super::{Items, Part};
+use crate::token::Name;
+use crate::{Accepted, EditId, Point, Rejected, RequestId, Seen, Submission};
+
+/// An edit goes this much higher for each earlier one whose place nobody here knows. That one then seldom has to move.
+const ROOM_FOR_UNKNOWN_EDIT: u64 = 1 << 24;
+
+/// What the rows of one request share.
+pub(super) struct Terms<'a> {
+    pub submission: &'a Submission<'a>,
+    pub id: EditId,
+    pub age: Age,
+    batch: u32,
+    pub accepted: Accepted,
+    /// What its takers have seen by dots, and the lowest place for them.
+    saw: Seen,
+    clock: u64,
+    /// Those in its `after` that only this replica would refuse.
+    pub unverified: Vec<EditId>,
+}
+
+/// What the parts on one item have seen.
+pub(super) struct Bound {
+    of_adds: NewBinding,
+    of_takers: Option<NewBinding>,
+    /// For a decrease that follows an increase in its own batch.
+    with_own: Option<NewBinding>,
+    /// The highest place of all that, as far as it is known here.
+    clock: u64,
+}
+
+/// The [order](Order) of a binding's names.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Awaited,
+    Followed,
+    Held,
+    Covered,
+}
+
+impl Items {
+    pub(super) fn terms<'a>(
+        &self,
+        submission: &'a Submission,
+        parts: &[Part],
+    ) -> Result<Terms<'a>, Rejected> {
+        let Submission { request, token, ahead, lacks_object, .. } = *submission;
+        let (id, merged) = (request.edit_id(), self.seen(Point::Merged));
+        let age = match (request.id, request.writer) {
+            (Some(id), writer) => Age::of_id(id, writer),
+            (None, Some(writer)) if request.number > 0 => Age::Numbered(writer, request.number),
+            (None, _) => return Err(Rejected::Malformed),
+        };
+        let is_blind = lacks_object && parts.iter().any(|part| part.kind.is_removal());
+        let saw_all = request.is_first_copy && !request.only_seen && !is_blind;
+        let (mut base, mut clock, mut saw) = (self.clock.max(token.clock), token.clock, token.saw.clone());
+        let is_unknown =
+            |it: &&RequestId| Some(**it) != request.id && self.is_unknown(submission, (**it).into());
+        if let unknown @ 1.. = request.after.iter().filter(is_unknown).count() as u64 {
+            base = base.saturating_add(unknown * ROOM_FOR_UNKNOWN_EDIT).min(MAX_PLACE);
+            clock = base;
+        }
+        if saw_all {
+            (clock, saw) = (base, merged.iter().chain(ahead.iter()).collect());
+        } else if let Some(answered) = &request.answered {
+            let first = answered.answer.filter(|it| it.is_to(id)).ok_or(Rejected::NotItsAnswer)?;
+            base = first.base;
+            if first.saw_all {
+                (clock, saw) = (base, answered.saw.clone());
+            }
+        }
+        // The retired edits were agreed here before they were retired, and the token has all that was agreed by then.
+        if saw.retirements() > merged.retirements() {
+            saw.join(self.seen(Point::Agreed));
+        }
+        saw.retain(|dot| !dot.is_edit() || self.seen.merged.get(dot.origin) > 0 || ahead.get(dot.origin) > 0);
+
+        let batch = if parts.len() > 1 { (xxh3_64(&request.edit) as u32).max(1) } else { 0 };
+        let name = Name { id, item: Name::ANY_ITEM, body: 0 };
+        let accepted = Accepted { name, base, was_current: token.saw.covers(merged), saw_all };
+        let mut terms = Terms { submission, id, age, batch, accepted, saw, clock, unverified: Vec::new() };
+        terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
+        Ok(terms)
+    }
+
+    /// Whether neither this replica nor the token has the edit.
+    pub(super) fn is_unknown(&self, submission: &Submission, id: EditId) -> bool {
+        submission.token.names().all(|it| it.id != id) && !self.has_row_with(id)
+    }
+
+    pub(super) fn bind(&self, terms: &Terms, item: &[u8], pile: Pile, takes: bool) -> Bound {
+        let (Submission { request, token, ahead, .. }, hash) = (terms.submission, Name::hash_of_item(item));
+        let in_token = token.names().filter(|it| [hash, Name::ANY_ITEM].contains(&it.item)).map(|it| it.id);
+        let in_after = request.after.iter().map(|id| EditId::from(*id));
+        let [mut of_adds, mut of_takers] = <[SmallVec<[(EditId, Role); 8]>; 2]>::default();
+        let mut clock = terms.clock;
+        let named = in_token.map(|id| (id, false)).chain(in_after.map(|id| (id, true)));
+        for (id, is_in_after) in named.filter(|it| it.0 != terms.id) {
+            let mut copies = SmallVec::<[_; 4]>::from_iter(
+                pile.rows_with(id)
+                    .map(|row| (row.part, row.place, row.kind == Kind::Decrease, terms.saw.has(row.dot))),
+            );
+            let is_covered = copies.iter().any(|it| it.3);
+            copies.sort_unstable();
+            copies.dedup_by_key(|it| it.0);
+            let role = match copies.iter().map(|it| it.1).max() {
+                Some(place) if place <= token.clock && is_covered => continue,
+                Some(place) if place <= token.clock => Role::Covered,
+                Some(place) if is_in_after => {
+                    clock = clock.max(place);
+                    Role::Followed
+                }
+                Some(_) => Role::Held,
+                None if !is_in_after && ahead.is_empty() || self.has_row_with(id) => continue,
+                None if !is_in_after => Role::Held,
+                None if terms.unverified.contains(&id) => Role::Awaited,
+                None => Role::Followed,
+            };
+            of_takers.push((id, role));
+            if role != Role::Covered && (copies.is_empty() || copies.iter().any(|it| it.2)) {
+                of_adds.push((id, role.max(Role::Followed)));
+            }
+        }
+        let [add_order, order] = [&mut of_adds, &mut of_takers].map(|names| {
+            names.sort_unstable();
+            names.dedup_by_key(|it| it.0);
+            names.sort_by_key(|it| it.1);
+            let [awaited, followed, held] = [Role::Awaited, Role::Followed, Role::Held]
+                .map(|last| names.partition_point(|it| it.1 <= last));
+            Order { awaited, followed, held, clock: if held > followed { token.clock } else { 0 } }
+        });
+        let binding = |own: Option<EditId>| {
+            let names = of_takers.iter().map(|it| it.0).chain(own);
+            NewBinding::new(terms.saw.iter(), names, ahead.iter().filter(|it| it.is_edit()), order)
+        };
+        Bound {
+            of_adds: NewBinding::new(
+                [].into_iter(),
+                of_adds.iter().map(|it| it.0),
+                [].into_iter(),
+                add_order,
+            ),
+            of_takers: takes.then(|| binding(None)),
+            with_own: (takes && terms.batch != 0).then(|| binding(Some(terms.id))),
+            clock,
+        }
+    }
+}
+
+impl Terms<'_> {
+    pub fn row<'p>(&self, index: usize, part: &Part<'p>) -> Row<'p> {
+        let (Self { id, age, batch, .. }, Part { field, text, .. }) = (self, *part);
+        let plain = Row::new(Row::NEXT_DOT, part.kind, part.amount);
+        Row { id: *id, age: *age, batch: *batch, part: index as u8, field, text, ..plain }
+    }
+
+    /// Whether a result that the caller would not expect is to be refused.
+    pub fn must_be_fresh(&self) -> bool {
+        let request = self.submission.request;
+        !(request.only_seen || request.is_first_copy || request.answered.is_some())
+    }
+
+    /// Otherwise the replica has every copy that the session has heard of.
+    pub fn may_hold_others(&self) -> bool {
+        !self.submission.ahead.is_empty() || !self.submission.request.after.is_empty()
+    }
+
+    /// The rows of one item. A part that a later one removes is left out, so no removal has to take from its own id.
+    pub fn rows<'a>(
+        &self,
+        parts: &[Part<'a>],
+        item: &[u8],
+        bound: Option<&'a Bound>,
+    ) -> SmallVec<[Row<'a>; 1]> {
+        let (mut rows, mut own_increase) = (SmallVec::new(), None);
+        for (index, part) in parts.iter().enumerate().filter(|(_, part)| part.item == item) {
+            let replaces = |later: &Part| {
+                later.item == item
+                    && later.kind.reaches(later.field, part.field)
+                    && (part.kind != Kind::Remove || later.kind == Kind::Remove)
+            };
+            if parts[index + 1..].iter().any(replaces) {
+                continue;
+            }
+            let mut row = self.row(index, part);
+            if part.kind.takes_new_place() {
+                row.place = self.accepted.base.saturating_add(1 + index as u64).min(MAX_PLACE);
+                own_increase = own_increase.max(part.kind.is_increase().then_some(row.place));
+            }
+            if let Some(bound) = bound {
+                let binding = match part.kind {
+                    Kind::Add => Some(&bound.of_adds),
+                    _ if !part.takes() => None,
+                    Kind::Decrease => {
+                        row.place = bound.clock.max(own_increase.unwrap_or(0)).min(MAX_PLACE);
+                        own_increase.and(bound.with_own.as_ref()).or(bound.of_takers.as_ref())
+                    }
+                    _ => bound.of_takers.as_ref(),
+                };
+                row.binding = binding.map(NewBinding::get).unwrap_or_default();
+            }
+            rows.push(row);
+        }
+        rows
+    }
+}
