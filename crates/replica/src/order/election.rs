@@ -389,6 +389,11 @@ impl Replica {
             if self.is_fit(cx, me) && now < idle_at.min(steady_at + within.mul_f32(lot)) {
                 return;
             }
+            // The next leader confirms what is tentative, and names in `unheard` whoever has since reported an edit.
+            let is_quiet = self.undecided.len() == 0 && self.group.dispatched == self.group.log().end().index;
+            if self.is_fit(cx, me) && !is_quiet && now < steady_at + within.mul_f32(1.0 + lot) {
+                return;
+            }
             self.election.handover = Some(now);
             cx.counters.handovers += 1;
             self.group.node_mut().transfer_leader(raft_id(best));
