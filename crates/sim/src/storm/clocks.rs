@@ -106,7 +106,9 @@ impl World {
         let mut leads = self.misled.max_lead_micros;
         let own = self.lead_micros(node).max(lead_when_sent);
         leads.sort_unstable();
-        let lead = own.max(leads[leads.len() - self.shape.majority()]);
+        // A leap of its monotonic clock looks like a pause in which its wall clock was set back.
+        let leapt = self.machine(node).process().map_or(0, |it| it.uptime.leapt.as_micros() as u64);
+        let lead = own.max(leads[leads.len() - self.shape.majority()] + leapt);
         let expires_millis = edit.unix_millis() + self.shape.limits().unverified_id_life().as_millis() as u64;
         lead > 0 && expires_millis < (self.unix_micros() + lead) / 1000
     }

@@ -7,11 +7,13 @@ pub struct Uptime {
     reading: Duration,
     at: Duration,
     is_still: bool,
+    /// By how much it has leapt in all.
+    pub leapt: Duration,
 }
 
 impl Uptime {
     pub fn starting_at(now: Duration) -> Self {
-        Self { reading: Duration::ZERO, at: now, is_still: false }
+        Self { reading: Duration::ZERO, at: now, is_still: false, leapt: Duration::ZERO }
     }
 
     pub fn read(&self, now: Duration) -> Duration {
@@ -25,9 +27,10 @@ impl Uptime {
 
     pub fn leap(&mut self, by: Duration) {
         self.reading += by;
+        self.leapt += by;
     }
 
     pub fn set_still(&mut self, now: Duration, is_still: bool) {
-        *self = Self { reading: self.read(now), at: now, is_still };
+        *self = Self { reading: self.read(now), at: now, is_still, ..*self };
     }
 }
