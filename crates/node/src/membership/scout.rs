@@ -37,6 +37,13 @@ pub async fn run(node: &Node) {
         let correction = map.correction(node.id, reception.config().me());
         let readdress = correction.filter(|change| matches!(change, Change::Readdress { .. }));
         if find_twin(reception, &map, node.id).await.is_some() {
+            // An old machine may boot at the old address just after this node has been given the new one.
+            if readdress.is_some() {
+                look_around(node, &map, false, &mut strangers).await;
+            }
+            if current(node).member(node.id) != map.member(node.id) {
+                continue;
+            }
             step_aside();
         }
         // Only now, or a copy would take the address from the node that is serving.
@@ -124,6 +131,10 @@ async fn is_twin_seen_by_a_neighbour(node: &Node, map: &ClusterMap) -> bool {
                 (theirs.charter.id, theirs.last_loss) == (map.charter.id, map.last_loss)
             };
             if let Some(theirs) = answer.map().filter(is_ours) {
+                // By an older map, it has looked at an address that this node has since left.
+                if map.succeeds(&theirs) && theirs.member(node.id) != map.member(node.id) {
+                    return false;
+                }
                 let encoded = theirs.encode().into();
                 gossip::adopt(node, theirs, encoded);
             }
