@@ -142,7 +142,8 @@ impl Mesh {
     }
 
     /// Heartbeats can now get through to `node`, so it need not wait for the next round.
-    pub fn connection_opened(&mut self, node: NodeId) {
+    pub fn connection_opened(&mut self, node: NodeId, process: u64) {
+        self.changed |= self.peers.set_process(node, process);
         if let Some(neighbour) = self.neighbours.get_mut(&node) {
             neighbour.has_news = true;
         }

@@ -54,6 +54,10 @@ struct Peer {
     link: Link,
     cost_of_leading: Duration,
     is_silent: bool,
+    /// Which process was at the other end of the latest connection.
+    process: u64,
+    /// A host may look so seldom that it finds the same process as last time.
+    replacements: u32,
 }
 
 impl Peers {
@@ -79,6 +83,14 @@ impl Peers {
         })
     }
 
+    /// The nodes that another process speaks for than `before`. It may be an earlier one again, if two run as one node.
+    pub fn replaced_since<'a>(&'a self, before: &'a Self) -> impl Iterator<Item = NodeId> + 'a {
+        let pairs = self.0.iter().zip(&before.0).enumerate();
+        pairs
+            .filter(|(_, (now, then))| now.replacements != then.replacements)
+            .map(|(at, _)| NodeId(at as u16))
+    }
+
     pub fn set(&mut self, node: NodeId, link: Link) {
         self.entry(node).link = link;
     }
@@ -92,6 +104,14 @@ impl Peers {
     /// Says whether that is a change.
     pub(crate) fn set_silent(&mut self, node: NodeId, is_silent: bool) -> bool {
         std::mem::replace(&mut self.entry(node).is_silent, is_silent) != is_silent
+    }
+
+    /// Says whether that is a change.
+    pub fn set_process(&mut self, node: NodeId, process: u64) -> bool {
+        let peer = self.entry(node);
+        let is_other = std::mem::replace(&mut peer.process, process) != process;
+        peer.replacements = peer.replacements.wrapping_add(is_other.into());
+        is_other
     }
 
     fn entry(&mut self, node: NodeId) -> &mut Peer {
@@ -120,4 +140,14 @@ pub struct Clock {
     /// Unix microseconds that the clocks of a majority of regions have not passed, or 0 if too few are known.
     /// Two majorities share a region, so no node has expired anything by a later time.
     pub unpassed_micros: u64,
+}
+
+#[test]
+fn a_process_that_is_back_from_being_displaced_is_news() {
+    let (node, mut peers) = (NodeId(1), Peers::default());
+    peers.set_process(node, 7);
+    let before = peers.clone();
+    assert!(!peers.set_process(node, 7) && peers.replaced_since(&before).next().is_none());
+    assert!(peers.set_process(node, 8) && peers.set_process(node, 7));
+    assert_eq!(Vec::from_iter(peers.replaced_since(&before)), [node]);
 }

@@ -169,7 +169,7 @@ async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<
     let connection = Arc::new(Connection::new(session, node, life, dialled_by_lower));
     hub.by_token.lock().insert(key.token(), connection.clone());
     peer.adopt(&connection);
-    hub.with_mesh(|mesh, _| mesh.connection_opened(node));
+    hub.with_mesh(|mesh, _| mesh.connection_opened(node, life));
     let tenure = Tenure { hub: hub.clone(), token: key.token(), connection };
     hub.runtimes.packets.spawn(async move {
         let hub = tenure.hub.clone();

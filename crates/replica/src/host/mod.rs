@@ -237,6 +237,9 @@ impl<O: Object> Host<O> {
         for node in peers.returned_since(&self.cx.peers).filter(|node| *node != self.cx.settings.node) {
             self.cx.outbox.queues.note_return(node, Lane::Order);
         }
+        for node in peers.replaced_since(&self.cx.peers) {
+            self.shards.iter_mut().flatten().for_each(|shard| shard.replica.sources.speak_again_to(node));
+        }
         (self.cx.peers, self.has_news) = (peers, true);
         self.next_tick = self.cx.now();
     }

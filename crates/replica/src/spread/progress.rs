@@ -96,6 +96,12 @@ impl Sources {
         self.known.retain(|source| source.node != node);
     }
 
+    /// What was said to this node may have gone to a second process that ran as it. Both ends would then take
+    /// each other to be level, and a quiet shard would stay behind.
+    pub fn speak_again_to(&mut self, node: NodeId) {
+        self.known.iter_mut().filter(|source| source.node == node).for_each(|it| it.owed_reply = true);
+    }
+
     pub fn speak_soon(&mut self) {
         self.next_round = Duration::ZERO;
     }
