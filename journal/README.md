@@ -63,6 +63,7 @@ Start with the first two.
 | [lean-door](lean-door.md) | What a single call over HTTP or gRPC costs, and door threads that follow the load |
 | [narrow-credentials](narrow-credentials.md) | A signing key that mints no admin, mistakes that fail closed, and keeping web pages from an open node |
 | [on-call](on-call.md) | Probes that are true in every state, draining for balancers, a log that holds nothing up, and identity providers |
+| [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Why tests on real processes failed now and then: mostly random timers and two bugs of twins, and seldom load |
 | [watches](watches.md) | A watch as a read that waits, and 50,000 of them on one node |
 | [migration](migration.md) | Opening what format 3 stored, by way of a backup that the old build takes |
 | [ci-in-phases](ci-in-phases.md) | Which suites may run side by side |

@@ -228,8 +228,14 @@ class Conformance(Outages):
         travelling.forget()
         with self.refused("not_all_heard"):
             travelling.claim("milk", "bob", sync="all")
-        moved_on = self.open(*reversed(REGIONS)).claim("milk", "bob")
-        self.assertEqual((moved_on["outcome"]["verdict"], moved_on["unheard"]), ("absent", ["east"]))
+
+        def names_only_east():
+            moved_on = self.open(*reversed(REGIONS)).claim("milk", "bob")
+            self.assertEqual(moved_on["outcome"]["verdict"], "absent")
+            self.assertIn("east", moved_on["unheard"])
+            return moved_on["unheard"] == ["east"]
+
+        eventually("no node stalls, which would be named too", names_only_east)
 
     def test_calls_and_watches_leave_a_node_that_dies(self):
         ann, family, stuck = self.open(*REGIONS), self.open(*REGIONS), self.open("west", deadline=SHORT_DEADLINE)

@@ -161,10 +161,8 @@ fn a_dead_node_is_replaced_and_its_edits_merge_when_it_returns() {
     command(&cluster, "status").prints(0, "trellis node remove west-1 --destroyed");
     let claim = |sync| json!({"item": "eggs", "shopper": "ann", "sync": sync});
     list.post(WEST_2, "claim", claim("all")).expect_error("not_all_heard");
-    assert_eq!(
-        list.post_patiently(NORTH, "claim", claim("reachable")).expect_ok()["unheard"],
-        json!(["west"])
-    );
+    let won = list.post_patiently(NORTH, "claim", claim("reachable")).expect_ok();
+    expect_unheard("west", won, || list.claim(NORTH, "nothing", "ann"));
     command(&cluster, &format!("backup {}", tempfile::tempdir().unwrap().path().join("it").display()))
         .prints(3, "west");
     list.get(WEST_2, &format!("?token={token}")).expect_error("behind");
