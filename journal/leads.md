@@ -57,7 +57,6 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 
 ## From 7,100 fresh seeds
 
-- **A replaced add showed again** (seed 7006427 `--with log-holes,total-loss`, on the lattice of `b05f936a`). A session added at north, resent that at east with `answered`, and set the item there with `only_seen`.
-  Its next read, at south, counted the add beside the set. It is not traced, so the checker may be what is wrong.
+- **A replaced add showed again** (seed 7006427). That was [a resend's token](order-of-edits.md#the-token-after-a-resend).
 - **A claim of 2 s expired after 0.3 s** when all monotonic clocks leapt five hours, with every wall clock right (seed 7020723 `--with clock-leaps`).
   It showed while the simulator excused only wrong wall clocks. That narrowing was taken back, since such a leap is a wrong clock at every node.

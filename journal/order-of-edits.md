@@ -42,6 +42,11 @@ An add names others only if its replica lacks some of its token, or it has an `a
 - The long item's test for rings took a chain through such a fixed bound for a ring, and sent its edits to place zero.
 - The first statement of the promise also ordered two adds. That failed at once, and no document says it: a third session's decrease may go between them either way.
 
+## The token after a resend
+
+Seed 7006427 `--with log-holes,total-loss` resent over eight edits, set an item, and still read one of its adds. Joining the answers had taken that add for covered by `saw`, which had only its first copy, and dropped its name.
+The search had never looked at those answers. Once it demanded that they cover each new copy, its third seed failed. A resent name now has a role of its own, which yields only to a `saw` that has the new copy.
+
 ## Limits
 
 - A token names 8 of its own edits and 24 others. Beyond that, order holds once the copies have met, or after a resend.

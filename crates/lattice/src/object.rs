@@ -214,6 +214,7 @@ pub struct Accepted {
     pub(crate) was_current: bool,
     /// The edit has seen all that the object had, whatever the token had.
     pub(crate) saw_all: bool,
+    pub(crate) is_resent: bool,
 }
 
 /// Why an edit was not taken.

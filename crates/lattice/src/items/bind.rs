@@ -92,7 +92,8 @@ impl Items {
 
         let batch = if parts.len() > 1 { (xxh3_64(&request.edit) as u32).max(1) } else { 0 };
         let name = Name { id, item: Name::ANY_ITEM, body: 0 };
-        let accepted = Accepted { name, base, was_current: token.saw.covers(merged), saw_all };
+        let (was_current, is_resent) = (token.saw.covers(merged), request.answered.is_some());
+        let accepted = Accepted { name, base, was_current, saw_all, is_resent };
         let mut terms = Terms { submission, id, age, batch, accepted, saw, clock, unverified: Vec::new() };
         terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
         Ok(terms)

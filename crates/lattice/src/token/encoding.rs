@@ -74,9 +74,7 @@ impl Token {
         let mut names = Vec::with_capacity(count + count.min(1));
         for _ in 0..count {
             let (id, item) = (EditId(reader.fixed()?), u16::from_le_bytes(reader.array()?));
-            let role = *[Role::Shown, Role::Own, Role::Unread]
-                .get(usize::from(item & ROLE_BITS))
-                .ok_or(Malformed)?;
+            let role = [Role::Shown, Role::Own, Role::Unread, Role::Resent][usize::from(item & ROLE_BITS)];
             names.push((
                 Name { id, item: item & !ROLE_BITS, body: u16::from_le_bytes(reader.array()?) },
                 role,

@@ -52,6 +52,8 @@ enum Role {
     Own,
     /// The session's own edit, which only its name covers.
     Unread,
+    /// The same of its new copy, though another token's `saw` may cover the first.
+    Resent,
 }
 
 /// What a second copy of an edit needs in order to mean the same as the one that was answered.
@@ -133,7 +135,7 @@ impl Token {
     /// For the answer to an edit, from an object that has come so far with it. `recent` is seldom called.
     pub fn note_edit(
         &mut self,
-        Accepted { name, base, was_current, saw_all }: Accepted,
+        Accepted { name, base, was_current, saw_all, is_resent }: Accepted,
         frontier: &Frontier,
         clock: u64,
         recent: impl FnOnce() -> RecentEdits,
@@ -142,8 +144,9 @@ impl Token {
         if was_current {
             self.saw.join(&frontier.seen);
         }
-        self.add_name(name, if self.saw.covers(&self.frontier.seen) { Role::Own } else { Role::Unread });
-        if saw_all || self.count(Role::Unread) > MAX_OWN {
+        let role = if is_resent { Role::Resent } else { Role::Unread };
+        self.add_name(name, if self.saw.covers(&self.frontier.seen) { Role::Own } else { role });
+        if saw_all || self.count(Role::Unread) + self.count(Role::Resent) > MAX_OWN {
             self.refresh(frontier, clock, &recent());
             self.see_frontier();
         } else if self.saw.covers(&self.frontier.seen) {
@@ -176,7 +179,7 @@ impl Token {
         self.clock = self.clock.max(other.clock);
         self.has_unread_others |= other.has_unread_others;
         let mut has_grown = self.saw.join(&other.saw);
-        if self.count(Role::Unread) > MAX_OWN {
+        if self.count(Role::Unread) + self.count(Role::Resent) > MAX_OWN {
             (self.has_unread_others, has_grown) = (true, true);
             self.see_frontier();
         }
@@ -234,6 +237,7 @@ impl Token {
 
     fn add_name(&mut self, name: Name, role: Role) {
         match self.names.iter_mut().find(|(known, _)| known.id == name.id) {
+            Some((_, known)) if role.max(*known) == Role::Resent => *known = Role::Resent,
             // One role says that it is the session's, and the other that `saw` covers it.
             Some((_, known)) if *known != role => *known = Role::Own,
             Some(_) => {}
@@ -245,7 +249,7 @@ impl Token {
     fn trim_names(&mut self) {
         let shown = self.count(Role::Shown);
         let mut excess =
-            [shown.saturating_sub(MAX_SHOWN), (self.names.len() - shown).saturating_sub(MAX_OWN), 0];
+            [shown.saturating_sub(MAX_SHOWN), (self.names.len() - shown).saturating_sub(MAX_OWN), 0, 0];
         self.names.retain(|(_, role)| {
             let left = &mut excess[*role as usize];
             std::mem::replace(left, left.saturating_sub(1)) == 0

@@ -175,6 +175,7 @@ pub struct World {
     pub facts: Vec<Rc<Fact>>,
     /// Each request that was resent with its `after`, and what the answer's replica had.
     resent: Vec<(usize, Vec<EditId>, Seen)>,
+    last_answer: Token,
     origins: u64,
     pub met: Met,
 }
@@ -231,6 +232,7 @@ impl World {
             requests: vec![],
             facts: vec![],
             resent: vec![],
+            last_answer: Token::default(),
             origins: count as u64,
             met: Met::new(),
         }
@@ -412,7 +414,7 @@ impl World {
 
     /// In their order, each naming the earlier ones of its item. It skips those that it has since removed.
     fn resend(&mut self, session: usize, at: usize) -> Verdict {
-        let mut sent = Vec::new();
+        let (mut sent, mut token) = (Vec::new(), Token::default());
         for (index, mut answered) in self.sessions[session].answered.clone() {
             let mut again = Request::clone(&self.requests[index]);
             let removes = |by: &Request, part: &Part| {
@@ -431,6 +433,7 @@ impl World {
             match self.send(index, &again, at, false)? {
                 None => {
                     sent.push(index);
+                    token.join(&self.last_answer);
                     let after = again.request.after.iter().map(|it| EditId::from(*it)).collect();
                     self.resent.push((index, after, self.replicas[at].have.clone()));
                     self.check(at)?;
@@ -439,6 +442,15 @@ impl World {
                 Some(_) => break,
             }
         }
+        // The session's next removal must take them wherever these tokens are served.
+        let (sight, have) = (Sight::of(&token), &self.replicas[at].have);
+        let (saw, mut rows) = (self.whole(&sight.saw), self.facts.iter().filter(|it| have.has(it.copy.dot)));
+        let is_covered = |index: usize| {
+            let mut copies = self.facts.iter().filter(|it| it.request == index && have.has(it.copy.dot));
+            copies.any(|it| saw.has(it.copy.dot) || sight.names().any(|id| id == it.copy.id))
+        };
+        let is_right = rows.all(|it| !sent.contains(&it.request) || is_covered(it.request));
+        demand!(is_right, "the answers to a resend cover only copies that are out of reach");
         Ok(())
     }
 
@@ -513,7 +525,9 @@ impl World {
         } else {
             demand!(self.facts.iter().any(|fact| fact.request == index), "a new edit passed for a repeat");
         }
-        if heard {
+        if request.answered.is_some() {
+            self.last_answer = self.replicas[at].token_of_edit(then.token.clone(), request, accepted);
+        } else if heard {
             let token = self.replicas[at].token_of_edit(then.token.clone(), request, accepted);
             self.hear(index, sent, at, token)?;
         }
