@@ -1,4 +1,4 @@
-//! What a list's operations cost on one core: `cargo run --release -p trellis-lattice --example costs [LISTS]`.
+//! What a list's operations cost on one core: `cargo run --release -p trellis-lattice --example costs [LISTS [BACKLOG]]`.
 //!
 //! First on a cache full of small lists, picked at random, as a node meets them. Then on busy lists, and on one item with a long backlog.
 
@@ -210,7 +210,8 @@ fn long_item(edits: usize) {
 }
 
 fn main() {
-    small_lists(std::env::args().nth(1).map_or(200_000, |it| it.parse().expect("a number of lists")));
+    let number = |nth, default| std::env::args().nth(nth).map_or(default, |it| it.parse().expect("a number"));
+    small_lists(number(1, 200_000));
     [30, 100, 1000].into_iter().for_each(busy_list);
-    long_item(300_000);
+    long_item(number(2, 300_000));
 }
