@@ -21,6 +21,7 @@
 //! | `NAME -> ANSWER`, `NAME -> waiting` | the answer to that request; none has come yet |
 //! | `-> ANSWER \| ANSWER` | either is right |
 //! | `hold\|drop\|pass\|deliver\|await MESSAGES`, `expect …` | steers a race by its messages: see [`steering`] |
+//! | `claims …`, `waits under …` | times a stream of claims: see [`waits`] |
 //! | `cut NODE…`, `cut NODE… from NODE…`, `mute NODE…` | from everyone else; from those; only what they send |
 //! | `lag MILLISECONDS NODE…` | delays all that they send and receive |
 //! | `flap MILLISECONDS NODE…` | they receive nothing for so long, then all for as long, and so on |
@@ -66,6 +67,7 @@
 
 mod edits;
 mod steering;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::panic::catch_unwind;
@@ -145,6 +147,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
         edits: BTreeMap::new(),
         unanswered: BTreeMap::new(),
         stamps: Vec::new(),
+        waits: waits::Waits::default(),
         end: World::demand_a_good_end,
     };
     skews.into_iter().try_for_each(|line| teller.act(line))?;
@@ -174,6 +177,7 @@ struct Teller {
     unanswered: BTreeMap<String, (NodeId, Ticket)>,
     /// Of the outcomes, in the order in which they were told.
     stamps: Vec<String>,
+    waits: waits::Waits,
     end: fn(&mut World) -> Checked,
 }
 
@@ -312,7 +316,7 @@ impl Teller {
     }
 
     fn befall(&mut self, words: &[&str]) -> Checked {
-        if let Some(steered) = self.steer(words) {
+        if let Some(steered) = self.steer(words).or_else(|| self.time(words)) {
             return steered;
         }
         match words {
