@@ -340,7 +340,7 @@ impl<O: Object> Shard<O> {
         let overdue = cx.now() >= self.next_chores || awake && self.is_dozing(cx);
         self.awaits_leader = self.replica.tenancy.seat.is_some() && !self.replica.can_order(cx);
         self.unable_since = self.awaits_leader.then(|| self.unable_since.unwrap_or(cx.now()));
-        self.awaits_leader |= self.replica.is_leader_silent(cx);
+        self.awaits_leader |= self.replica.watches_silent_leader(cx);
         if changed || overdue || self.awaits_leader {
             self.replica.tick_rejoin(cx, arrived);
             self.replica.tick_fragments(cx);

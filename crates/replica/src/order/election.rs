@@ -22,7 +22,7 @@ use crate::replica::Replica;
 use crate::{Seat, Seats};
 
 /// Added to every wait that goes by round trips, for the disks and the threads.
-const SLACK: Duration = Duration::from_millis(60);
+pub(super) const SLACK: Duration = Duration::from_millis(60);
 /// Takes the place of [`SLACK`] in an election that needs the votes of ailing replicas. Each of its four messages may wait for
 /// a slow sync. It doubles with each term that has had no leader, up to [`MAX_DOUBLINGS`] times.
 const SLOW_DISK_SLACK: Duration = Duration::from_millis(500);
@@ -39,11 +39,13 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first seat must have been fit for this long before it gets its shard back.
 const STEADY: Duration = Duration::from_secs(3);
-/// A handover delays the claims that meet it, and a region that returns is owed a fifth of the shards. Spread over
-/// this time, that is one claim in a thousand.
+/// A handover delays the claims of a quarter of a second. Spread over this time, that is under two in a thousand.
 const REBALANCE_WITHIN: Duration = Duration::from_secs(150);
-/// The same for a leader that is badly placed, and so delays every claim.
+/// The same for a leader that is a little further than the best, which costs each claim less than a handover costs one.
+const IMPROVE_WITHIN: Duration = Duration::from_secs(75);
+/// And for one that stalls, or is further by more than [`BADLY_PLACED`].
 const MOVE_WITHIN: Duration = Duration::from_secs(12);
+const BADLY_PLACED: Duration = Duration::from_millis(50);
 /// A follower that lacks only a commit has nearly always had it from a coordinator.
 const PROD_FOR_COMMIT_AFTER: Duration = Duration::from_secs(1);
 /// A shard that has ordered nothing for this long need not wait for that.
@@ -85,10 +87,6 @@ impl Replica {
     pub fn can_order(&self, cx: &Context) -> bool {
         self.group.leader().is_some_and(|leader| cx.reaches(self.tenancy.node(leader)))
             && self.has_majority(cx)
-    }
-
-    pub fn is_leader_silent(&self, cx: &Context) -> bool {
-        self.group.leader().is_some_and(|leader| cx.peers.is_silent(self.tenancy.node(leader)))
     }
 
     /// Whether a majority has lately agreed to an election, which takes long since most replicas ail.
@@ -142,7 +140,12 @@ impl Replica {
         self.doubt_leader(cx);
         self.time_commit(cx);
         // One replica that has lost sight of a sound leader must not unseat it.
-        term > self.group.term() + 1 || !self.is_sound(cx, leader) && self.is_worth_a_term(cx, candidate)
+        let grants =
+            term > self.group.term() + 1 || !self.is_sound(cx, leader) && self.is_worth_a_term(cx, candidate);
+        if grants && log >= self.group.log().end() {
+            self.on_granting_pre_vote(cx, candidate);
+        }
+        grants
     }
 
     /// The term and the commit of a follower that has entries beyond it.
@@ -255,6 +258,7 @@ impl Replica {
 
     /// `arrived` are the seats that have just come into reach.
     pub fn tick_election(&mut self, cx: &mut Context, arrived: Seats) {
+        self.tick_silent_leader(cx);
         let Some(me) = self.tenancy.seat.filter(|_| self.is_rejoined()) else { return };
         if cx.disk_full && self.group.leading_term().is_some() {
             // It would drop every answer, and its prodding would keep breaking up the others' campaigns.
@@ -275,7 +279,11 @@ impl Replica {
         }
         let (now, term, step) = (cx.now(), self.group.term(), self.step(cx));
         if self.election.leaderless.is_none_or(|(since_term, _)| since_term != term) {
-            let rank = self.candidates(cx).iter().position(|seat| *seat == me).unwrap_or(0) as u32;
+            let candidates = self.candidates(cx);
+            let rank = candidates.iter().position(|seat| *seat == me).unwrap_or(0) as u32;
+            if rank > 0 && self.is_leader_silent(cx) && self.may_promise() && self.may_lead() {
+                self.grant_pre_vote(cx, candidates[0]);
+            }
             let ailing =
                 leader.is_some_and(|it| cx.reaches(self.tenancy.node(it))) && !self.is_leader_silent(cx);
             // In a term that has not had a leader, some candidate is counting its votes.
@@ -315,9 +323,12 @@ impl Replica {
 
     /// Raft forgets its pre-votes whenever it asks again or hears from the leader, which an ailing leader may
     /// make it do more often than a round trip. So they are kept here, and handed over with the one that wins.
-    pub fn note_pre_vote(&mut self, voter: Seat, for_term: u64) {
+    pub fn note_pre_vote(&mut self, cx: &Context, voter: Seat, for_term: u64) {
         let term = self.group.term();
-        if for_term != term + 1 || self.election.leaderless.is_none_or(|(since_term, _)| since_term != term) {
+        // A silent leader may be back by now, but the voters have put off its appends.
+        let stands = self.election.leaderless.is_some_and(|(since_term, _)| since_term == term)
+            || self.group.silent_leader.was_noticed_since(term, cx.now().saturating_sub(self.step(cx) / 2));
+        if for_term != term + 1 || !stands {
             return;
         }
         self.election.granted = self.election.granted.with(voter);
@@ -385,7 +396,12 @@ impl Replica {
         if self.election.handover.is_none() {
             let lot = xxh3_64(&self.id.0.to_le_bytes()) as f32 / u64::MAX as f32;
             let idle_at = (self.election.last_proposal + IDLE_AFTER).max(steady_at);
-            let within = if self.best_placed(cx).has(me) { REBALANCE_WITHIN } else { MOVE_WITHIN };
+            let cost = |seat: Seat| cx.peers.cost_of_leading(self.tenancy.node(seat));
+            let within = match () {
+                _ if self.best_placed(cx).has(me) => REBALANCE_WITHIN,
+                _ if cost(me) <= cost(best) + BADLY_PLACED => IMPROVE_WITHIN,
+                _ => MOVE_WITHIN,
+            };
             if self.is_fit(cx, me) && now < idle_at.min(steady_at + within.mul_f32(lot)) {
                 return;
             }

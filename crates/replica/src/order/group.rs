@@ -17,6 +17,7 @@ use super::early_appends::EarlyAppends;
 use super::entry::{Command, Entry};
 use super::log_allowance::LogAllowance;
 use super::raft_log::{Hard, LogEnd, Logged, RaftLog, raft_entry};
+use super::silent_leader::SilentLeader;
 use crate::claims::acks::Acks;
 use crate::disk::record::Record;
 use crate::host::context::Context;
@@ -49,7 +50,7 @@ const KEPT_FOR_CATCH_UP: u64 = 8;
 pub struct RaftMessage {
     kind: u8,
     term: u64,
-    /// The entry before `entries`, a candidate's last entry, or a snapshot's.
+    /// The entry before `entries`, a snapshot's, or the last entry of a candidate or of one who grants a pre-vote unasked.
     at: LogEnd,
     commit: u64,
     reject: Option<u64>,
@@ -141,6 +142,9 @@ pub struct Group {
     snapshot_era: u64,
     append_bytes: u64,
     early: EarlyAppends<(NodeId, Digest, RaftMessage, Duration)>,
+    pub(super) silent_leader: SilentLeader,
+    /// Entries have been proposed that Raft holds back, since the followers have yet to answer in this term.
+    has_unsent_entries: bool,
     allowances: [LogAllowance; Seat::MOST],
     copies: [Copying; Seat::MOST],
 }
@@ -166,6 +170,8 @@ impl Group {
             awaited_snapshot: None,
             snapshot_era: 0,
             early: EarlyAppends::default(),
+            silent_leader: SilentLeader::default(),
+            has_unsent_entries: false,
             allowances: Default::default(),
             copies: Default::default(),
         }
@@ -311,11 +317,20 @@ fn start(log: RaftLog, seat: Seat, applied: u64, append_bytes: u64) -> RawNode<R
         .expect("the settings are valid")
 }
 
-/// Whether it is an append that Raft would reject only because an earlier one may still be coming.
+/// Takes the entries up to that index off an append that has later ones too.
+fn skip_committed(append: &mut eraftpb::Message, committed: u64) {
+    let known = committed.saturating_sub(append.index) as usize;
+    if (1..append.entries.len()).contains(&known) {
+        (append.index, append.log_term) = (committed, append.entries[known - 1].term);
+        append.entries = append.take_entries().into_iter().skip(known).collect();
+    }
+}
+
+/// Whether it is an append that Raft would reject only because an earlier one may still be coming, or that is put off.
 fn is_early(
     cx: &Context,
     shard: ShardId,
-    node: &RawNode<RaftLog>,
+    (node, silent_leader): (&RawNode<RaftLog>, &SilentLeader),
     from: NodeId,
     message: &RaftMessage,
     arrived: Duration,
@@ -325,10 +340,13 @@ fn is_early(
     // A wider gap, or one in another term, is that of a follower which must catch up.
     let is_just_ahead =
         log.last_term() == term && (1..=MAX_OVERTAKEN).contains(&at.index.saturating_sub(log.last_index()));
-    KINDS.get(usize::from(kind)) == Some(&MessageType::MsgAppend)
-        && (is_just_ahead && cx.since(arrived) < cx.peers.link(from).round_trip
+    let awaits_another = || {
+        (is_just_ahead && cx.since(arrived) < cx.peers.link(from).round_trip
             || cx.downloads.is_taking_append_before(from, shard, term, at.index))
-        && !node.raft.raft_log.match_term(at.index, at.term)
+            && !log.match_term(at.index, at.term)
+    };
+    KINDS.get(usize::from(kind)) == Some(&MessageType::MsgAppend)
+        && (silent_leader.puts_off(term, cx.now()) || awaits_another())
 }
 
 impl Replica {
@@ -336,10 +354,7 @@ impl Replica {
     pub fn propose(&mut self, cx: &mut Context, command: &Command) -> u64 {
         assert!(self.group.leading_term().is_some(), "invariant: only a leader proposes");
         let (index, committed) = (self.group.next_index(), self.group.raft().raft_log.committed);
-        if !self.group.has_committed_in_term() {
-            // Raft would hold it back for a round trip, until each follower has answered the term's first append.
-            self.group.raft_mut().mut_prs().iter_mut().for_each(|(_, follower)| follower.resume());
-        }
+        self.group.has_unsent_entries |= !self.group.has_committed_in_term();
         self.group
             .node
             .propose(Vec::new(), wire::encode(command))
@@ -403,20 +418,40 @@ impl Replica {
     }
 
     pub fn on_raft(&mut self, cx: &mut Context, from: NodeId, lives: Digest, message: RaftMessage) {
-        if !is_early(cx, self.id, &self.group.node, from, &message, cx.now()) {
+        if !is_early(cx, self.id, (&self.group.node, &self.group.silent_leader), from, &message, cx.now()) {
             self.step_raft(cx, from, lives, message);
         } else {
             cx.counters.appends_kept_early += 1;
             let place = LogEnd { term: message.term, index: message.at.index };
             self.group.early.keep((place, message.entries.len()), (from, lives, message, cx.now()));
         }
+        self.take_kept_appends(cx);
+    }
+
+    pub(super) fn take_kept_appends(&mut self, cx: &mut Context) {
         loop {
-            let Group { early, node, .. } = &mut self.group;
-            let next = early
-                .take_next(node.raft.term, |(from, _, it, at)| is_early(cx, self.id, node, *from, it, *at));
+            let Group { early, node, silent_leader, .. } = &mut self.group;
+            let next = early.take_next(node.raft.term, |(from, _, it, at)| {
+                is_early(cx, self.id, (node, silent_leader), *from, it, *at)
+            });
             let Some((from, lives, message, _)) = next else { return };
             self.step_raft(cx, from, lives, message);
         }
+    }
+
+    /// The candidate takes it only if its log is as good as this one.
+    pub(super) fn grant_pre_vote(&mut self, cx: &mut Context, candidate: Seat) {
+        let (end, term) = (self.group.log().end(), self.group.term() + 1);
+        let grant = eraftpb::Message {
+            msg_type: MessageType::MsgRequestPreVoteResponse,
+            to: raft_id(candidate),
+            term,
+            log_term: end.term,
+            index: end.index,
+            ..Default::default()
+        };
+        self.send_raft(cx, grant);
+        self.on_granting_pre_vote(cx, candidate);
     }
 
     fn step_raft(&mut self, cx: &mut Context, from: NodeId, lives: Digest, message: RaftMessage) {
@@ -453,7 +488,10 @@ impl Replica {
             }
             // The library would count a late grant for the present term towards the next.
             MessageType::MsgRequestPreVoteResponse if reject.is_none() && term <= self.group.term() => return,
-            MessageType::MsgRequestPreVoteResponse if reject.is_none() => self.note_pre_vote(seat, term),
+            MessageType::MsgRequestPreVoteResponse if reject.is_none() && at > self.group.log().end() => return,
+            MessageType::MsgRequestPreVoteResponse if reject.is_none() => self.note_pre_vote(cx, seat, term),
+            // The library would drop all of it. That is common here, since a coordinator may commit before its leader.
+            MessageType::MsgAppend => skip_committed(&mut message, self.group.raft().raft_log.committed),
             // The library stops if it comes to lead with entries that it has yet to hand over for writing.
             MessageType::MsgRequestVoteResponse => self.drive_raft(cx),
             // No follower has more of a term's log than its leader. It would count towards entries yet to come.
@@ -509,6 +547,10 @@ impl Replica {
                 self.take_ready(cx);
             }
             self.advance_takeover(cx);
+            if std::mem::take(&mut self.group.has_unsent_entries) && self.group.leading_term().is_some() {
+                self.group.raft_mut().mut_prs().iter_mut().for_each(|(_, follower)| follower.resume());
+                self.group.raft_mut().bcast_append();
+            }
             if !self.group.node.has_ready() {
                 return;
             }

@@ -14,5 +14,6 @@ pub mod log_allowance;
 pub mod lookup;
 pub mod raft_log;
 pub mod retiring;
+pub mod silent_leader;
 pub mod stability;
 pub mod tidy;
