@@ -312,7 +312,7 @@ impl<O: Object> Shard<O> {
     pub fn heeds_news(&self, cx: &Context) -> bool {
         !self.replica.tenancy.is_gone()
             && (self.health != self.current_health(cx)
-                || self.replica.is_leader_silent(cx)
+                || self.replica.watches_silent_leader(cx)
                 || self.replica.is_restless(cx))
     }
 

@@ -32,6 +32,8 @@ const MAX_DOUBLINGS: u64 = 3;
 const SLOW_DISK_FACTOR: u32 = 3;
 /// A pre-vote changes nothing, so it is simply asked again until the voters have lost the leader too.
 const PRE_VOTE_AGAIN: Duration = Duration::from_millis(70);
+/// How long a candidate awaits the pre-votes that a [silent leader](super::silent_leader) brings it.
+const PRE_VOTES_UNASKED: Duration = Duration::from_millis(80);
 /// An ailing leader gets this long to hand over by itself.
 const AILING_GRACE: Duration = Duration::from_millis(250);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
@@ -284,8 +286,12 @@ impl Replica {
             if rank > 0 && self.is_leader_silent(cx) && self.may_promise() && self.may_lead() {
                 self.grant_pre_vote(cx, candidates[0]);
             }
-            let ailing =
-                leader.is_some_and(|it| cx.reaches(self.tenancy.node(it))) && !self.is_leader_silent(cx);
+            let grace = match leader {
+                // Asking would make it forget the leader, whose return should end all this.
+                _ if self.is_leader_silent(cx) => PRE_VOTES_UNASKED,
+                Some(leader) if cx.reaches(self.tenancy.node(leader)) => AILING_GRACE,
+                _ => Duration::ZERO,
+            };
             // In a term that has not had a leader, some candidate is counting its votes.
             let voting = leader.is_none() && term > self.group.log().end().term;
             // In a bare majority only the best log can win. Worse ones that come first in the order could keep
@@ -294,7 +300,7 @@ impl Replica {
                 && term > self.group.log().end().term + 1
                 && self.is_fit(cx, me);
             let (rank, candidacies) = if goes_next { (0, 0) } else { (rank, self.election.candidacies) };
-            let wait = step * (rank + u32::from(voting)) + if ailing { AILING_GRACE } else { Duration::ZERO };
+            let wait = step * (rank + u32::from(voting)) + grace;
             // Each new term makes the others wait anew, so one that keeps losing must leave them more time.
             // It is left to chance how much, or two that split the votes would stay in step.
             let spread = step / 2 + step * 2 * candidacies;
@@ -325,10 +331,10 @@ impl Replica {
     /// make it do more often than a round trip. So they are kept here, and handed over with the one that wins.
     pub fn note_pre_vote(&mut self, cx: &Context, voter: Seat, for_term: u64) {
         let term = self.group.term();
-        // A silent leader may be back by now, but the voters have put off its appends.
-        let stands = self.election.leaderless.is_some_and(|(since_term, _)| since_term == term)
-            || self.group.silent_leader.was_noticed_since(term, cx.now().saturating_sub(self.step(cx) / 2));
-        if for_term != term + 1 || !stands {
+        if for_term != term + 1
+            || self.election.leaderless.is_none_or(|(since_term, _)| since_term != term)
+            || self.group.leader().is_some_and(|leader| self.is_sound(cx, leader))
+        {
             return;
         }
         self.election.granted = self.election.granted.with(voter);

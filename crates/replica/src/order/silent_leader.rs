@@ -1,9 +1,11 @@
 //! Replacing a leader that has fallen silent, and may wake at any moment.
 //!
-//! A follower grants the first candidate its pre-vote unasked, which saves half a round trip. A leader that woke now would
-//! lengthen the voters' logs just before the votes are asked for. The candidate would lose, and the term be spent. So
-//! whoever grants such a pre-vote puts off the leader's appends for a round trip. To Raft that is only a delay in the network.
+//! A follower grants the first candidate its pre-vote unasked, which saves half a round trip. If the leader wakes before
+//! the candidate has enough of those, nothing comes of them. If it woke later, it would lengthen the voters' logs just
+//! before they vote: the candidate would lose, and the term be spent. So from then on, they put off its appends until the
+//! vote is due. To Raft that is only a delay in the network.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::election::SLACK;
@@ -11,21 +13,13 @@ use crate::host::context::Context;
 use crate::replica::Replica;
 use crate::{Seat, Seats};
 
+/// The term whose appends are put off, and for which time.
 #[derive(Default)]
-pub struct SilentLeader {
-    /// The term whose leader was last found silent, and when.
-    noticed: Option<(u64, Duration)>,
-    /// The term whose appends are put off, and until when.
-    put_off: Option<(u64, Duration)>,
-}
+pub struct SilentLeader(Option<(u64, Range<Duration>)>);
 
 impl SilentLeader {
     pub fn puts_off(&self, term: u64, now: Duration) -> bool {
-        self.put_off.is_some_and(|(of, until)| of == term && now < until)
-    }
-
-    pub fn was_noticed_since(&self, term: u64, since: Duration) -> bool {
-        self.noticed.is_some_and(|(of, at)| of == term && at >= since)
+        self.0.as_ref().is_some_and(|(of, time)| *of == term && time.contains(&now))
     }
 }
 
@@ -36,22 +30,23 @@ impl Replica {
 
     /// Whether the election must be looked at on every tick.
     pub fn watches_silent_leader(&self, cx: &Context) -> bool {
-        self.is_leader_silent(cx) || self.group.silent_leader.put_off.is_some()
+        self.is_leader_silent(cx) || self.group.silent_leader.0.is_some()
     }
 
     pub(super) fn tick_silent_leader(&mut self, cx: &mut Context) {
-        if self.is_leader_silent(cx) {
-            self.group.silent_leader.noticed = Some((self.group.term(), cx.now()));
-        }
-        if self.group.silent_leader.put_off.take_if(|(_, until)| cx.now() >= *until).is_some() {
+        let (now, is_silent) = (cx.now(), self.is_leader_silent(cx));
+        let is_over = |(_, time): &mut (u64, Range<Duration>)| now >= time.end || now < time.start && !is_silent;
+        if self.group.silent_leader.0.take_if(is_over).is_some() {
             self.take_kept_appends(cx);
         }
     }
 
     pub(super) fn on_granting_pre_vote(&mut self, cx: &Context, candidate: Seat) {
         if self.is_leader_silent(cx) {
-            let until = cx.now() + self.round_trip(cx, Seats::NONE.with(candidate)) + SLACK;
-            self.group.silent_leader.put_off = Some((self.group.term(), until));
+            let (now, round_trip) = (cx.now(), self.round_trip(cx, Seats::NONE.with(candidate)));
+            // Sooner than the grant arrives, since a needless delay costs far less than a lost election.
+            let from = self.group.silent_leader.0.as_ref().map_or(now + round_trip / 3, |(_, time)| time.start);
+            self.group.silent_leader.0 = Some((self.group.term(), from..now + round_trip + SLACK));
         }
     }
 }
