@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::group::raft_id;
 use super::raft_log::LogEnd;
+use super::silent_leader::CALLED_OFF_WITHIN;
 use crate::host::context::Context;
 use crate::host::queues::BLOCKED;
 use crate::replica::Replica;
@@ -32,8 +33,6 @@ const MAX_DOUBLINGS: u64 = 3;
 const SLOW_DISK_FACTOR: u32 = 3;
 /// A pre-vote changes nothing, so it is simply asked again until the voters have lost the leader too.
 const PRE_VOTE_AGAIN: Duration = Duration::from_millis(70);
-/// How long a candidate awaits the pre-votes that a [silent leader](super::silent_leader) brings it.
-const PRE_VOTES_UNASKED: Duration = Duration::from_millis(80);
 /// An ailing leader gets this long to hand over by itself.
 const AILING_GRACE: Duration = Duration::from_millis(250);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
@@ -287,8 +286,7 @@ impl Replica {
                 self.grant_pre_vote(cx, candidates[0]);
             }
             let grace = match leader {
-                // Asking would make it forget the leader, whose return should end all this.
-                _ if self.is_leader_silent(cx) => PRE_VOTES_UNASKED,
+                _ if self.is_leader_silent(cx) => CALLED_OFF_WITHIN,
                 Some(leader) if cx.reaches(self.tenancy.node(leader)) => AILING_GRACE,
                 _ => Duration::ZERO,
             };
@@ -317,6 +315,9 @@ impl Replica {
             self.election.next_try = now
                 + PRE_VOTE_AGAIN
                 + cx.since(self.election.leaderless.map_or(now, |it| it.1)).min(step * 8) / 16;
+            if self.is_leader_silent(cx) && self.election.granted.len() + 1 >= self.majority() {
+                return self.campaign_now(cx);
+            }
             let _ = self.group.node_mut().campaign();
         }
     }
@@ -339,7 +340,12 @@ impl Replica {
         }
         self.election.granted = self.election.granted.with(voter);
         let granted = self.election.granted;
-        if granted.len() + 1 >= self.majority() && self.group.leading_term().is_none() && self.may_lead() {
+        let is_due = !self.is_leader_silent(cx) || cx.now() >= self.election.next_try;
+        if granted.len() + 1 >= self.majority()
+            && is_due
+            && self.group.leading_term().is_none()
+            && self.may_lead()
+        {
             let raft = self.group.raft_mut();
             raft.become_pre_candidate();
             for voter in granted.iter().map(raft_id).chain([raft.id]) {

@@ -488,7 +488,9 @@ impl Replica {
             }
             // The library would count a late grant for the present term towards the next.
             MessageType::MsgRequestPreVoteResponse if reject.is_none() && term <= self.group.term() => return,
-            MessageType::MsgRequestPreVoteResponse if reject.is_none() && at > self.group.log().end() => return,
+            MessageType::MsgRequestPreVoteResponse if reject.is_none() && at > self.group.log().end() => {
+                return;
+            }
             MessageType::MsgRequestPreVoteResponse if reject.is_none() => self.note_pre_vote(cx, seat, term),
             // The library would drop all of it. That is common here, since a coordinator may commit before its leader.
             MessageType::MsgAppend => skip_committed(&mut message, self.group.raft().raft_log.committed),

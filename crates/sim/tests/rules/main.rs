@@ -12,4 +12,5 @@ mod editing;
 mod leaving;
 mod rejoining;
 mod restarting;
+mod taking_over;
 mod withdrawing;

@@ -1,0 +1,32 @@
+//! What claims wait when a leader falls silent. Each of these stories has one shard, which west leads.
+
+use trellis_sim::tell;
+
+fn freeze(millis: u32, limit: u32) {
+    tell(&format!(
+        "
+        with 100 lists
+        claims 200 central north south east
+        pause west
+        claims {millis} central north south east
+        mend west
+        claims 600 central north south east
+        waits under {limit}
+    "
+    ));
+}
+
+#[test]
+fn a_leader_that_wakes_at_any_moment_of_its_replacement_spoils_no_election() {
+    (160..=400).step_by(40).for_each(|millis| freeze(millis, 700));
+}
+
+#[test]
+fn a_leader_that_stays_silent_is_replaced_as_quickly() {
+    freeze(1000, 700);
+}
+
+#[test]
+fn a_short_freeze_starts_no_election() {
+    freeze(100, 320);
+}
