@@ -242,11 +242,11 @@ fn a_candidate_that_needs_a_crawling_vote_does_not_keep_a_better_log_from_standi
 fn a_shard_between_leaders_is_not_stalled_but_one_without_a_majority_is() {
     tell(
         "
-        hold Raft.RequestPreVote
+        hold Raft.RequestPreVote Raft.RequestPreVoteResponse
         crash west
         wait 1500
         expect north not stalled
-        pass Raft.RequestPreVote
+        pass Raft.RequestPreVote Raft.RequestPreVoteResponse
         election
         cut north
         await north stalled
@@ -317,6 +317,7 @@ fn worse_logs_do_not_keep_the_only_one_that_can_win_from_standing() {
         ann@west claim milk
         wait 300                                 # central has the best log
         drop Raft.RequestVoteResponse Raft.RequestPreVote from south
+        drop Raft.RequestPreVoteResponse to south
         crash west                               # south's pre-votes let the others start terms that they cannot win
         wait 8000
         expect central leads
