@@ -1470,6 +1470,7 @@ fn accept_a_loss_before_a_commit(delay_millis: u64) {
         eve@east claim milk    -> no_majority
         drop Raft.Append Raft.Heartbeat
         drop Raft.RequestPreVote from central north south east
+        drop Raft.RequestPreVoteResponse to central north south east
         accept-loss west central north south east
         wait {delay_millis}
         pass Raft

@@ -54,7 +54,7 @@ fn an_acknowledgement_does_not_count_once_its_sender_is_known_to_have_restarted(
             ann@east add milk 1  -> ok
             wait 500
             copy south
-            drop Raft.RequestPreVote Raft.AppendResponse
+            drop Raft.RequestPreVote Raft.RequestPreVoteResponse Raft.AppendResponse
             drop Raft.Append to central north
             hold {late} to east
             ann@east claim milk session
@@ -86,7 +86,7 @@ fn an_old_disk_awaits_an_entry_that_only_a_coordinator_knows_to_be_committed() {
             ann@east add milk 1  -> ok
             wait 500
             copy south
-            drop Raft.RequestPreVote Raft.AppendResponse Listed Fetched
+            drop Raft.RequestPreVote Raft.RequestPreVoteResponse Raft.AppendResponse Listed Fetched
             drop Raft.Append to central north
             ann@{coordinator} claim milk session  -> won 1
             drop Raft from west
@@ -116,7 +116,7 @@ fn acknowledgements_of_two_terms_do_not_add_up() {
         "
         ann@east add milk 1  -> ok
         wait 500
-        drop Raft.RequestPreVote
+        drop Raft.RequestPreVote Raft.RequestPreVoteResponse
         drop Raft from west to central north east
         bob@west claim tea session               # so that south's log is the longer
         wait 20
@@ -146,7 +146,7 @@ fn a_follower_that_has_voted_in_a_later_term_acknowledges_nothing_of_the_earlier
         "
         ann@east add milk 1  -> ok
         wait 500
-        drop Raft.RequestPreVote Listed Fetched Confirmed
+        drop Raft.RequestPreVote Raft.RequestPreVoteResponse Listed Fetched Confirmed
         drop Raft from west to central north
         hold Raft from west to south
         drop Raft from central north south to west east

@@ -138,7 +138,7 @@ fn nor_does_it_under_a_new_leader_that_has_yet_to_commit_the_first() {
         "",
         "
         crash east
-        drop Raft.RequestPreVote
+        drop Raft.RequestPreVote Raft.RequestPreVoteResponse
         elect south
         bob@south claim tea session
         wait 20
@@ -245,7 +245,7 @@ fn a_confirmation_commits_no_other_entry_at_its_index() {
         "
         ann@east add milk 1  -> ok
         wait 500
-        drop Raft.RequestPreVote Listed Fetched
+        drop Raft.RequestPreVote Raft.RequestPreVoteResponse Listed Fetched
         drop Raft from west
         drop Raft to west
         bob@west claim milk                      # three entries that only west has

@@ -215,7 +215,7 @@ fn a_bar_outlives_the_only_log_that_met_it(word: &str) {
         "
         ann@west add milk 1     -> ok
         wait 2000
-        drop Raft.RequestPreVote Offer
+        drop Raft.RequestPreVote Raft.RequestPreVoteResponse Offer
         drop Raft.Append from west to north south east
         cat@west claim eggs
         wait 600
@@ -251,7 +251,7 @@ fn three_regions_wait_for_an_entry_that_an_old_disk_among_them_has_forgotten() {
         ann@west add milk 1     -> ok
         wait 2000
         copy north
-        drop Raft.RequestPreVote Offer Confirmed
+        drop Raft.RequestPreVote Raft.RequestPreVoteResponse Offer Confirmed
         drop Raft.Append from west to south east
         hold Raft.AppendResponse
         cat@west claim milk session
@@ -307,7 +307,7 @@ fn a_log_with_a_hole_awaits_an_entry_that_one_restarted_peer_lacks() {
         crash west central north south east
         erase annie west
         rollback east
-        drop Raft.RequestPreVote
+        drop Raft.RequestPreVote Raft.RequestPreVoteResponse
         drop Rejoined from east to central south
         drop Rejoined to east
         hold Rejoined from north to west
@@ -337,7 +337,7 @@ fn a_life_that_only_the_leader_knows(before_the_restarts: &str, between_them: &s
         "
         ann@west add milk 1  -> ok
         wait 500
-        drop Raft.RequestPreVote
+        drop Raft.RequestPreVote Raft.RequestPreVoteResponse
         drop Offer Raft from west
         drop Any from west central to north south east
         drop Any from north south east to west central
@@ -362,7 +362,7 @@ fn a_life_that_only_the_leader_knows(before_the_restarts: &str, between_them: &s
         drop Any from central to west
         pass Any from central to north south east
         pass Any from north south east to central
-        drop Raft.RequestPreVote
+        drop Raft.RequestPreVote Raft.RequestPreVoteResponse
         mend central
         await central rejoined
         wait 200
