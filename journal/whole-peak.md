@@ -11,3 +11,60 @@ The lattice, the transport and the claim protocol are new, and none has run beyo
    region returns with its backlog, and while an empty node refills? If not, what gives way first?
 3. The first of those runs showed a catch-up that crawls under load. Does the changed window cure that? One machine
    cannot say, since the delays that closed the window come from five busy machines.
+
+Every figure here is from a single run. The machines were virtual, had 8 cores, shared their hosts with other tenants, and
+sent their traffic through tunnels that took 0.6 to 0.9 of a core.
+
+## Loading
+
+Forty million lists are 660 million items, and the loader sent an add for each. It now sends one batch for each list.
+Five machines took a million items a second that way, which is the rate that we asked for, so a load takes four minutes.
+The old loader was not timed on these machines.
+
+Clients could not have packets of 1,500 bytes: a west node sends them 60 MB a second, and at that size a tunnel carries a few hundred Mbit/s.
+So the network allowed 60,000. The nodes' own packets stayed under 1,500, since QUIC makes none larger.
+
+## A catch-up that crawled
+
+At a third of the peak, on five nodes (`6a055588`, the `quick` profile), one node lost power for 30 s. It came back 4 million edits behind,
+and 100 s later was 6.9 million behind. It fetched 1,300 lists a second, and so did an emptied node beside it, which would have
+taken three hours. Once the load stopped, the same code fetched 35,000.
+
+The window of fetches shrank whenever a probe of the claims' or the edits' lane took 20 ms more than the round trip. That limit came from
+[narrow links](jammed-lanes.md) on one machine. But a probe waits at each end for a turn and a sync, and in the edits' lane for a batch of 10 ms. We did not
+record the probes, but edits themselves then waited 10 to 25 ms at the median. So the window took a busy machine for its own queue.
+
+| Change | Why |
+|---|---|
+| The window tolerates 60 ms, and a fetch's delay counts only beyond that of the other lanes | QUIC now sends the claims' lane first, and a worker gives a catch-up only a slice of each turn. The window need not guard either again |
+| A shard's second to fourth rounds go ahead of other shards' first | Without the load, a million lists were fetched and one shard became level. Each waited for its short second round behind all the first rounds |
+
+| At a third of the peak | Before | After |
+|---|---|---|
+| Lists fetched a second, under load | 1,300 | 38,000 to 68,000 |
+| A node that was down for 30 s is level after | never, while the load lasted: 220 s | 30 s |
+| An empty node, after a minute | 24 of 1,024 shards level | 420 |
+| It is full after | not in 210 s | 185 s, for 6.7 million lists |
+
+The second run had half as many lists, and in the first both nodes were catching up at once. The two changes were not timed apart. Only the
+first can change the rate, and only the second the order in which shards end.
+
+Not tried: a baseline for the probes' delay, taken before the catch-up. A node that has just started has no such time.
+
+## The store's rewrites came in storms
+
+Both runs showed it. About every 90 s each node's store wrote 330 to 510 MB a second for 10 to 30 s, often all nodes at once. Claim p99 rose from about 180 to
+250 or 300 ms, and the busiest node shed up to 100,000 calls a second. Checkpoints that had been put off stayed in phase, and on a half-full disk every rewrite ran
+inside a write. Both were changed before the run at full size.
+
+## A hundred nodes that never finished starting
+
+`trellis demo --nodes-per-region 20` ran its proxy out of 20,000 files. On four busy cores, it had 11,000 connections whose diallers had given up.
+A node that misses a neighbour asks a dozen others where it is, twice a second, and each answer carries the map. When a hundred start
+at once and are slow to meet, that is 2,400 connections a second, which keep them too busy to meet. The pause between rounds now grows with the
+cluster, by 40 ms for each member up to a hundred. With up to twelve members it is as it was.
+
+## A shard moves within its region
+
+A new node took each shard from one of five replicas, by the shard's number, so four fifths crossed the long links. It now asks the node whose seat it takes,
+unless that one ails or has been left once, and waits up to 2 s for it to learn of the move.
