@@ -9,6 +9,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "../../../../tests/cases/uncached.c"
+
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static long free_at_us;
 
