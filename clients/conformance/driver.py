@@ -11,6 +11,8 @@ API, without tokens. An order may name a `session`, so that one process can have
     token     the session's token
     new_id    an id from the session's client
     names     all the lists with the prefix in `args`
+    receipts  a page of the feed, with `options`. Each receipt has `list`, `round` and, unless it is erased, `checkout`
+    next_of   the next news of one watch on all the sessions whose numbers are in `args`: a `name`, with `shown` or `error`
     next      the next state of the session's watch. Where no call can end between the library's last look and the
               handing over, as with one thread, `sent_us` is taken at the end
     outbox    opens the session's outbox in the folder of its `args`. Then queue, view, flush and dismiss are its methods
@@ -58,7 +60,7 @@ def answer_of(report):
         case {"unknown": _} as result:
             raise Unknown(result)
         case {"answer": answer}:
-            return _without_nulls(answer)
+            return without_nulls(answer)
 
 
 class Driver:
@@ -118,7 +120,7 @@ class Session:
         return answer_of(self.start(order).result(2 * PATIENCE))
 
 
-def _without_nulls(value):
+def without_nulls(value):
     if isinstance(value, dict):
-        return {key: _without_nulls(field) for key, field in value.items() if field is not None}
+        return {key: without_nulls(field) for key, field in value.items() if field is not None}
     return value

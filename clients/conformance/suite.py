@@ -20,6 +20,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import cases
+from apps import Apps
 from demo import PATIENCE, REGIONS, Demo, direct, eventually
 from driver import HERE, Driver, Refused, Unknown, answer_of, call
 from gateway import Gateway
@@ -62,7 +63,7 @@ def setUpModule():
     demo.mend()
 
 
-class Conformance(Outages):
+class Conformance(Apps, Outages):
     language: str
 
     def setUp(self):

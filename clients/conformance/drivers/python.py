@@ -35,6 +35,13 @@ def perform(number, order):
             return clients[number].new_id()
         case "names":
             return list(clients[number].names(*order["args"]))
+        case "receipts":
+            return clients[number].receipts(**order["options"])
+        case "next_of":
+            if (key := tuple(order["args"])) not in watches:
+                watches[key] = clients[number].watch(subjects[each] for each in key)
+            name, news = next(watches[key])
+            return {"name": name, **({"error": news.code} if isinstance(news, Exception) else {"shown": news})}
         case "next":
             # A generator that has raised is over.
             watch = watches.pop(number, None) or subject.watch()

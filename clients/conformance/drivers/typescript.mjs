@@ -32,6 +32,13 @@ async function perform(number, { op, args, options, ...order }) {
       for await (const name of session.client.names(...args)) names.push(name);
       return names;
     }
+    case "receipts":
+      return session.client.receipts({ ...options, waitSeconds: options.wait_s });
+    case "next_of": {
+      session.watches ??= session.client.watch(args.map((each) => sessions.get(each).subject));
+      const { name, shown, error } = (await session.watches.next()).value;
+      return { name, shown, error: error?.code };
+    }
     case "next": {
       // A generator that has thrown is over.
       const watch = session.watch ?? session.subject.watch();

@@ -3,9 +3,11 @@
 import { Clock } from "./clock.js";
 import { Counter } from "./counters.js";
 import { Credentials, type Credential } from "./credentials.js";
+import { feedPage, type Feed, type FeedOptions } from "./feed.js";
 import { Session } from "./lists.js";
 import { Node } from "./node.js";
 import { Cluster } from "./retry.js";
+import { followAll, type News } from "./watches.js";
 import type { Answer, Fetch } from "./wire.js";
 
 export interface ClientOptions {
@@ -57,6 +59,16 @@ export class Client {
       if (next === undefined) return;
       query.set("after", next);
     }
+  }
+
+  /** The next receipts of all lists: each at least once, and in order for each list. */
+  receipts(options: FeedOptions = {}): Promise<Feed> {
+    return feedPage(this.#cluster, options);
+  }
+
+  /** Follows up to 1,000 lists on one connection, each as its session's `watch` does, until `signal` aborts. It outlasts any outage. */
+  watch(sessions: Iterable<Session>, { signal }: { signal?: AbortSignal } = {}): AsyncGenerator<News, void> {
+    return followAll(this.#cluster, [...sessions], signal);
   }
 
   counter(name: string, { token = "" } = {}): Counter {

@@ -17,6 +17,7 @@ export type RefusalCode =
   | "behind"
   | "no_replica"
   | "session_lost"
+  | "outcome_erased"
   | "disk_full";
 
 /** How one attempt can fail. */
@@ -57,7 +58,9 @@ export class Unknown extends TrellisError {
     const isTooLate = last === "id_expired" || last === "token_too_old";
     const again = last === "stale_token" ? "read the list, and if you still mean it, send it again" : "send it again";
     const advice = isTooLate ? "read the list: it is too late to settle it" : again;
-    super(`it may or may not take effect, so ${advice} under the id ${id} (last attempt: ${last}: ${reason})`);
+    const hasRun = `it ran under the id ${id}, but its list has since been erased, and so has its outcome`;
+    const told = last === "outcome_erased" ? hasRun : `it may or may not take effect, so ${advice} under the id ${id}`;
+    super(`${told} (last attempt: ${last}: ${reason})`);
   }
 }
 

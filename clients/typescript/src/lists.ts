@@ -78,6 +78,14 @@ export class Session extends Subject {
     return this.#order("checkout", { shopper, round }, options);
   }
 
+  /**
+   * Takes away all the items, fields, claims and receipts that it sees, and opens the next round.
+   * Two hours later their text is on no connected node's disk. An edit that it has not seen stays, so look at `unheard`.
+   */
+  erase(options: OrderOptions = {}): Promise<Decided> {
+    return this.#order("erase", {}, options);
+  }
+
   // `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use it
   // when a stale answer will not do. No journal entry covers it.
   /** An ordered read shows what a claim sent now would see, and needs a majority. */

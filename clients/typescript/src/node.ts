@@ -16,6 +16,11 @@ export interface Terms {
   staysUntil: number;
 }
 
+interface Told {
+  data: unknown;
+  isLabelled: boolean;
+}
+
 export class Node extends Endpoint {
   readonly #link: Link;
 
@@ -43,6 +48,15 @@ export class Node extends Endpoint {
    * They end when `stop` says so, or by throwing `Failed`.
    */
   async *events<A extends Answer>(path: string, terms: Terms, patienceMs: () => number, stop?: AbortSignal): AsyncGenerator<A | undefined> {
+    for await (const told of this.stream(path, undefined, terms, patienceMs, stop)) {
+      const event = told && believed(told.data, "list", told.isLabelled);
+      if (event instanceof Failed) throw event;
+      yield event as A | undefined;
+    }
+  }
+
+  /** The same, before they are believed. */
+  async *stream(path: string, body: string | undefined, terms: Terms, patienceMs: () => number, stop?: AbortSignal): AsyncGenerator<Told | undefined> {
     const stream = new AbortController();
     const abort = () => stream.abort();
     const within = async <T>(ms: number, promise: Promise<T>) => {
@@ -52,7 +66,7 @@ export class Node extends Endpoint {
     stop?.addEventListener("abort", abort);
     try {
       if (stop?.aborted) return;
-      const { response, isLabelled } = await within(terms.timeoutMs, this.send(path, undefined, terms.identity, stream.signal));
+      const { response, isLabelled } = await within(terms.timeoutMs, this.send(path, body, terms.identity, stream.signal));
       if (!response.ok || !response.body) throw believed(decode(await within(terms.timeoutMs, response.text())), "error", isLabelled);
       for (const lines = linesOf(response); ; ) {
         const reading = within(WATCH_SILENCE_MS, lines.next());
@@ -63,9 +77,7 @@ export class Node extends Endpoint {
         const { done, value } = await reading;
         if (done) throw new Failed("unknown", `${this.url} ended the watch`);
         for (const line of value.filter((line) => line.startsWith("data:"))) {
-          const event = believed(decode(line.slice("data:".length)), "list", isLabelled);
-          if (event instanceof Failed) throw event;
-          yield event as A;
+          yield { data: decode(line.slice("data:".length)), isLabelled };
         }
       }
     } catch (error) {

@@ -25,6 +25,7 @@ export const FINAL = new Set<Code>([
   "token_too_old",
   "too_large",
   "session_lost",
+  "outcome_erased",
 ]);
 /** Another node may well serve what one has failed with these. */
 const LOCAL = new Set<Code>(["unknown", "no_majority", "behind", "no_replica", "disk_full"]);
@@ -36,7 +37,7 @@ const RESENDS_UNSEEN = typeof navigator !== "undefined" && !/^Node\.js/.test(nav
 /** Whichever node got the first copy refused that too. So it is with the `id_expired` of a majority. */
 const OF_EVERY_COPY = new Set<Code>(["invalid", "forbidden", "id_reused"]);
 /** A node answers within five seconds, if only with `unknown`. */
-const ATTEMPT_MS = 6000;
+export const ATTEMPT_MS = 6000;
 /** More would turn an overload into a storm of retries. */
 const ATTEMPTS_WHEN_OVERLOADED = 3;
 /** An edit that may need a fresh token cannot get one once it is in doubt, so it sits out a short stall. */
@@ -72,6 +73,8 @@ export class Call {
   own = "";
   /** Of an edit that has failed: the text by which another process can repeat it. */
   handover = "";
+  /** For how long the request asks its node to hold the answer back. */
+  waitMs = 0;
 
   constructor(
     readonly name: string,
@@ -124,8 +127,9 @@ export class Call {
   /** What to throw at the caller. */
   error(last: unknown): unknown {
     if (!(last instanceof Failed)) return last;
+    const hasRun = last.code === "outcome_erased" && this.kind === "ordered";
     // After `id_reused` the id is another request's, so this one can never have run under it.
-    if (this.mayHaveLanded || (this.isGiven && last.code !== "id_reused")) {
+    if (hasRun || this.mayHaveLanded || (this.isGiven && last.code !== "id_reused")) {
       return new Unknown(this.id, last.code, last.message, [this.own, this.handover].filter(Boolean).join(","));
     }
     return new Refused(last.code === "unknown" ? "no_replica" : last.code, last.message);
@@ -226,7 +230,7 @@ export class Attempts {
     const { edit, hasSeen, isGiven, inDoubt } = this.call;
     const isBlind = edit && takes(edit) !== "nothing" && !(hasSeen || isGiven || inDoubt || edit.only_seen);
     const staysUntil = !mayLeave ? Infinity : isBlind ? performance.now() + UNSEEN_STAY_MS : 0;
-    return { timeoutMs: Math.max(1, Math.min(ATTEMPT_MS, until - performance.now())), identity, staysUntil };
+    return { timeoutMs: Math.max(1, Math.min(ATTEMPT_MS + this.call.waitMs, until - performance.now())), identity, staysUntil };
   }
 
   /** Resolves when it is time to try `node`, or else throws the failure. */

@@ -6,7 +6,7 @@ import type { Answer, Body } from "./wire.js";
 import { Past, type Carried } from "./past.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { checkNumbers, limitedToSeen, parse, spelledOut, type Sealed } from "./sealed.js";
-import { Watch } from "./watch.js";
+import { Watch, type Opening } from "./watch.js";
 
 /**
  * Whose edits an ordered operation sees beyond its session's: those of every region that answers in time,
@@ -146,12 +146,14 @@ export abstract class Subject {
     return this.#call("read", id, {}, (call) => this.#ask<A>(call, request, expected));
   }
 
-  protected follow<E extends Answer & { list: unknown }>(stop?: AbortSignal): Watch<E> {
-    const opening = async (call: Call) => {
-      const { token, sent } = await this.#tokenToSend(call);
-      return { path: `${this.#path}/watch${query(token)}`, sent };
-    };
-    return new Watch(this.#cluster, this.name, this.#past, opening, stop);
+  protected follow<E extends Answer & { list: unknown }>(stop?: AbortSignal, opening?: Opening<E>): Watch<E> {
+    const alone: Opening<E> = (node, token, terms, patienceMs) => node.events(`${this.#path}/watch${query(token)}`, terms, patienceMs, stop);
+    return new Watch(this.#cluster, this.name, this.#past, (call) => this.#tokenToSend(call), opening ?? alone, stop);
+  }
+
+  /** A session's watch, on a stream that it shares with others. */
+  static follow<E extends Answer & { list: unknown }>(subject: Subject, stop: AbortSignal, opening: Opening<E>): Watch<E> {
+    return subject.follow(stop, opening);
   }
 
   protected carrier(): Carrier {

@@ -7,7 +7,8 @@
 
 import { Failed } from "./errors.js";
 import type { Answer } from "./wire.js";
-import { NOTHING_SENT, type Past } from "./past.js";
+import type { Node, Terms } from "./node.js";
+import { NOTHING_SENT, type Carried, type Past } from "./past.js";
 import { Attempts, FINAL, FIRST_PAUSE_MS, LONGEST_PAUSE_MS, type Call, type Cluster } from "./retry.js";
 import { sleep } from "./waiting.js";
 
@@ -20,8 +21,8 @@ const MAX_OVERTAKEN_MS = 1000;
 
 type Event = Answer & { list: unknown; unverified?: boolean };
 
-/** Gives the path for a new stream, and the mark of the tokens in it. */
-type Opening = (call: Call) => Promise<{ path: string; sent: number }>;
+/** Opens a stream at a node, as `Node.events` does. */
+export type Opening<E> = (node: Node, token: string, terms: Terms, patienceMs: () => number) => AsyncGenerator<E | undefined>;
 
 export class Watch<E extends Event> {
   /** Every later event of the stream covers the session's tokens up to this mark, and `#lastToken`. */
@@ -36,7 +37,8 @@ export class Watch<E extends Event> {
     readonly cluster: Cluster,
     readonly name: string,
     readonly past: Past,
-    readonly opening: Opening,
+    readonly toSend: (call: Call) => Promise<Carried>,
+    readonly opening: Opening<E>,
     readonly stop?: AbortSignal,
   ) {}
 
@@ -81,11 +83,11 @@ export class Watch<E extends Event> {
         this.#overtakenSince = Infinity;
         this.past.giveWatchATurn();
       }
-      const { path, sent } = await this.opening(call);
+      const { token, sent } = await this.toSend(call);
       const terms = await attempts.terms();
       [this.#covers, this.#lastToken, this.#giveUpAt] = [sent, "", Infinity];
       try {
-        const events = attempts.node.events<E>(path, terms, this.#patienceMs, this.stop);
+        const events = this.opening(attempts.node, token, terms, this.#patienceMs);
         return yield* this.#untilOvertaken(events);
       } catch (failure) {
         const mayPass = failure instanceof Failed && (!FINAL.has(failure.code) || failure.code === "unauthenticated");

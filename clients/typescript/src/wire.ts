@@ -29,7 +29,7 @@ export interface Identity {
 const NEVER_SENT = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|(UND_ERR_)?CONNECT_TIMEOUT)$|CERT|^UNABLE_TO_VERIFY/;
 
 /** The answers that are about no single list. */
-const WITHOUT_TOKEN = ["names"];
+const WITHOUT_TOKEN = ["names", "receipts"];
 
 /** A node's address, and what the heads of its responses have told. */
 export class Endpoint {

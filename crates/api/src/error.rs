@@ -14,7 +14,7 @@ const ID_TRAILER: &str = "trellis-id";
 const TOKEN_TRAILER: &str = "trellis-token";
 const TIME_TRAILER: &str = "trellis-unix-millis";
 
-const SPELLINGS: [(ErrorCode, &str, u16, Code); 18] = [
+const SPELLINGS: [(ErrorCode, &str, u16, Code); 19] = [
     (ErrorCode::Unknown, "unknown", 504, Code::DeadlineExceeded),
     (ErrorCode::Invalid, "invalid", 400, Code::InvalidArgument),
     (ErrorCode::Unauthenticated, "unauthenticated", 401, Code::Unauthenticated),
@@ -33,6 +33,7 @@ const SPELLINGS: [(ErrorCode, &str, u16, Code); 18] = [
     (ErrorCode::DiskFull, "disk_full", 507, Code::ResourceExhausted),
     (ErrorCode::TokenTooOld, "token_too_old", 409, Code::FailedPrecondition),
     (ErrorCode::StaleToken, "stale_token", 409, Code::FailedPrecondition),
+    (ErrorCode::OutcomeErased, "outcome_erased", 410, Code::FailedPrecondition),
 ];
 
 impl ErrorCode {
@@ -54,7 +55,7 @@ impl ErrorCode {
 
     /// Whether the attempt is certain to have had no effect.
     pub fn is_refusal(self) -> bool {
-        self != Self::Unknown
+        !matches!(self, Self::Unknown | Self::OutcomeErased)
     }
 }
 

@@ -12,6 +12,7 @@ mod import;
 mod init;
 mod loss;
 mod members;
+mod receipts;
 mod security;
 mod status;
 mod target;
@@ -49,6 +50,8 @@ enum Command {
     Lists(export::Scope),
     /// Write the lists that are not empty to a file, one line of JSON each. Run again, it goes on where it stopped
     Export(export::ExportArgs),
+    /// Print the receipts of all lists, one line of JSON each, in order for each list
+    Receipts(receipts::ReceiptsArgs),
     /// Show how each node is doing
     Status(status::StatusArgs),
     /// Add a node to the cluster, remove one, or ask whether one can stop
@@ -84,6 +87,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verb(verb) => return verb.run(),
         Command::Lists(scope) => export::names(&scope)?,
         Command::Export(args) => export::run(&args)?,
+        Command::Receipts(args) => receipts::run(&args)?,
         Command::Status(args) => return status::run(args),
         Command::Node(command) => return members::run(command),
         Command::Vouch(args) => return vouch::run(args),

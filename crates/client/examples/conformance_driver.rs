@@ -10,11 +10,13 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinSet;
 use trellis_client::api::{
-    BatchEdit, CounterDecided, CounterOutcome, Decided, Edited, List, Outcome, Receipt, Shown, Sync,
+    BatchEdit, CounterDecided, CounterOutcome, Decided, Edited, FeedRequest, List, Outcome, Receipt, Shown,
+    Sync,
 };
 use trellis_client::outbox::{Change, Outbox, Store};
 use trellis_client::{
-    Access, Client, Counter, CredentialSource, Error, Operation, Options, Route, Session, Watch, edit,
+    Access, Client, Counter, CredentialSource, Error, Operation, Options, Route, Session, Watch, Watches,
+    edit,
 };
 
 #[derive(Clone)]
@@ -28,6 +30,7 @@ struct Opened {
     last_client: Option<(Client, Route)>,
     subjects: HashMap<Value, (Client, Subject)>,
     watches: HashMap<Value, Watch>,
+    groups: HashMap<Value, Watches>,
     outboxes: HashMap<Value, Outbox>,
 }
 
@@ -96,6 +99,35 @@ async fn obey(opened: &Mutex<Opened>, order: &Value) -> Result<Value, Error> {
                 let Some(next) = page.next else { return Ok(names.into()) };
                 after = next;
             }
+        }
+        ("receipts", _) => {
+            let options = &order["options"];
+            let (cursor, part) = (text(&options["cursor"]).into(), text(&options["part"]).into());
+            let wait_s = options["wait_s"].as_u64().unwrap_or(0) as u32;
+            let page = client.receipts(&FeedRequest { cursor, part, wait_s }).await?;
+            let receipts = Value::from_iter(page.receipts.into_iter().map(|it| {
+                let step = it.outcome.unwrap();
+                let (round, is_erased) = (step.round, step.receipt.is_none());
+                let checkout = (!is_erased).then(|| json!({"shopper": it.shopper, "outcome": outcome(step)}));
+                json!({"list": it.list, "round": round, "checkout": checkout})
+            }));
+            Ok(json!({"receipts": receipts, "cursor": page.cursor, "more": page.more}))
+        }
+        ("next_of", _) => {
+            let mut watches = {
+                let Opened { groups, subjects, .. } = &mut *opened.lock().unwrap();
+                let sessions = order["args"].as_array().unwrap().iter().map(|each| match &subjects[each].1 {
+                    Subject::List(session) => session,
+                    Subject::Counter(_) => panic!("a counter has no watch"),
+                });
+                groups.remove(number).unwrap_or_else(|| sessions.collect())
+            };
+            let (name, news) = watches.next().await.unwrap();
+            opened.lock().unwrap().groups.insert(number.clone(), watches);
+            Ok(match news {
+                Ok(state) => json!({"name": name, "shown": shown(state)}),
+                Err(error) => json!({"name": name, "error": error.code().name()}),
+            })
         }
         ("next", Subject::List(session)) => {
             let mut watch = opened.lock().unwrap().watches.remove(number).unwrap_or_else(|| session.watch());
@@ -203,6 +235,7 @@ async fn on_list(session: &Session, order: &Value) -> Result<Value, Error> {
             let checkout = session.receipt(order["args"][0].as_u64().unwrap()).await?;
             return Ok(json!({"shopper": checkout.shopper, "outcome": checkout.outcome.map(outcome)}));
         }
+        "erase" => session.erase(),
         "release" => session.release(first, text(second)),
         "checkout" => session.checkout(first, number.unsigned_abs()),
         other => panic!("a list has no {other}"),

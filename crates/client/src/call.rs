@@ -105,6 +105,7 @@ macro_rules! with_request {
             Call::Claim($request) => $with_id,
             Call::Release($request) => $with_id,
             Call::Checkout($request) => $with_id,
+            Call::Erase($request) => $with_id,
             Call::Outcome($request) => $with_id,
             Call::Read($read) => $without_id,
             Call::Receipt($read) => $without_id,
@@ -127,6 +128,7 @@ impl CallExt for Call {
             Call::Claim(request) => &request.list,
             Call::Release(request) => &request.list,
             Call::Checkout(request) => &request.list,
+            Call::Erase(request) => &request.list,
             Call::Outcome(request) => &request.list,
             Call::Read(request) => &request.list,
             Call::Receipt(request) => &request.list,
@@ -187,7 +189,8 @@ pub(crate) fn fits(call: &Call, answer: &Answer) -> bool {
         Answer::Error(_) => true,
         Answer::Edited(edited) => call.is_edit() && is_own(&edited.id),
         Answer::Decided(decided) => {
-            matches!(call, Call::Claim(_) | Call::Release(_) | Call::Checkout(_)) && is_own(&decided.id)
+            matches!(call, Call::Claim(_) | Call::Release(_) | Call::Checkout(_) | Call::Erase(_))
+                && is_own(&decided.id)
         }
         Answer::Shown(_) => matches!(call, Call::Read(_)),
         Answer::Recorded(_) => matches!(call, Call::Outcome(_) | Call::Receipt(_)),

@@ -24,6 +24,9 @@ fn advice(last: &trellis_api::Error) -> &'static str {
         ErrorCode::IdExpired | ErrorCode::TokenTooOld => {
             "so read the list: it is too late to settle it under the id"
         }
+        ErrorCode::OutcomeErased => {
+            "but a node says that it ran, and that its list has since been erased; it had the id"
+        }
         ErrorCode::StaleToken => "so read the list, and if you still mean it, send it again under the id",
         _ => "so send it again under the id",
     }
@@ -35,6 +38,11 @@ impl Error {
             Self::Refused(error) => error.code(),
             Self::Unknown { .. } => ErrorCode::Unknown,
         }
+    }
+
+    /// Whether no other node and no later time would give the same request another answer.
+    pub fn is_final(&self) -> bool {
+        crate::retry::is_final(self.last().code())
     }
 
     /// How the last attempt ended.

@@ -30,7 +30,6 @@ pub mod edit;
 mod error;
 mod health;
 mod link;
-mod names;
 mod operation;
 mod options;
 pub mod outbox;
@@ -40,9 +39,11 @@ mod ramp;
 mod retry;
 mod routing;
 mod session;
+mod surveys;
 mod terms;
 mod tokens;
 mod watch;
+mod watches;
 
 pub use call::CallExt;
 #[doc(hidden)]
@@ -65,3 +66,4 @@ pub use tokens::{Sent, Tokens};
 pub use trellis_api as api;
 pub use trellis_api::Access;
 pub use watch::Watch;
+pub use watches::{News, Watches};

@@ -122,6 +122,7 @@ impl Operation<Decided> {
             Call::Claim(request) => request.set_sync(sync),
             Call::Release(request) => request.set_sync(sync),
             Call::Checkout(request) => request.set_sync(sync),
+            Call::Erase(request) => request.set_sync(sync),
             _ => {}
         }
         self
@@ -135,6 +136,7 @@ impl Operation<Decided> {
             Call::Claim(request) => request.brief = true,
             Call::Release(request) => request.brief = true,
             Call::Checkout(request) => request.brief = true,
+            Call::Erase(request) => request.brief = true,
             _ => {}
         }
         self

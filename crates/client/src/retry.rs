@@ -88,6 +88,7 @@ pub(crate) fn is_final(code: ErrorCode) -> bool {
             | TokenTooOld
             | TooLarge
             | SessionLost
+            | OutcomeErased
     )
 }
 
@@ -96,9 +97,9 @@ pub(crate) fn is_curable(refusal: &trellis_api::Error, code: ErrorCode) -> bool 
     refusal.code() == code && refusal.unix_millis == 0
 }
 
-/// `not_found` means "not so far", so it is no more a refusal than `unknown` is.
+/// `not_found` means "not so far", so it is no more a refusal than `unknown` is. `outcome_erased` means that it ran.
 pub(crate) fn leaves_doubt(code: ErrorCode) -> bool {
-    matches!(code, ErrorCode::Unknown | ErrorCode::NotFound)
+    matches!(code, ErrorCode::Unknown | ErrorCode::NotFound | ErrorCode::OutcomeErased)
 }
 
 pub(crate) fn after(code: ErrorCode, standing: &Standing, budget: &mut Budget) -> Next {

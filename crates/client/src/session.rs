@@ -6,8 +6,9 @@ use std::time::Instant;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{
-    BatchEdit, BatchRequest, CheckoutRequest, ClaimRequest, CounterJoinRequest, Decided, Edited, ErrorCode,
-    JoinRequest, OutcomeRequest, ReadRequest, ReceiptRequest, Recorded, ReleaseRequest, Shown,
+    BatchEdit, BatchRequest, CheckoutRequest, ClaimRequest, CounterJoinRequest, Decided, Edited,
+    EraseRequest, ErrorCode, JoinRequest, OutcomeRequest, ReadRequest, ReceiptRequest, Recorded,
+    ReleaseRequest, Shown,
 };
 
 use crate::client::Ended;
@@ -42,6 +43,11 @@ impl Session {
     /// The same session, sending its operations by this route.
     pub fn via(&self, route: Route) -> Self {
         Self { route, ..self.clone() }
+    }
+
+    /// A new session on another list, with the same client and route.
+    pub fn on_another(&self, list: impl Into<Arc<str>>) -> Self {
+        self.client.session(list).via(self.route.clone())
     }
 
     /// Carries on from a [`Self::token`] or that of an [`Error::Unknown`], perhaps of another process.
@@ -154,6 +160,11 @@ impl Session {
     pub fn checkout(&self, shopper: impl Into<String>, round: u64) -> Operation<Decided> {
         let (list, shopper) = (self.list(), shopper.into());
         Operation::new(self, Call::Checkout(CheckoutRequest { list, shopper, round, ..Default::default() }))
+    }
+
+    /// Takes all the items, fields, claims and receipts that it sees, for good, and opens the next round.
+    pub fn erase(&self) -> Operation<Decided> {
+        Operation::new(self, Call::Erase(EraseRequest { list: self.list(), ..Default::default() }))
     }
 
     pub fn read(&self) -> Operation<Shown> {

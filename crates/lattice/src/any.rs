@@ -22,6 +22,13 @@ pub fn round_of_receipt(key: &Key, outcome: &[u8]) -> Option<u64> {
     list::Outcome::round_bought(outcome).filter(|_| key.kind() == Some(list::KIND))
 }
 
+/// Whether the operation erases the object, and with that all its earlier outcomes.
+pub fn is_erasure(key: &Key, operation: &[u8]) -> bool {
+    key.kind() == Some(list::KIND)
+        && operation.len() <= 4
+        && list::Operation::decode(operation) == Ok(list::Operation::Erase)
+}
+
 macro_rules! dispatch {
     ($self:ident, $object:ident => $known:expr, $unknown:pat => $refusal:expr) => {
         match $self {
@@ -173,6 +180,10 @@ impl Object for AnyObject {
 
     fn expire(&mut self, unix_micros: u64) {
         dispatch!(self, object => object.expire(unix_micros), Self::Unknown(_) => ())
+    }
+
+    fn is_erasing(&self) -> bool {
+        dispatch!(self, object => object.is_erasing(), Self::Unknown(_) => false)
     }
 
     fn has_contents(&self) -> bool {

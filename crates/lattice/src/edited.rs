@@ -207,6 +207,10 @@ impl<T: Ordered> Object for Edited<T> {
         self.ordered.expire(unix_micros)
     }
 
+    fn is_erasing(&self) -> bool {
+        self.items.is_erasing()
+    }
+
     fn has_contents(&self) -> bool {
         self.items.shows_any() || self.ordered.holds_any()
     }

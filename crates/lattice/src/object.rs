@@ -125,6 +125,11 @@ pub trait Object: Clone + Send + 'static {
     fn round(&self) -> u64 {
         0
     }
+    /// From an erase until every replica has passed it. Meanwhile a late copy of an erased edit may bring its text back,
+    /// unseen, and the next entry takes that out again.
+    fn is_erasing(&self) -> bool {
+        false
+    }
     /// Whether the object has room for what the operation would store. A step itself never refuses.
     fn has_room_for(&self, _operation: &[u8]) -> bool {
         true

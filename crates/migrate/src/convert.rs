@@ -23,11 +23,12 @@ use trellis_replica::{IdTimes, ShardId};
 const ORIGIN: Origin = Origin(1);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
 
-/// An item of format 3. `Kept`, `UsedIds` and `IdTimes` still read that format's bytes: the cases `upgrades-*` hold them to it.
+/// An item of format 3. `Outcome`, `UsedIds` and `IdTimes` still read that format's bytes: the cases `upgrades-*` hold them to it.
 #[derive(Deserialize)]
 enum OldItem<'a> {
     Object(Key, OldHead, &'a [u8]),
-    Outcome(Key, Kept),
+    /// With the highest id up to it.
+    Outcome(Key, u64, trellis_replica::Outcome),
     Horizon(IdTimes),
     Retired,
 }
@@ -98,7 +99,9 @@ fn shard(input: impl Read, now: Duration) -> Result<Vec<u8>> {
                     object(&key, stored, past).with_context(|| format!("cannot convert {:?}", key.name()))?;
                 writer.write(&Item::Object(key, head, &encoded))?;
             }
-            OldItem::Outcome(key, kept) => writer.write(&Item::Outcome(key, kept))?,
+            OldItem::Outcome(key, newest_id, outcome) => {
+                writer.write(&Item::Outcome(key, Kept { newest_id, outcome, index: 0 }))?
+            }
             OldItem::Retired => {}
             OldItem::Horizon(forgotten) => {
                 reader.finish()?;

@@ -116,7 +116,7 @@ impl Call {
             _ if self.asks_for_receipt() => None,
             Action::Edit(EditRequest { id, .. }) => id,
             Action::Order { id, .. } | Action::Outcome { id } => Some(id),
-            Action::Read | Action::OrderedRead | Action::Names(_) => None,
+            Action::Read | Action::OrderedRead | Action::Names(_) | Action::Feed(_) => None,
         }
     }
 }
@@ -159,6 +159,9 @@ impl Rules<'_> {
                 let operation =
                     Operation::Checkout { shopper: name("shopper", &out.shopper)?, round: out.round };
                 (&out.list, &out.token, self.order(&out.id, operation.encode(), out.sync, out.brief)?)
+            }
+            Erase(it) => {
+                (&it.list, &it.token, self.order(&it.id, Operation::Erase.encode(), it.sync, it.brief)?)
             }
             Read(read) => (&read.list, &read.token, reading(read.ordered)),
             // A join is checked as a read, and then answered without a replica.

@@ -62,6 +62,12 @@ pub fn session_lost() -> Error {
     Error::new(ErrorCode::SessionLost, message)
 }
 
+pub fn outcome_erased() -> Error {
+    let message =
+        "the operation ran, and its list has since been erased with its outcomes; do not send it again";
+    Error::new(ErrorCode::OutcomeErased, message)
+}
+
 pub fn stale_token(token: String) -> Error {
     let message = "the list has edits that the token lacks, and they change this edit's result; send it again with \
                    this error's `token` to replace them too, or with `only_seen` to leave them, or let the user decide";
@@ -87,7 +93,11 @@ pub fn refused(refusal: Refusal) -> Error {
         ),
         Refusal::ReceiptExpired => (
             ErrorCode::IdExpired,
-            "this round has ended, but its receipt is no longer kept; ask for receipts within a day",
+            "this round has ended, but by an erase, or its receipt is no longer kept; ask for receipts within a day",
+        ),
+        Refusal::CursorExpired => (
+            ErrorCode::IdExpired,
+            "the cursor is over a day behind, so receipts may be missing after it; leave it out to start at the oldest kept",
         ),
         Refusal::IdReused => {
             (ErrorCode::IdReused, "this id belongs to a different request; make a new id for each operation")

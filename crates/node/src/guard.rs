@@ -40,7 +40,7 @@ fn audience(path: &str) -> Audience {
         _ if is_under(&["/v1/lists/", "/v1/counters/", "/trellis.v1.Lists/", "/trellis.v1.Counters/"]) => {
             Audience::Operations
         }
-        "/v1/lists" | "/v1/calls" => Audience::Operations,
+        "/v1/lists" | "/v1/calls" | "/v1/receipts" | "/v1/watch" => Audience::Operations,
         "/trellis.v1.Cluster/GetMap" => Audience::Clients,
         "/metrics" => Audience::Holders(Rights::Monitor),
         _ => Audience::Holders(Rights::Admin),
@@ -175,7 +175,8 @@ pub fn judge(grant: Option<&Grant>, call: &Call, now_unix_millis: u64) -> Result
     } else if let Some(shopper) = grant.shopper()
         && acts_as_another(call, shopper)
     {
-        let message = format!("the credential claims, releases and checks out only as {shopper:?}");
+        let message =
+            format!("the credential claims, releases and checks out only as {shopper:?}, and cannot erase");
         Err(Error::new(ErrorCode::Forbidden, message))
     } else {
         Ok(())

@@ -19,6 +19,7 @@ mod disk;
 mod door;
 mod door_threads;
 mod errors;
+mod feed;
 mod frames;
 mod gate;
 mod grpc;

@@ -4,11 +4,14 @@
 //! backwards, resumes from a token at any node, and works wherever the list lives. The next read is made only
 //! when the client wants the next state, so a slow client gets fewer and later ones, and nothing queues for it.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::{Stream, StreamExt, stream};
 use prost::Message;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trellis_api::{Error, ErrorCode, ReadRequest, WatchRequest, request};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +29,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_SHED_PAUSE: Duration = Duration::from_secs(2);
 /// After this long with nothing but failures the watch ends, so that its client tries another node.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Proxies close a connection that has been silent for long.
+const KEEP_ALIVE: Duration = Duration::from_secs(15);
+const MAX_LISTS: usize = 1000;
 
 /// A `Shown` whose list is left as it is.
 #[derive(Message)]
@@ -62,6 +68,19 @@ impl Watch {
             Self { caller, list, first: None, token, list_hash, is_unverified, not_before, _place };
         watch.note(&first).await?;
         Ok(Self { first: Some(first), ..watch })
+    }
+
+    /// A thousand first reads at once look like a flood, so those that are shed are made again.
+    async fn open_patiently(caller: Caller, request: WatchRequest) -> Result<Self, Error> {
+        let (mut setbacks, began) = (Setbacks::default(), Instant::now());
+        loop {
+            match Self::open(caller.clone(), request.clone()).await {
+                Err(error) if error.code() == ErrorCode::Overloaded && began.elapsed() < PATIENCE => {
+                    sleep(setbacks.pause_after(error.code(), Instant::now()).ok_or(error)?).await
+                }
+                opened => return opened,
+            }
+        }
     }
 
     pub fn caller(&self) -> &Caller {
@@ -119,6 +138,52 @@ impl Watch {
         }
         Ok(answer)
     }
+}
+
+/// Follows many lists, and gives each one's news with its name. An error ends only that list's watch.
+///
+/// Nothing is opened unless every name and token is valid, and the credential covers them all.
+pub fn many(
+    caller: &Caller,
+    lists: Vec<WatchRequest>,
+) -> Result<impl Stream<Item = (Arc<str>, Result<Rendered, Error>)> + use<>, Error> {
+    let (door, names) = (caller.door(), BTreeSet::from_iter(lists.iter().map(|it| &it.list)));
+    if !(1..=MAX_LISTS).contains(&lists.len()) || names.len() < lists.len() {
+        return Err(door.refuse(errors::invalid(format!("give 1 to {MAX_LISTS} `lists`, each of them once"))));
+    }
+    for (index, WatchRequest { list, token }) in lists.iter().enumerate() {
+        if let Some(error) =
+            door.check(&read(list, token)).err().filter(|it| it.code() != ErrorCode::SessionLost)
+        {
+            return Err(Error { message: format!("lists[{index}]: {}", error.message), ..error });
+        }
+    }
+    let follow = |request: WatchRequest| {
+        let name = Arc::<str>::from(&*request.list);
+        let states = stream::once(Watch::open_patiently(caller.clone(), request)).flat_map(|opened| {
+            stream::unfold(Some(opened), |watch| async {
+                let watch = watch?;
+                let next = async {
+                    let mut watch = watch?;
+                    Ok((watch.next().await?, watch))
+                };
+                Some(match next.await {
+                    Ok((shown, watch)) => (Ok(shown), Some(Ok(watch))),
+                    Err(error) => (Err(error), None),
+                })
+            })
+        });
+        states.map(move |news| (name.clone(), news)).boxed()
+    };
+    Ok(stream::select_all(lists.into_iter().map(follow)))
+}
+
+/// Gives `None` whenever the stream has been silent for so long that something must be sent.
+pub fn kept_alive<T>(items: impl Stream<Item = T> + Send) -> impl Stream<Item = Option<T>> + Send {
+    stream::unfold(Box::pin(items), |mut items| async {
+        let item = timeout(KEEP_ALIVE, items.next()).await.map_or(Some(None), |item| item.map(Some))?;
+        Some((item, items))
+    })
 }
 
 /// The failures of a watch's reads since its last success.

@@ -17,6 +17,8 @@
 
 mod claims;
 mod disk;
+mod erasures;
+mod feed;
 mod host;
 mod id_times;
 mod life;
@@ -40,6 +42,7 @@ pub use disk::backup;
 pub use disk::checkpoint::discard_shard;
 pub use disk::digest::{Digest, InMemory, Unstored, stored_frontier};
 pub use disk::job::{Done, Job, JobKind};
+pub use feed::{FeedCursor, FeedFrom, FeedPage};
 pub use host::Host;
 pub use host::import::Imported;
 pub use host::long_objects::CopiedBytes;

@@ -90,7 +90,7 @@ impl NameScan {
 }
 
 impl Replica {
-    fn has_every_object(&self) -> bool {
+    pub fn has_every_object(&self) -> bool {
         self.tenancy.seat.is_some()
             && self.standing.verified
             && self.checkpoints.replaying == 0

@@ -8,9 +8,10 @@ use trellis_lattice::{Key, round_of_receipt};
 
 use crate::{Outcome, RequestId};
 
+pub const PROMISED_MILLIS: u64 = 24 * 3600 * 1000;
 /// How much longer a receipt is stored than other outcomes. An id may be nearly expired when it runs, so this is the
-/// whole day.
-pub const LIFE_MILLIS: u64 = 24 * 3600 * 1000;
+/// whole day, and some time for a reader of [the feed](crate::feed) who begins with the oldest.
+pub const LIFE_MILLIS: u64 = PROMISED_MILLIS + 3600 * 1000;
 
 /// No UUIDv7 begins so. Its time is 0, so no object takes it for newer than its stored outcomes.
 const ALIAS_PREFIX: u128 = 0xf000;

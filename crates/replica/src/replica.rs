@@ -77,6 +77,9 @@ pub struct Replica {
     pub stability: Stability,
     pub untidy: Untidy,
 
+    pub erasures: crate::erasures::Erasures,
+    pub feed: crate::feed::Feed,
+
     pub checkpoints: Checkpoints,
     pub damage: Damage,
     pub losses: Losses,
@@ -127,6 +130,8 @@ impl Replica {
             untidy: Untidy::default(),
             deadlines: Default::default(),
             crowded: BTreeSet::new(),
+            erasures: Default::default(),
+            feed: Default::default(),
             checkpoints: Checkpoints::new(cx),
             damage: Damage::default(),
             losses: Losses::new(id),

@@ -53,6 +53,8 @@ pub enum Action {
     OrderedRead,
     /// The shard's objects that have contents, and whose keys begin with the request's.
     Names(crate::NamesFrom),
+    /// The shard's next receipts. The request's key is the first of the prefixes.
+    Feed(Box<crate::FeedFrom>),
     /// By its id, or by its [alias](crate::receipts::alias).
     Outcome {
         id: RequestId,
@@ -106,6 +108,7 @@ pub enum Answer {
         /// From the store.
         read_bytes: usize,
     },
+    Feed(crate::FeedPage),
     /// This attempt has no effect, and never will.
     Refused(Refusal),
     /// It may or may not take effect.
@@ -182,4 +185,6 @@ pub enum Refusal {
     LacksEarlierEdit,
     /// Its `answered` is not the token of its own answer.
     NotItsAnswer,
+    /// The feed may have dropped receipts that follow the cursor.
+    CursorExpired,
 }

@@ -99,8 +99,12 @@ impl<O: Object> Shard<O> {
     }
 
     pub fn request(&mut self, cx: &mut Context, request: Request, may_overfill: bool) {
-        self.last_input = cx.now();
         let Request { ticket, key, session, action, .. } = request;
+        // A reader of the feed asks every shard all the time, and must not keep the quiet ones awake.
+        if let Action::Feed(from) = action {
+            return self.replica.begin_feed_page(cx, ticket, *from);
+        }
+        self.last_input = cx.now();
         if self.replica.tenancy.seat.is_none() {
             cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
         } else if let Action::Names(from) = &action {
@@ -205,6 +209,10 @@ impl<O: Object> Shard<O> {
         if !matches!(result, JobResult::Repair(_)) {
             self.last_input = cx.now();
         }
+        let may_have_stored_receipts = matches!(
+            result,
+            JobResult::Checkpointed | JobResult::Repair(_) | JobResult::Continue(_, Task::Staged(..))
+        );
         match result {
             JobResult::Loaded(rows) => {
                 for (key, loaded) in rows {
@@ -221,12 +229,16 @@ impl<O: Object> Shard<O> {
             JobResult::Continue(key, task) => self.run(cx, &key, task),
             JobResult::Scanned(to, page) => self.replica.on_scanned(cx, to, page),
             JobResult::Names(scan) => self.replica.end_names_page(cx, *scan),
+            JobResult::Feed(scan) => self.replica.end_feed_page(cx, *scan),
             JobResult::Cancelled => cx.counters.scans_cancelled += 1,
             JobResult::Repair(result) => self.repair_finished(cx, *result),
             JobResult::Checkpointed => self.checkpointed(cx),
             JobResult::Erased => self.erased(cx),
             JobResult::Collected(key, copy) => _ = self.visit(cx, &key, |visit| visit.on_collected(*copy)),
             JobResult::Backlog(key, _, done) => _ = self.visit(cx, &key, |visit| visit.on_backlog_job(*done)),
+        }
+        if may_have_stored_receipts {
+            self.replica.feed.note_write(self.replica.checkpoints.stored);
         }
     }
 

@@ -29,6 +29,12 @@ pub struct Row {
     pub value: Option<Vec<u8>>,
 }
 
+/// Asks that the values which this write and earlier ones have replaced leave the shard's files soon, whatever crashes
+/// come between. It is a deletion among the bases, which have no others.
+pub fn purge_row(shard: u32) -> Row {
+    Row { table: Table::Bases, key: [&shard.to_be_bytes()[..], &[0]].concat(), value: None }
+}
+
 /// A short hash of a key. It is stored apart from the key's row, and so outlives it.
 pub fn fingerprint(key: &[u8]) -> u16 {
     xxh3_64(key) as u16

@@ -52,6 +52,8 @@ pub enum Feature {
     /// Urgent messages keep no order, and each shard's edits only their own. Lost packets hold streams up, and any
     /// message but an offer may come twice.
     Datagrams,
+    /// Sessions erase lists and logs are renewed, while a reader follows the feed of receipts and the listing.
+    Apps,
 }
 
 impl Feature {
@@ -88,6 +90,9 @@ impl Feature {
             // journal/bug-accepted-loss-gave-up-logged-claims.md, "Test".
             Self::EarlyAcceptance => 0.0,
             Self::Datagrams => 0.3,
+            // An erase leaves the other operations less to be checked by, so these seeds run besides, in `tests/seeds.rs`.
+            // Use `--with apps` after a change to outcomes, checkpoints or the log. See journal/erasing.md.
+            Self::Apps => 0.0,
         }
     }
 
@@ -96,7 +101,7 @@ impl Feature {
         let mut aside = dice.aside();
         let is_on = |feature: &Self| {
             // One more throw would give every seed that once found a bug another run.
-            let dice = if *feature == Self::Datagrams { &mut aside } else { &mut *dice };
+            let dice = if matches!(feature, Self::Datagrams | Self::Apps) { &mut aside } else { &mut *dice };
             (dice.fraction() < feature.share()) | forced.contains(feature)
         };
         Self::value_variants().iter().copied().filter(is_on).collect()

@@ -278,6 +278,7 @@ impl Teller {
                 sync,
                 brief,
             }),
+            ["erase"] => Call::Erase(api::EraseRequest { list, id, token, sync, brief }),
             ["read"] | ["read", "ordered"] => {
                 Call::Read(api::ReadRequest { list, token, ordered: words.len() > 1 })
             }
@@ -366,6 +367,10 @@ impl Teller {
                     demand!(is_rotten, "the story went otherwise", "{name} has not stored {text}");
                 }
                 return Ok(());
+            }
+            ["gone", text, nodes @ ..] => {
+                let nodes = nodes.iter().map(|name| self.node(name)).collect::<Checked<Vec<_>>>()?;
+                return self.world.demand_absence(&nodes, &[text]);
             }
             ["rest"] => return self.world.demand_rest(),
             ["heal"] => return self.world.heal().and_then(|()| self.pass_everything()),

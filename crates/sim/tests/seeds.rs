@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use trellis_sim::{Detail, run, sweep};
+use trellis_sim::{Detail, Feature, run, sweep};
 
 #[test]
 fn the_first_seeds_are_clean() {
@@ -26,4 +26,11 @@ fn no_seed_fails() {
             panic!("seed {seed}: {failure}");
         }
     }
+}
+
+#[test]
+fn seeds_with_erases_and_a_reader_of_the_feed_are_clean() {
+    let sweep =
+        sweep(0..150, &[Feature::Apps], std::thread::available_parallelism().map_or(1, NonZeroUsize::get));
+    assert!(sweep.failures.is_empty(), "{sweep}");
 }

@@ -16,11 +16,13 @@ from .counters import (
     CounterState,
 )
 from .errors import Refused, TrellisError, Unknown
+from .feed import FedReceipt, Feed
 from .lists import AsyncSession
 from .outbox import AsyncOutbox, FailedEdit, View
 from .shapes import Checkout, Decided, List, Outcome, Receipt, Shown, Verdict
 from .stores import SqliteStore, Store
 from .subject import Edited, Sync
+from .watches import News
 
 __all__ = [
     "AsyncClient",
@@ -37,7 +39,10 @@ __all__ = [
     "Decided",
     "Edited",
     "FailedEdit",
+    "FedReceipt",
+    "Feed",
     "List",
+    "News",
     "Outbox",
     "Outcome",
     "Receipt",

@@ -90,6 +90,7 @@ class Session(_Subject[AsyncSession]):
     claim_all = _awaited(AsyncSession.claim_all)
     release = _awaited(AsyncSession.release)
     checkout = _awaited(AsyncSession.checkout)
+    erase = _awaited(AsyncSession.erase)
     read = _awaited(AsyncSession.read)
     outcome = _awaited(AsyncSession.outcome)
     receipt = _awaited(AsyncSession.receipt)

@@ -2,17 +2,19 @@
 
 import os
 import ssl
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Generator, Iterable, Iterator, Sequence
 
 from .background import run
 from .blocking import Counter, Session, each
 from .clock import Clock
 from .counters import AsyncCounter
 from .credentials import Credential, Credentials
+from .feed import Feed, feed_page
 from .lists import AsyncSession
 from .listing import pages
 from .node import Node
 from .retry import Cluster
+from .watches import News, follow_all
 
 
 class _Client:
@@ -66,6 +68,20 @@ class AsyncClient(_Client):
             for name in page:
                 yield name
 
+    async def receipts(self, cursor: str = "", *, part: str = "", wait_s: int = 0) -> Feed:
+        """The next receipts of all lists: each at least once, and in order for each list. Without a cursor, the oldest kept.
+
+        `part`, such as "2/8", shares the lists out among several readers. It waits up to `wait_s`, at most 50, for a receipt.
+        """
+        return await feed_page(self._cluster, cursor, part, wait_s)
+
+    def watch(self, sessions: Iterable[AsyncSession]) -> AsyncGenerator[News, None]:
+        """Follows up to 1,000 lists on one connection, each as its session's `watch` does, and outlasts any outage.
+
+        It gives a list's name with its next state, or with the final refusal that has ended that list's watch.
+        """
+        return follow_all(self._cluster, list(sessions))
+
     async def close(self) -> None:
         """Closes the idle connections."""
         await self._cluster.close()
@@ -91,6 +107,15 @@ class Client(_Client):
         """As `AsyncClient.names`."""
         for page in each(lambda: pages(self._cluster, prefix)):
             yield from page
+
+    def receipts(self, cursor: str = "", *, part: str = "", wait_s: int = 0) -> Feed:
+        """As `AsyncClient.receipts`."""
+        return run(feed_page(self._cluster, cursor, part, wait_s))
+
+    def watch(self, sessions: Iterable[Session]) -> Generator[News, None, None]:
+        """As `AsyncClient.watch`."""
+        twins = [session._twin for session in sessions]
+        return each(lambda: follow_all(self._cluster, twins))
 
     def close(self) -> None:
         """Closes the idle connections."""

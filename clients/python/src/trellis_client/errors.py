@@ -30,7 +30,10 @@ class Unknown(TrellisError):
         if last == "stale_token":
             advice = "read the list, and if you still mean it, send it again"
         attempt = f"last attempt: {last}: {reason}"
-        super().__init__("unknown", f"it may or may not take effect, so {advice} under the id {id} ({attempt})")
+        told = f"it may or may not take effect, so {advice} under the id {id}"
+        if last == "outcome_erased":
+            told = f"it ran under the id {id}, but its list has since been erased, and so has its outcome"
+        super().__init__("unknown", f"{told} ({attempt})")
         self.args = (id, last, reason, token)
         self.id = id
         self.last = last

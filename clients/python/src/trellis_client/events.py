@@ -16,18 +16,25 @@ SILENCE_SECONDS = 20.0
 class Events:
     """It reads only while it is asked for an event, so a slow caller holds the node back and gets a fresher list."""
 
-    def __init__(self, endpoint: Endpoint, link: Link, path: str, identity: Identity, timeout: float) -> None:
+    def __init__(self, endpoint: Endpoint, link: Link, path: str, body: str, identity: Identity, timeout: float) -> None:
         self._endpoint, self._link = endpoint, link
         self._connection: Connection | None = None
         self._until, self._is_labelled = time.monotonic() + timeout, False
         self._arrived: list[bytes] = []
-        self._reading: asyncio.Task[None] | None = spawn(self._open(path, identity))
+        self._reading: asyncio.Task[None] | None = spawn(self._open(path, body, identity))
 
     async def next(self, timeout: float, may_leave: bool) -> Json | None:
         """`None` if nothing has come yet. The stream ends only by raising `Failed`."""
+        data = await self.next_data(timeout, may_leave)
+        return None if data is None else self.believed(decode(data))
+
+    async def next_data(self, timeout: float, may_leave: bool) -> bytes | None:
         if not self._arrived:
             await self._wait(timeout, may_leave)
-        return believed(decode(self._arrived.pop(0)), "list", self._is_labelled) if self._arrived else None
+        return self._arrived.pop(0) if self._arrived else None
+
+    def believed(self, event: object) -> Json:
+        return believed(event, "list", self._is_labelled)
 
     def close(self) -> None:
         if self._reading:
@@ -54,9 +61,9 @@ class Events:
         if may_leave and self._endpoint.health.is_silent:
             raise self._unanswered("it answers no ping")
 
-    async def _open(self, path: str, identity: Identity) -> None:
+    async def _open(self, path: str, body: str, identity: Identity) -> None:
         connection = self._connection = await self._link.pool.take()
-        status, self._is_labelled = await self._endpoint.send(connection, path, "", identity)
+        status, self._is_labelled = await self._endpoint.send(connection, path, body, identity)
         if status != 200:
             believed(decode(await connection.body()), "error", self._is_labelled)
         self._lines = connection.lines()

@@ -102,6 +102,13 @@ class AsyncSession(Subject):
         """Buys all that is on the list, if `round` is still the current one."""
         return await self._order("checkout", id, shopper=shopper, round=round, sync=sync, brief=brief)
 
+    async def erase(self, *, id: str | None = None, sync: Sync = "reachable") -> Decided:
+        """Takes away all the items, fields, claims and receipts that it sees, and opens the next round.
+
+        Two hours later their text is on no connected node's disk. An edit that it has not seen stays, so look at `unheard`.
+        """
+        return await self._order("erase", id, sync=sync)
+
     # `ordered` gains other sessions' latest edits (wait not measured apart). Off, since it needs a majority; use it
     # when a stale answer will not do. No journal entry covers it.
     async def read(self, *, ordered: bool = False) -> Shown:

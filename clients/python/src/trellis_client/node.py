@@ -35,8 +35,8 @@ class Node(Endpoint):
             raise self.crossed()
         return answer
 
-    def events(self, path: str, timeout: float, identity: Identity) -> Events:
-        return Events(self, self._link(), path, identity, timeout)
+    def events(self, path: str, timeout: float, identity: Identity, body: str = "") -> Events:
+        return Events(self, self._link(), path, body, identity, timeout)
 
     def probe(self) -> None:
         self._link().pings.probe()

@@ -23,7 +23,18 @@ Kind = Literal["read", "watch", "edit", "ordered"]
 
 # No other node and no later time would give the same request another answer.
 FINAL = frozenset(
-    ["invalid", "unauthenticated", "forbidden", "id_reused", "id_expired", "stale_token", "token_too_old", "too_large", "session_lost"]
+    [
+        "invalid",
+        "unauthenticated",
+        "forbidden",
+        "id_reused",
+        "id_expired",
+        "stale_token",
+        "token_too_old",
+        "too_large",
+        "session_lost",
+        "outcome_erased",
+    ]
 )
 # `not_found` means "not so far", so it is no more a refusal than `unknown` is.
 DOUBTFUL = frozenset(["unknown", "not_found"])
@@ -63,6 +74,8 @@ class Call:
     """Of an edit: the session's token when it was made."""
     handover: str = ""
     """Of an edit that has failed: the text by which another process can repeat it."""
+    wait: float = 0.0
+    """For how long the request asks its node to hold the answer back."""
 
     @property
     def in_doubt(self) -> bool:
@@ -79,8 +92,9 @@ class Call:
         return Call(self.name, "edit", self.until, edit["id"], is_given=True, node=self.node, doubt=doubt, edit=edit)
 
     def error(self, last: Failed) -> TrellisError:
+        has_run = last.code == "outcome_erased" and self.kind == "ordered"
         # After `id_reused` the id is another request's, so this one can never have run under it.
-        if self.in_doubt or (self.is_given and last.code != "id_reused"):
+        if has_run or self.in_doubt or (self.is_given and last.code != "id_reused"):
             return Unknown(self.id, last.code, last.message, f"{self.own},{self.handover}".strip(","))
         return Refused("no_replica" if last.code == "unknown" else last.code, last.message)
 
@@ -183,7 +197,7 @@ class Attempts:
         return UNSEEN_STAY_SECONDS if is_blind and takes(call.edit) != "nothing" else 0.0
 
     def timeout(self) -> float:
-        return max(0.001, min(ATTEMPT_SECONDS, self._call.until - time.monotonic()))
+        return max(0.001, min(ATTEMPT_SECONDS + self._call.wait, self._call.until - time.monotonic()))
 
     async def failed(self, failure: Failed) -> None:
         """Returns when it is time to try `self.node`, or else raises the failure."""

@@ -6,7 +6,7 @@ from typing import Literal
 
 from .wire import Json
 
-Verdict = Literal["won", "lost", "absent", "released", "not_held"]
+Verdict = Literal["won", "lost", "absent", "released", "not_held", "erased"]
 
 
 @dataclass(frozen=True)

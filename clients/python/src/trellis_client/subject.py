@@ -10,11 +10,12 @@ from .editor import Editor
 from .errors import Failed, Refused
 from .forks import PerProcess
 from .log import Entry
+from .node import Node
 from .past import Past
 from .retry import Call, Cluster, Kind
 from .sealed import Edit, check_amounts, limited_to_seen, parse, spelled_out
-from .watch import Watch
-from .wire import Json
+from .watch import Opening, Stream, Watch
+from .wire import Identity, Json
 
 Sync = Literal["reachable", "all", "session"]
 """Whose edits an ordered operation sees beyond its session's: those of every region that answers in time,
@@ -109,12 +110,11 @@ class Subject:
             rest = f"/{collection}/{quote(str(key), safe='')}"
             return await self._ask(call, lambda token: (rest + _query(token), None), expected)
 
-    def _follow(self) -> Watch:
-        async def opening(call: Call) -> tuple[str, int]:
-            token, sent = await self._token_to_send(call)
-            return f"{self._path}/watch{_query(token)}", sent
+    def _follow(self, opening: Opening | None = None) -> Watch:
+        def alone(node: Node, token: str, timeout: float, identity: Identity) -> Stream:
+            return node.events(f"{self._path}/watch{_query(token)}", timeout, identity)
 
-        return Watch(self._cluster, self.name, self._past.get(), opening)
+        return Watch(self._cluster, self.name, self._past.get(), self._token_to_send, opening or alone)
 
     @contextmanager
     def _call(self, kind: Kind, id: str | None, fields: Json) -> Iterator[Call]:

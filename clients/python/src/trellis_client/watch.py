@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable
 
 from .errors import Failed
 from .events import Events
+from .node import Node
 from .past import NOTHING_SENT, Past
 from .retry import (
     FINAL,
@@ -22,7 +23,8 @@ from .retry import (
     Call,
     Cluster,
 )
-from .wire import Json
+from .shared_streams import Share
+from .wire import Identity, Json
 
 # How often a quiet watch asks whether its stream still covers the session.
 RECHECK_SECONDS = 0.2
@@ -31,14 +33,18 @@ CATCH_UP_SECONDS = 0.05
 # A session whose answers never pause would overtake every new stream. After this long they are made to wait.
 MAX_OVERTAKEN_SECONDS = 1.0
 
+Stream = Events | Share
+Opening = Callable[[Node, str, float, Identity], Stream]
+"""Opens a stream at a node, with a token and a timeout."""
+
 
 class Watch:
     def __init__(
-        self, cluster: Cluster, name: str, past: Past, opening: Callable[[Call], Awaitable[tuple[str, int]]]
+        self, cluster: Cluster, name: str, past: Past, to_send: Callable[[Call], Awaitable[tuple[str, int]]], opening: Opening
     ) -> None:
-        """`opening` gives the path for a new stream, and the mark of the tokens in it."""
-        self._cluster, self._name, self._past, self._opening = cluster, name, past, opening
-        self._events: Events | None = None
+        """`to_send` gives the token for a new stream, and its mark."""
+        self._cluster, self._name, self._past, self._to_send, self._opening = cluster, name, past, to_send, opening
+        self._events: Stream | None = None
         self._may_leave = False
         # Every later event of the stream covers the session's tokens up to this mark, and this token.
         self._covers, self._last_token = NOTHING_SENT, ""
@@ -62,6 +68,13 @@ class Watch:
                     raise call.error(failure) from None
                 await asyncio.sleep(LONGEST_PAUSE_SECONDS)
 
+    def take_back(self) -> bool:
+        """For a list that has waited to be shown: whether an answer has overtaken it meanwhile. If so, another will come."""
+        is_overtaken = not self._past.is_covered(self._covers, self._last_token)
+        if is_overtaken:
+            self._last_shown = ()
+        return is_overtaken
+
     def close(self) -> None:
         if self._events:
             self._events.close()
@@ -83,17 +96,17 @@ class Watch:
                     return None
                 await attempts.failed(failure)
 
-    async def _open(self, call: Call, attempts: Attempts) -> Events:
+    async def _open(self, call: Call, attempts: Attempts) -> Stream:
         if time.monotonic() - self._overtaken_since > MAX_OVERTAKEN_SECONDS:
             self._overtaken_since = math.inf
             self._past.give_watch_a_turn()
-        path, self._covers = await self._opening(call)
+        token, self._covers = await self._to_send(call)
         identity = await attempts.identity()
         self._last_token, self._was_served, self._may_leave = "", False, attempts.may_leave()
-        self._events = attempts.node.events(path, attempts.timeout(), identity)
+        self._events = self._opening(attempts.node, token, attempts.timeout(), identity)
         return self._events
 
-    async def _unless_overtaken(self, events: Events) -> Json | None:
+    async def _unless_overtaken(self, events: Stream) -> Json | None:
         past, give_up_at = self._past, math.inf
         while True:
             if give_up_at == math.inf and not past.is_covered(self._covers, self._last_token):

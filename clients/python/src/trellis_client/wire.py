@@ -18,7 +18,7 @@ from .health import Health
 Json = dict[str, Any]
 
 # The answers that are about no single list.
-WITHOUT_TOKEN = ("names",)
+WITHOUT_TOKEN = ("names", "receipts")
 
 encode = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
 

@@ -52,6 +52,9 @@ impl Attempt {
                 let call = Call::Checkout { shopper, round: checkout.round, sync };
                 (&checkout.list, checkout.id.as_str(), &checkout.token, call)
             }
+            ApiCall::Erase(erase) => {
+                (&erase.list, erase.id.as_str(), &erase.token, Call::Erase { sync: erase.sync().into() })
+            }
             ApiCall::Read(read) => {
                 (&read.list, "", &read.token, if read.ordered { Call::OrderedRead } else { Call::Read })
             }
@@ -154,6 +157,7 @@ fn outcome(outcome: Option<&api::Outcome>) -> Result<Box<Outcome>, Flaw> {
         api::Verdict::Absent => Verdict::Absent,
         api::Verdict::Released => Verdict::Released,
         api::Verdict::NotHeld => Verdict::NotHeld,
+        api::Verdict::Erased => Verdict::Erased,
     };
     let receipt =
         outcome.receipt.as_ref().map(|it| contents(&it.items, &it.claims, &it.fields, &it.item_fields));

@@ -62,6 +62,9 @@ pub enum Call {
         round: u64,
         sync: SyncLevel,
     },
+    Erase {
+        sync: SyncLevel,
+    },
     /// A read, or one event of a watch, which has the watch's `sent_us` and token.
     Read,
     OrderedRead,
@@ -86,6 +89,7 @@ impl Call {
             Self::ClaimAll { .. } => "claim_all",
             Self::Release { .. } => "release",
             Self::Checkout { .. } => "checkout",
+            Self::Erase { .. } => "erase",
             Self::Read => "read",
             Self::OrderedRead => "ordered_read",
             Self::GetOutcome => "get_outcome",
@@ -111,7 +115,8 @@ impl Call {
             Self::Claim { sync, .. }
             | Self::ClaimAll { sync, .. }
             | Self::Release { sync, .. }
-            | Self::Checkout { sync, .. } => Some(*sync),
+            | Self::Checkout { sync, .. }
+            | Self::Erase { sync } => Some(*sync),
             _ => None,
         }
     }
@@ -144,6 +149,7 @@ impl Call {
                 Self::ClaimAll { items, shopper, .. },
                 Self::ClaimAll { items: its_items, shopper: its_shopper, .. },
             ) => items == its_items && shopper == its_shopper,
+            (Self::Erase { .. }, Self::Erase { .. }) => true,
             _ => self == other,
         }
     }
@@ -312,6 +318,7 @@ pub enum Verdict {
     Absent,
     Released,
     NotHeld,
+    Erased,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -331,6 +338,12 @@ pub struct Outcome {
     pub item: Option<Text>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub receipt: Option<Receipt>,
+}
+
+impl Outcome {
+    pub fn ends_round(&self) -> bool {
+        self.receipt.is_some() || self.verdict == Verdict::Erased
+    }
 }
 
 /// The libraries write `null` for a field that an outcome lacks.

@@ -90,6 +90,7 @@ fn is_valid_call(call: &Call) -> bool {
                 is_name(shopper)
             }
             Call::Remove { .. }
+            | Call::Erase { .. }
             | Call::Read
             | Call::OrderedRead
             | Call::GetOutcome
@@ -152,6 +153,7 @@ fn outcome_fits(call: &Call, outcome: &Outcome) -> bool {
         (Call::Claim { .. }, Verdict::Absent) => true,
         (Call::Release { .. }, Verdict::Released | Verdict::NotHeld) => true,
         (Call::Checkout { .. }, Verdict::Won | Verdict::Lost) => true,
+        (Call::Erase { .. }, Verdict::Erased) => true,
         _ => false,
     };
     let buys = matches!((call, verdict), (Call::Checkout { .. }, Verdict::Won));

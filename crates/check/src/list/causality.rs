@@ -12,7 +12,7 @@ use super::edits::{Edit, Edits, Kind, NEVER, Slot};
 use super::knowledge::Knowledge;
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
-use crate::history::{Attempt, Call, Verdict};
+use crate::history::{Attempt, Call};
 use crate::{Promise, Report};
 
 /// The bounds take room for each pair of an item's edits. With more than this, its decreases may take anything.
@@ -215,9 +215,11 @@ impl<'a> Causality<'a> {
         }
     }
 
-    /// No checkout that was sent before this can have taken the edit.
+    /// No checkout or erase that was sent before this can have taken the edit.
     fn bought_us(&self, edit: &Edit, slot: &Slot) -> u64 {
-        self.checkouts.first_after(edit.sent_us, |_| slot.key.item.is_some())
+        self.checkouts.first_after(edit.sent_us, |at| {
+            slot.key.item.is_some() || matches!(self.timeline.attempts[at].call, Call::Erase { .. })
+        })
     }
 
     fn check_fresh(&self, is_fresh: bool, taker: &Edit, standing: &Edit, report: &mut Report) -> bool {
@@ -269,13 +271,17 @@ fn can_take(taker: &Edit, other: &Edit) -> bool {
 /// The attempts that may have closed a round. One in doubt can do so only until that round is seen to be over.
 fn checkouts(timeline: &Timeline, run: &Circumstances) -> Spans {
     let round_shown = |attempt: &Attempt| {
-        let after_outcome = attempt.answer.outcome().map(|it| it.round + u64::from(it.receipt.is_some()));
+        let after_outcome = attempt.answer.outcome().map(|it| it.round + u64::from(it.ends_round()));
         after_outcome.max(attempt.answer.list().map(|list| list.round))
     };
     let span = |(at, attempt): (usize, &Attempt)| {
-        let Call::Checkout { round, .. } = attempt.call else { return None };
+        let round = match attempt.call {
+            Call::Checkout { round, .. } => round,
+            Call::Erase { .. } => u64::MAX,
+            _ => return None,
+        };
         let done_us = match attempt.answer.outcome() {
-            Some(outcome) if outcome.verdict == Verdict::Won => attempt.answered_us,
+            Some(outcome) if outcome.ends_round() => attempt.answered_us,
             None if !attempt.answer.is_refusal() => {
                 let is_over = |other: &&&Attempt| round_shown(other) > Some(round);
                 timeline.attempts.iter().find(is_over).map_or(NEVER, |other| other.answered_us)

@@ -85,7 +85,7 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
     };
     let mut walk = Walk {
         timeline,
-        judge: Judge::new(timeline, Edits::collect(timeline, run, report), run, report),
+        judge: Judge::new(timeline, Edits::collect(timeline, run, report), steps, run, report),
         covered: vec![None; timeline.attempts.len()],
         shown_by_repeats: vec![None; timeline.attempts.len()],
         uses_left: vec![0; timeline.attempts.len()],
@@ -145,6 +145,7 @@ impl<'a> Walk<'a> {
             };
         let list = first_hand.and_then(Answer::list).filter(|list| list.position == step.outcome.position);
         let contents = match (&step.outcome.receipt, list, step.call, step.outcome.verdict) {
+            (.., Verdict::Erased) => Contents::Erased,
             (Some(receipt), ..) => Contents::Receipt(receipt),
             (None, Some(list), ..) => Contents::List(list),
             (None, None, Call::Claim { item, .. }, Verdict::Won) => {

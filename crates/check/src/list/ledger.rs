@@ -167,6 +167,9 @@ fn check_list_after(step: &Step, timeline: &Timeline, report: &mut Report) {
             let keeps_fields = step.outcome.receipt.as_ref().is_none_or(|it| it.fields == list.fields);
             list.items.is_empty() && list.item_fields.is_empty() && keeps_fields
         }
+        (Call::Erase { .. }, _) => {
+            list.items.is_empty() && list.item_fields.is_empty() && list.fields.is_empty()
+        }
         _ => true,
     };
     report.demand(Promise::OneWinner, agrees && list.position == step.outcome.position, || {
@@ -224,7 +227,10 @@ impl<'a> Ledger<'a> {
             let closes = |closed| {
                 in_doubt.iter().any(|it| matches!(it.call, Call::Checkout { round, .. } if round == closed))
             };
-            let possible = round > self.round && round - self.round <= gap && (self.round..round).all(closes);
+            let erases = in_doubt.iter().filter(|it| matches!(it.call, Call::Erase { .. })).count();
+            let possible = round > self.round
+                && round - self.round <= gap
+                && (self.round..round).filter(|it| !closes(*it)).count() <= erases;
             report.demand(Promise::OneWinner, possible, || {
                 let what = format!("the round went from {} to {round} without a checkout for it", self.round);
                 (what, self.opened_by.into_iter().chain([witness]))
@@ -306,6 +312,7 @@ impl<'a> Ledger<'a> {
                 }
                 return;
             }
+            (Call::Erase { .. }, _) => return self.open(self.round.saturating_add(1), answer),
             _ => return,
         };
         self.pass(item, before, after, answer, report);

@@ -8,6 +8,7 @@ mod cuts;
 mod decreases;
 mod edits;
 mod emptiness;
+mod erasures;
 mod expiry;
 mod finals;
 mod knowledge;
@@ -41,6 +42,7 @@ pub fn check(attempts: Vec<&Attempt>, run: &Circumstances, report: &mut Report, 
     waits::count(&timeline, run, &mut report.waits);
     ledger::check(&timeline, &steps, run, report);
     receipts::check(&timeline, &steps, run, report);
+    erasures::check(&timeline, &steps, report);
     knowledge::check(&timeline, &steps, run, report);
     emptiness::check(&timeline, run, report);
     finals::check(&timeline, report);

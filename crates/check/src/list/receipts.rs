@@ -53,13 +53,19 @@ pub fn objection(
     if code == ErrorCode::NotFound {
         let shows_its_end = |answer: &Answer| {
             answer.list().is_some_and(|list| list.round > round)
-                || answer
-                    .outcome()
-                    .is_some_and(|it| it.round > round || it.round == round && it.receipt.is_some())
+                || answer.outcome().is_some_and(|it| it.round > round || it.round == round && it.ends_round())
         };
         let had_ended =
             attempts.any(|it| run.precedes(it.answered_us, lookup.sent_us) && shows_its_end(&it.answer));
         return had_ended.then_some("the round had ended");
+    }
+    // A round that an erase has ended has no receipt.
+    let may_have_erased = |it: &&Attempt| {
+        super::erasures::may_have_erased(it, lookup, run)
+            && it.answer.outcome().is_none_or(|it| it.round == round)
+    };
+    if timeline.attempts.iter().any(may_have_erased) {
+        return None;
     }
     let may_be_old = attempts.any(|it| {
         matches!(it.call, Call::Checkout { round: named, .. } if named == round)

@@ -140,7 +140,9 @@ impl<'a> Causes<'a> {
                 .filter(|it| !self.run.precedes(accepted.answered_us, it.sent_us));
             let shares_item = |part: &Call| first.call.parts().iter().any(|it| it.item() == part.item());
             let related = sent.flat_map(|it| it.call.parts());
-            let related = related.filter(|part| shares_item(part) || matches!(part, Call::Checkout { .. }));
+            let related = related.filter(|part| {
+                shares_item(part) || matches!(part, Call::Checkout { .. } | Call::Erase { .. })
+            });
             let only_adds = |part: &Call| matches!(part, Call::Add { .. } | Call::Change { by: 1.., .. });
             first.call != accepted.call
                 && first.answer.token().is_some()
@@ -230,6 +232,9 @@ impl<'a> Causes<'a> {
             }
             ErrorCode::NoReplica => {
                 (!self.run.may_lack_replica(attempt), "the node holds a replica, and was not stopping")
+            }
+            ErrorCode::OutcomeErased => {
+                return super::erasures::objection(self.timeline, self.run, attempt, same_id);
             }
             ErrorCode::DiskFull => (*call == Call::Read, "a full disk still serves reads"),
             _ => return None,

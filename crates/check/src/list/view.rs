@@ -14,9 +14,10 @@ use super::causality::Causality;
 use super::edits::{Ack, Edit, Edits, Key, Kind};
 use super::knowledge::Knowledge;
 use super::quantity::{Part, Role, explain};
+use super::steps::Steps;
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
-use crate::history::{Attempt, List, Receipt, Text};
+use crate::history::{Attempt, Call, List, Receipt, Text};
 use crate::{Promise, Report};
 
 /// One wrong answer makes many more look wrong, so a list's items are judged only this far.
@@ -46,6 +47,8 @@ pub enum Sources<'a> {
 #[derive(Clone, Copy)]
 pub enum Contents<'a> {
     Nothing,
+    /// An erase shows nothing, and takes all that it has seen.
+    Erased,
     Item(&'a Text, Option<i64>),
     /// Some of the items that show.
     Items(&'a BTreeMap<Text, i64>),
@@ -64,7 +67,7 @@ impl<'a> Contents<'a> {
     fn values(self) -> Vec<(Key<'a>, Value<'a>)> {
         let of_item = |item, quantity| (Key::quantity(item), Value { quantity: Some(quantity), text: None });
         match self {
-            Self::Nothing | Self::Item(_, None) => Vec::new(),
+            Self::Erased | Self::Nothing | Self::Item(_, None) => Vec::new(),
             Self::Item(item, Some(quantity)) => vec![of_item(item, quantity)],
             Self::Items(items) => items.iter().map(|(item, &quantity)| of_item(item, quantity)).collect(),
             Self::List(List { items, fields, item_fields, .. })
@@ -100,6 +103,9 @@ pub struct Judge<'a> {
     pub witnesses: Vec<Witnesses>,
     round: u64,
     maybe_bought: FixedBitSet,
+    maybe_erased: FixedBitSet,
+    /// When the first erase was sent whose outcome no client learned.
+    erase_in_doubt_us: Option<u64>,
     takes_known: FixedBitSet,
     /// The edits that a replica has shown which did not take them, and did not lose its disk afterwards.
     spread: FixedBitSet,
@@ -120,6 +126,7 @@ impl<'a> Judge<'a> {
     pub fn new(
         timeline: &'a Timeline<'a>,
         mut edits: Edits<'a>,
+        steps: &Steps,
         run: &'a Circumstances,
         report: &mut Report,
     ) -> Self {
@@ -133,6 +140,12 @@ impl<'a> Judge<'a> {
             witnesses: vec![Witnesses::default(); count],
             round: 0,
             maybe_bought: FixedBitSet::with_capacity(count),
+            maybe_erased: FixedBitSet::with_capacity(count),
+            erase_in_doubt_us: steps
+                .in_doubt
+                .iter()
+                .find(|it| matches!(it.call, Call::Erase { .. }))
+                .map(|it| it.sent_us),
             takes_known: FixedBitSet::with_capacity(count),
             spread: FixedBitSet::with_capacity(count),
             second_copies: vec![None; count],
@@ -172,7 +185,14 @@ impl<'a> Judge<'a> {
         if sight.round > self.round {
             // A checkout went by whose receipt no client got.
             self.maybe_bought.insert_range(..sent);
-            self.close_round(sight.round, sight.answer);
+            if self.erase_in_doubt_us.is_some_and(|sent_us| !self.run.precedes(sight.answered_us, sent_us)) {
+                self.maybe_erased.insert_range(..sent);
+            }
+            self.close_round(sight.round, false, sight.answer);
+        }
+        if let Contents::Erased = sight.contents {
+            self.maybe_bought.insert_range(..sent);
+            self.maybe_erased.insert_range(..sent);
         }
         let mut seen = Seen { state: self.agreed.clone(), shown: Vec::new() };
         seen.state.join(past);
@@ -210,14 +230,16 @@ impl<'a> Judge<'a> {
                 let edit = &self.edits.all[index];
                 self.agreed.gone.set(index, edit.counts_once || witnesses.times_bought >= edit.copies);
             }
-            self.close_round(sight.round.saturating_add(1), sight.answer);
+            self.close_round(sight.round.saturating_add(1), false, sight.answer);
+        } else if let Contents::Erased = sight.contents {
+            self.close_round(sight.round.saturating_add(1), true, sight.answer);
         }
     }
 
-    fn close_round(&mut self, next: u64, witness: usize) {
+    fn close_round(&mut self, next: u64, is_erased: bool, witness: usize) {
         self.round = next;
         let emptied: Vec<_> = self.agreed.arrived.difference(&self.agreed.gone).collect();
-        for index in emptied.into_iter().filter(|&index| self.edits.can_be_bought(index)) {
+        for index in emptied.into_iter().filter(|&index| is_erased || self.edits.can_be_bought(index)) {
             self.maybe_bought.insert(index);
             let edit = &self.edits.all[index];
             if edit.counts_once && edit.kind != Kind::Remove {
@@ -302,7 +324,7 @@ impl<'a> Judge<'a> {
         }
         let all = &self.edits.all;
         match sight.contents {
-            Contents::Nothing => return,
+            Contents::Nothing | Contents::Erased => return,
             Contents::Item(item, _) => {
                 open.retain(|&at| self.edits.slots[all[at].slot].key == Key::quantity(item))
             }
@@ -351,6 +373,7 @@ impl<'a> Judge<'a> {
     fn is_safe(&self, sight: &Sight, index: usize) -> bool {
         let edit = &self.edits.all[index];
         !(self.maybe_bought[index] && self.edits.can_be_bought(index))
+            && !self.maybe_erased[index]
             && self.run.precedes(sight.answered_us, edit.safe_until_us)
     }
 

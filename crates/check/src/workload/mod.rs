@@ -52,6 +52,8 @@ pub struct Mix {
     pub claim: u32,
     pub release: u32,
     pub checkout: u32,
+    /// Off, since it leaves the other operations less to be checked by.
+    pub erase: u32,
     pub read: u32,
     pub ordered_read: u32,
     /// Asking for the outcome of the session's last ordered operation.
@@ -99,6 +101,7 @@ impl Default for Mix {
             claim: 16,
             release: 6,
             checkout: 3,
+            erase: 0,
             read: 26,
             ordered_read: 3,
             get_outcome: 3,
@@ -248,7 +251,7 @@ impl Session {
             return self.next_edit();
         }
         let mix = &self.mix;
-        let makers: [(u32, Maker); 10] = [
+        let makers: [(u32, Maker); 11] = [
             (self.part_makers().iter().map(|maker| maker.0).sum(), |session, unix_ms| {
                 session.edit(unix_ms, 1)
             }),
@@ -261,6 +264,7 @@ impl Session {
             (mix.get_outcome, Self::get_outcome),
             (mix.get_receipt, Self::get_receipt),
             (mix.repeat, Self::repeat),
+            (mix.erase, Self::erase),
         ];
         match makers.choose_weighted(&mut self.random, |maker| maker.0) {
             Ok((_, make)) => make(self, unix_ms),
@@ -477,6 +481,12 @@ impl Session {
         self.write(Call::Checkout(api::CheckoutRequest { list, id, token, round, shopper, sync, brief }))
     }
 
+    fn erase(&mut self, unix_ms: u64) -> Call {
+        let ((list, id, token), (_, sync, brief)) = (self.heading(unix_ms), self.manner());
+        self.last_ordered_id.clone_from(&id);
+        self.write(Call::Erase(api::EraseRequest { list, id, token, sync, brief }))
+    }
+
     fn read(&self, ordered: bool) -> Call {
         Call::Read(api::ReadRequest { list: self.list.clone(), token: self.token.clone(), ordered })
     }
@@ -574,6 +584,7 @@ fn token_of(call: &Call) -> &str {
         Call::Claim(request) => &request.token,
         Call::Release(request) => &request.token,
         Call::Checkout(request) => &request.token,
+        Call::Erase(request) => &request.token,
         Call::Read(request) => &request.token,
         Call::Outcome(request) => &request.token,
         Call::Receipt(request) => &request.token,

@@ -146,6 +146,7 @@ impl Script {
             "absent" => Verdict::Absent,
             "released" => Verdict::Released,
             "not_held" => Verdict::NotHeld,
+            "erased" => Verdict::Erased,
             word => {
                 let list = List {
                     items,
@@ -187,7 +188,7 @@ impl Script {
             _ => {}
         }
         self.position = self.position.max(position);
-        self.round = self.round.max(round + u64::from(outcome.receipt.is_some()));
+        self.round = self.round.max(round + u64::from(outcome.ends_round()));
         match call {
             Call::GetOutcome => Answer::Recorded { token, outcome },
             _ => Answer::Decided { token, outcome, unheard, list },
@@ -213,6 +214,7 @@ fn parse_call(shopper: Text, words: &[&str], sync: SyncLevel) -> Call {
         }
         ["release", item] => Call::Release { item: item.into(), shopper, sync },
         ["checkout", round] => Call::Checkout { shopper, round: round.parse().unwrap(), sync },
+        ["erase"] => Call::Erase { sync },
         ["read"] => Call::Read,
         ["ordered-read"] => Call::OrderedRead,
         ["outcome"] => Call::GetOutcome,

@@ -108,6 +108,14 @@ fn outcome(outcome: &Outcome) -> Value {
     }))
 }
 
+pub fn fed_receipt(receipt: &api::FedReceipt) -> Value {
+    let whole =
+        |it: &Outcome| if receipt.shopper.is_some() { outcome(it) } else { json!({"round": it.round}) };
+    without_nulls(
+        json!({"list": receipt.list, "shopper": receipt.shopper, "outcome": receipt.outcome.as_ref().map(whole)}),
+    )
+}
+
 fn counter_outcome(outcome: &CounterOutcome) -> Value {
     json!({"taken": outcome.taken, "left": outcome.left, "position": outcome.position, "stamp": outcome.stamp})
 }

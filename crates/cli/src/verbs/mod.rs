@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use clap::{Args, Subcommand, ValueEnum};
 use trellis_client::api::response::Answer;
 use trellis_client::api::{self, Decided, Edited};
-use trellis_client::{Error, Operation, Session};
+use trellis_client::{Error, Operation, Session, Watches};
 
 use crate::target::Target;
 pub use output::EXIT_CODES;
@@ -89,6 +89,9 @@ pub enum Verb {
     Watch {
         #[command(flatten)]
         on: Subject,
+        /// More lists to watch. With --json, each line then has its list's `name`
+        #[arg(conflicts_with = "token")]
+        others: Vec<String>,
     },
     /// Claim an item for a shopper. Exactly one claimant wins
     #[command(after_help = EXIT_CODES)]
@@ -122,7 +125,13 @@ pub enum Verb {
         #[arg(long)]
         round: Option<u64>,
     },
-    /// Look up how a claim, release or checkout ended
+    /// Erase a list's items, fields, claims and receipts for good, and open its next round
+    #[command(after_help = EXIT_CODES)]
+    Erase {
+        #[command(flatten)]
+        ordered: Ordered,
+    },
+    /// Look up how a claim, release, checkout or erase ended
     #[command(after_help = EXIT_CODES)]
     Outcome {
         #[command(flatten)]
@@ -264,9 +273,10 @@ impl Verb {
             | Self::Put { edit, .. }
             | Self::Unset { edit, .. }
             | Self::Batch { edit, .. } => edit.id.as_deref(),
-            Self::Claim { ordered, .. } | Self::Release { ordered, .. } | Self::Checkout { ordered, .. } => {
-                ordered.id.as_deref()
-            }
+            Self::Claim { ordered, .. }
+            | Self::Release { ordered, .. }
+            | Self::Checkout { ordered, .. }
+            | Self::Erase { ordered } => ordered.id.as_deref(),
             Self::Outcome { id, .. } => Some(id),
             Self::Show { .. } | Self::Watch { .. } | Self::Receipt { .. } => None,
             Self::Counter(verb) => verb.id(),
@@ -283,12 +293,13 @@ impl Verb {
             | Self::Unset { edit, .. }
             | Self::Batch { edit, .. } => &edit.on,
             Self::Show { on, .. }
-            | Self::Watch { on }
+            | Self::Watch { on, .. }
             | Self::Outcome { on, .. }
             | Self::Receipt { on, .. } => on,
-            Self::Claim { ordered, .. } | Self::Release { ordered, .. } | Self::Checkout { ordered, .. } => {
-                &ordered.on
-            }
+            Self::Claim { ordered, .. }
+            | Self::Release { ordered, .. }
+            | Self::Checkout { ordered, .. }
+            | Self::Erase { ordered } => &ordered.on,
             Self::Counter(verb) => verb.on(),
         }
     }
@@ -308,7 +319,8 @@ impl Verb {
             Self::Batch { edit, edits } => edit.send(session.batch(edits.0.clone())).await?,
             Self::Show { ordered: false, .. } => Answer::Shown(session.read().await?),
             Self::Show { ordered: true, .. } => Answer::Shown(session.read_ordered().await?),
-            Self::Watch { .. } => return watch(session, output).await,
+            Self::Watch { others, .. } if others.is_empty() => return watch(session, output).await,
+            Self::Watch { others, .. } => return watch_many(session, others, output).await,
             Self::Claim { ordered, item, shopper, and, for_s } => {
                 let claim = match and.is_empty() {
                     true => session.claim(item, shopper),
@@ -324,6 +336,7 @@ impl Verb {
                 };
                 ordered.send(session.checkout(shopper, round)).await?
             }
+            Self::Erase { ordered } => ordered.send(session.erase()).await?,
             Self::Outcome { id, .. } => Answer::Recorded(session.outcome(id).await?),
             Self::Receipt { round, .. } => Answer::Recorded(session.receipt(*round).await?),
             Self::Counter(verb) => verb.perform(session.clone().into()).await?,
@@ -338,6 +351,15 @@ impl Verb {
 async fn watch(session: &Session, output: &Output<'_>) -> Result<ExitCode, Error> {
     let mut watch = session.watch();
     while output.print(&Answer::Shown(watch.next().await?)).is_ok() {}
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn watch_many(session: &Session, others: &[String], output: &Output<'_>) -> Result<ExitCode, Error> {
+    let mut watches = Watches::from_iter([session]);
+    others.iter().for_each(|name| watches.add(&session.on_another(name.as_str())));
+    while let Some((name, shown)) = watches.next().await
+        && output.print_named(&name, shown?).is_ok()
+    {}
     Ok(ExitCode::SUCCESS)
 }
 

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use trellis_client::api::response::Answer;
-use trellis_client::api::{Decided, ErrorCode, Recorded, Verdict};
+use trellis_client::api::{Decided, ErrorCode, Recorded, Shown, Verdict};
 use trellis_client::{Error, Observer};
 
 use super::text::{self, Served};
@@ -13,7 +13,7 @@ use super::{Verb, json};
 
 pub const EXIT_CODES: &str = "\
 Exit codes:
-  0  done, won or released
+  0  done, won, released or erased
   1  could not be tried
   2  invalid
   3  decided against: lost, absent or not held
@@ -49,6 +49,17 @@ impl<'a> Output<'a> {
         text::write(&mut anstream::stdout().lock(), self.verb, answer, served)
     }
 
+    /// One of several lists that are watched.
+    pub fn print_named(&self, name: &str, shown: Shown) -> io::Result<()> {
+        if self.as_json {
+            let mut line = json::answer(&Answer::Shown(shown));
+            line["name"] = name.into();
+            return writeln!(io::stdout(), "{}", json::printable(&line));
+        }
+        let out = &mut anstream::stdout().lock();
+        text::write_list(out, name, &shown, "").and_then(|()| writeln!(out))
+    }
+
     pub fn failure(&self, error: &Error) -> ExitCode {
         match error {
             Error::Refused(last) | Error::Unknown { last, .. } if last.code() == ErrorCode::StaleToken => {
@@ -74,7 +85,7 @@ pub fn exit_code(answer: &Answer) -> ExitCode {
     match answer {
         Answer::Decided(Decided { outcome: Some(outcome), .. })
         | Answer::Recorded(Recorded { outcome: Some(outcome), .. })
-            if !matches!(outcome.verdict(), Verdict::Won | Verdict::Released) =>
+            if !matches!(outcome.verdict(), Verdict::Won | Verdict::Released | Verdict::Erased) =>
         {
             ExitCode::from(3)
         }

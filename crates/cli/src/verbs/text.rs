@@ -80,7 +80,7 @@ fn field_name(super::Field { field, item }: &super::Field) -> String {
     format!("{} of {}", printable(field), item.as_deref().map_or("the list".into(), printable))
 }
 
-fn write_list(out: &mut impl Write, name: &str, shown: &Shown, served: &str) -> io::Result<()> {
+pub fn write_list(out: &mut impl Write, name: &str, shown: &Shown, served: &str) -> io::Result<()> {
     let Some(list) = &shown.list else { return Ok(()) };
     let name = printable(name);
     writeln!(out, "{BOLD}{name}{BOLD:#}: round {}, position {}{served}", list.round, list.position)?;
@@ -121,6 +121,7 @@ fn write_outcome(out: &mut impl Write, verb: &Verb, outcome: &Outcome, served: &
         (Verdict::Absent, _) => (BEWARE, format!("{item} is not on the list")),
         (Verdict::Released, _) => (GOOD, format!("{item} is free again")),
         (Verdict::NotHeld, _) => (BEWARE, format!("{shopper} does not hold {item}")),
+        (Verdict::Erased, _) => (GOOD, format!("all up to round {round} is gone")),
         (Verdict::Unspecified, _) => (BEWARE, "this program is too old to know the verdict".to_owned()),
     };
     let verdict = verdict_name(outcome.verdict()).replace('_', " ");

@@ -346,6 +346,7 @@ impl<T> Pipeline<T> {
         let id = call.id().unwrap_or_default();
         let last = last_error.map_or_else(unreachable, |error| *error);
         let mut error = match () {
+            _ if last.code() == ErrorCode::OutcomeErased && !id.is_empty() => Error::unknown(id, last),
             _ if in_doubt || terms.is_given && retry::leaves_doubt(last.code()) => Error::unknown(id, last),
             _ if terms.is_given => Error::Refused(last).under_given_id(id),
             _ => Error::without_effect(last),

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use super::bind::Terms;
 use super::count::Fate;
 use super::delta::{put_part, read_change};
+use super::erased::Masks;
 use super::forgotten::Memory;
 use super::pile::Pile;
 use super::row::{Age, Kind, Row};
@@ -103,7 +104,11 @@ impl Items {
                     }
                 }))
             };
-            return parts.iter().flat_map(copies).min().map(Some).ok_or(Rejected::IdReused);
+            let is_erased =
+                |part: &Part| Masks::of(&self.piles, self.context(), part.item).has(terms.id, body);
+            let placed =
+                parts.iter().flat_map(copies).min().or_else(|| parts.iter().any(is_erased).then_some(base));
+            return placed.map(Some).ok_or(Rejected::IdReused);
         }
         if request.is_first_copy {
             return Ok(None);

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use super::binding::{Binding, NewBinding, Order};
 use super::count::{Context, Fate};
+use super::erased::is_mask;
 use super::forgotten::{Forgotten, Memory};
 use super::pile::{Judged, Pile};
 use super::row::{Age, Kind, Row, Rows, unpack};
@@ -30,7 +31,10 @@ impl Items {
         let left = &self.settled().left;
         let rows = self.young.saturating_add(left.bought);
         let may_drop_any = rows > 0 || left.young_id.is_some();
-        if rows > MANY_ROWS || may_drop_any && self.piles.has_long() || left.sealed_in.is_some() {
+        if rows > MANY_ROWS
+            || may_drop_any && (self.piles.has_long() || self.is_erasing())
+            || left.sealed_in.is_some()
+        {
             Garbage::Much
         } else if rows > FEW_ROWS || left.bought > 0 || self.is_young_row_bought() || !left.awaited.is_empty()
         {
@@ -92,8 +96,10 @@ impl Items {
         let cx = Context { seen: &self.seen, retired: &self.retired, bought };
 
         let (mut newest, mut of_writers) = (Age::Old, Vec::new());
-        self.piles.visit(cx, None, |_, pile| {
+        let mut erased = BTreeSet::new();
+        self.piles.visit(cx, None, |item, pile| {
             for row in pile.rows().filter(|row| is_old(row, passed, cut)) {
+                erased.extend(is_mask(item).then_some(row.id));
                 match row.age {
                     Age::Old | Age::Dated(_) => newest = newest.max(row.age),
                     Age::DatedBy(..) | Age::Numbered(..) => of_writers.push(row.age),
@@ -105,8 +111,18 @@ impl Items {
         forgotten.expire_writers(cut.days);
 
         let (left, in_use) = Default::default();
-        let mut pass =
-            Pass { turn, cut, passed, forgotten, left, has_seal: false, young: 0, in_use, last_young_id: 0 };
+        let mut pass = Pass {
+            turn,
+            cut,
+            passed,
+            forgotten,
+            erased,
+            left,
+            has_seal: false,
+            young: 0,
+            in_use,
+            last_young_id: 0,
+        };
         self.piles.rewrite(cx, cx, |pile, out| pass.over(pile, out));
         pass.left.young_id =
             pass.left.young_id.map(|first| pass.last_young_id.min(first.saturating_add(SHARED_PASS_MILLIS)));
@@ -114,6 +130,9 @@ impl Items {
             self.retired.idle_elders(&self.seen.agreed, &pass.in_use).iter().len() as u32;
         (settled.left, settled.has_seal, self.young) = (pass.left, pass.has_seal, pass.young);
         (self.settled, self.index) = (Some(settled), None);
+        if self.is_erasing() {
+            self.go_on_erasing();
+        }
     }
 
     /// Items that are each one agreed row, behind a cut.
@@ -159,6 +178,8 @@ struct Pass<'a> {
     cut: &'a Cut,
     passed: &'a Seen,
     forgotten: &'a Forgotten,
+    /// The old edits that are [masked](super::erased), and so no longer in their items' piles.
+    erased: BTreeSet<EditId>,
     left: Left,
     has_seal: bool,
     young: u32,
@@ -249,7 +270,7 @@ impl Pass<'_> {
 
     /// Whether the edit is old. It then has all its copies, and may be dropped or summed in this pass.
     fn has_come(&self, pile: Pile, id: EditId) -> bool {
-        pile.rows_with(id).any(|row| is_old(&row, self.passed, self.cut))
+        self.erased.contains(&id) || pile.rows_with(id).any(|row| is_old(&row, self.passed, self.cut))
     }
 
     fn waits(&self, pile: Pile, row: &Row) -> bool {

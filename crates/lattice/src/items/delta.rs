@@ -5,6 +5,7 @@
 
 use smallvec::SmallVec;
 
+use super::erased::Masks;
 use super::forgotten::Memory;
 use super::row::{Age, Row, Rows, unpack, weight_of};
 use super::settled::Settled;
@@ -83,15 +84,27 @@ impl Items {
     /// Stores rows whose dots `merged` has just seen.
     #[inline]
     fn insert<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = Row<'a>>) {
+        if self.is_erasing() {
+            let masks = Masks::of(&self.piles, self.context(), item);
+            let rows = Vec::from_iter(rows.map(|row| (row, masks.kill(&row))));
+            self.store_rows(item, rows.into_iter());
+        } else {
+            self.store_rows(item, rows.map(|row| (row, false)));
+        }
+    }
+
+    /// Each row comes with whether it is [dead](super::erased).
+    #[inline]
+    fn store_rows<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = (Row<'a>, bool)>) {
         let (settled, mut retirements) = (Settled::or_nothing(&self.settled), 0);
         let cx = Context { seen: &self.seen, retired: &self.retired, bought: &settled.bought };
         self.piles.extend(cx, item, |pile, out| {
-            for row in rows {
+            for (row, is_dead) in rows {
                 // A replica on an old or empty disk cannot refuse the repeat of a number whose row is long gone.
                 let is_late = matches!(row.age, Age::Numbered(..))
                     && settled.forgotten.recall(row.age) == Memory::Taken
                     && !pile.rows_with(row.id).any(|it| !it.is_spent && cx.seen.agreed.has(it.dot));
-                let (start, row) = (out.len(), Row { is_spent: is_late, ..row });
+                let (start, row) = (out.len(), Row { is_spent: is_late || is_dead, ..row });
                 row.write(out, cx.seen.origins());
                 let weight = weight_of(out.len() - start, || row.binding.awaits().count());
                 self.young = self.young.saturating_add(weight);
@@ -129,7 +142,9 @@ impl Items {
     }
 
     pub fn has_difference(&self, turn: u64, seen: &Seen) -> bool {
-        turn >= self.settled().turn && seen.retirements() == self.seen.agreed.retirements()
+        !self.is_erasing()
+            && turn >= self.settled().turn
+            && seen.retirements() == self.seen.agreed.retirements()
     }
 
     /// Joins the difference of a replica that is turns ahead.
@@ -170,7 +185,9 @@ impl Items {
         let span = self.seen.read_span(&mut items, point)?;
         self.merge_items(items, &span, retired)?;
         if point == Point::Agreed {
+            let before = self.is_erasing().then(|| self.seen.agreed.clone());
             self.agree_through(&span.merged);
+            before.inspect(|before| self.mask_dead_rows(before));
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::binding::NewBinding;
 use super::count::Fate;
+use super::erased::is_mask;
 use super::pile::Pile;
 use super::row::{Age, Row};
 use super::{Items, MAX_BATCH, sum};
@@ -30,6 +31,9 @@ impl Items {
         let (mut delta, mut edits) = (Vec::new(), BTreeSet::new());
         span.write(&mut delta);
         other.piles.visit(other.context(), None, |item, pile| {
+            if is_mask(item) {
+                return;
+            }
             let (mut bytes, sum_id) = (Vec::new(), id_of_sum(item, &pile));
             let rows = portable_rows(&pile, is_claimed(item), takes_sums.then_some(sum_id));
             for row in rows.into_iter().filter(|row| is_new(row.dot)) {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::Items;
+use super::erased::is_mask;
 use super::row::Row;
 use super::tree::{Only, Tree};
 use crate::token::MAX_SHOWN;
@@ -60,7 +61,7 @@ impl Items {
         self.piles.visit(self.context(), None, |item, pile| {
             for row in pile.rows() {
                 ids.push(row.id);
-                if !passed.has(row.dot) {
+                if !passed.has(row.dot) && !is_mask(item) {
                     index.note_if_new(item, &row);
                 }
             }

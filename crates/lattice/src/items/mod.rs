@@ -13,6 +13,7 @@
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
 //! - [`import`] takes rows from another history;
 //! - [`collect`] drops what no replica needs any more, with [`sum`] for long piles;
+//! - [`erased`] takes the text out of rows that must stay;
 //! - [`unreplicated`] finds the edits that a token must name;
 //! - [`retired`] keeps the version vectors short.
 
@@ -22,6 +23,7 @@ mod binding;
 mod collect;
 mod count;
 mod delta;
+mod erased;
 mod forgotten;
 mod import;
 mod index;

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::count::Context;
 use super::delta::check_row;
+use super::erased::is_mask;
 use super::long::{Long, Tally};
 use super::pile::Pile;
 use super::row::{Packed, Row, Rows, unpack};
@@ -119,11 +120,16 @@ impl Piles {
     ) -> Result<Self, Malformed> {
         let (mut beside, mut without_long) = (Beside::default(), Vec::new());
         table::Rows(reader.0).check(|table::Row { name, body, .. }| {
-            check_item(name)?;
+            if !is_mask(name) {
+                check_item(name)?;
+            }
             let (summary, bytes) = Summary::read(body)?;
             let rows = Rows { bytes, origins: cx.seen.origins() };
             rows.check(|packed, row| {
                 note(packed, row);
+                if is_mask(name) && !(row.is_spent && cx.seen.agreed.has(row.dot)) {
+                    return Err(Malformed);
+                }
                 if row.dot.number == 0 || !cx.seen.merged.has(row.dot) || row.part == u8::MAX {
                     return Err(Malformed);
                 }
@@ -264,6 +270,15 @@ impl Piles {
             }
             bytes.insert_from_slice(0, pile.short.bytes);
             beside.store(cx, item, before, &bytes, body)
+        });
+    }
+
+    /// Makes these the item's rows.
+    pub fn replace(&mut self, cx: Context, item: &[u8], rows: &[u8]) {
+        let beside = &mut self.beside;
+        self.table.update(item, Stamp { news: &cx.seen.merged, all: &cx.seen.merged }, |old, body| {
+            let before = Summary::read(old.unwrap_or_default()).unwrap_or_default().0;
+            beside.store(cx.of_item(item), item, before, rows, body)
         });
     }
 

@@ -15,6 +15,8 @@ pub(super) struct Settled {
     pub forgotten: Forgotten,
     /// Some item may have a [seal](super::sum).
     pub has_seal: bool,
+    /// Some rows may be [masked](super::erased).
+    pub is_erasing: bool,
     pub left: Left,
 }
 
@@ -43,6 +45,7 @@ impl Settled {
             passed: Seen::NONE,
             forgotten: Forgotten::NONE,
             has_seal: false,
+            is_erasing: false,
             left: Left {
                 standing: 0,
                 bought: 0,
@@ -67,10 +70,10 @@ impl Settled {
     }
 
     pub fn write(settled: Option<&Self>, origins: Origins, out: &mut Vec<u8>) {
-        let Some(Self { bought, turn, passed, forgotten, has_seal, left }) = settled else {
+        let Some(Self { bought, turn, passed, forgotten, has_seal, is_erasing, left }) = settled else {
             return out.put_byte(0);
         };
-        out.put_byte(1 + u8::from(*has_seal));
+        out.put_byte(1 + u8::from(*has_seal) + 2 * u8::from(*is_erasing));
         [bought, passed, &left.awaited].into_iter().for_each(|seen| origins.put_seen(out, seen));
         out.put_number(*turn);
         [left.standing, left.bought, left.idle_origins].into_iter().for_each(|it| out.put_number(it.into()));
@@ -81,9 +84,9 @@ impl Settled {
     }
 
     pub fn read(reader: &mut Reader, origins: Origins) -> Result<Option<Box<Self>>, Malformed> {
-        let has_seal = match reader.byte()? {
+        let (has_seal, is_erasing) = match reader.byte()? {
             0 => return Ok(None),
-            tag => tag > 1,
+            tag => ((tag - 1) & 1 != 0, (tag - 1) & 2 != 0),
         };
         let mut seen = || origins.read_seen(reader);
         let (bought, passed, awaited, turn) = (seen()?, seen()?, seen()?, reader.number()?);
@@ -96,6 +99,14 @@ impl Settled {
             sealed_in: reader.number()?.checked_sub(1),
             awaited,
         };
-        Ok(Some(Box::new(Self { bought, turn, passed, forgotten: Forgotten::read(reader)?, has_seal, left })))
+        Ok(Some(Box::new(Self {
+            bought,
+            turn,
+            passed,
+            forgotten: Forgotten::read(reader)?,
+            has_seal,
+            is_erasing,
+            left,
+        })))
     }
 }

@@ -128,6 +128,11 @@ impl Round {
         *self = Self::new(round.wrapping_add(1));
     }
 
+    fn erase(&mut self, items: &mut items::Items) {
+        items.erase();
+        *self = Self::new(self.round.wrapping_add(1));
+    }
+
     fn start_outcome(&self, tag: u8, outcome: &mut Vec<u8>) {
         outcome.put_byte(tag);
         outcome.put_number(self.round);
@@ -215,6 +220,10 @@ impl Ordered for Round {
                 self.release(item.as_bytes(), shopper.as_bytes(), outcome)
             }
             Operation::Checkout { shopper, round } => self.checkout(items, shopper, round, outcome),
+            Operation::Erase => {
+                self.start_outcome(tag::ERASED, outcome);
+                self.erase(items);
+            }
         }
         Ok(())
     }

@@ -28,6 +28,7 @@ pub enum Operation<'a> {
         shopper: &'a str,
         round: u64,
     },
+    Erase,
 }
 
 /// The items of one claim, in the caller's order.
@@ -89,6 +90,7 @@ impl<'a> Operation<'a> {
             Self::Claim { item, shopper, for_s } => (0, item.as_bytes(), shopper, seconds(for_s)),
             Self::Release { item, shopper } => (1, item.as_bytes(), shopper, 0),
             Self::Checkout { shopper, round } => (2, &[][..], shopper, round),
+            Self::Erase => (4, &[][..], "", 0),
             Self::ClaimAll { items, shopper, for_s } => (3, items.0, shopper, seconds(for_s)),
         };
         let mut bytes = Vec::with_capacity(8 + item.len() + shopper.len());
@@ -111,6 +113,7 @@ impl<'a> Operation<'a> {
             1 => Ok(Self::Release { item: name()?, shopper }),
             2 => Ok(Self::Checkout { shopper, round: number }),
             3 => Ok(Self::ClaimAll { items: Names::decode(item)?, shopper, for_s: for_s()? }),
+            4 => Ok(Self::Erase),
             _ => Err(Malformed),
         }
     }
@@ -123,6 +126,7 @@ pub enum Verdict {
     Absent,
     Released,
     NotHeld,
+    Erased,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,12 +161,29 @@ pub(super) mod tag {
     pub const ONE_LOST: u8 = 8;
     pub const ONE_ABSENT: u8 = 9;
     pub const CHECKOUT_WON: u8 = 10;
+    pub const ERASED: u8 = 11;
+    /// What a later erase leaves of a receipt, and of any other outcome.
+    pub const REDACTED_RECEIPT: u8 = 12;
+    pub const REDACTED: u8 = 13;
 }
 
 impl<'a> Outcome<'a> {
     /// The round that these bytes are the receipt of. It costs the same however long they are.
     pub fn round_bought(bytes: &[u8]) -> Option<u64> {
-        Reader(bytes.strip_prefix(&[tag::CHECKOUT_WON])?).number().ok()
+        let [tag::CHECKOUT_WON | tag::REDACTED_RECEIPT, rest @ ..] = bytes else { return None };
+        Reader(rest).number().ok()
+    }
+
+    /// What a later erase leaves of an outcome. It cannot be decoded, but a receipt still has its round.
+    pub fn redacted(bytes: &[u8]) -> Vec<u8> {
+        let Some(round) = Self::round_bought(bytes) else { return vec![tag::REDACTED] };
+        let mut redacted = vec![tag::REDACTED_RECEIPT];
+        redacted.put_number(round);
+        redacted
+    }
+
+    pub fn is_redacted(bytes: &[u8]) -> bool {
+        matches!(bytes.first(), Some(&(tag::REDACTED | tag::REDACTED_RECEIPT)))
     }
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
@@ -190,6 +211,7 @@ impl<'a> Outcome<'a> {
                 let buyer = (tag == tag::CHECKOUT_WON).then(|| reader.text()).transpose()?;
                 return Ok(Self { buyer, receipt: Some(View::decode(reader.0)?), ..plain(Verdict::Won) });
             }
+            tag::ERASED => plain(Verdict::Erased),
             tag::CHECKOUT_LOST => plain(Verdict::Lost),
             tag::ALL_WON => {
                 let (holder, quantities) = (Some(reader.text()?), Quantities(reader.0));

@@ -17,6 +17,7 @@ impl Round {
         outcome: Option<&[u8]>,
         in_doubt: &mut Vec<Vec<u8>>,
     ) -> Result<(), Malformed> {
+        let outcome = outcome.filter(|it| !Outcome::is_redacted(it));
         let (decoded, outcome) = (Operation::decode(operation)?, outcome.map(Outcome::decode).transpose()?);
         if let Some(round) = outcome.map(|it| it.round) {
             if round > self.round {
@@ -73,6 +74,10 @@ impl Round {
             // It may have won, so its round must not come again. It may have lost, so it ends no claim.
             (Operation::Checkout { round, .. }, None) => self.round = self.round.max(round.wrapping_add(1)),
             (Operation::Checkout { .. }, Some(_)) => {}
+            (Operation::Erase, _) => {
+                in_doubt.clear();
+                self.erase(items);
+            }
         }
         Ok(())
     }

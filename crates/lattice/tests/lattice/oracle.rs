@@ -100,6 +100,8 @@ pub struct Oracle<'a> {
     pub copies: Vec<&'a Copy>,
     /// What was agreed at the last checkout.
     pub bought: &'a Seen,
+    /// The same of the last erase.
+    pub erased: &'a Seen,
     /// What each number of retirements stands for, as far as the replica has taken them.
     pub retired: &'a [Seen],
 }
@@ -161,6 +163,7 @@ impl<'a> Oracle<'a> {
             };
             matches!(edit.op, Op::Remove | Op::Unset(_))
                 || !edit.item.is_empty() && edit.copies.iter().any(|it| self.bought.has(it.dot))
+                || edit.copies.iter().any(|it| self.erased.has(it.dot))
                 || edits.iter().any(takes)
         };
         let spent: Vec<_> = edits.iter().map(is_spent).collect();

@@ -79,6 +79,7 @@ pub fn history(seed: u64) -> (World, Vec<Step>) {
             }
             4 => Step::Learn { at },
             5 => Step::Report { at },
+            6 if r.random_ratio(1, 4) => Step::Erase { at },
             6 => Step::Agree { at, checkout: r.random() },
             7 => Step::Collect { at },
             8 => Step::Heal,
@@ -206,7 +207,7 @@ fn search(history: fn(u64) -> (World, Vec<Step>), found_bugs: &[u64]) -> Met {
 #[test]
 fn random_histories_show_what_the_oracle_says() {
     let met = search(history, &[24_497, 25_453, 51_241, 155_028, 243_735, 265_423, 283_601]);
-    assert!(met.len() == 12 && met.values().all(|times| *times > 200), "too tame: {met:#?}");
+    assert!(met.len() == 13 && met.values().all(|times| *times > 200), "too tame: {met:#?}");
 }
 
 #[test]

@@ -79,6 +79,11 @@ impl Decided {
                 self.round += 1;
             }
             Operation::Checkout { .. } => assert_eq!(outcome, plain(Verdict::Lost)),
+            Operation::Erase => {
+                assert_eq!(outcome, plain(Verdict::Erased));
+                self.claims.clear();
+                self.round += 1;
+            }
         }
     }
 }

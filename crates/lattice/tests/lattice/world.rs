@@ -88,6 +88,9 @@ pub enum Step {
         at: usize,
         checkout: bool,
     },
+    Erase {
+        at: usize,
+    },
     Collect {
         at: usize,
     },
@@ -108,6 +111,12 @@ pub enum Step {
     },
     /// The live replicas pass, learn and report everything.
     Heal,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Ending {
+    Checkout,
+    Erase,
 }
 
 #[derive(Clone, Default)]
@@ -147,6 +156,7 @@ pub struct Turn {
     pub entry: Entry,
     agreed: Seen,
     bought: Seen,
+    erased: Seen,
     stable: Option<Cut>,
     /// The agreed view after it, and its outcome.
     result: (Vec<u8>, Vec<u8>),
@@ -276,7 +286,8 @@ impl World {
             Step::Pass { from, to, way } => self.fetch(from, to, matches!(way, Way::Whole))?,
             Step::Learn { at } => self.learn(at, self.replicas[at].turn + 1)?,
             Step::Report { at } => self.report(at),
-            Step::Agree { at, checkout } => self.propose(at, checkout, None)?,
+            Step::Agree { at, checkout } => self.propose(at, checkout.then_some(Ending::Checkout), None)?,
+            Step::Erase { at } => self.propose(at, Some(Ending::Erase), None)?,
             Step::Collect { at } => {
                 let (mut seen, mut turn, mut ids_before) = self.reports[0].clone();
                 for report in self.reports.clone() {
@@ -285,7 +296,7 @@ impl World {
                     self.pass(&report.0, at, usize::MAX)?;
                 }
                 let unsummed = Some(self.unsummed);
-                self.propose(at, false, Some(Cut { seen, turn, ids_before, unsummed, ..Cut::default() }))?;
+                self.propose(at, None, Some(Cut { seen, turn, ids_before, unsummed, ..Cut::default() }))?;
             }
             Step::Restart { at } => {
                 self.origins += 1;
@@ -681,11 +692,12 @@ impl World {
         self.check(to)
     }
 
-    fn propose(&mut self, at: usize, checkout: bool, stable: Option<Cut>) -> Verdict {
+    fn propose(&mut self, at: usize, ending: Option<Ending>, stable: Option<Cut>) -> Verdict {
         self.learn(at, u64::MAX)?;
         let (mut leader, last) = (self.replicas[at].clone(), &self.log[self.log.len() - 1]);
         let round = self.log.iter().filter(|it| it.entry.operation.is_some()).count() as u64;
-        let operation = checkout.then(|| match self.kind {
+        let operation = ending.map(|ending| match self.kind {
+            list::KIND if ending == Ending::Erase => list::Operation::Erase.encode(),
             list::KIND => list::Operation::Checkout { shopper: "ann", round }.encode(),
             _ => counter::Operation::Reset.encode(),
         });
@@ -701,11 +713,12 @@ impl World {
         let all_retired =
             |new: &Seen| new.iter().chain(self.retired[self.retired.len() - 1].iter()).collect();
         self.retired.extend(retired.as_ref().map::<Seen, _>(all_retired));
-        let bought = if checkout { leader.have.clone() } else { last.bought.clone() };
+        let bought = if ending.is_some() { leader.have.clone() } else { last.bought.clone() };
+        let erased = if ending == Some(Ending::Erase) { leader.have.clone() } else { last.erased.clone() };
         let entry = Entry { delta: leader.delta(), operation, cut, retired };
         let outcome = leader.take(&entry);
         let result = (leader.view(Point::Agreed), outcome);
-        self.log.push(Rc::new(Turn { entry, agreed: leader.have, bought, stable, result }));
+        self.log.push(Rc::new(Turn { entry, agreed: leader.have, bought, erased, stable, result }));
         self.learn(at, u64::MAX)
     }
 
@@ -789,8 +802,12 @@ impl World {
         for (point, seen) in [(Point::Merged, &replica.have), (Point::Agreed, &turn.agreed)] {
             let facts = || self.facts.iter().filter(|it| seen.has(it.copy.dot));
             let retired = &self.retired[..=replica.have.retirements() as usize];
-            let oracle =
-                Oracle { copies: facts().map(|it| &it.copy).collect(), bought: &turn.bought, retired };
+            let oracle = Oracle {
+                copies: facts().map(|it| &it.copy).collect(),
+                bought: &turn.bought,
+                erased: &turn.erased,
+                retired,
+            };
             let (mut shown, mut due) = (replica.shown_at(point), oracle.shown());
             let mut inexact = BTreeSet::new();
             let parts = facts().flat_map(|it| it.copy.parts.iter().map(move |part| (it, part.0)));
@@ -825,8 +842,15 @@ impl World {
             }
             demand!(shown == due, "replica {at} shows {shown:?} at {point:?}, not {due:?}");
         }
+        if turn.entry.operation == Some(list::Operation::Erase.encode()) && turn.agreed.covers(&replica.have)
+        {
+            let has_text = replica.bytes().windows(4).any(|it| it == b"milk" || it == b"eggs");
+            demand!(!has_text, "replica {at} keeps text that is erased");
+        }
+        let has_erased = !turn.erased.is_empty();
         let (has_retired, is_long) = (replica.have.retirements() > 0, replica.bytes().len() > 1500);
         self.note("an exact view", is_exact);
+        self.note("an exact view after an erase", is_exact && has_erased);
         self.note("an exact view of a long item", is_exact && is_long);
         self.note("an exact view with a sum", is_exact && self.may_be_summed());
         self.note("an exact view after a retirement", is_exact && has_retired);

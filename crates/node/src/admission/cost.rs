@@ -49,13 +49,15 @@ pub fn of_call(call: &Call) -> u64 {
         Action::Outcome { .. } => LOOKUP,
         // A seek in the store. What it then reads is charged afterwards.
         Action::Names(_) => 150,
+        // Nearly always it finds nothing to read.
+        Action::Feed(_) => 10,
     }
 }
 
 /// The most that it adds to its list. Even a lookup or an ordered read leaves a new list on the disk.
 pub fn stored_bytes(call: &Call) -> Option<usize> {
     match &call.action {
-        Action::Read | Action::Names(_) => None,
+        Action::Read | Action::Names(_) | Action::Feed(_) => None,
         Action::Edit(request) => Some(
             STORED_ROW_BYTES * usize::from(call.parts) + request.edit.len() + size_of_val(&*request.after),
         ),

@@ -18,7 +18,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, Stream, stream};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use prost::Message;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -55,6 +55,7 @@ fn single(path: &str) -> Option<Decode<Call>> {
         "Lists/Claim" => |bytes| door::decode(bytes).map(Call::Claim),
         "Lists/Release" => |bytes| door::decode(bytes).map(Call::Release),
         "Lists/Checkout" => |bytes| door::decode(bytes).map(Call::Checkout),
+        "Lists/Erase" => |bytes| door::decode(bytes).map(Call::Erase),
         "Lists/Read" => |bytes| door::decode(bytes).map(Call::Read),
         "Lists/GetOutcome" => |bytes| door::decode(bytes).map(Call::Outcome),
         "Lists/GetReceipt" => |bytes| door::decode(bytes).map(Call::Receipt),
@@ -113,6 +114,8 @@ impl Service for Grpc {
             }),
             (_, "/trellis.v1.Lists/Pipeline") => at_once(pipeline(caller, arrival, body)),
             (_, "/trellis.v1.Lists/ListNames") => self.finish(arrival, || list_names(caller, body)),
+            (_, "/trellis.v1.Lists/GetReceipts") => self.finish(arrival, || get_receipts(caller, body)),
+            (_, "/trellis.v1.Lists/WatchMany") => self.finish(arrival, || watch_many(caller, body)),
             (_, "/trellis.v1.Lists/Watch") => self.finish(arrival, || watch(caller, body)),
             _ => self.finish(arrival, move || async move {
                 let mut request = Request::from_parts(head, body);
@@ -188,6 +191,38 @@ pub fn answer(answer: Result<impl Message, Error>) -> Response {
 async fn list_names(caller: Caller, body: Body) -> Response {
     let page = async { crate::names::page(&caller, receive(&caller, body, door::decode).await?).await };
     respond_once(page.await.map(|page| Part::charged(page.encode_to_vec(), &caller.account)))
+}
+
+async fn get_receipts(caller: Caller, body: Body) -> Response {
+    let page = async { crate::feed::page(&caller, receive(&caller, body, door::decode).await?).await };
+    respond_once(page.await.map(|page| Part::charged(page.encode_to_vec(), &caller.account)))
+}
+
+async fn watch_many(caller: Caller, body: Body) -> Response {
+    /// A `Watched` whose list is left as it is.
+    #[derive(Message)]
+    struct Watched {
+        #[prost(string, tag = "1")]
+        name: String,
+        #[prost(bytes = "bytes", optional, tag = "2")]
+        shown: Option<bytes::Bytes>,
+        #[prost(message, optional, tag = "3")]
+        error: Option<Error>,
+    }
+    let asked = receive::<trellis_api::WatchManyRequest>(&caller, body, door::decode).await;
+    let message = |news: Option<(Arc<str>, Result<door::Rendered, Error>)>| {
+        let watched = news.map(|(name, news)| Watched {
+            name: name.to_string(),
+            shown: news.as_ref().ok().map(|it| it.message()),
+            error: news.err(),
+        });
+        watched.unwrap_or_default().encode_to_vec()
+    };
+    let respond = |news| {
+        let (account, news) = (caller.account.clone(), crate::watch::kept_alive(news));
+        respond_until(caller.deadline, news.map(move |it| Ok(vec![Part::charged(message(it), &account)])))
+    };
+    asked.and_then(|it| crate::watch::many(&caller, it.lists)).map_or_else(refusal, respond)
 }
 
 async fn watch(caller: Caller, body: Body) -> Response {

@@ -70,6 +70,11 @@ const OUTCOME: Shape = &[
     if_any(7, "receipt", Object(RECEIPT)),
 ];
 
+const FED_RECEIPT: Shape =
+    &[always(1, "list", Text), always(2, "shopper", Text), always(3, "outcome", Object(OUTCOME))];
+const ERASED_RECEIPT: Shape = &[always(1, "list", Text), always(3, "outcome", Object(ROUND_ONLY))];
+const ROUND_ONLY: Shape = &[always(3, "round", Number)];
+
 const COUNTER_RECORDED: Shape = &[always(1, "token", Text), if_any(2, "outcome", Object(COUNTER_OUTCOME))];
 const COUNTER_DECIDED: Shape = &[
     always(1, "id", Text),
@@ -103,6 +108,18 @@ pub fn is_decided(answer: &Rendered) -> bool {
 pub fn write(out: &mut impl Write, answer: &Rendered) -> Result<(), Error> {
     let (field, message) = answer.as_field();
     shape_of(field).and_then(|shape| write_object(out, shape, message)).ok_or_else(errors::unknown)
+}
+
+/// Of a `FedReceipt`.
+pub fn write_receipt(out: &mut impl Write, message: &[u8]) -> Result<(), Error> {
+    #[derive(prost::Message)]
+    struct Buyer {
+        #[prost(string, optional, tag = "2")]
+        shopper: Option<String>,
+    }
+    let Buyer { shopper } = prost::Message::decode(message).map_err(|_| errors::unknown())?;
+    write_object(out, if shopper.is_some() { FED_RECEIPT } else { ERASED_RECEIPT }, message)
+        .ok_or_else(errors::unknown)
 }
 
 /// What [`write`] would write, so that a long answer is allocated once, and can be refused before.

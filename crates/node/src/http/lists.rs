@@ -2,15 +2,11 @@
 //!
 //! They are matched by hand, since a router and its extractors cost more than the read that they lead to.
 
-use std::convert::Infallible;
-use std::time::Duration;
-
 use axum::body::Body;
 use axum::extract::Query;
 use axum::http::{HeaderName, HeaderValue, Method, Uri};
-use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use axum::response::Response;
+use futures_util::StreamExt;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -21,19 +17,16 @@ use trellis_api::{
     WatchRequest,
 };
 
-use super::{Failure, UNBUFFERED, answers, json, no_such_path, requests, wrong_method};
+use super::{Failure, answers, json, no_such_path, requests, wrong_method};
 use crate::admission::{Account, cost};
 use crate::door::{self, BODY_TIMEOUT, MOST_REQUEST_BYTES, Rendered};
 use crate::errors::{self, cut_short, invalid};
 use crate::guard::Caller;
 use crate::outlet::Part;
-use crate::watch::Watch;
 use crate::worker::uptime;
 
 /// As JSON, even the worst answer of this length takes little more than its call has paid for.
 const SHORT_BYTES: usize = 2 << 10;
-/// Proxies close a connection that has been silent for long.
-const KEEP_ALIVE: Duration = Duration::from_secs(15);
 /// A body is read this far beyond its limit, since a client that is still sending would not see the answer.
 const MOST_DISCARDED_BYTES: usize = 32 << 20;
 
@@ -159,7 +152,7 @@ pub async fn answer(caller: Caller, request: Request) -> Result<Response, Failur
     drop(request.uri);
     let response = match asked.map_err(|error| caller.door().refuse(error))? {
         Asked::Call(call) => json(ask(&caller, call).await?.into_bytes()),
-        Asked::Watch(watch) => Box::pin(follow(caller, watch, request.last_event)).await?,
+        Asked::Watch(watch) => Box::pin(super::watches::follow(caller, watch, request.last_event)).await?,
     };
     Ok(if request.method == Method::HEAD { response.map(|_| Body::empty()) } else { response })
 }
@@ -181,7 +174,7 @@ pub async fn ask(caller: &Caller, call: Call) -> Result<Part, Error> {
 }
 
 /// The answer as JSON, between `before` and `after`.
-async fn to_json(
+pub(super) async fn to_json(
     caller: &Caller,
     rendered: Rendered,
     before: String,
@@ -228,34 +221,4 @@ async fn read_body(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
         memory.resize(kept.as_ref().map_or(0, Vec::capacity));
     }
     kept
-}
-
-/// An event's id is its token, so a browser that reconnects resumes by itself.
-async fn follow(
-    caller: Caller,
-    WatchRequest { list, token }: WatchRequest,
-    last_event: Option<HeaderValue>,
-) -> Result<Response, Error> {
-    let resumed = last_event.as_ref().and_then(|id| id.to_str().ok()).unwrap_or_default();
-    let token = format!("{token},{resumed}").trim_matches(',').to_owned();
-    let watch = Watch::open(caller, WatchRequest { list, token }).await?;
-    let events = stream::unfold(Some(watch), |watch| async {
-        let mut watch = watch?;
-        let event = match watch.next().await {
-            Ok(shown) => {
-                let before = format!("id: {}\ndata: ", watch.token());
-                Box::pin(to_json(watch.caller(), shown, before, "\n\n")).await
-            }
-            Err(error) => Err(error),
-        };
-        Some(match event {
-            Ok(event) => (event.into_bytes(), Some(watch)),
-            Err(error) => (format!("event: error\ndata: {}\n\n", answers::error(&error)).into(), None),
-        })
-    });
-    let kept_alive = stream::unfold(Box::pin(events), |mut events| async {
-        let event = timeout(KEEP_ALIVE, events.next()).await.unwrap_or(Some(Bytes::from_static(b":\n\n")))?;
-        Some((Ok::<_, Infallible>(event), events))
-    });
-    Ok(([("content-type", "text/event-stream"), UNBUFFERED], Body::from_stream(kept_alive)).into_response())
 }

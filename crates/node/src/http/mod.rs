@@ -4,12 +4,14 @@ mod answers;
 mod backup;
 mod calls;
 mod console;
+mod feed;
 mod import;
 mod lists;
 mod members;
 mod operator;
 mod requests;
 mod transcode;
+mod watches;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -47,6 +49,8 @@ struct Http {
 pub fn service(node: Arc<Node>) -> Arc<dyn Service> {
     let others = calls::routes()
         .route("/v1/lists", axum::routing::get(lists::names))
+        .route("/v1/receipts", axum::routing::post(feed::answer))
+        .route("/v1/watch", axum::routing::post(watches::follow_many))
         .merge(console::routes())
         .merge(operator::routes())
         .merge(members::routes())

@@ -119,10 +119,15 @@ pub fn request(list: String, verb: &str, body: &[u8]) -> Result<Call, Error> {
             let (sync, brief) = manner(sync, brief);
             Call::Checkout(CheckoutRequest { list, id, token, round, shopper, sync, brief })
         }
+        "erase" => {
+            read_body!(body => id, token, sync: Option<Sync>, brief: Option<bool>);
+            let (sync, brief) = manner(sync, brief);
+            Call::Erase(trellis_api::EraseRequest { list, id, token, sync, brief })
+        }
         "join" => Call::Join(JoinRequest { list, token: parse::<Tokens>(body)?.token }),
         _ => {
             return Err(invalid(
-                "a list takes add, change, set, remove, put, unset, batch, claim, release, checkout and join; use one",
+                "a list takes add, change, set, remove, put, unset, batch, claim, release, checkout, erase and join; use one",
             ));
         }
     })
@@ -205,7 +210,7 @@ fn manner(sync: Option<Sync>, brief: Option<bool>) -> (i32, bool) {
     (sync.into(), brief.unwrap_or(false))
 }
 
-fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
     // Serde would also fill a struct from an array.
     if !body.trim_ascii_start().starts_with(b"{") {
         return Err(invalid("send a JSON object, such as {\"item\": \"milk\"}"));

@@ -5,6 +5,7 @@
 //! be joined end to end. Every way out of the node starts from these bytes.
 
 mod counters;
+mod feed;
 
 use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use trellis_api::{Error, Joined, Verdict};
@@ -96,7 +97,7 @@ impl Renderer<'_> {
             Answer::Decided { token, outcome, view } if of_list => response.message(4, |decided| {
                 self.id(decided, 1);
                 self.token(decided, 2, token);
-                self.outcome(decided, 3, outcome)?;
+                write_outcome(decided, 3, &self.call.key, outcome)?;
                 self.regions(decided, 4, outcome.unheard);
                 view.as_ref().map_or(Ok(()), |view| write_list(decided, 5, view))
             }),
@@ -109,7 +110,7 @@ impl Renderer<'_> {
             }),
             Answer::Recorded { token, outcome } if of_list => response.message(6, |recorded| {
                 self.token(recorded, 1, token);
-                let buyer = self.outcome(recorded, 2, outcome)?.buyer;
+                let buyer = write_outcome(recorded, 2, &self.call.key, outcome)?.buyer;
                 if let Some(buyer) = buyer.filter(|_| self.call.asks_for_receipt()) {
                     recorded.bytes(3, buyer.as_bytes());
                 }
@@ -125,6 +126,9 @@ impl Renderer<'_> {
                 next.iter().for_each(|key| page.bytes(2, key.name().as_bytes()));
                 Ok(())
             }),
+            Answer::Feed(page) => {
+                response.message(crate::feed::ANSWER_FIELD, |fields| feed::write_page(fields, page))
+            }
             Answer::Stale { token } => {
                 Err(errors::stale_token(self.seal.token(&self.call.key, token).text()))
             }
@@ -152,47 +156,51 @@ impl Renderer<'_> {
             self.map.region_names(seats).for_each(|region| fields.bytes(field, region.as_bytes()));
         }
     }
+}
 
-    fn outcome<'a>(
-        &self,
-        fields: &mut Fields,
-        field: u8,
-        outcome: &'a Outcome,
-    ) -> Result<list::Outcome<'a>, Error> {
-        let step = list::Outcome::decode(&outcome.bytes).map_err(unreadable)?;
-        let verdict = match step.verdict {
-            list::Verdict::Won => Verdict::Won,
-            list::Verdict::Lost => Verdict::Lost,
-            list::Verdict::Absent => Verdict::Absent,
-            list::Verdict::Released => Verdict::Released,
-            list::Verdict::NotHeld => Verdict::NotHeld,
-        };
-        fields.message(field, |fields| {
-            fields.number(1, verdict as u64);
-            fields.number(2, outcome.position);
-            fields.number_unless_zero(3, step.round);
-            fields.bytes(4, stamp(&self.call.key, outcome.stamp).as_bytes());
-            if let Some(holder) = step.holder {
-                fields.bytes(5, holder.as_bytes());
-            }
-            if let Some(quantity) = step.quantity {
-                fields.number(6, quantity as u64);
-            }
-            if let Some(receipt) = &step.receipt {
-                fields.message(7, |fields| write_contents(fields, receipt));
-            }
-            for (name, quantity) in step.quantities {
-                fields.message(8, |item| {
-                    item.bytes(1, name.as_bytes());
-                    item.number(2, quantity as u64);
-                });
-            }
-            if let Some(item) = step.item {
-                fields.bytes(9, item.as_bytes());
-            }
-        });
-        Ok(step)
+fn write_outcome<'a>(
+    fields: &mut Fields,
+    field: u8,
+    key: &Key,
+    outcome: &'a Outcome,
+) -> Result<list::Outcome<'a>, Error> {
+    if list::Outcome::is_redacted(&outcome.bytes) {
+        return Err(errors::outcome_erased());
     }
+    let step = list::Outcome::decode(&outcome.bytes).map_err(unreadable)?;
+    let verdict = match step.verdict {
+        list::Verdict::Won => Verdict::Won,
+        list::Verdict::Lost => Verdict::Lost,
+        list::Verdict::Absent => Verdict::Absent,
+        list::Verdict::Released => Verdict::Released,
+        list::Verdict::NotHeld => Verdict::NotHeld,
+        list::Verdict::Erased => Verdict::Erased,
+    };
+    fields.message(field, |fields| {
+        fields.number(1, verdict as u64);
+        fields.number(2, outcome.position);
+        fields.number_unless_zero(3, step.round);
+        fields.bytes(4, stamp(key, outcome.stamp).as_bytes());
+        if let Some(holder) = step.holder {
+            fields.bytes(5, holder.as_bytes());
+        }
+        if let Some(quantity) = step.quantity {
+            fields.number(6, quantity as u64);
+        }
+        if let Some(receipt) = &step.receipt {
+            fields.message(7, |fields| write_contents(fields, receipt));
+        }
+        for (name, quantity) in step.quantities {
+            fields.message(8, |item| {
+                item.bytes(1, name.as_bytes());
+                item.number(2, quantity as u64);
+            });
+        }
+        if let Some(item) = step.item {
+            fields.bytes(9, item.as_bytes());
+        }
+    });
+    Ok(step)
 }
 
 /// The time sorts stamps, and the object's hash keeps apart those of one microsecond.

@@ -57,7 +57,7 @@ impl Worker {
             Action::Read | Action::Edit { .. } => Awaits::Disk,
             Action::Order { .. } | Action::OrderedRead | Action::Outcome { .. } => Awaits::Peers,
             // Like those, it may wait for long, and must not crowd out edits.
-            Action::Names(_) => Awaits::Peers,
+            Action::Names(_) | Action::Feed(_) => Awaits::Peers,
         }
     }
 
@@ -200,7 +200,7 @@ impl Worker {
         let (call, bytes) = (&mut pending.call, bytes_of(&answer));
         self.replies.account(pending.reply).charge_work(cost::of_answer(bytes), self.now);
         match &answer {
-            Answer::Names { read_bytes, .. } => {
+            Answer::Names { read_bytes, .. } | Answer::Feed(trellis_replica::FeedPage { read_bytes, .. }) => {
                 self.replies.account(pending.reply).charge_work(cost::of_loaded(*read_bytes), self.now)
             }
             Answer::Refused(Refusal::NotHere) => return self.pass_on(pending),
@@ -350,6 +350,7 @@ pub(super) fn bytes_of(answer: &Answer) -> usize {
             outcome.bytes.len() + view.as_ref().map_or(0, |view| view.bytes.len())
         }
         Answer::Recorded { outcome, .. } => outcome.bytes.len(),
+        Answer::Feed(page) => page.receipts.iter().map(|(_, outcome)| outcome.bytes.len()).sum(),
         Answer::Names { keys, .. } => keys.iter().map(|key| key.as_bytes().len()).sum(),
         Answer::Edited { .. } | Answer::Stale { .. } | Answer::Refused(_) | Answer::Unknown => 0,
     }

@@ -172,11 +172,12 @@ pub struct Founding {
     pub index: u64,
     pub have: Seen,
     deadlines: Vec<(u64, Key)>,
+    receipts: u64,
 }
 
 impl Founding {
     pub fn new(shard: ShardId, regions: usize, index: u64) -> Self {
-        Self { shard, regions, index, have: Seen::default(), deadlines: Vec::new() }
+        Self { shard, regions, index, have: Seen::default(), deadlines: Vec::new(), receipts: 0 }
     }
 
     /// The horizon gives the shard's base, so it must be stored last.
@@ -196,7 +197,16 @@ impl Founding {
                     value: Some(value),
                 }])
             }
-            Item::Outcome(key, kept) => Ok(outcome_rows(self.shard, &key, &kept).collect()),
+            Item::Outcome(key, kept) => {
+                // The old indexes mean nothing in the new log. Outcomes come by position, so each list keeps its order.
+                self.receipts += u64::from(kept.outcome.alias(&key).is_some());
+                Ok(outcome_rows(
+                    self.shard,
+                    &key,
+                    &Kept { index: self.receipts.clamp(1, self.index), ..kept },
+                )
+                .collect())
+            }
             Item::Retired(retired) => {
                 self.have.join(&retired);
                 Ok(Vec::new())

@@ -300,7 +300,8 @@ impl<O: Object> Shard<O> {
             let has_expired = |newest: &mut u64| cx.expiry.is_droppable(*newest);
             let Checkpoints { newest_outcome, newest_receipt, .. } = &mut self.replica.checkpoints;
             if cx.can_write()
-                && newest_outcome.take_if(has_expired).or(newest_receipt.take_if(has_expired)).is_some()
+                && (newest_outcome.take_if(has_expired).or(newest_receipt.take_if(has_expired)).is_some()
+                    || self.replica.erasures.may_linger())
             {
                 self.replica.want_checkpoint(cx);
             }
@@ -421,6 +422,10 @@ impl<O: Object> Shard<O> {
         // After holes in other logs, this one may have the last copy of an entry whose object has rotted here.
         let keeps_entries = replica.damage.exists()
             || replica.sources.known.iter().any(|it| it.progress.lacks_entries_it_had());
+        let kept_after = if keeps_entries { 0 } else { replica.group.applied() };
+        let (erasures, purges) =
+            replica.erasures.begin_checkpoint(kept_after, replica.group.log().end().index);
+        rows.extend(purges.then(|| crate::store::purge_row(id.0)));
         let state = State {
             tag: replica.checkpoints.latest_tag,
             have: replica.streams.have(),
@@ -430,7 +435,7 @@ impl<O: Object> Shard<O> {
             lives: replica.lives.all().to_vec(),
             disk: replica.standing.disk,
             present: cx.expiry.present(),
-            raft: replica.group.log().after(if keeps_entries { 0 } else { replica.group.applied() }),
+            raft: replica.group.log().after(kept_after),
             damage: replica.damage.to_stored(),
             losses: replica.losses.record().clone(),
             unsalvaged: replica.checkpoints.salvage.to_vec(),
@@ -455,7 +460,7 @@ impl<O: Object> Shard<O> {
         };
         rows.push(base_row(id, wire::encode(&base)));
         let expired = cx.expiry.droppable();
-        cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, copies, expired } });
+        cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, copies, expired, erasures } });
         replica.log_bookmark_again(cx);
         replica.log_unspread_edits(cx);
         replica.log_unspread_again(cx);
@@ -463,6 +468,7 @@ impl<O: Object> Shard<O> {
     }
 
     pub fn checkpointed(&mut self, cx: &mut Context) {
+        self.replica.erasures.end_checkpoint();
         let checkpoints = &mut self.replica.checkpoints;
         checkpoints.stored = checkpoints.generation;
         for (key, position) in checkpoints.writing.take().expect("one was begun").histories {

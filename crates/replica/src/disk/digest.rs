@@ -68,7 +68,8 @@ impl Digest {
             }));
             ControlFlow::Continue(())
         })?;
-        for Unstored { key, mut digest, stored_through, recent } in
+        let erased = unstored.iter().map(|it| (it.key.clone(), it.erased)).collect();
+        for Unstored { key, mut digest, stored_through, recent, .. } in
             unstored.into_iter().filter(|it| wanted(&it.key))
         {
             for kept in recent.iter().filter(|kept| id_millis.contains(&kept.outcome.id.unix_millis())) {
@@ -78,7 +79,7 @@ impl Digest {
             objects.insert(key, (digest, stored_through));
         }
         let through = objects.iter().map(|(key, (_, position))| (key.clone(), *position)).collect();
-        for (key, sum) in sum_outcomes(store, shard, id_millis, &through, &mut holes)? {
+        for (key, sum) in sum_outcomes(store, shard, id_millis, (&through, &erased), &mut holes)? {
             objects.entry(key).and_modify(|(digest, _)| digest.outcomes ^= sum);
         }
         Ok(holes.is_empty().then(|| objects.into_iter().map(|(key, (digest, _))| (key, digest)).collect()))
@@ -97,6 +98,7 @@ pub struct Unstored {
     key: Key,
     digest: Digest,
     stored_through: u64,
+    erased: u64,
     /// The outcomes after that.
     recent: Vec<Kept>,
 }
@@ -122,11 +124,12 @@ fn outcome_hash(kept: &Kept) -> u64 {
 
 /// For each of these objects, a sum of its stored outcomes up to a position, and of their index. It leaves out the ids
 /// from outside `id_millis`. It reads the outcomes of the objects between these too, but of no others.
+/// Those before the positions in `erased` count as they will be once the erase is stored.
 pub fn sum_outcomes<S: Store>(
     store: &S,
     shard: ShardId,
     id_millis: &Range<u64>,
-    through: &BTreeMap<Key, u64>,
+    (through, erased): (&BTreeMap<Key, u64>, &BTreeMap<Key, u64>),
     holes: &mut Vec<Hole>,
 ) -> Result<BTreeMap<Key, u64>, S::Error> {
     // Outcomes are sorted by the length of their object's name first.
@@ -150,8 +153,9 @@ pub fn sum_outcomes<S: Store>(
                 summed[summed.binary_search_by_key(&row.position, |(position, _)| *position).ok()?];
             row_key.ends_with(&id.0).then(|| index_hash(row_key, row.position))?
         } else {
-            let kept =
+            let mut kept =
                 Some(decode_outcome(value)).filter(|it| id_millis.contains(&it.outcome.id.unix_millis()))?;
+            kept.outcome.redact_before(erased.get(key).copied().unwrap_or(0));
             summed.push((row.position, kept.outcome.id));
             outcome_hash(&kept)
         };
@@ -179,7 +183,13 @@ impl<O: Object> Shard<O> {
             let stored_through = slot.history.stored_through;
             let recent = slot.history.recent.iter().filter(|kept| kept.outcome.position > stored_through);
             let digest = Digest::of(&slot.head, &slot.object);
-            Unstored { key: slot.key.clone(), digest, stored_through, recent: recent.cloned().collect() }
+            Unstored {
+                key: slot.key.clone(),
+                digest,
+                stored_through,
+                erased: slot.head.erased,
+                recent: recent.cloned().collect(),
+            }
         };
         let slots = self.cache.slots.values().filter(|slot| slot.saved_by > self.replica.checkpoints.stored);
         Some(InMemory {

@@ -1,11 +1,14 @@
 //! Work that the caller runs on other threads, nearly all of it on the store, and the layout of the store's keys.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 
+use crate::erasures::redact_stored;
+use crate::feed::{self, FeedScan};
 use crate::names::NameScan;
 use crate::object::history::Kept;
 use crate::object::task::Task;
@@ -56,6 +59,7 @@ pub enum Work {
     },
     Scan(Scan),
     Names(Box<NameScan>),
+    Feed(Box<FeedScan>),
     /// Stores outcomes ahead of their object. The store then has all up to `through`.
     Stage {
         key: Key,
@@ -68,6 +72,8 @@ pub enum Work {
         /// They count in place of any of the `rows` with their keys.
         copies: Vec<CopiedRow>,
         expired: IdTimes,
+        /// The objects whose outcomes before these positions are to be [redacted](crate::erasures).
+        erasures: BTreeMap<Key, u64>,
     },
     Repair(Box<RepairWork>),
     /// Replaces the shard by this tombstone, in one step, so that no crash can leave a part of it behind.
@@ -96,6 +102,7 @@ pub enum JobResult {
     Continue(Key, Task),
     Scanned(NodeId, Page),
     Names(Box<NameScan>),
+    Feed(Box<FeedScan>),
     /// Nobody waited for it any more.
     Cancelled,
     Checkpointed,
@@ -188,7 +195,7 @@ impl<'a> OutcomeRow<'a> {
     }
 }
 
-/// The outcome by its position, then its position by its id, and that of a receipt by its alias too.
+/// The outcome by its position, then its position by its id, and that of a receipt by its alias and in the feed too.
 /// Each starts with the time by which it expires.
 pub fn outcome_rows(shard: ShardId, key: &Key, kept: &Kept) -> impl Iterator<Item = Row> + use<> {
     let (Outcome { id, position, .. }, alias) = (&kept.outcome, kept.outcome.alias(key));
@@ -206,6 +213,7 @@ pub fn outcome_rows(shard: ShardId, key: &Key, kept: &Kept) -> impl Iterator<Ite
         .into_iter()
         .chain(alias.map(|alias| index(alias, millis)))
         .map(|(key, value)| Row { table: Table::Outcomes, key, value: Some(value) })
+        .chain(alias.map(|_| feed::row(shard, key, kept, millis)))
 }
 
 /// Takes two reads at most, however many outcomes the object has.
@@ -237,7 +245,7 @@ impl Job {
             Work::Repair(work) if work.writes() => JobKind::Write,
             Work::Repair(_) => JobKind::Background,
             Work::Load(_) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
-            Work::Scan(_) | Work::Names(_) => JobKind::Bulk,
+            Work::Scan(_) | Work::Names(_) | Work::Feed(_) => JobKind::Bulk,
             Work::Stage { .. } | Work::Checkpoint { .. } | Work::Erase(_) => JobKind::Write,
             Work::Collect(..) | Work::Backlog(..) => JobKind::Compute,
         }
@@ -291,12 +299,16 @@ impl Job {
                 .run(store, shard, &mut holes)?
                 .map_or(JobResult::Cancelled, |(to, page)| JobResult::Scanned(to, page)),
             Work::Names(mut scan) => scan.run(store, shard, &mut holes).map(|()| JobResult::Names(scan))?,
+            Work::Feed(mut scan) => scan.run(store, &mut holes).map(|()| JobResult::Feed(scan))?,
             Work::Repair(work) => JobResult::Repair(Box::new(work.run(store, shard, &mut holes)?)),
             Work::Stage { key, from, through, outcomes } => {
                 store.write(outcomes.iter().flat_map(|kept| outcome_rows(shard, &key, kept)).collect())?;
                 JobResult::Continue(key, Task::Staged(from, through))
             }
-            Work::Checkpoint { mut rows, copies, expired } => {
+            Work::Checkpoint { mut rows, copies, expired, erasures } => {
+                for (key, erased) in &erasures {
+                    redact_stored(store, shard, (key, *erased), &mut holes)?;
+                }
                 let base = rows.pop();
                 for (key, encode) in copies {
                     let key = object_key(shard, key.as_bytes());
@@ -336,7 +348,7 @@ fn an_outcome_is_found_in_two_reads_behind_any_history() {
             unheard,
             bytes,
         };
-        outcome_rows(shard, &key, &Kept { newest_id: u64::MAX, outcome })
+        outcome_rows(shard, &key, &Kept { newest_id: u64::MAX, outcome, index: 1 })
     };
     let rows: std::collections::BTreeMap<_, _> =
         (1..=1000).flat_map(rows_at).map(|row| (row.key, row.value)).collect();

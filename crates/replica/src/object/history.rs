@@ -34,6 +34,8 @@ pub fn rank(id: RequestId) -> u64 {
 pub struct Kept {
     pub newest_id: u64,
     pub outcome: Outcome,
+    /// Of its Raft entry, by which [the feed](crate::feed) goes.
+    pub index: u64,
 }
 
 pub struct History {
@@ -199,13 +201,18 @@ impl<O: Object> Visit<'_, O> {
             return Recorded::No;
         }
         let (key, now, mut max_bytes) = (self.slot.key.clone(), self.cx.now(), Some(long_reads::SHORT_BYTES));
+        let erased = self.slot.head.erased;
         let lookups = &mut self.slot.busy().lookups;
         match lookups.by_id.get(&id) {
             Some(Lookup::Long(bytes)) if self.cx.long_reads.try_begin(&key, id, *bytes, now) => {
                 max_bytes = None
             }
             Some(Lookup::Searching | Lookup::Long(_)) => return Recorded::NotKnownYet,
-            Some(Lookup::Found(outcome)) => return Recorded::Yes(Outcome::clone(outcome)),
+            Some(Lookup::Found(outcome)) => {
+                let mut outcome = Outcome::clone(outcome);
+                outcome.redact_before(erased);
+                return Recorded::Yes(outcome);
+            }
             Some(Lookup::AbsentThrough(searched)) if *searched >= through => return Recorded::No,
             Some(Lookup::Unfindable(next)) if self.cx.now() < *next => return Recorded::NotKnownYet,
             Some(Lookup::AbsentThrough(_) | Lookup::Unfindable(_)) => {}
@@ -234,7 +241,7 @@ fn an_id_from_the_future_leaves_every_outcome_in_memory_to_be_found_through_the_
             unheard,
             bytes,
         };
-        history.recent.push(Kept { newest_id: rank(id(3_600_000)), outcome });
+        history.recent.push(Kept { newest_id: rank(id(3_600_000)), outcome, index: 1 });
         assert_eq!(history.find_recent(id(millis)).map(|it| it.position), Some(position));
     }
     assert!(history.index.is_some());

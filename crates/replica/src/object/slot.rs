@@ -46,6 +46,8 @@ pub struct Head {
     pub forgotten: IdTimes,
     /// Its position when its [lineage](crate::repair::lineage) began.
     pub lineage_position: u64,
+    /// The position of its last [erase](crate::erasures), or 0.
+    pub erased: u64,
 }
 
 impl Head {

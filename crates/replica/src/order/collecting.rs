@@ -90,6 +90,7 @@ impl<O: Object> Visit<'_, O> {
         had.join(&copy.had);
         let news = self.cx.bytes(|out| self.slot.object.unagreed_beyond(&had, out));
         if object.merge(&news, &copy.retired).is_ok() {
+            self.note_if_erasing();
             self.slot.object = object;
             self.finish_entry(&entry, copy.tidied);
         }

@@ -268,6 +268,7 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn apply(&mut self, index: u64, entry: &Entry) {
         self.take_entry(entry);
+        self.index_outcomes(index);
         self.slot.changed |= index > self.slot.head.index;
         self.slot.head.index = self.slot.head.index.max(index);
         self.slot.head.indexed_turn = self.slot.head.indexed_turn.max(entry.turn);
@@ -283,6 +284,7 @@ impl<O: Object> Visit<'_, O> {
             "invariant: {:?} takes every turn, in order",
             entry.key
         );
+        self.note_if_erasing();
         let tidied = entry.agree_and_tidy(&mut self.slot.object);
         self.finish_entry(entry, tidied);
     }
@@ -321,6 +323,9 @@ impl<O: Object> Visit<'_, O> {
         let slot = &mut *self.slot;
         slot.object.set_time(operation.time);
         let bytes = self.cx.bytes(|out| slot.object.step(step, out).unwrap_or(()));
+        if trellis_lattice::is_erasure(&self.slot.key, step) {
+            self.note_erase(self.slot.head.position + 1);
+        }
         self.record(operation.id, Fingerprint::of(step), operation.time, operation.unheard, bytes)
     }
 
@@ -347,7 +352,11 @@ impl<O: Object> Visit<'_, O> {
         let outcome =
             Outcome { id, fingerprint, position: slot.head.position, stamp: slot.head.stamp, unheard, bytes };
         slot.history.recent.reserve_exact(usize::from(slot.history.recent.is_empty()));
-        slot.history.recent.push(Kept { newest_id: slot.head.used_ids.newest(), outcome: outcome.clone() });
+        slot.history.recent.push(Kept {
+            newest_id: slot.head.used_ids.newest(),
+            outcome: outcome.clone(),
+            index: 0,
+        });
         outcome
     }
 

@@ -235,7 +235,7 @@ fn an_old_outcome_is_withheld_once_a_replica_that_may_lack_it_has_expired_its_id
             unheard,
             bytes,
         };
-        rig.slot.history.recent.push(Kept { newest_id: rank(id), outcome });
+        rig.slot.history.recent.push(Kept { newest_id: rank(id), outcome, index: 1 });
         let mut entry = crate::claims::samples::entry(1);
         let (barrier, operation) =
             (Barrier { id, expires, withholds, repeat: None, token_refusal: None }, &mut entry.operations[0]);

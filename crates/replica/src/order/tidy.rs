@@ -173,7 +173,9 @@ impl<O: Object> Visit<'_, O> {
         // The edits that a long churn leaves over would make its next claim the dearest of all.
         let (unagreed, limit) = (self.slot.object.unagreed_edits(), self.cx.settings.limits.unagreed_edits);
         let is_churning = || self.slot.object.garbage() == Garbage::Much;
-        if (unagreed > limit || unagreed > limit / 3 && is_churning())
+        // Only an entry takes the text out of a late copy of an erased edit.
+        let has_late_copies = || self.slot.head.erased > 0 && unagreed > 0 && self.slot.object.is_erasing();
+        if (unagreed > limit || unagreed > limit / 3 && is_churning() || has_late_copies())
             && let Some(leader) = self.leader_state()
         {
             leader.wants_entry = true;

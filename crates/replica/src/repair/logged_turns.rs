@@ -202,6 +202,8 @@ impl<O: Object> Visit<'_, O> {
             self.slot.head.expired.join(&IdTimes::of(millis..millis + 1));
             self.record_for_nobody(millis);
         }
+        // No reader of the feed has passed this index, so none misses a receipt that is restored.
+        self.index_outcomes(self.replica.copied() + 1);
     }
 
     /// It never records an outcome that the caller may not have been told. A retry gets the stored one, or `IdExpired`.
@@ -230,11 +232,16 @@ impl<O: Object> Visit<'_, O> {
         match outcome.filter(|it| it.position == slot.head.position + 1) {
             Some(outcome) => {
                 slot.head.position += 1;
-                slot.history
-                    .recent
-                    .push(Kept { newest_id: slot.head.used_ids.newest(), outcome: outcome.clone() });
+                slot.history.recent.push(Kept {
+                    newest_id: slot.head.used_ids.newest(),
+                    outcome: outcome.clone(),
+                    index: 0,
+                });
             }
             None => restoration.unanswerable.push(millis),
+        }
+        if trellis_lattice::is_erasure(&self.slot.key, step) {
+            self.note_erase(self.slot.head.position + u64::from(!restoration.unanswerable.is_empty()));
         }
     }
 }

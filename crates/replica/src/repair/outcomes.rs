@@ -215,7 +215,10 @@ pub struct Restore {
 impl Restore {
     pub(super) fn run<S: Store>(self, remains: &mut Remains<S>) -> Result<RepairResult, S::Error> {
         let (store, shard, mut rows, mut unexplained) = (remains.store(), remains.shard(), Vec::new(), 0);
-        for (key, kept) in &self.outcomes {
+        for (key, mut kept) in self.outcomes {
+            // The peer may have yet to store an erase.
+            kept.outcome.redact_before(remains.head(&key)?.map_or(0, |head| head.erased));
+            let (key, kept) = (&key, &kept);
             let mut was_absent = false;
             for mut row in outcome_rows(shard, key, kept) {
                 match store.get(row.table, &row.key).map_err(S::holes_behind) {
@@ -539,7 +542,7 @@ mod tests {
         let (id, unheard, bytes) = (RequestId([0; 16]), Seats::NONE, Bytes::new());
         let outcome =
             Outcome { id, fingerprint: crate::Fingerprint::of(&[]), position: 1, stamp: 0, unheard, bytes };
-        let outcomes = vec![(crate::rig::key(), Kept { newest_id: 0, outcome })];
+        let outcomes = vec![(crate::rig::key(), Kept { newest_id: 0, outcome, index: 1 })];
         let (store, restore) =
             (Cached::default(), Restore { case: Case(0), outcomes, complete: 0..u64::MAX });
         assert!(restore.run(&mut Remains::new(&store, ShardId(0), &mut Vec::new())).is_ok());

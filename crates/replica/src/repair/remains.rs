@@ -85,6 +85,6 @@ impl<'a, S: Store> Remains<'a, S> {
         id_millis: &Range<u64>,
         through: &BTreeMap<Key, u64>,
     ) -> Result<BTreeMap<Key, u64>, S::Error> {
-        sum_outcomes(self.store, self.shard, id_millis, through, self.holes)
+        sum_outcomes(self.store, self.shard, id_millis, (through, &BTreeMap::new()), self.holes)
     }
 }

@@ -449,6 +449,7 @@ impl<O: Object> Visit<'_, O> {
         if !self.has_what_is_left_out(&fetched.body) {
             return Err(Malformed);
         }
+        self.note_if_erasing();
         let before = self.slot.frontier(Point::Merged);
         if !copy.is_some_and(|copy| self.replace_by(copy)) {
             self.join_object(fetched)?;
@@ -517,10 +518,15 @@ impl<O: Object> Visit<'_, O> {
         if after > known {
             slot.history.note_stored(after.min(head.position), head.used_ids.newest());
         }
+        let (had, erased) = (slot.history.recent.len(), slot.head.erased);
         slot.history.recent.extend(outcomes.iter().filter(|kept| kept.outcome.position > known).cloned());
         self.cx.expiry.learn(forgotten);
         slot.head.adopt(head, forgotten, self.cx.expiry.forgotten());
         self.cx.expiry.note_outcome(head.used_ids.newest() >> 16);
+        if head.erased != erased {
+            self.note_erase(head.erased);
+        }
+        self.feed_newest(self.slot.history.recent.len() - had);
         self.note_untidiness();
     }
 }

@@ -46,6 +46,7 @@ pub fn request_of(call: &Call, new_id: impl FnOnce() -> RequestId) -> (Key, Toke
             let checkout = Operation::Checkout { shopper: &it.shopper, round: it.round };
             (&it.list, &it.token, order(&it.id, checkout, it.sync(), it.brief))
         }
+        Call::Erase(it) => (&it.list, &it.token, order(&it.id, Operation::Erase, it.sync(), it.brief)),
         Call::Read(it) => (&it.list, &it.token, if it.ordered { Action::OrderedRead } else { Action::Read }),
         Call::Outcome(it) => (&it.list, &it.token, Action::Outcome { id: id_from(&it.id) }),
         Call::Receipt(it) => (&it.list, &it.token, Action::Outcome { id: receipts::alias(it.round) }),
@@ -96,6 +97,11 @@ pub fn api_answer(key: &Key, id: &str, answer: &Answer) -> Result<ApiAnswer, Mal
             unverified: *unverified,
             unheard: regions_from(*unheard),
         }),
+        Answer::Decided { outcome, .. } | Answer::Recorded { outcome, .. }
+            if list::Outcome::is_redacted(&outcome.bytes) =>
+        {
+            ApiAnswer::Error(api::Error::new(ErrorCode::OutcomeErased, ""))
+        }
         Answer::Decided { token, outcome, view } => ApiAnswer::Decided(api::Decided {
             id: id.into(),
             token: token_from(token),
@@ -109,7 +115,7 @@ pub fn api_answer(key: &Key, id: &str, answer: &Answer) -> Result<ApiAnswer, Mal
             token: token_from(token),
             outcome: Some(outcome_from(key, outcome)?),
         }),
-        Answer::Names { .. } => unreachable!("a history is of single lists"),
+        Answer::Names { .. } | Answer::Feed(_) => unreachable!("a history is of single lists"),
         Answer::Refused(refusal) => {
             let unix_millis = match *refusal {
                 Refusal::EditIdExpired { unix_millis } | Refusal::UnverifiedId { unix_millis } => unix_millis,
@@ -128,7 +134,10 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::NotFound | Refusal::NoReceipt => ErrorCode::NotFound,
         Refusal::IdReused => ErrorCode::IdReused,
         Refusal::TokenTooOld => ErrorCode::TokenTooOld,
-        Refusal::IdExpired | Refusal::ReceiptExpired | Refusal::EditIdExpired { .. } => ErrorCode::IdExpired,
+        Refusal::IdExpired
+        | Refusal::ReceiptExpired
+        | Refusal::CursorExpired
+        | Refusal::EditIdExpired { .. } => ErrorCode::IdExpired,
         Refusal::TooLarge => ErrorCode::TooLarge,
         Refusal::Overloaded
         | Refusal::CacheFull
@@ -215,6 +224,7 @@ fn outcome_from(key: &Key, outcome: &Outcome) -> Result<api::Outcome, Malformed>
         list::Verdict::Absent => api::Verdict::Absent,
         list::Verdict::Released => api::Verdict::Released,
         list::Verdict::NotHeld => api::Verdict::NotHeld,
+        list::Verdict::Erased => api::Verdict::Erased,
     };
     Ok(api::Outcome {
         verdict: verdict.into(),

@@ -7,13 +7,14 @@ use super::{LOOK_EVERY, TIME_TO_RECOVER};
 use crate::failure::{Checked, demand};
 use crate::world::World;
 
+pub(super) fn has_contents(view: &View) -> bool {
+    let list = list::View::decode(&view.bytes).expect("a replica has written it");
+    list.items().len() + list.claims().len() + list.fields().len() > 0
+}
+
 impl World {
     /// `views` are those of the clients' keys, at every replica.
     pub(super) fn demand_true_listings(&mut self, views: &[View]) -> Checked {
-        let has_contents = |view: &View| {
-            let list = list::View::decode(&view.bytes).expect("the checker has read it");
-            list.items().len() + list.claims().len() + list.fields().len() > 0
-        };
         let (prefix, deadline) = (Key::new(list::KIND, ""), self.now() + TIME_TO_RECOVER);
         for shard in self.map.shard_ids() {
             let lists = self.clients.keys.iter().zip(views).filter(|(key, _)| key.kind() == Some(list::KIND));

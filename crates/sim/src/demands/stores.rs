@@ -24,7 +24,7 @@ const OUTCOME_BYTES: usize = 80;
 #[derive(Default)]
 pub struct Stored {
     pub object_bytes: BTreeMap<Key, usize>,
-    outcomes: BTreeMap<(Key, RequestId), Outcome>,
+    pub outcomes: BTreeMap<(Key, RequestId), Outcome>,
 }
 
 impl Stored {

@@ -269,6 +269,13 @@ fn unreadable(what: &'static str) -> impl Fn(Malformed) -> Failure {
     move |_| Failure::new(format!("a sound {what} was taken for malformed"), "")
 }
 
+impl super::World {
+    pub fn renew_log(&mut self, node: NodeId) -> Checked {
+        let process = self.machine_mut(node).process_mut().filter(|it| it.syncing_since.is_none());
+        process.map_or(Ok(()), |it| it.log.renew().map(drop).map_err(log_failed))
+    }
+}
+
 fn log_failed(error: LogError) -> Failure {
     Failure::new("the log failed", error.to_string())
 }

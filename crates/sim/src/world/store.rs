@@ -13,7 +13,7 @@ const CACHE_BYTES: [usize; 3] = [0, 2 << 10, 30 << 10];
 
 pub fn open(disk: &SharedSimulatedDisk, shape: &Shape, dice: &mut Dice) -> Result<ObjectStore, StoreError> {
     let options = StoreOptions { memory_bytes: dice.one_of(&CACHE_BYTES) };
-    let sizes = if shape.tiny_limits { Sizes::TINY } else { Sizes::USUAL };
+    let sizes = if shape.tiny_limits { Sizes::TINY } else { Sizes::USUAL.without_purge_pause() };
     let store = ObjectStore::open_on(Arc::new(disk.clone()), options, sizes)?;
     store.stop_waiting();
     store.defer_rewrites();

@@ -9,6 +9,7 @@ mod answering;
 mod collecting;
 mod confirming;
 mod editing;
+mod erasing;
 mod leaving;
 mod rejoining;
 mod restarting;

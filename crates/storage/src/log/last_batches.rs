@@ -38,10 +38,20 @@ impl LastBatches {
         group.with_frame(end, salt, |frame| disk.write(NAME, 0, frame))
     }
 
+    /// Saves them over all that longer ones have left in the file.
+    pub(super) fn renew(&mut self, disk: &mut impl Disk, end: u64, salt: u64) -> io::Result<()> {
+        let zeros = vec![0; Self::file_bytes(disk)?];
+        disk.write(NAME, 0, &zeros)?;
+        self.save(disk, end, salt)
+    }
+
+    fn file_bytes(disk: &mut impl Disk) -> io::Result<usize> {
+        Ok(disk.list()?.iter().find(|(name, _)| name == NAME).map_or(0, |(_, length)| *length as usize))
+    }
+
     /// Where the log ended when they were saved, and the batches.
     pub(super) fn load(disk: &mut impl Disk, salt: u64) -> io::Result<Option<(u64, Vec<Vec<u8>>)>> {
-        let length = disk.list()?.iter().find(|(name, _)| name == NAME).map_or(0, |(_, length)| *length);
-        let mut bytes = vec![0; length as usize];
+        let mut bytes = vec![0; Self::file_bytes(disk)?];
         read_or_zeros(disk, NAME, 0, &mut bytes)?;
         let end = bytes.first_chunk().map(|word| u64::from_le_bytes(*word));
         let end = end.filter(|end| *end <= LAST_POSITION / 2);

@@ -11,6 +11,7 @@ mod frame;
 mod head;
 mod last_batches;
 mod recovery;
+mod renewal;
 mod scrub;
 mod segments;
 mod stripe;

@@ -35,6 +35,8 @@ pub(super) struct Segments {
     /// The last is the next to be used.
     spares: Vec<Spare>,
     last_spare_number: u64,
+    /// Segments that start before this position are removed, not recycled.
+    retired_before: u64,
 }
 
 impl Segments {
@@ -97,11 +99,21 @@ impl Segments {
     pub(super) fn recycle_oldest(&mut self, disk: &mut impl Disk) -> io::Result<()> {
         let name = self.new_spare_name();
         if let Some(oldest) = self.written.front() {
-            disk.rename(&oldest.name, &name)?;
-            self.spares.insert(0, Spare { name, length: oldest.length });
+            if oldest.start < self.retired_before {
+                disk.remove(&oldest.name)?;
+            } else {
+                disk.rename(&oldest.name, &name)?;
+                self.spares.insert(0, Spare { name, length: oldest.length });
+            }
             self.written.pop_front();
         }
         Ok(())
+    }
+
+    /// See [`renewal`](super::renewal).
+    pub(super) fn retire_all(&mut self, disk: &mut impl Disk, end: u64) -> io::Result<()> {
+        self.retired_before = end;
+        self.remove_spares(disk)
     }
 
     /// Removes one spare if there are several and they hold more than `bytes`. Returns whether it did.

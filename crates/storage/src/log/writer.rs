@@ -201,6 +201,7 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
     fn run(&mut self) -> Result<(), LogError> {
         let (mut patience, mut last_commit) = (Duration::ZERO, None);
         let (mut scrubbed, mut next_upkeep) = (Instant::now(), Instant::now());
+        let mut renewed = Instant::now();
         loop {
             let mut stopping = self.collect(patience);
             if let Some(early) = last_commit.and_then(|began: Instant| PACE.checked_sub(began.elapsed())) {
@@ -217,6 +218,9 @@ impl<D: Disk, N: FnMut(LogEvent)> Committer<D, N> {
             if !committed || began >= next_upkeep {
                 more_upkeep = self.log.upkeep()?;
                 next_upkeep = if more_upkeep { began } else { began + UPKEEP_EVERY };
+            }
+            if began >= renewed + super::renewal::RENEW_EVERY && self.log.renew()? {
+                renewed = began;
             }
             if began >= scrubbed + SCRUB_EVERY {
                 scrubbed = began;

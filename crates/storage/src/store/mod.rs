@@ -83,6 +83,8 @@ pub struct Sizes {
     min_growth_bytes: u64,
     /// From this size on, writing an object whole costs more than reading it to see what has changed.
     patched_from_bytes: usize,
+    /// One purge serves all the erases of this long, so that they cannot keep the disk busy.
+    purge_pause: Duration,
 }
 
 impl Sizes {
@@ -93,6 +95,7 @@ impl Sizes {
         max_runs: 12,
         min_growth_bytes: 64 << 10,
         patched_from_bytes: 16 << 10,
+        purge_pause: Duration::from_secs(15 * 60),
     };
     /// So small that a simulation's few rows fill many sections, and are patched and merged all the time.
     pub const TINY: Self = Self {
@@ -102,7 +105,13 @@ impl Sizes {
         max_runs: 3,
         min_growth_bytes: 4 << 10,
         patched_from_bytes: 64,
+        purge_pause: Duration::ZERO,
     };
+
+    /// For a simulation, which must not depend on the real time.
+    pub const fn without_purge_pause(self) -> Self {
+        Self { purge_pause: Duration::ZERO, ..self }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -169,6 +178,8 @@ pub struct ObjectStore {
     rewrites_without_room: AtomicU64,
     /// For each shard whose rewrite found no room: how much was free then, and how often it has been due since.
     put_off: Mutex<HashMap<u32, (u64, u32)>>,
+    /// When each shard was last rewritten for a purge.
+    purged: Mutex<HashMap<u32, Instant>>,
     borrowed_bytes: Arc<AtomicU64>,
 }
 
@@ -213,6 +224,7 @@ impl ObjectStore {
             damaged_files: AtomicU64::new(catalog_was_damaged.into()),
             rewrites_without_room: AtomicU64::new(0),
             put_off: Mutex::default(),
+            purged: Mutex::default(),
             borrowed_bytes: Arc::default(),
         })
     }
@@ -244,8 +256,14 @@ impl ObjectStore {
         // Most of a small shard's rewrite is its three syncs, whatever it frees. So a roomy disk lets it gather more,
         // though not so much that a write would have to rewrite it.
         let min_garbage = (self.sizes.min_growth_bytes as f64 * (leeway - 1.0)) as u64;
+        let purged = || self.purged.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_purge_due = |shard: &Shard| {
+            shard.awaits_purge()
+                && purged().get(&shard.file.id.shard).is_none_or(|at| at.elapsed() >= self.sizes.purge_pause)
+        };
         let due = |shard: &Shard| {
-            shard.has_expired_run(&self.expired(shard.file.id.shard))
+            is_purge_due(shard)
+                || shard.has_expired_run(&self.expired(shard.file.id.shard))
                 || shard.looseness() > 1.0 && (shard.garbage() > min_garbage || shard.file.is_flawed())
         };
         // On a disk that is nearly full, small shards make the room for large ones.
@@ -254,12 +272,13 @@ impl ObjectStore {
             .shards()
             .iter()
             .filter(|(_, shard)| due(shard))
-            .map(|(n, shard)| (*n, rank(shard)))
+            .map(|(n, shard)| (*n, if is_purge_due(shard) { f64::INFINITY } else { rank(shard) }))
             .collect();
         ranked.sort_by(|a, b| a.1.total_cmp(&b.1));
         for (number, _) in ranked.into_iter().rev() {
-            let began = Instant::now();
+            let (began, purges) = (Instant::now(), self.shard(number).is_some_and(|it| it.awaits_purge()));
             if self.in_turn(number, || self.rewrite_if(number, due))? {
+                purged().extend(purges.then_some((number, began)));
                 return Ok(Some(began.elapsed().mul_f64(self.totals().rest_for_work(leeway))));
             }
         }

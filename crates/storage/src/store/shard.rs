@@ -450,7 +450,7 @@ impl Shard {
         let first = gaps.iter().map(|gap| gap.above).fold(first_young(runs), usize::max);
         let has_older_runs = first > 0 || !gaps.is_empty();
         let (young, mut found) = (Runs { runs: &runs[first..], ..self.table(cache, table) }, Vec::new());
-        let keep = |(_, value): Entry, _| has_older_runs || value.bytes().is_some();
+        let keep = |(_, value): Entry, _| has_older_runs || value.bytes().is_some() || table == Table::Bases;
         let merged = merge_into(out, young, Walk { has_older_runs, ..Walk::default() }, &mut found, keep)?;
         Ok(found.is_empty().then_some((first, merged)))
     }
@@ -553,6 +553,11 @@ impl Shard {
     pub(super) fn has_expired_run(&self, expired: &IdTimes) -> bool {
         self.runs(Table::Outcomes).iter().any(|run| run.latest.is_some_and(|latest| expired.contains(latest)))
             || self.gaps(Table::Outcomes).iter().any(|gap| gap.has_expired(expired))
+    }
+
+    /// Whether it has been written a [`purge_row`](trellis_replica::store::purge_row) since its last rewrite.
+    pub(super) fn awaits_purge(&self) -> bool {
+        self.runs(Table::Bases).iter().any(|run| run.deletions > 0)
     }
 
     fn finish(&self, mut out: Appender, mut manifest: Manifest) -> Result<Self, StoreError> {

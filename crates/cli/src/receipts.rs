@@ -1,0 +1,77 @@
+//! `trellis receipts`: prints the feed, and keeps its place in a file.
+//!
+//! The cursor is saved only after its receipts have been written. So a run that is killed repeats some, and skips none.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use trellis_client::api::FeedRequest;
+
+use crate::target::Target;
+use crate::verbs::json;
+
+const WAIT_SECONDS: u32 = 20;
+
+#[derive(clap::Args)]
+pub struct ReceiptsArgs {
+    /// Go on from the cursor in this file, and keep it up to date [default: start at the oldest receipt]
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+    /// Take only the Kth of N parts, counting from 1
+    #[arg(long, value_name = "K/N", default_value = "1/1")]
+    part: String,
+    /// Wait for more, through any outage, in place of stopping at the newest
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: &ReceiptsArgs) -> Result<()> {
+    let (addresses, access) = (args.target.addresses()?, args.target.access()?);
+    let cursor = args.cursor.as_deref().map(load).transpose()?.unwrap_or_default();
+    let mut request =
+        FeedRequest { cursor, part: args.part.clone(), wait_s: if args.follow { WAIT_SECONDS } else { 0 } };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (client, route) = args.target.connect(&addresses, access, None).await?;
+        loop {
+            let page = match client.receipts_via(&route, &request).await {
+                Err(error) if args.follow && !error.is_final() => {
+                    remark!("trying again: {error}");
+                    continue;
+                }
+                page => page?,
+            };
+            let lines: String =
+                page.receipts.iter().map(|it| json::printable(&json::fed_receipt(it)) + "\n").collect();
+            match std::io::stdout().write_all(lines.as_bytes()) {
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+                written => written?,
+            }
+            if let Some(path) = &args.cursor {
+                save(path, &page.cursor).with_context(|| format!("cannot write {}", path.display()))?;
+            }
+            if !args.follow && !page.more {
+                return Ok(());
+            }
+            request.cursor = page.cursor;
+        }
+    })
+}
+
+fn load(path: &Path) -> Result<String> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
+        read => Ok(read.with_context(|| format!("cannot read {}", path.display()))?.trim().into()),
+    }
+}
+
+fn save(path: &Path, cursor: &str) -> std::io::Result<()> {
+    let new = path.with_added_extension("new");
+    let mut file = File::create(&new)?;
+    writeln!(file, "{cursor}")?;
+    file.sync_data()?;
+    fs::rename(new, path)
+}

@@ -1,0 +1,76 @@
+//! The listing and the feed of receipts. They are about no one list, so they have no session and go beside the pipeline.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use tonic::{Response, Status};
+use trellis_api::{ErrorCode, Feed, FeedRequest, Names, NamesRequest};
+
+use crate::dial::Channel;
+use crate::link::lists_client;
+use crate::{Client, Error, Route, retry};
+
+/// A node answers within five seconds of the end of a wait, and a page of the feed takes two more at most.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+const PAUSE: Duration = Duration::from_millis(200);
+
+impl Client {
+    /// One page of the names under `prefix` whose lists are not empty. Leave `after` empty at first, and then give each
+    /// page's `next`, until one has none. It asks every shard, so it is for tools.
+    pub async fn names(&self, prefix: &str, after: &str) -> Result<Names, Error> {
+        self.names_via(&Route::Nearest, prefix, after).await
+    }
+
+    pub async fn names_via(&self, route: &Route, prefix: &str, after: &str) -> Result<Names, Error> {
+        let request = NamesRequest { prefix: prefix.into(), after: after.into() };
+        let ask = |channel| {
+            let request = request.clone();
+            async move { lists_client(channel).list_names(request).await }
+        };
+        self.ask_any_node(route, prefix, Duration::ZERO, ask).await
+    }
+
+    /// The next receipts of all lists: each at least once, and in order for each list. Leave the cursor empty at first.
+    /// Store each page's once its receipts have been dealt with, and go on from that, in any process.
+    pub async fn receipts(&self, request: &FeedRequest) -> Result<Feed, Error> {
+        self.receipts_via(&Route::Nearest, request).await
+    }
+
+    pub async fn receipts_via(&self, route: &Route, request: &FeedRequest) -> Result<Feed, Error> {
+        let ask = |channel| async move { lists_client(channel).get_receipts(request.clone()).await };
+        self.ask_any_node(route, &request.part, Duration::from_secs(request.wait_s.into()), ask).await
+    }
+
+    /// It begins where a list of the name `near` would be served.
+    async fn ask_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        route: &Route,
+        near: &str,
+        wait: Duration,
+        ask: impl Fn(Channel) -> F,
+    ) -> Result<T, Error> {
+        let (deadline, mut failed) = (Instant::now() + wait + self.deadline, Vec::new());
+        let mut error = trellis_api::Error::new(ErrorCode::NoReplica, "no node is in reach; try again later");
+        loop {
+            if let Some((connection, channel)) = self.locate(&near.into(), route, failed.clone()).await? {
+                let answer = timeout(wait + ANSWER_TIMEOUT, ask(channel)).await;
+                match answer.unwrap_or_else(|_| Err(Status::unavailable("the node did not answer"))) {
+                    Ok(page) => return Ok(page.into_inner()),
+                    Err(status) => error = status.into(),
+                }
+                if error.code() == ErrorCode::Unauthenticated && self.renews_credential {
+                    self.renew_credential(connection.link);
+                } else if retry::is_final(error.code()) {
+                    return Err(Error::Refused(error));
+                }
+                failed.push(connection.link);
+            } else {
+                failed.clear();
+            }
+            if Instant::now() + PAUSE >= deadline {
+                return Err(Error::Refused(error));
+            }
+            sleep(PAUSE).await;
+        }
+    }
+}

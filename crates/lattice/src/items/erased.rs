@@ -1,0 +1,166 @@
+//! Erasing: the text of the agreed edits goes at once, without waiting for any replica.
+//!
+//! To drop their rows would bring things back: a late copy of an erased add would count, and so would an add that an erased
+//! removal had seen at a replica that is away. So the rows are *masked*. They move to a pile that is named by a hash of
+//! their item, with hashes in place of their texts, and are collected there like any spent row.
+//!
+//! A later row is *dead* if its mask would be spent in that pile. It is stored as spent, and masked once it is agreed.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Items;
+use super::binding::Binding;
+use super::count::{Context, Fate};
+use super::pile::{Judged, Pile};
+use super::piles::Piles;
+use super::row::{Row, unpack};
+use crate::{EditId, Point, Seen};
+
+/// No text has this byte.
+const MASK_MARK: u8 = 0xfe;
+
+type MaskName = [u8; 9];
+
+pub(super) fn is_mask(item: &[u8]) -> bool {
+    item.len() == size_of::<MaskName>() && item[0] == MASK_MARK
+}
+
+fn mask_name(item: &[u8]) -> MaskName {
+    let mut name = [MASK_MARK; 9];
+    name[1..].copy_from_slice(&xxh3_64(item).to_le_bytes());
+    name
+}
+
+fn mask_field(row: &Row) -> Vec<u8> {
+    if row.kind.has_field() { format!("{:016x}", xxh3_64(row.field)).into() } else { Vec::new() }
+}
+
+/// Copies of one edit have the same mask, and it takes the masks of what the row took.
+fn mask<'a>(item: &[u8], row: &Row<'a>, field: &'a [u8]) -> Row<'a> {
+    let row = Row { batch: row.body(item).max(1), amount: 0, field, text: &[], ..*row };
+    if row.kind.is_removal() {
+        row
+    } else {
+        Row { binding: Binding::default(), ..row }
+    }
+}
+
+/// The masked rows of one item.
+#[derive(Clone, Copy)]
+pub(super) struct Masks<'a> {
+    item: &'a [u8],
+    pile: Pile<'a>,
+}
+
+impl<'a> Masks<'a> {
+    pub fn of(piles: &'a Piles, cx: Context<'a>, item: &'a [u8]) -> Self {
+        Self { item, pile: piles.get(cx, &mask_name(item)) }
+    }
+
+    /// Whether an edit with this id and [body](Row::body) is among them.
+    pub fn has(&self, id: EditId, body: u32) -> bool {
+        self.pile.rows_with(id).any(|it| it.batch == body.max(1))
+    }
+
+    pub fn kill(&self, row: &Row) -> bool {
+        let field = mask_field(row);
+        let masked =
+            Row { binding: Binding::default(), is_spent: false, ..mask(self.item, row, &field) };
+        self.pile.rows_with(row.id).any(|it| it.is_copy_of(&masked))
+            || row.kind.can_stand()
+                && self.pile.rows().next().is_some()
+                && self.pile.count_with(Point::Merged, &[masked]).fate(&masked) == Fate::Spent
+    }
+}
+
+impl Items {
+    /// From an erase until a collection finds no mask left.
+    #[inline]
+    pub fn is_erasing(&self) -> bool {
+        self.settled().is_erasing
+    }
+
+    pub fn erase(&mut self) {
+        let settled = self.settled.get_or_insert_default();
+        (settled.is_erasing, settled.has_seal, settled.left.sealed_in) = (true, false, None);
+        self.mask_rows(None, |_, pile| {
+            pile.rows().filter(|row| pile.cx.seen.agreed.has(row.dot)).map(|row| (row, Fate::Spent)).collect()
+        });
+    }
+
+    /// Follows `agreed`, which was at `before`.
+    pub(super) fn mask_dead_rows(&mut self, before: &Seen) {
+        self.mask_rows(Some(before), |masks, pile| {
+            let mut rows = Judged::new();
+            if unpack(pile.beyond(before)).any(|row| pile.cx.seen.agreed.has(row.dot) && masks.kill(&row)) {
+                pile.judge_agreed(&mut rows);
+            }
+            rows
+        });
+    }
+
+    /// Follows a collection, which has dropped masks and has judged the unagreed rows without them.
+    pub(super) fn go_on_erasing(&mut self) {
+        let (mut has_mask, mut items) = (false, Vec::new());
+        self.piles.visit(self.context(), None, |item, pile| {
+            has_mask |= is_mask(item);
+            items.extend((pile.unagreed_rows() > 0).then(|| item.to_vec()));
+        });
+        items.iter().for_each(|item| self.spend_dead_rows(item));
+        self.settled.get_or_insert_default().is_erasing = has_mask;
+    }
+
+    /// `judge` gives all the agreed rows of a pile, of which the spent ones are to be masked, or else none.
+    fn mask_rows(&mut self, since: Option<&Seen>, judge: impl for<'a> Fn(Masks, Pile<'a>) -> Judged<'a>) {
+        let (cx, mut changes) = (self.context(), Vec::new());
+        self.piles.visit(cx, since, |item, pile| {
+            let masks = Masks::of(&self.piles, cx, item);
+            let judged = if is_mask(item) { Judged::new() } else { judge(masks, pile) };
+            if judged.is_empty() {
+                return;
+            }
+            let (spent, standing): (Vec<_>, Vec<_>) = judged.into_iter().partition(|it| it.1 == Fate::Spent);
+            let fields: Vec<_> = spent.iter().map(|(row, _)| mask_field(row)).collect();
+            // Sums and seals have no copies, and take nothing.
+            let edits = spent.iter().zip(&fields).filter(|((row, _), _)| row.id > EditId::SUM);
+            let masked = edits.map(|((row, _), field)| Row { is_spent: true, ..mask(item, row, field) });
+            let kept = standing.into_iter().map(|(row, _)| row).chain(unpack(pile.beyond(&cx.seen.agreed)));
+            changes.push((item.to_vec(), packed(cx, kept), packed(cx, masks.pile.rows().chain(masked))));
+        });
+        for (item, kept, masked) in &changes {
+            let (cx, piles) = self.piles_mut();
+            piles.replace(cx, &mask_name(item), masked);
+            piles.replace(cx, item, kept);
+            self.spend_dead_rows(item);
+        }
+        if since.is_none() || !changes.is_empty() {
+            let (passed, mut young) = (&self.settled().passed, 0);
+            self.piles.visit(self.context(), None, |_, pile| {
+                young = pile.beyond(passed).map(|row| row.weight()).fold(young, u32::saturating_add);
+            });
+            (self.young, self.index, self.unreplicated) = (young, None, None);
+            let left = &mut self.settled.get_or_insert_default().left;
+            left.bought = left.standing.max(1);
+        }
+    }
+
+    /// Makes the item's unagreed rows what they would be if they came now.
+    fn spend_dead_rows(&mut self, item: &[u8]) {
+        let cx = self.context();
+        let (masks, pile) = (Masks::of(&self.piles, cx, item), self.piles.get(cx, item));
+        let is_dead = |row: &Row| !cx.seen.agreed.has(row.dot) && masks.kill(row);
+        if pile.rows().any(|row| is_dead(&row)) {
+            let rows =
+                packed(cx, pile.rows().map(|row| Row { is_spent: row.is_spent || is_dead(&row), ..row }));
+            let (cx, piles) = self.piles_mut();
+            piles.replace(cx, item, &rows);
+        }
+    }
+}
+
+fn packed<'a>(cx: Context, rows: impl Iterator<Item = Row<'a>>) -> Vec<u8> {
+    let (mut rows, mut bytes) = (Vec::from_iter(rows), Vec::new());
+    rows.sort_by_key(|row| (row.dot, row.part));
+    rows.iter().for_each(|row| row.write(&mut bytes, cx.seen.origins()));
+    bytes
+}

@@ -1,0 +1,253 @@
+//! One shard's part in the feed of receipts: those of the Raft entries after some index, a page at a time.
+//!
+//! A receipt carries the index of its entry, which is the same at every replica, and has a row under it in the store. So
+//! an index is a cursor that any replica can go on from. A replica has every receipt up to [`Replica::copied`], in the
+//! store or in [`Feed::unstored`]. That is read first, so the scan finds whatever leaves it afterwards.
+//!
+//! Old receipts are dropped without a trace, so a cursor also has a time before which no unread receipt was made.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Key, Object};
+
+use crate::disk::job::{Job, Work, decode_outcome, object_key, outcome_key};
+use crate::host::context::{Context, REQUEST_LIFE};
+use crate::object::history::Kept;
+use crate::object::visit::Visit;
+use crate::replica::Replica;
+use crate::store::{Hole, Row, Store, Table};
+use crate::{Answer, BatchId, Outcome, Refusal, ShardId, Ticket, receipts};
+
+/// No key is this long, so these rows follow those of all the shard's objects.
+const FEED_MARK: [u8; 2] = [0xff; 2];
+/// How far a replica that can order may lag, and how far stamps may be out of order.
+const SLACK_MILLIS: u64 = 10 * 60 * 1000;
+/// What a receipt takes in an answer, beside its own bytes.
+const RECEIPT_BYTES: usize = 64;
+
+/// How far a reader has come in one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedCursor {
+    pub index: u64,
+    pub unix_millis: u64,
+}
+
+impl FeedCursor {
+    pub fn at_oldest(now_unix_millis: u64) -> Self {
+        Self { index: 0, unix_millis: now_unix_millis.saturating_sub(receipts::PROMISED_MILLIS) }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FeedFrom {
+    pub shard: ShardId,
+    pub after: FeedCursor,
+    /// Only the receipts of objects whose keys begin with one of these.
+    pub prefixes: Vec<Key>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FeedPage {
+    pub receipts: Vec<(Key, Outcome)>,
+    pub next: FeedCursor,
+    pub has_more: bool,
+    /// From the store.
+    pub read_bytes: usize,
+}
+
+/// An index, a position and a key: the feed's order.
+type Place = (u64, u64, Key);
+
+#[derive(Default)]
+pub struct Feed {
+    /// Each with the generation of the checkpoint that will store it.
+    unstored: BTreeMap<Place, (Outcome, u64)>,
+    /// The store is known to have no receipt beyond this index. That spares nearly every poll its scan.
+    stored_through: Option<u64>,
+    /// Counts the jobs that may have stored one.
+    writes: u64,
+}
+
+impl Feed {
+    /// The store may have changed, and has the checkpoint of this generation.
+    pub fn note_write(&mut self, stored: u64) {
+        self.unstored.retain(|_, (_, generation)| *generation > stored);
+        (self.stored_through, self.writes) = (None, self.writes + 1);
+    }
+}
+
+fn first_key(shard: ShardId, index: u64) -> Vec<u8> {
+    object_key(shard, &[&FEED_MARK[..], &index.to_be_bytes()].concat())
+}
+
+/// Of a receipt that expires at this Unix millisecond.
+pub fn row(shard: ShardId, key: &Key, kept: &Kept, expires: u64) -> Row {
+    let key =
+        [&first_key(shard, kept.index), &kept.outcome.position.to_be_bytes()[..], key.as_bytes()].concat();
+    Row { table: Table::Outcomes, key, value: Some(expires.to_be_bytes().to_vec()) }
+}
+
+fn place_of(row_key: &[u8]) -> Option<Place> {
+    let (index, rest) = row_key.get(size_of::<ShardId>() + FEED_MARK.len()..)?.split_first_chunk()?;
+    let (position, key) = rest.split_first_chunk()?;
+    Some((u64::from_be_bytes(*index), u64::from_be_bytes(*position), Key::from_bytes(key)?))
+}
+
+pub struct FeedScan {
+    ticket: Ticket,
+    from: FeedFrom,
+    /// The page goes no further. The scan lowers it if it reads too much.
+    through: u64,
+    has_more: bool,
+    receipts: BTreeMap<Place, Outcome>,
+    erasures: BTreeMap<Key, u64>,
+    max_bytes: usize,
+    read_bytes: usize,
+    now_unix_millis: u64,
+    /// What the scan has shown of [`Feed::stored_through`], which holds while [`Feed::writes`] is the same.
+    stored_through: Option<u64>,
+    writes: u64,
+    written_in: BatchId,
+    /// The page counts only while the shard's are the same.
+    setbacks: u64,
+    has_met_a_hole: bool,
+}
+
+impl FeedScan {
+    fn wants(&self, key: &Key) -> bool {
+        self.from.prefixes.iter().any(|prefix| key.as_bytes().starts_with(prefix.as_bytes()))
+    }
+
+    pub fn run<S: Store>(&mut self, store: &S, holes: &mut Vec<Hole>) -> Result<(), S::Error> {
+        if let Err(error) = self.read(store) {
+            holes.extend(S::holes_behind(error)?);
+            self.has_met_a_hole = true;
+        }
+        Ok(())
+    }
+
+    fn read<S: Store>(&mut self, store: &S) -> Result<(), S::Error> {
+        let (shard, mut last) = (self.from.shard, self.from.after.index);
+        let rows = first_key(shard, last.saturating_add(1))..first_key(shard, u64::MAX);
+        let (mut has_ended, mut failure) = (true, None);
+        store.scan(Table::Outcomes, &rows.start..&rows.end, false, &mut |row_key, _| {
+            let (index, position, key) = place_of(row_key).expect("the store returns what was written to it");
+            let is_full = index > last && self.read_bytes >= self.max_bytes;
+            if index > self.through || is_full {
+                self.has_more |= index <= self.through;
+                (self.through, has_ended) = (self.through.min(index - 1), false);
+                return ControlFlow::Break(());
+            }
+            (last, self.read_bytes) = (index, self.read_bytes + row_key.len());
+            let value =
+                self.wants(&key).then(|| store.get(Table::Outcomes, &outcome_key(shard, &key, position)));
+            let Ok(value) = value.transpose().map_err(|error| failure = Some(error)) else {
+                return ControlFlow::Break(());
+            };
+            // If its turn was lost and given up, another operation may have its position now.
+            let kept = value.flatten().map(|value| decode_outcome(&value));
+            if let Some(kept) = kept.filter(|it| it.index == index && it.outcome.alias(&key).is_some()) {
+                self.read_bytes += kept.outcome.bytes.len();
+                self.receipts.insert((index, position, key), kept.outcome);
+            }
+            ControlFlow::Continue(())
+        })?;
+        self.stored_through = has_ended.then_some(last);
+        failure.map_or(Ok(()), Err)
+    }
+
+    /// A page ends only between two entries.
+    fn into_page(self) -> FeedPage {
+        let (FeedFrom { after, .. }, mut has_more) = (self.from, self.has_more);
+        let (mut receipts, mut bytes, mut last, mut through) = (Vec::new(), 0, 0, self.through);
+        for ((index, _, key), mut outcome) in
+            self.receipts.into_iter().take_while(|it| it.0.0 <= self.through)
+        {
+            if index > last && bytes >= self.max_bytes {
+                (through, has_more) = (index - 1, true);
+                break;
+            }
+            outcome.redact_before(self.erasures.get(&key).copied().unwrap_or(0));
+            (last, bytes) = (index, bytes + RECEIPT_BYTES + outcome.bytes.len());
+            receipts.push((key, outcome));
+        }
+        let earliest_stamp = receipts.iter().map(|(_, it)| it.stamp / 1000).min().unwrap_or(0);
+        let reached = if has_more { earliest_stamp.min(self.now_unix_millis) } else { self.now_unix_millis };
+        let next =
+            FeedCursor { index: through.max(after.index), unix_millis: reached.max(after.unix_millis) };
+        FeedPage { receipts, next, has_more, read_bytes: self.read_bytes }
+    }
+}
+
+impl Replica {
+    pub fn begin_feed_page(&mut self, cx: &mut Context, ticket: Ticket, from: FeedFrom) {
+        // One that is cut off would say "nothing new" for as long as that lasts, while the receipts expire elsewhere.
+        if !self.has_every_object() || !self.has_majority(cx) {
+            return cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
+        }
+        let (now_unix_millis, after) = (cx.expiry.stamp(&cx.clock) / 1000, from.after);
+        if now_unix_millis.saturating_sub(after.unix_millis) > receipts::LIFE_MILLIS - SLACK_MILLIS {
+            return cx.outbox.answer(ticket, Answer::Refused(Refusal::CursorExpired));
+        }
+        let mut scan = FeedScan {
+            ticket,
+            from,
+            through: self.copied(),
+            has_more: false,
+            receipts: BTreeMap::new(),
+            erasures: self.erasures.unstored(),
+            max_bytes: cx.settings.limits.listing_bytes,
+            read_bytes: 0,
+            now_unix_millis: if self.is_catching_up() || !self.can_order(cx) { 0 } else { now_unix_millis },
+            stored_through: None,
+            writes: self.feed.writes,
+            written_in: cx.outbox.newest(),
+            setbacks: self.setbacks,
+            has_met_a_hole: false,
+        };
+        let unread = self.feed.unstored.iter().rev().take_while(|((index, ..), _)| *index > after.index);
+        let wanted = unread.filter(|((.., key), _)| scan.wants(key));
+        scan.receipts = wanted.map(|(place, (outcome, _))| (place.clone(), outcome.clone())).collect();
+        if after.index >= self.feed.stored_through.unwrap_or(u64::MAX).min(scan.through) {
+            self.end_feed_page(cx, scan);
+        } else {
+            cx.outbox.run(Job { shard: self.id, work: Work::Feed(Box::new(scan)) });
+        }
+    }
+
+    pub fn end_feed_page(&mut self, cx: &mut Context, scan: FeedScan) {
+        if scan.has_met_a_hole || scan.setbacks != self.setbacks || !self.has_every_object() {
+            return cx.outbox.answer(scan.ticket, Answer::Refused(Refusal::NotHere));
+        }
+        if scan.writes == self.feed.writes {
+            self.feed.stored_through = self.feed.stored_through.into_iter().chain(scan.stored_through).min();
+        }
+        let (written_in, ticket) = (scan.written_in, scan.ticket);
+        cx.outbox.answer_after(written_in, cx.now() + REQUEST_LIFE, ticket, Answer::Feed(scan.into_page()));
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    /// Gives the outcomes that have just been recorded the index of their entry.
+    pub fn index_outcomes(&mut self, index: u64) {
+        let recent = &mut self.slot.history.recent;
+        let new =
+            recent.iter_mut().rev().take_while(|kept| kept.index == 0).map(|kept| kept.index = index).count();
+        self.feed_newest(new);
+    }
+
+    /// Puts the receipts among so many of the newest outcomes into the feed.
+    pub fn feed_newest(&mut self, count: usize) {
+        let (key, generation) = (&self.slot.key, self.replica.checkpoints.generation + 1);
+        for Kept { index, outcome, .. } in self.slot.history.recent.iter().rev().take(count) {
+            if outcome.alias(key).is_some() {
+                self.replica
+                    .feed
+                    .unstored
+                    .insert((*index, outcome.position, key.clone()), (outcome.clone(), generation));
+            }
+        }
+    }
+}

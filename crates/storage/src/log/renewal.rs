@@ -1,0 +1,39 @@
+//! Getting released bytes off the disk, since they may be text that a user has erased.
+//!
+//! A released segment becomes a spare with all its contents, and a quiet log stays in one segment for good. So now and then
+//! the log is *renewed*: it moves on to a new file, and none of the files that it had is used again.
+
+use std::time::Duration;
+
+use super::{Log, LogError};
+use crate::disk::Disk;
+
+/// A renewal costs writing the log's size in zeros, a segment at a time. A busy log writes that much each minute anyway.
+pub(super) const RENEW_EVERY: Duration = Duration::from_secs(20 * 60);
+
+impl<D: Disk> Log<D> {
+    /// What has been released by now leaves the disk as soon as the rest of its segment has been too.
+    /// Says whether it did: it must wait while a batch is on its way, and while the disk is full.
+    pub fn renew(&mut self) -> Result<bool, LogError> {
+        if !self.queued.is_empty() || !self.unsynced.is_empty() || self.is_full() {
+            return Ok(false);
+        }
+        self.segments.retire_all(&mut self.disk, self.written_end)?;
+        // A frame without batches begins the next segment, and its stripe replaces the parity in both slots of the tail.
+        self.resumable &= self.segments.written.back().is_some_and(|it| it.start == self.written_end);
+        if !self.write_frame()? {
+            return Ok(false);
+        }
+        self.written_end += self.queued.frame_bytes();
+        self.disk.sync(&self.segments.written.back().expect("a segment has begun").name)?;
+        self.synced_end = self.written_end;
+        self.write_tail()?;
+        self.write_tail()?;
+        super::unless_out_of_room(self.last_batches.renew(
+            &mut self.disk,
+            self.synced_end,
+            self.options.salt,
+        ))?;
+        Ok(true)
+    }
+}
