@@ -65,6 +65,8 @@ Start with the first two.
 | [narrow-credentials](narrow-credentials.md) | A signing key that mints no admin, mistakes that fail closed, and keeping web pages from an open node |
 | [on-call](on-call.md) | Probes that are true in every state, draining for balancers, a log that holds nothing up, and identity providers |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Why tests on real processes failed now and then: mostly random timers and two bugs of twins, and seldom load |
+| [erasing](erasing.md) | Masked rows, redacted outcomes, and how text leaves the store and the log |
+| [feed](feed.md) | A Raft index as the cursor of all receipts, and many watches in one request |
 | [watches](watches.md) | A watch as a read that waits, and 50,000 of them on one node |
 | [migration](migration.md) | Opening what format 3 stored, by way of a backup that the old build takes |
 | [ci-in-phases](ci-in-phases.md) | Which suites may run side by side |

@@ -23,7 +23,7 @@ What it costs:
 - Replicas compare a receipt only in its first hour. After that, checksums and the scrub guard it.
 - Every rewrite of a shard copies its day of receipts. That was not measured.
 
-A feed of all receipts needs one more row from `outcome_rows`, or none: a list's head has its last Raft index and its object its round, so a walk over the lists that changed can ask for their rounds.
+[The feed of all receipts](feed.md) is built on these outcomes.
 A stamp cannot be the cursor, since it comes from the asker's clock and may be older than one already given.
 
 ## Who ends a claim

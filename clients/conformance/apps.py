@@ -23,6 +23,7 @@ class Apps:
         ann.add("soap", 1)
         elsewhere = self.open("east", token=ann.token())
         elsewhere.send(late)
+        elsewhere.read()
         self.assertEqual(elsewhere.erase(id=erased["id"])["outcome"], erased["outcome"])
         self.assertEqual(self.unknown("outcome_erased", lambda: elsewhere.claim("tea", "ann", id=won["id"])).id, won["id"])
         self.unknown("outcome_erased", lambda: elsewhere.outcome(won["id"]))

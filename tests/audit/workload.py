@@ -9,6 +9,7 @@ x  ballast, which only makes a list's past large. It is left out of the record, 
 """
 
 import asyncio, os
+from apps import BackEnd
 from client import Client, code_of, token_of
 from record import DOUBTS
 
@@ -455,6 +456,8 @@ class Shop:
 
 def run_shop(folder, name, began, seed, options, stop):
     async def main():
-        await Shop(Client(folder, name, began, seed), **options).run(stop)
+        shop = Shop(Client(folder, name, began, seed), **{key: value for key, value in options.items() if key != "apps"})
+        back_ends = [BackEnd(Client(folder, f"{name}x", began, seed, "apps"), lambda: shop.is_closed).run()] if options.get("apps") else []
+        await asyncio.gather(shop.run(stop), *back_ends)
 
     asyncio.run(main())

@@ -69,6 +69,25 @@ export async function watch(member, list, { show, fail, signal, token = "" }) {
   }
 }
 
+/** Calls `show` with a list's name and each of its states, all on one connection, until `signal` aborts. */
+export async function watchAll(member, names, { show, signal }) {
+  const tokens = new Map(names.map((name) => [name, ""]));
+  while (!signal.aborted) {
+    try {
+      const body = JSON.stringify({ lists: Array.from(tokens, ([list, token]) => ({ list, token })) });
+      for await (const [name, event] of events(await send(`${member.url}/v1/watch`, { method: "POST", body, signal }))) {
+        if (event.error?.code === "session_lost") tokens.set(name, "");
+        if (event.error) continue;
+        tokens.set(name, event.token);
+        show(name, event.list);
+      }
+    } catch (error) {
+      if (FINAL.includes(error.code)) return;
+    }
+    await new Promise((resolve) => setTimeout(resolve, REOPEN_MS));
+  }
+}
+
 async function* events(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   for (let unfinished = ""; ; ) {

@@ -1,10 +1,12 @@
-// Any list, live, as any one node has it, or one of its receipts.
+// Any list, live, as any one node has it, or one of its receipts. Also finding and erasing lists, and the feed of receipts.
 
-import { get, listUrl, watch } from "./api.js";
+import { get, listUrl, newId, post, watch, watchAll } from "./api.js";
 import { html } from "./dom.js";
 import { drawItems, note } from "./items.js";
 
 const MAX_FOUND = 100;
+const MAX_RECEIPTS = 20;
+const FEED_WAIT_SECONDS = 2;
 
 /** `members` gives the present ones. */
 export function mountBrowser(card, members, firstList) {
@@ -62,11 +64,40 @@ export function mountBrowser(card, members, firstList) {
       return signal.aborted || say(error.code ? error.message : `No answer from ${member.name}`);
     }
     say(found.length === 0 ? "No list with anything on it has such a name" : found.length < MAX_FOUND ? "Choose one" : "There may be more");
-    const row = (name) => html("li", {}, html("button", { click: () => choose(name) }, name));
-    rows.prepend(...found.slice(0, MAX_FOUND).sort().map(row));
+    const sizes = new Map(found.slice(0, MAX_FOUND).sort().map((name) => [name, html("small", {})]));
+    rows.prepend(...Array.from(sizes, ([name, size]) => html("li", {}, html("button", { click: () => choose(name) }, name), size)));
+    const showSize = (name, list) => (sizes.get(name).textContent = `items: ${Object.keys(list.items).length}`);
+    if (sizes.size > 0) watchAll(member, [...sizes.keys()], { show: showSize, signal });
   };
 
+  /** Runs `work` on the chosen node, in place of whatever is shown. */
+  const atNode = (work) => async () => {
+    watching?.abort();
+    watching = new AbortController();
+    const [{ signal }, member] = [watching, members().find(({ name }) => name === form.node.value)];
+    if (!member) return say("That node has left the cluster");
+    await work(member, signal).catch((error) => signal.aborted || say(error.code ? error.message : `No answer from ${member.name}`));
+  };
+  const followFeed = atNode(async (member, signal) => {
+    const row = ({ list, shopper, outcome }) =>
+      html("li", {}, html("button", { click: () => choose(list) }, list), html("small", {}, `round ${outcome.round}, ${shopper === undefined ? "erased" : `by ${shopper}`}`));
+    say("No receipt so far");
+    for (let [cursor, latest, count] = ["", [], 0]; !signal.aborted; ) {
+      const page = await post(`${member.url}/v1/receipts`, { cursor, wait_s: FEED_WAIT_SECONDS });
+      [cursor, latest, count] = [page.cursor, [...page.receipts.reverse(), ...latest].slice(0, MAX_RECEIPTS), count + page.receipts.length];
+      if (signal.aborted || page.receipts.length === 0) continue;
+      summary.textContent = `receipts so far: ${count}`;
+      rows.replaceChildren(...latest.map(row));
+    }
+  });
+  const erase = atNode(async (member, signal) => {
+    const { unheard } = await post(`${listUrl(member, form.list.value)}/erase`, { id: newId() });
+    if (!signal.aborted) say(unheard.length === 0 ? "Erased" : `Erased, but for what only ${unheard.join(", ")} may have`);
+  });
+
   form.find.addEventListener("click", find);
+  form.feed.addEventListener("click", followFeed);
+  form.erase.addEventListener("click", () => form.reportValidity() && confirm(`Erase ${form.list.value} and its receipts for good?`) && erase());
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     open();

@@ -3,20 +3,19 @@
 use super::steps::Steps;
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
-use crate::history::{Attempt, Call, Verdict};
+use crate::history::{Answer, Attempt, Call, Verdict};
 use crate::{Promise, Report};
 
-/// A lookup whose token covers an erase shows no outcome from before that.
+/// A replica that has an erase shows no outcome from before that. A repeat does not wait for its token, so it is the list
+/// in its answer that tells what the replica has.
 pub fn check(timeline: &Timeline, steps: &Steps, report: &mut Report) {
     let erases: Vec<_> =
         steps.taken.values().filter(|step| step.outcome.verdict == Verdict::Erased).collect();
-    let lookups =
-        timeline.iter().filter(|(_, it)| matches!(it.call, Call::GetOutcome | Call::GetReceipt { .. }));
-    for (index, lookup) in lookups {
-        let covered = erases.iter().rfind(|it| it.outcome.position <= timeline.links[index].floor.position);
-        if let Some((erase, outcome)) = covered.zip(lookup.answer.outcome()) {
+    for (_, repeat) in timeline.iter() {
+        let Answer::Decided { outcome, list: Some(list), .. } = &repeat.answer else { continue };
+        if let Some(erase) = erases.iter().rfind(|it| it.outcome.position <= list.position) {
             report.demand(Promise::RemovalsHold, outcome.position >= erase.outcome.position, || {
-                ("an outcome was shown after its list was erased", [timeline.attempts[erase.answer], lookup])
+                ("an outcome was shown after its list was erased", [timeline.attempts[erase.answer], repeat])
             });
         }
     }

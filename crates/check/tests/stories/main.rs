@@ -2,6 +2,7 @@
 
 mod disks;
 mod edits;
+mod erasing;
 mod fields;
 mod library;
 mod ordered;

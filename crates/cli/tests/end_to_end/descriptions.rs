@@ -92,7 +92,15 @@ fn every_described_route_takes_just_what_is_described_and_answers_as_described()
         let patiently =
             |ask: &dyn Fn() -> Reply| eventually("it answers", || when(ask(), |it| !it.may_pass()));
         list.add(WEST, "milk", 2);
-        if let Some(content) = operation["requestBody"]["content"].get("application/json") {
+        if path == "/v1/receipts" {
+            // Or the longest wait would be sat out.
+            list.checkout(WEST, 0);
+        }
+        if path == "/v1/watch" {
+            let example = &operation["requestBody"]["content"]["application/json"]["example"];
+            let event = crate::shared_watches::watch_all(&cluster, WEST, example).next().unwrap();
+            assert!(api.allows(&json!({"$ref": "#/components/schemas/Shown"}), &event[1]), "{event}");
+        } else if let Some(content) = operation["requestBody"]["content"].get("application/json") {
             assert!(api.allows(&content["schema"], &content["example"]), "{path}");
             for body in [content["example"].clone()].into_iter().chain(api.variations(content)) {
                 let reply = patiently(&|| post(&url(path), body.to_string()));

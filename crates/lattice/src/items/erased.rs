@@ -38,11 +38,7 @@ fn mask_field(row: &Row) -> Vec<u8> {
 /// Copies of one edit have the same mask, and it takes the masks of what the row took.
 fn mask<'a>(item: &[u8], row: &Row<'a>, field: &'a [u8]) -> Row<'a> {
     let row = Row { batch: row.body(item).max(1), amount: 0, field, text: &[], ..*row };
-    if row.kind.is_removal() {
-        row
-    } else {
-        Row { binding: Binding::default(), ..row }
-    }
+    if row.kind.is_removal() { row } else { Row { binding: Binding::default(), ..row } }
 }
 
 /// The masked rows of one item.
@@ -64,8 +60,7 @@ impl<'a> Masks<'a> {
 
     pub fn kill(&self, row: &Row) -> bool {
         let field = mask_field(row);
-        let masked =
-            Row { binding: Binding::default(), is_spent: false, ..mask(self.item, row, &field) };
+        let masked = Row { binding: Binding::default(), is_spent: false, ..mask(self.item, row, &field) };
         self.pile.rows_with(row.id).any(|it| it.is_copy_of(&masked))
             || row.kind.can_stand()
                 && self.pile.rows().next().is_some()

@@ -122,6 +122,21 @@ test("a shopper claims all for a while, and anyone finds the list and its receip
   await press(browser, "Watch");
   await browser.getByText(`round ${round}, checked out by Bob`).waitFor();
   await eventually(lastTwo(browser), ["plums | 1", "rice | 1"]);
+
+  await press(browser, "Receipts");
+  await browser.getByText(`round ${round}, by Bob`).waitFor();
+  await browser.getByLabel("List", { exact: true }).fill("secrets");
+  const addSecret = (item) => fetch(`http://${demo.nodes[0].http}/v1/lists/secrets/add`, { method: "POST", body: JSON.stringify({ item }) });
+  await addSecret("cake");
+  await press(browser, "Find");
+  await browser.getByText("items: 1").waitFor();
+  await addSecret("candles");
+  await browser.getByText("items: 2").waitFor();
+  page.once("dialog", (dialog) => dialog.accept());
+  await press(browser, "Erase");
+  await browser.getByText(/^Erased/).waitFor();
+  await press(browser, "Find");
+  await browser.getByText("No list with anything on it").waitFor();
 });
 
 test("a gateway's error is no refusal, and a shopper's list follows on from each answer", async (context) => {

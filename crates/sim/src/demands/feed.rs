@@ -46,7 +46,7 @@ impl World {
             &all_lists(),
             Action::Feed(FeedFrom { shard, after, prefixes: vec![all_lists()] }.into()),
         );
-        let Answer::Feed(page) = self.await_answer(ticket)? else { return Ok(false) };
+        let Answer::Feed(page) = self.await_for_a_while(ticket)? else { return Ok(false) };
         reader.cursors.insert(shard, page.next);
         for (key, outcome) in page.receipts {
             let earlier = reader.receipts.entry(key.clone()).or_default();
@@ -68,7 +68,7 @@ impl World {
         let (mut answers, life) = (Vec::new(), self.machine(node).life);
         for action in actions.into_iter().filter(|_| self.shard_of(&key) == shard).collect::<Vec<_>>() {
             let ticket = self.ask(node, &key, action);
-            answers.push(self.await_answer(ticket)?);
+            answers.push(self.await_for_a_while(ticket)?);
         }
         if let [before @ Answer::Shown { view, .. }, Answer::Names { keys, .. }, after] = &answers[..]
             && before == after
