@@ -64,7 +64,7 @@ fn the_parts_of_the_feed_give_each_receipt_in_order_through_a_move_a_failover_an
         ask(bad).expect_error("invalid");
     }
 
-    let line = format!("receipts --cursor cursor --json --nodes {}", cluster.grpc(WEST));
+    let line = format!("receipts --cursor cursor --nodes {}", cluster.grpc(WEST));
     let mut lines = 0;
     let mut prints = |due: usize| {
         eventually("the command has printed them", || {

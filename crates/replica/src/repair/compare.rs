@@ -80,8 +80,8 @@ pub struct Differences {
     outcomes: Vec<Positions>,
 }
 
-/// A stored object: the hash of its state, and its position.
-type Stored = BTreeMap<Key, (u32, u64)>;
+/// A stored object: the hash of its state, and its positions from its last erase on.
+type Stored = BTreeMap<Key, (u32, RangeInclusive<u64>)>;
 
 /// Also returns the key before which it stopped, if `max` were reached.
 fn read_objects<S: Store>(
@@ -95,7 +95,8 @@ fn read_objects<S: Store>(
             next = Some(key.as_bytes().to_vec());
             return ControlFlow::Break(());
         }
-        objects.insert(key, (xxh3_64_with_seed(object, head.turn) as u32, head.position));
+        objects
+            .insert(key, (xxh3_64_with_seed(object, head.turn) as u32, head.erased.max(1)..=head.position));
         ControlFlow::Continue(())
     })?;
     Ok((objects, next))
@@ -110,12 +111,12 @@ impl Summarize {
     pub(super) fn run<S: Store>(self, remains: &mut Remains<S>) -> Result<Page, S::Error> {
         let Self { mut page, max_objects } = self;
         let (objects, next) = read_objects(remains, (&page.from, None), max_objects)?;
-        let through = objects.iter().map(|(key, (_, position))| (key.clone(), *position)).collect();
+        let through = objects.iter().map(|(key, (_, positions))| (key.clone(), *positions.end())).collect();
         let sums = remains.sum_outcomes(&page.id_millis, &through)?;
-        let summary = |(key, (state, position)): (&Key, &(u32, u64))| Summary {
+        let summary = |(key, (state, positions)): (&Key, &(u32, RangeInclusive<u64>))| Summary {
             name: xxh3_64(key.as_bytes()),
             state: *state,
-            position: *position,
+            position: *positions.end(),
             outcomes: sums.get(key).map_or(0, |sum| *sum as u32),
         };
         (page.summaries, page.next) = (objects.iter().map(summary).collect(), next);
@@ -132,13 +133,13 @@ impl Page {
         let theirs: BTreeMap<u64, &Summary> = self.summaries.iter().map(|it| (it.name, it)).collect();
         let mut differences = Differences { objects: Vec::new(), outcomes: Vec::new() };
         let mut comparable = BTreeMap::new();
-        for (key, (state, position)) in own {
+        for (key, (state, positions)) in own {
             let summary = theirs.get(&xxh3_64(key.as_bytes()));
             if summary.is_none_or(|it| it.state != state) {
                 differences.objects.push(key.clone());
             }
-            comparable
-                .extend(summary.filter(|it| (1..=position).contains(&it.position)).map(|it| (key, *it)));
+            // A peer from before an erase has the text of outcomes that are redacted here.
+            comparable.extend(summary.filter(|it| positions.contains(&it.position)).map(|it| (key, *it)));
         }
         let through = comparable.iter().map(|(key, it)| (key.clone(), it.position)).collect();
         let sums = remains.sum_outcomes(&self.id_millis, &through)?;

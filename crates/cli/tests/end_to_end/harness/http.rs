@@ -9,7 +9,7 @@ use ureq::http::Response;
 
 use super::PATIENCE;
 
-const STATUSES: [(&str, u16); 17] = [
+const STATUSES: [(&str, u16); 18] = [
     ("invalid", 400),
     ("unauthenticated", 401),
     ("forbidden", 403),
@@ -19,6 +19,7 @@ const STATUSES: [(&str, u16); 17] = [
     ("stale_token", 409),
     ("token_too_old", 409),
     ("session_lost", 410),
+    ("outcome_erased", 410),
     ("too_large", 413),
     ("no_majority", 503),
     ("not_all_heard", 503),
