@@ -372,8 +372,7 @@ impl<'a> Judge<'a> {
 
     fn is_safe(&self, sight: &Sight, index: usize) -> bool {
         let edit = &self.edits.all[index];
-        !(self.maybe_bought[index] && self.edits.can_be_bought(index))
-            && !self.maybe_erased[index]
+        !(self.maybe_erased[index] || self.maybe_bought[index] && self.edits.can_be_bought(index))
             && self.run.precedes(sight.answered_us, edit.safe_until_us)
     }
 
