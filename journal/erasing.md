@@ -25,6 +25,9 @@ the old ones go with the next checkpoints. That holds whether or not anything wa
 - The lattice's oracle: a row that waited for an edit to come waited for ever, once that edit was masked.
 - The simulator, which searches every byte of every disk: a checkpoint also stores the Raft entries that are not yet applied.
   The erase's own entry carries edits. So a shard now purges until it has stored a checkpoint beyond that entry.
+- The simulator again: replicas compare their stored outcomes, and one that had stored an erase called a slower peer damaged.
+
+On three real nodes with time sped up, one of them dead, two erased lists were in no file of the other two after 20 minutes. That was one run, by hand.
 
 ## Limits
 
