@@ -14,6 +14,7 @@ fn erased_text_leaves_the_connected_disks_while_a_region_is_away() {
         cut east
         wait 3000
         ann@west erase session   -> erased
+        ann@north read           -> empty
         ann@north receipt 0      -> outcome_erased
         gone milk west central north south
         heal
