@@ -46,8 +46,9 @@ fn an_erase_takes_all_that_it_sees_and_a_returning_region_brings_back_only_what_
 
     let folder = TempDir::new().unwrap();
     assert!(matches!(back_up(&cluster, folder.path(), "").code, Some(0 | 3)));
-    let files =
-        std::fs::read_dir(folder.path().join("saved")).unwrap().map(|it| std::fs::read(it.unwrap().path()));
+    let files = std::fs::read_dir(folder.path().join("saved/shards"))
+        .unwrap()
+        .map(|it| std::fs::read(it.unwrap().path()));
     let saved: Vec<u8> =
         files.flatten().filter_map(|bytes| zstd::decode_all(&*bytes).ok()).flatten().collect();
     let has = |text: &str| saved.windows(text.len()).any(|it| it == text.as_bytes());
