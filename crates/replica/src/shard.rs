@@ -222,7 +222,7 @@ impl<O: Object> Shard<O> {
                         self.replica.note_lost_row(&key, older_row.as_deref());
                     }
                     for task in self.cache.loaded(cx, self.replica.id, &key, loaded.into_row().as_deref()) {
-                        self.run(cx, &key, task);
+                        self.run(cx, &key, task.into());
                     }
                 }
             }

@@ -8,7 +8,7 @@ use trellis_mesh::NodeId;
 
 use super::slot::Slot;
 use super::slots::Slots;
-use super::task::Task;
+use super::task::{Parked, Task};
 use crate::disk::job::{Job, Loaded, Work, object_key};
 use crate::host::context::Context;
 use crate::spread::listing::Mark;
@@ -29,7 +29,7 @@ pub struct Cache<O> {
     pub evicted: Evicted,
     /// Every cached object, in the order in which eviction looks at them.
     round: VecDeque<Key>,
-    parked: Map<Key, Vec<Task>>,
+    parked: Map<Key, Vec<Parked>>,
 }
 
 /// Objects that need attention, so that no one has to look through them all.
@@ -112,7 +112,7 @@ impl<O: Object> Cache<O> {
         let is_theirs =
             |task: &Task| matches!(task, Task::Serve(to, fetch) if *to == peer && fetch.echo.bulk);
         let mut busy = self.lists.busy.iter().filter_map(|key| self.slots.get(key)?.busy.as_deref());
-        self.parked.values().flatten().any(is_theirs)
+        self.parked.values().flatten().filter_map(Parked::other).any(is_theirs)
             || busy.any(|busy| busy.history_jobs.reads_for(peer) || busy.backlog.answers(peer))
     }
 
@@ -123,7 +123,7 @@ impl<O: Object> Cache<O> {
             self.to_load.push(key.clone());
             Vec::with_capacity(1)
         });
-        tasks.push(task);
+        tasks.push(task.into());
     }
 
     /// Reads at most `budget` of the objects that have been asked for in this turn, and leaves the rest to jobs.
@@ -155,11 +155,10 @@ impl<O: Object> Cache<O> {
     }
 
     /// Takes in an object from the store, and returns the tasks that waited for it.
-    pub fn loaded(&mut self, cx: &mut Context, shard: ShardId, key: &Key, row: Option<&[u8]>) -> Vec<Task> {
+    pub fn loaded(&mut self, cx: &mut Context, shard: ShardId, key: &Key, row: Option<&[u8]>) -> Vec<Parked> {
         let Some(tasks) = self.parked.remove(key) else { return Vec::new() };
         cx.parked_tasks -= tasks.len();
-        let caller =
-            |task: &Task| if let Task::Request(caller, _) = task { Some(caller.ticket) } else { None };
+        let caller = |task: &Parked| Some(task.caller()?.ticket);
         if !cx.long.has_room_for(row.map_or(0, <[u8]>::len))
             && let Some(tickets) = tasks.iter().map(caller).collect::<Option<Vec<_>>>()
         {
@@ -181,8 +180,8 @@ impl<O: Object> Cache<O> {
     pub fn expire_parked(&mut self, cx: &mut Context) {
         let now = cx.now();
         for tasks in self.parked.values_mut() {
-            tasks.retain(|task| match task {
-                Task::Request(caller, _) if caller.deadline() <= now => {
+            tasks.retain(|task| match task.caller() {
+                Some(caller) if caller.deadline() <= now => {
                     cx.parked_tasks -= 1;
                     cx.outbox.answer(caller.ticket, Answer::Refused(Refusal::TimedOut));
                     false

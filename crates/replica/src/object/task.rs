@@ -104,3 +104,46 @@ impl Task {
         Self::Request(Caller { ticket, token, arrived, view_bytes: 0 }, action)
     }
 }
+
+/// A task that waits for its object to be read. A start parks one for each record of the log, which may be millions,
+/// and a [`Task`] has room for a whole request.
+pub enum Parked {
+    Change(Bytes),
+    Replay(Replay),
+    Apply(u64, Box<Entry>),
+    Other(Box<Task>),
+}
+
+const _: () = assert!(size_of::<Parked>() <= 48);
+
+impl Parked {
+    pub fn caller(&self) -> Option<&Caller> {
+        if let Some(Task::Request(caller, _)) = self.other() { Some(caller) } else { None }
+    }
+
+    pub fn other(&self) -> Option<&Task> {
+        if let Self::Other(task) = self { Some(task) } else { None }
+    }
+}
+
+impl From<Task> for Parked {
+    fn from(task: Task) -> Self {
+        match task {
+            Task::Change(encoded) => Self::Change(encoded),
+            Task::Replay(replay) => Self::Replay(replay),
+            Task::Apply(index, entry) => Self::Apply(index, entry),
+            other => Self::Other(Box::new(other)),
+        }
+    }
+}
+
+impl From<Parked> for Task {
+    fn from(parked: Parked) -> Self {
+        match parked {
+            Parked::Change(encoded) => Self::Change(encoded),
+            Parked::Replay(replay) => Self::Replay(replay),
+            Parked::Apply(index, entry) => Self::Apply(index, entry),
+            Parked::Other(task) => *task,
+        }
+    }
+}
