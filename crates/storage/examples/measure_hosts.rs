@@ -227,10 +227,7 @@ impl Cluster {
         let mut requests = requests.into_iter();
         while requests.len() > 0 {
             host.prefetch(requests.as_slice().iter().map(|it| (it.shard, &it.key, &it.action)));
-            for request in requests.by_ref().take(PREFETCHED) {
-                host.prefetch_more();
-                host.request(request);
-            }
+            requests.by_ref().take(PREFETCHED).for_each(|request| host.request(request));
         }
         count_as(0);
         host.load_cached(store);

@@ -290,7 +290,6 @@ impl Worker {
                 if calls.len() == 0 {
                     self.intake.pop_front();
                 }
-                self.host.prefetch_more();
                 self.admit(reply, arrived, call);
             }
             self.now = uptime();

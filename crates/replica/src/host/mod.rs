@@ -29,7 +29,7 @@ use trellis_mesh::{Clock, Lane, NodeId, Peers};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::context::Context;
-use self::prefetch::{Batch, Input, Lookahead, PREFETCHED, prefetch_objects, prefetch_shards};
+use self::prefetch::{Batch, Input, Needs, PREFETCHED, prefetch_inputs, prefetch_objects};
 use crate::disk::checkpoint::Base;
 use crate::disk::job::JobResult;
 use crate::disk::record::Record;
@@ -62,7 +62,6 @@ pub struct Host<O> {
     has_had_edits: bool,
     /// Shards that are catching up, oldest first.
     pulling: VecDeque<usize>,
-    lookahead: Lookahead,
     last_tick: Duration,
     next_tick: Duration,
     /// The peers or the map have changed since the last tick.
@@ -99,7 +98,6 @@ impl<O: Object> Host<O> {
             stirred: Vec::new(),
             has_had_edits: false,
             pulling: VecDeque::new(),
-            lookahead: Lookahead::default(),
             last_tick: clock.uptime,
             next_tick: clock.uptime,
             has_news: true,
@@ -438,12 +436,10 @@ impl<O: Object> Host<O> {
     }
 
     fn take_messages(&mut self, messages: &mut Batch<(NodeId, ShardId, Message)>) {
-        let (mut lookahead, hosts) = (Lookahead::default(), self.cx.settings.hosts);
-        let inputs =
-            messages.iter().map(|(_, id, it)| (id.0 as usize / hosts, it.key(), Input::of_message(it)));
-        lookahead.begin(&self.shards, inputs);
+        prefetch_inputs(messages.iter().filter_map(|(_, id, message)| {
+            Some(Needs { shard: self.shard(*id)?, key: message.key(), input: Input::of_message(message) })
+        }));
         for (from, id, message) in messages.drain(..) {
-            lookahead.step(&self.shards);
             let spares_raft = message.key().is_some() || matches!(message, Message::Progress(..));
             let stirred = if spares_raft { Stirred::Objects } else { Stirred::Wholly };
             match message {
@@ -479,15 +475,10 @@ impl<O: Object> Host<O> {
     }
 
     /// Starts to bring what the first [`PREFETCHED`] of these requests will need into the processor's cache.
-    /// [`Self::prefetch_more`] must come before each of them.
-    pub fn prefetch<'a>(&mut self, requests: impl Iterator<Item = (ShardId, &'a Key, &'a Action)>) {
-        let hosts = self.cx.settings.hosts;
-        let inputs = requests.map(|(id, key, it)| (id.0 as usize / hosts, Some(key), Input::of_request(it)));
-        self.lookahead.begin(&self.shards, inputs);
-    }
-
-    pub fn prefetch_more(&mut self) {
-        self.lookahead.step(&self.shards);
+    pub fn prefetch<'a>(&self, requests: impl Iterator<Item = (ShardId, &'a Key, &'a Action)>) {
+        prefetch_inputs(requests.take(PREFETCHED).filter_map(|(id, key, action)| {
+            Some(Needs { shard: self.shard(id)?, key: Some(key), input: Input::of_request(action) })
+        }));
     }
 
     /// This batch and all before it are on disk.
@@ -566,9 +557,10 @@ impl<O: Object> Host<O> {
         if self.cx.now() < at + NOTE_REACHED_EVERY {
             return self.next_tick = self.next_tick.min(at + NOTE_REACHED_EVERY);
         }
-        for (first, shards) in (0..).step_by(PREFETCHED / 4).zip(self.shards.chunks(PREFETCHED / 4)) {
-            prefetch_shards(&self.shards, first..first + shards.len(), Input::Note);
-            shards.iter().flatten().for_each(|shard| shard.replica.write_reached(&mut self.cx));
+        for shards in self.shards.chunks(PREFETCHED / 4) {
+            let shards = shards.iter().flatten();
+            prefetch_inputs(shards.clone().map(|shard| Needs { shard, key: None, input: Input::Note }));
+            shards.for_each(|shard| shard.replica.write_reached(&mut self.cx));
         }
         self.noted_reached = (self.cx.outbox.newest(), self.cx.now());
     }
@@ -767,7 +759,7 @@ impl<O: Object> Host<O> {
         restless |= !due.is_empty() || self.cx.outbox.queues.is_watching() || !self.cx.downloads.is_idle();
         for due in due.chunks(PREFETCHED / 4) {
             let shards = due.iter().filter_map(|at| self.shards[*at].as_deref());
-            prefetch_shards(&self.shards, due.iter().copied(), Input::Other);
+            prefetch_inputs(shards.clone().map(|shard| Needs { shard, key: None, input: Input::Other }));
             let caches = shards.map(|shard| &shard.cache);
             prefetch_objects(caches.flat_map(|cache| cache.lists.busy.iter().map(|key| (&cache.slots, key))));
             due.iter().for_each(|at| self.tick_shard(*at));

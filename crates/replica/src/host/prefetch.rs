@@ -1,8 +1,8 @@
 //! Overlapping the waits for memory.
 //!
 //! A node has too many shards and objects for the processor's cache, so an input finds both cold, and each
-//! pointer on its way is a wait as long as the rest of its work. So an input's pointers are followed ahead of
-//! it, one step at a time, while earlier inputs are being worked on. A step reads only what the step before has asked for.
+//! pointer on its way is a wait as long as the rest of its work. A batch of inputs therefore follows its pointers
+//! together: each sweep asks for one step of all of them, and reads only what the sweep before has asked for.
 //!
 //! Asking is not free. The processor has only a dozen or so requests under way at once, and then waits for each further
 //! line of cache. A shard is nearly a hundred lines, so each kind of input asks only for what it reads. To ask for too
@@ -13,8 +13,7 @@ use trellis_lattice::{Key, Object, Purpose, prefetch};
 
 use crate::Action;
 use crate::message::Message;
-use crate::object::slot::Slot;
-use crate::object::slots::{KeyHash, Slots};
+use crate::object::slots::Slots;
 use crate::shard::Shard;
 
 /// How many inputs are worth prefetching together.
@@ -67,116 +66,60 @@ impl Input {
     }
 }
 
-type Shards<O> = [Option<Box<Shard<O>>>];
-
-/// The inputs that are about to be taken, in their order. They are only hints, so the list may be wrong.
-#[derive(Default)]
-pub struct Lookahead {
-    inputs: Batch<Upcoming>,
-    taken: usize,
+/// What an input is going to look at.
+pub struct Needs<'a, O> {
+    pub shard: &'a Shard<O>,
+    pub key: Option<&'a Key>,
+    pub input: Input,
 }
 
-#[derive(Clone, Copy)]
-struct Upcoming {
-    /// Of its shard.
-    index: usize,
-    hash: Option<KeyHash>,
-    input: Input,
-}
-
-/// How many inputs ahead each of the last two steps is taken.
-const DISTANCE: usize = 2;
-
-impl Lookahead {
-    /// Takes each input's shard by its index, and its object's key. The first two steps are a line each, so all take them at once.
-    pub fn begin<'a, O: Object>(
-        &mut self,
-        shards: &Shards<O>,
-        inputs: impl Iterator<Item = (usize, Option<&'a Key>, Input)>,
-    ) {
-        let mut found = Batch::new();
-        for (index, key, input) in inputs.take(PREFETCHED) {
-            let shard = shard_at(shards, index).inspect(|shard| shard.prefetch_for_read());
-            found.push((index, shard.zip(key), input));
-        }
-        self.inputs.clear();
-        for &(index, object, input) in &found {
-            let hash = object.map(|(shard, key)| shard.cache.slots.prefetch_place(key));
-            self.inputs.push(Upcoming { index, hash, input });
-        }
-        self.taken = 0;
-        self.inputs.iter().take(2 * DISTANCE).for_each(|it| it.prefetch_structs(shards));
-        self.inputs.iter().take(DISTANCE).for_each(|it| it.prefetch_contents(shards));
+pub fn prefetch_inputs<'a, O: Object>(inputs: impl Iterator<Item = Needs<'a, O>>) {
+    let mut batch = Batch::new();
+    for needs in inputs.take(PREFETCHED) {
+        needs.shard.prefetch_fields(needs.input);
+        batch.push(needs);
     }
-
-    /// Before each input.
-    pub fn step<O: Object>(&mut self, shards: &Shards<O>) {
-        self.inputs.get(self.taken + DISTANCE).inspect(|it| it.prefetch_contents(shards));
-        self.inputs.get(self.taken + 2 * DISTANCE).inspect(|it| it.prefetch_structs(shards));
-        self.taken += 1;
-    }
-}
-
-fn shard_at<O>(shards: &Shards<O>, index: usize) -> Option<&Shard<O>> {
-    shards.get(index)?.as_deref()
-}
-
-impl Upcoming {
-    fn prefetch_structs<O: Object>(&self, shards: &Shards<O>) {
-        let Some(shard) = shard_at(shards, self.index) else { return };
-        self.hash.and_then(|hash| shard.cache.slots.likely(hash)).map(prefetch);
-        shard.prefetch_fields(self.input);
-    }
-
-    fn prefetch_contents<O: Object>(&self, shards: &Shards<O>) {
-        let Some(Shard { replica, cache, .. }) = shard_at(shards, self.index) else { return };
-        if let Some(slot) = self.hash.and_then(|hash| cache.slots.likely(hash)) {
-            prefetch_contents(slot, self.input.purpose());
-        }
-        if matches!(self.input, Input::Edit | Input::Change | Input::Progress | Input::Note | Input::Other) {
+    for Needs { shard: Shard { replica, .. }, input, .. } in &batch {
+        if matches!(input, Input::Edit | Input::Change | Input::Progress | Input::Note | Input::Other) {
             replica.streams.prefetch();
         }
-        if matches!(self.input, Input::Progress | Input::Other) {
-            prefetch(&replica.sources.known[..]);
-        }
-        match self.input {
+        match input {
             Input::Read => replica.stability.everywhere().prefetch(),
             Input::Edit => replica.sent.prefetch(),
-            Input::Raft | Input::Other => replica.group.prefetch(),
             _ => {}
         }
+        if matches!(input, Input::Progress | Input::Other) {
+            prefetch(&replica.sources.known[..]);
+        }
     }
-}
-
-/// For work on whole shards.
-pub fn prefetch_shards<O: Object>(
-    shards: &Shards<O>,
-    indexes: impl Iterator<Item = usize> + Clone,
-    input: Input,
-) {
-    let upcoming = indexes.map(|index| Upcoming { index, hash: None, input });
-    upcoming.clone().for_each(|it| it.prefetch_structs(shards));
-    upcoming.for_each(|it| it.prefetch_contents(shards));
+    prefetch_for(batch.iter().filter_map(|it| Some((&it.shard.cache.slots, it.key?, it.input.purpose()))));
+    for Needs { shard: Shard { replica, .. }, input, .. } in &batch {
+        if matches!(input, Input::Raft | Input::Other) {
+            replica.group.prefetch();
+        }
+    }
 }
 
 pub fn prefetch_objects<'a, O: Object>(objects: impl Iterator<Item = (&'a Slots<O>, &'a Key)>) {
-    let (mut places, mut found) = (Batch::new(), Batch::new());
-    for (slots, key) in objects.take(PREFETCHED) {
-        places.push((slots, slots.prefetch_place(key)));
-    }
-    for &(slots, hash) in &places {
-        found.extend(slots.likely(hash).inspect(|slot| prefetch(*slot)));
-    }
-    found.iter().for_each(|slot| prefetch_contents(slot, Purpose::Anything));
+    prefetch_for(objects.map(|(slots, key)| (slots, key, Purpose::Anything)));
 }
 
-fn prefetch_contents<O: Object>(slot: &Slot<O>, purpose: Purpose) {
-    slot.object.prefetch(purpose);
-    if purpose != Purpose::View {
-        slot.busy.as_deref().map(prefetch);
+fn prefetch_for<'a, O: Object>(objects: impl Iterator<Item = (&'a Slots<O>, &'a Key, Purpose)>) {
+    let (mut places, mut found) = (Batch::new(), Batch::new());
+    for (slots, key, purpose) in objects.take(PREFETCHED) {
+        places.push((slots, slots.prefetch_place(key), purpose));
     }
-    if purpose == Purpose::Anything {
-        slot.head.used_ids.prefetch();
+    for &(slots, hash, purpose) in &places {
+        found.extend(slots.likely(hash).inspect(|slot| prefetch(*slot)).map(|slot| (slot, purpose)));
+    }
+    for &(slot, purpose) in &found {
+        slot.object.prefetch(purpose);
+        if purpose != Purpose::View {
+            slot.busy.as_deref().map(prefetch);
+        }
+        if purpose == Purpose::Anything {
+            slot.head.used_ids.prefetch();
+        }
     }
 }
 
@@ -185,7 +128,10 @@ impl<O> Shard<O> {
         let replica = &self.replica;
         match input {
             Input::Other => return prefetch(self),
-            Input::Read => return prefetch(replica.stability.everywhere()),
+            Input::Read => {
+                self.prefetch_for_read();
+                return prefetch(replica.stability.everywhere());
+            }
             Input::Note => {
                 prefetch(&replica.id);
                 prefetch(&replica.tenancy);
