@@ -39,8 +39,9 @@ const HASTE_AFTER_START: u32 = 8;
 const PUT_OFF_INTERVALS: std::ops::Range<f32> = 1.0..3.0;
 /// With fewer changed objects, a checkpoint is cheap anyway.
 const MIN_OBJECTS_TO_PUT_OFF: usize = 64;
-/// Bounds what a start must replay.
-const MAX_RECORDS_TO_PUT_OFF: usize = 8192;
+/// Bounds what a start must replay. A node's shards share it, within the bounds for one.
+const MAX_RECORDS_OF_NODE: usize = 8 << 20;
+const MAX_RECORDS_OF_SHARD: std::ops::RangeInclusive<usize> = 8192..=32_768;
 /// By [`discard_shard`]. The log has not been read, and may be some generations ahead of the store, but never this many.
 const GENERATIONS_SKIPPED: u64 = 1 << 32;
 
@@ -222,11 +223,14 @@ impl Checkpoints {
 
     /// Skips a checkpoint that is due, if the same objects keep changing. A later one then writes few more of them, and a
     /// start, most of which is reading those objects, takes little longer. Says whether it did.
-    fn put_off(&mut self, changed_objects: usize, interval: Duration, rng: &mut impl Rng) -> bool {
+    fn put_off(&mut self, cx: &mut Context, changed_objects: usize) -> bool {
+        let (interval, rng) = (cx.settings.checkpoint_every, &mut cx.rng);
+        let share = MAX_RECORDS_OF_NODE / (cx.open_shards * cx.settings.hosts).max(1);
+        let max_records = share.clamp(*MAX_RECORDS_OF_SHARD.start(), *MAX_RECORDS_OF_SHARD.end());
         let pays = self.may_put_off != Some(Duration::ZERO)
             && self.first_batch > Some(BatchId(0))
             && changed_objects >= MIN_OBJECTS_TO_PUT_OFF
-            && (2 * changed_objects..MAX_RECORDS_TO_PUT_OFF).contains(&self.records)
+            && (2 * changed_objects..max_records).contains(&self.records)
             && self.repaired_by <= self.stored;
         if pays {
             let left =
@@ -293,8 +297,7 @@ impl Replica {
 impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
         let checkpoints = &mut self.replica.checkpoints;
-        let is_due = cx.now() >= checkpoints.due()
-            && !checkpoints.put_off(self.cache.lists.dirty.len(), cx.settings.checkpoint_every, &mut cx.rng);
+        let is_due = cx.now() >= checkpoints.due() && !checkpoints.put_off(cx, self.cache.lists.dirty.len());
         if is_due || cx.disk_full || cx.log_crowded {
             // Only a checkpoint lets the store drop outcomes, so a shard that has fallen quiet needs one more.
             let has_expired = |newest: &mut u64| cx.expiry.is_droppable(*newest);
@@ -485,13 +488,16 @@ impl<O: Object> Shard<O> {
 #[test]
 fn a_checkpoint_is_put_off_by_one_to_three_intervals_and_only_if_a_start_would_take_little_longer() {
     let rig = &mut crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
-    let mut seconds_put_off = |first_batch, objects, records| {
+    let mut among = |shards, first_batch, objects, records| {
+        rig.cx.open_shards = shards;
         let mut checkpoints = Checkpoints::new(&mut rig.cx);
         (0..records).for_each(|_| checkpoints.note_write(BatchId(first_batch)));
         let due = checkpoints.next;
-        (0..9).for_each(|_| _ = checkpoints.put_off(objects, Duration::from_secs(30), &mut rig.cx.rng));
+        (0..9).for_each(|_| _ = checkpoints.put_off(&mut rig.cx, objects));
         (checkpoints.next - due).as_secs()
     };
+    assert!(among(205, 1, 500, 20_000) > 0 && among(1, 1, 500, 40_000) == 0);
+    let mut seconds_put_off = |first_batch, objects, records| among(1024, first_batch, objects, records);
     let drawn = std::collections::BTreeSet::from_iter((0..1000).map(|_| seconds_put_off(1, 500, 2000)));
     assert_eq!(drawn, (30..90).collect());
     assert_eq!(seconds_put_off(0, 500, 2000), 0, "it holds the log of an earlier run");

@@ -67,6 +67,8 @@ pub struct Context {
     /// Kept behind gaps, by all shards together. Between counts it only rises.
     pub early_changes: usize,
     pub parked_tasks: usize,
+    /// As counted within the last second.
+    pub open_shards: usize,
     /// Those on which something waits, as counted within the last second.
     pub busy_objects: usize,
     /// Of the objects that jobs are [collecting](crate::order::collecting).
@@ -109,6 +111,7 @@ impl Context {
             pinned_bytes: 0,
             early_changes: 0,
             parked_tasks: 0,
+            open_shards: 0,
             busy_objects: 0,
             copied_bytes: 0,
             scratch: Vec::new(),

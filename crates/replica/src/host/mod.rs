@@ -822,6 +822,7 @@ impl<O: Object> Host<O> {
             self.cx.early_changes = shards.clone().map(|it| it.replica.streams.early_changes()).sum();
             self.cx.busy_objects = shards.clone().map(|it| it.cache.lists.busy.len()).sum();
             let replicas = shards.clone().map(|it| &it.replica).filter(|it| it.is_open());
+            self.cx.open_shards = replicas.clone().count();
             let limit = i128::from(self.cx.settings.limits.remembered_bytes);
             self.cx.room_to_remember.0 = replicas.map(|it| limit - i128::from(it.remembered_bytes())).sum();
             self.cx.pinned_bytes = shards.map(|it| it.replica.sent.heap_bytes()).sum();
