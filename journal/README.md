@@ -36,6 +36,7 @@ Start with the first two.
 | [unreadable-is-not-lost](unreadable-is-not-lost.md) | Stopping at a read error, unless peers have all that was stored |
 | [elections-on-slow-disks](elections-on-slow-disks.md) | More time for each candidate while no majority is well |
 | [disk-stalls](disk-stalls.md) | What the log waited for: small steps, paced rewrites, and a memory budget that counts edit ids |
+| [steady-rewrites](steady-rewrites.md) | Checkpoints without waves, and a pace for rewrites that follows the garbage |
 | [damage](damage.md) | Parity, holes and provisional objects, so that rot costs a block at most; scrubbing and comparing |
 | [holes-in-logs](holes-in-logs.md) | Parity by pages, piecing Raft logs together, and edits whose predecessor is lost |
 | [importing-a-folder](importing-a-folder.md) | Bringing in the edits of a folder that cannot rejoin |
@@ -88,6 +89,7 @@ Start with the first two.
 | [peak](peak.md) | Each bottleneck on the way to the peak, and what removed it |
 | [cpu](cpu.md) | Fewer wake-ups and fewer looks at cold memory, and what saved nothing |
 | [cpu-of-the-core](cpu-of-the-core.md) | Fast paths in the new lattice, rarer checkpoints and spare workers; both aims missed |
+| [fast-path](fast-path.md) | Reads and edits in healthy shards, cold lists without a job, and why the hosts alone cannot halve the CPU |
 | [cpu-of-forgetting](cpu-of-forgetting.md) | Where named edits spent CPU, and collecting only when it pays |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |
 
