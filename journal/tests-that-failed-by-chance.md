@@ -33,3 +33,14 @@ A moved node asks for its new address, and meanwhile looks for a twin at the map
 but before the moved node had the new map, the moved node stepped aside, and the old machine took its place. Now it first asks its neighbours for their maps.
 
 An earlier guess, `249b989`, was that an old machine which can dial nobody takes the address. With that change the test still failed, as in 1 of 48 runs, so it was left out.
+
+## A full leader leaves without a word
+
+This one is open. `members-09` failed three times beside other cases, and passed 150 times alone. With 30 to 400 ms added to the other four nodes' syncs (`slow.py`), it failed 7 times of 20.
+A leader whose disk fills steps down, and tells nobody. Its followers go by its health, but take an ailing leader for sound unless a majority is well.
+So a quiet shard elects nobody, and if that is the map's, no node can join. The leader could say that it has left: a follower already forgets a leader that asks for a pre-vote.
+
+## A read that went round the tests' disks
+
+Once nodes read cached rows with a raw `preadv2`, no preloaded library saw those reads. `disks-08` noticed that its fault had not struck, 9 times of 10.
+Five other tests went on passing, with less of their fault. `tests/cases/uncached.c` now makes every such read miss.
