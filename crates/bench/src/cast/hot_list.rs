@@ -1,7 +1,7 @@
 //! A family that claims on one list without pause, and quiet neighbours in the same shard.
 //!
 //! Every other errand adds an item, claims it, removes it and lets it go. The rest compete for a shelf of items that
-//! stay, and release what they win. Each phase has a list of its own, and all are in one shard.
+//! stay, and release what they win. Each phase has a list of its own, and all of those are in one shard.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -46,6 +46,9 @@ pub struct Phase {
     pub from_s: f64,
     pub until_s: f64,
     pub claims_per_s: f64,
+    /// So many more lists are as hot in this phase, in whatever shards.
+    #[serde(default)]
+    more_lists: u32,
 }
 
 /// A list in the hot shard.
@@ -82,6 +85,10 @@ impl HotList {
         let client = Client::connect(&scene.plan.nodes, scene.plan.recorded()).await?;
         let findings = RefCell::new(Findings::default());
         let lists = self.phases.iter().zip(in_hot_shard(scene, RECORDED_PREFIX, "family"));
+        let lists = lists.flat_map(|(phase, list)| {
+            let more = (0..phase.more_lists).map(|number| format!("{list}-{number}")).collect::<Vec<_>>();
+            more.into_iter().chain([list]).map(move |list| (phase, list))
+        });
         let lists =
             try_join_all(lists.map(|(phase, list)| self.shop(scene, &client, phase, list, &findings)))
                 .await?;

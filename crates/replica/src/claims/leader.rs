@@ -174,7 +174,7 @@ impl<O: Object> Visit<'_, O> {
             now,
             report: round_trip + self.cx.lateness.grace(),
             fetch: (3 * round_trip).max(MIN_FETCH_TIMEOUT),
-            well: self.replica.seats_at_least(self.cx, Health::Well),
+            well: self.replica.seats_at_least(self.cx, Health::Well).minus(self.replica.silent(self.cx)),
         };
         let can_commit = self.replica.has_majority(self.cx) && !self.replica.group.is_congested(now);
         // The wish keeps the object in memory, for as long as a cut or a jam lasts. Its next edit, or the sweep of untidy

@@ -17,8 +17,7 @@ impl<O: Object> Visit<'_, O> {
     /// The seats that are not sure to be late, this one's included.
     pub(super) fn prompt_seats(&self) -> Seats {
         let well = self.replica.voters(self.cx, Health::Well).minus(self.stragglers());
-        let well: Seats =
-            well.iter().filter(|it| !self.cx.peers.is_silent(self.replica.tenancy.node(*it))).collect();
+        let well = well.minus(self.replica.silent(self.cx));
         let queues = &self.cx.outbox.queues;
         let is_connected = |seat: &Seat| !queues.is_untried(self.replica.tenancy.node(*seat), Lane::Order);
         let connected: Seats = well.iter().filter(is_connected).collect();

@@ -29,6 +29,10 @@ impl SilentLeader {
 }
 
 impl Replica {
+    pub fn silent(&self, cx: &Context) -> Seats {
+        self.tenancy.others().iter().filter(|seat| cx.peers.is_silent(self.tenancy.node(*seat))).collect()
+    }
+
     pub fn is_leader_silent(&self, cx: &Context) -> bool {
         self.group.leader().is_some_and(|leader| cx.peers.is_silent(self.tenancy.node(leader)))
     }

@@ -20,7 +20,8 @@ pub(super) fn figures(run: &Run) -> Found {
     let overlapping = |second: &Second, wanted: &dyn Fn(u8) -> bool| {
         Waits::sum(second.claims_by_overlap.iter().filter(|(bits, _)| wanted(**bits)).map(|(_, waits)| waits))
     };
-    let usual_p99 = run.p99(usual.clone(), |second| second.claims_in(u8::MAX));
+    let others = |second: &Second| second.claims_in(u8::MAX);
+    let usual_p99 = run.p99(usual.clone(), others);
     let same_shard = ratio(run.p99(calm.clone(), neighbours), run.p99(usual, neighbours));
     let (mut apart, mut recovery_s) = (Waits::default(), 0.0f64);
     for (fault, span) in &failures {
@@ -34,6 +35,7 @@ pub(super) fn figures(run: &Run) -> Found {
     let flood = hot_list.flood.from_s..hot_list.flood.until_s;
     Some(vec![
         ("hot_p99_ms", run.p99(calm, hot)),
+        ("hot_worst_10s_p99_ms", run.worst_10s_p99(first.from_s..first.until_s, hot)),
         ("hot_gap_ms", longest_gap_ms(run, first.from_s..first.until_s)),
         ("hot_failed", run.waits(first.from_s..first.until_s, hot).failed as f64),
         (
@@ -43,6 +45,7 @@ pub(super) fn figures(run: &Run) -> Found {
         ("hottest_per_s", fastest.answered() as f64 / (last.until_s.round() - last.from_s.round()).max(1.0)),
         ("hottest_p99_ms", fastest.quantile_ms(0.99)),
         ("bystander_p99_ratio", same_shard.max(apart)),
+        ("others_p99_ratio", ratio(run.p99(first.from_s..last.until_s, others), usual_p99)),
         ("same_shard_p99_ratio", same_shard),
         ("other_nodes_p99_ratio", apart),
         ("sharers_recovery_s", recovery_s),
