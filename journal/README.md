@@ -14,6 +14,7 @@ Start with the first two.
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
 | [one-round-trip](one-round-trip.md) | Claims at the floor from any region: three designs, built and measured |
 | [claims-without-holds](claims-without-holds.md) | Tentative Raft entries. They replace the holds of `one-round-trip` |
+| [taking-over](taking-over.md) | Replacing a silent leader that may wake, the wait for reports, and handing back |
 | [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |
 | [edit-names](edit-names.md) | Counting a repeated edit once and a decrease rightly, and what must be remembered for that |
 | [late-copies-and-gaps](late-copies-and-gaps.md) | Repeats at an old disk, gaps in a writer's numbers, what a blind decrease takes and keeps, exact sums around a gap, and a busy item's size |

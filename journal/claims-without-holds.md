@@ -61,9 +61,7 @@ One run each on that machine, with TLS and 0.01% loss, and no wrong answer. Wait
 | | p99 from 3 to 30 s after they return | 261 | 230 | as usual in 5 s |
 | | Failed claims; other failed calls | 6; 420 | 0; 261 | |
 
-The quick takeover replaces a leader once a majority finds its heartbeat 70 ms late, plus four times the link's jitter. It polls no such node, and a new
-leader sends entries without first probing its followers. In the simulator the first change alone took a claim from 758 ms to 728, and all three to 509.
-It is in the history and not in the tree, since the tests on real processes have yet to run on it.
+[Taking over](taking-over.md) has what came of that, and the later figures.
 
 ## Wrong guesses
 
@@ -78,14 +76,3 @@ It is in the history and not in the tree, since the tests on real processes have
 ## What it costs
 
 An answered claim is on three disks, where it was on five. Holes in two logs under an undecided claim now stop the shard until `vouch`; it took three.
-
-## A quick takeover
-
-In the simulator, a claim that entered just as its leader fell silent took 758 ms. Three waits made that up:
-
-| Wait | Change | The claim |
-|---|---|---|
-| The mesh calls a node down 250 ms after a missed heartbeat | A leader is replaced once it is *silent*: 70 ms late, plus four times the link's jitter, with no word through a relay. A majority must see that | 728 ms. The election came 175 ms sooner, but the new offer polled the old leader, and waited for it |
-| That poll, and Raft's round trip to probe each follower before a new leader's second entry | Silent nodes are not polled, and a new leader sends at once | 509 ms |
-
-Jitter grows on busy machines and lossy links, so there the old timeout still rules. The pre-vote stays, at a cost of 90 ms: without it, one lost heartbeat would unseat a leader.

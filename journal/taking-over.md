@@ -1,0 +1,53 @@
+# Taking over from a silent leader
+
+## The problem
+
+When a region that led half of the shards went silent, the worst ten seconds had a p99 of 627 ms, against a target of 350.
+A node that froze for 300 ms in every ten seconds gave the others a p99 of 262, against 190.
+
+## Noticing sooner
+
+In the simulator, a claim that entered just as its leader fell silent took 758 ms. Three waits made that up:
+
+| Wait | Change | The claim |
+|---|---|---|
+| The mesh calls a node down 250 ms after a missed heartbeat | A leader is replaced once it is *silent*: 70 ms late, plus four times the link's jitter, with no word through a relay. A majority must see that | 728 ms. The election came 175 ms sooner, but the new offer polled the old leader, and waited for it |
+| That poll, and Raft's round trip to probe each follower before a new leader's second entry | Silent nodes are not polled, and a new leader sends at once | 509 ms |
+
+Jitter grows on busy machines and lossy links, so there the old timeout still rules. The pre-vote stays, at a cost of 90 ms: without it, one lost heartbeat would unseat a leader.
+
+## A leader that wakes
+
+That made a 300 ms freeze worse than a death: on real processes its claims waited 1,000 to 1,400 ms. So stories learnt to time a stream of claims.
+These are of 16 shards, 400 claims a second, and a leader of half of them that freezes. Each cell has the longest wait in ms.
+
+| The freeze lasts | 150 ms | 200 | 250 | 300 | For good |
+|---|---|---|---|---|---|
+| As above | 265 | 315 | 1,151 | 1,150 | 545 |
+| Pre-votes are granted unasked, and whoever grants one puts off the leader's appends | 557 | 506 | 506 | 489 | 518 |
+| Only from a third of a round trip later; the leader's return calls it off until then | 265 | 507 | 506 (at 260) | 489 | 517 |
+| **The same, with fixed times for both** | 265 | 507 | 508 (at 260) | 489 | 516 |
+
+- **The cause** was that the woken leader appended its queued offers just before the vote requests arrived. The candidate lost to the longer logs, and all then waited a whole step of the election.
+- **The second row** cures that, but turns a stall of 150 ms into a takeover. Stalls are far commoner than deaths.
+- **The third** held only with these delays. With west leading and east standing, a freeze of 100 ms cost 963: the candidate decided before its voters had begun to put anything off.
+  Fixed times are the same for everybody, since each counts from when the same heartbeat was due.
+- **Not built:** a loser that asks the best log to stand at once, which on paper gives 750 ms; and a woken leader that holds back by itself, whose workers may run before the thread that notices the pause.
+  Heartbeats every 25 ms would gain 37 ms on average, and take more stalls for deaths.
+
+**A second wave.** After a takeover, claims waited up to 500 ms once more. The new leader sent its first entries again with each proposal, and `raft` drops a whole append that begins
+below the follower's commit. A coordinator often commits before its leader, so it lost entries and had to reject its way back. Followers now skip the part that they have committed,
+and the leader sends once for each batch. With the second row, 58 claims waited over 200 ms where 92 had.
+
+## The wait for reports
+
+Once the frozen node led nothing, west's claims still waited 350 ms for its reports. The wait followed the second worst seat's worst report, and one lost packet, at 0.01% loss,
+made a report 208 ms late every half minute. Now one report in 2,000 may miss it. By itself that took the other regions' p99 from 250 to 204.
+
+## Handing back
+
+After a heal, leaders went back to the best regions within 12 s. That delayed 2% of claims by 150 ms and more, to spare the rest 10 to 25. A leader that is within 50 ms of the best now has 75 s.
+With the changes above, the p99 from 3 to 30 s after a heal went from 297 to 182.
+
+The figures on real processes in these two sections are single runs on a busy machine, at real-time priority, with the claims of scale 0.03, fewer edits and reads, and folders in memory.
+[Performance](../docs/performance.md) has those of a quiet machine.
