@@ -39,15 +39,26 @@ These are of 16 shards, 400 claims a second, and a leader of half of them that f
 below the follower's commit. A coordinator often commits before its leader, so it lost entries and had to reject its way back. Followers now skip the part that they have committed,
 and the leader sends once for each batch. With the second row, 58 claims waited over 200 ms where 92 had.
 
+## Logs of different lengths
+
+With ten hot lists, pausing their leader still stalled them for up to 2 s. A busy leader is stopped in mid-broadcast, so the first candidate may lack entries that others have, and each
+further one waited its turn. In stories where two or three followers lack the last appends, the longest wait was 1,210 to 1,520 ms. The unasked grants name their logs, so the first candidate
+now tells the longest to stand at once: 700 to 790.
+
 ## The wait for reports
 
 Once the frozen node led nothing, west's claims still waited 350 ms for its reports. The wait followed the second worst seat's worst report, and one lost packet, at 0.01% loss,
 made a report 208 ms late every half minute. Now one report in 2,000 may miss it. By itself that took the other regions' p99 from 250 to 204.
+
+## Still slow
+
+When a node restarts, replicas learn of its incarnation at different moments, and drop each other's Raft messages in between. For a quarter of a second, claims then wait up to 470 ms in a story,
+and up to 1,200 beside ten hot lists. Accepting those appends would change invariant 3, and has not been modelled.
 
 ## Handing back
 
 After a heal, leaders went back to the best regions within 12 s. That delayed 2% of claims by 150 ms and more, to spare the rest 10 to 25. A leader that is within 50 ms of the best now has 75 s.
 With the changes above, the p99 from 3 to 30 s after a heal went from 297 to 182.
 
-The figures on real processes in these two sections are single runs on a busy machine, at real-time priority, with the claims of scale 0.03, fewer edits and reads, and folders in memory.
+The figures on real processes in this entry are single runs on a busy machine, at real-time priority, with the claims of scale 0.03, fewer edits and reads, and folders in memory.
 [Performance](../docs/performance.md) has those of a quiet machine.

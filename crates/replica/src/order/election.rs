@@ -59,6 +59,8 @@ pub struct Election {
     next_try: Duration,
     /// Who has granted it a pre-vote since then.
     granted: Seats,
+    /// Who would have, but has a longer log. And the longest of those.
+    longer: (Seats, Option<(LogEnd, Seat)>),
     /// The terms that it has stood in since there was last a leader.
     candidacies: u32,
     /// The last term in which a candidate with a worse log asked for its vote.
@@ -306,7 +308,7 @@ impl Replica {
             self.election.candidacies += u32::from(voting && self.group.raft().vote == raft_id(me));
             let jitter = if voting { spread.mul_f32(cx.rng.random()) } else { Duration::ZERO };
             (self.election.leaderless, self.election.next_try) = (Some((term, now)), now + wait + jitter);
-            self.election.granted = Seats::NONE;
+            (self.election.granted, self.election.longer) = Default::default();
         }
         // The wait may have been reckoned while links crawled.
         self.election.next_try = self.election.next_try.min(now + self.longest_wait(cx));
@@ -318,7 +320,9 @@ impl Replica {
             if self.is_leader_silent(cx) && self.election.granted.len() + 1 >= self.majority() {
                 return self.campaign_now(cx);
             }
-            let _ = self.group.node_mut().campaign();
+            if !self.nominate_longest_log(cx) {
+                let _ = self.group.node_mut().campaign();
+            }
         }
     }
 
@@ -352,6 +356,30 @@ impl Replica {
                 raft.mut_prs().record_vote(voter, true);
             }
         }
+    }
+
+    /// That voter has found the leader silent too. The leader's last appends have reached it, and not this replica.
+    pub fn note_longer_log(&mut self, cx: &mut Context, voter: Seat, for_term: u64, log: LogEnd) {
+        let term = self.group.term();
+        if for_term == term + 1 && self.election.leaderless.is_some_and(|(since_term, _)| since_term == term)
+        {
+            let (voters, longest) = self.election.longer;
+            self.election.longer = (voters.with(voter), longest.max(Some((log, voter))));
+            if self.group.leader().is_none() {
+                self.nominate_longest_log(cx);
+            }
+        }
+    }
+
+    /// If a majority wants an election that this replica may not win, they need not await their turns to stand.
+    fn nominate_longest_log(&mut self, cx: &mut Context) -> bool {
+        let (voters, Some((_, longest))) = self.election.longer else { return false };
+        let is_wanted = voters.or(self.election.granted).len() + 1 >= self.majority();
+        if is_wanted {
+            (self.election.longer, self.election.next_try) = (Default::default(), cx.now() + self.step(cx));
+            self.nominate(cx, longest);
+        }
+        is_wanted
     }
 
     /// How far a follower has come, if that is short of this leader.

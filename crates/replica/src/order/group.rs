@@ -454,6 +454,12 @@ impl Replica {
         self.on_granting_pre_vote(cx, candidate);
     }
 
+    /// It stands at once, without a pre-vote.
+    pub(super) fn nominate(&mut self, cx: &mut Context, candidate: Seat) {
+        let (msg_type, to, term) = (MessageType::MsgTimeoutNow, raft_id(candidate), self.group.term());
+        self.send_raft(cx, eraftpb::Message { msg_type, to, term, ..Default::default() });
+    }
+
     fn step_raft(&mut self, cx: &mut Context, from: NodeId, lives: Digest, message: RaftMessage) {
         let Some(seat) = self.current_seat(cx, from, lives).filter(|_| self.may_promise()) else { return };
         let Some(&kind) = KINDS.get(usize::from(message.kind)).filter(|kind| message.is_possible(**kind))
@@ -489,7 +495,7 @@ impl Replica {
             // The library would count a late grant for the present term towards the next.
             MessageType::MsgRequestPreVoteResponse if reject.is_none() && term <= self.group.term() => return,
             MessageType::MsgRequestPreVoteResponse if reject.is_none() && at > self.group.log().end() => {
-                return;
+                return self.note_longer_log(cx, seat, term, at);
             }
             MessageType::MsgRequestPreVoteResponse if reject.is_none() => self.note_pre_vote(cx, seat, term),
             // The library would drop all of it. That is common here, since a coordinator may commit before its leader.

@@ -4,6 +4,8 @@
 //! [`CALLED_OFF_WITHIN`], nothing comes of that. If it woke later, it would lengthen the voters' logs just before they vote:
 //! the candidate would lose, and the term be spent. So from then on, they put off its appends until the vote is due.
 //! To Raft that is only a delay in the network.
+//!
+//! Each such grant names its log. A candidate whose own is too short has the longest stand in its place.
 
 use std::ops::Range;
 use std::time::Duration;

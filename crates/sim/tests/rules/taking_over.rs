@@ -30,3 +30,22 @@ fn a_leader_that_stays_silent_is_replaced_as_quickly() {
 fn a_short_freeze_starts_no_election() {
     freeze(100, 320);
 }
+
+#[test]
+fn followers_that_lack_the_last_appends_hold_up_no_election() {
+    for behind in
+        ["central north", "central south", "north south", "north east", "south east", "central east"]
+    {
+        tell(&format!(
+            "
+            with 100 lists
+            claims 200 central north south east
+            drop Raft.Append from west to {behind}
+            claims 30 central north south east
+            pause west
+            claims 600 central north south east
+            waits under 850
+        "
+        ));
+    }
+}
