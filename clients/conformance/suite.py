@@ -154,6 +154,9 @@ class Conformance(Apps, Outages):
         for told in ann.claim("milk", "ann", for_s=1), ann.claim_all(["tea"], "ann", for_s=1):
             self.assertEqual(told["outcome"]["verdict"], "won")
         eventually("two claims have ended", lambda: ann.read()["list"]["claims"] == {"eggs": "ann"})
+        won = ann.claim("milk", "ann", for_s=3600)
+        self.assertEqual(list(ends := won["list"]["claim_ends"]), ["milk"])
+        self.assertAlmostEqual(ends["milk"], int(won["outcome"]["stamp"][:16], 16) // 1000 + 3_600_000, delta=1000)
 
     def test_a_receipt_is_found_by_its_round(self):
         ann = self.open("west")

@@ -75,8 +75,8 @@ def decode(message, data):
             if kind == "ItemField":
                 for value in values:
                     fields.setdefault(field, {}).setdefault(value["item"], {})[value["name"]] = value["text"]
-            elif values or field not in ("fields", "quantities"):
-                fields[field] = dict(value.values() for value in values) if kind in ("Item", "Claim", "Field") else values
+            elif values or field not in ("fields", "quantities", "claim_ends"):
+                fields[field] = dict(value.values() for value in values) if kind in ("Item", "Claim", "ClaimEnd", "Field") else values
         elif number in found or not (label or kind in MESSAGES):
             fields[field] = decode_value(kind, found.get(number, [0])[-1])
     return fields

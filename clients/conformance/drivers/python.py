@@ -66,8 +66,8 @@ def perform(number, order):
 
 
 def plain(answer: object) -> dict:
-    """The HTTP API leaves out the fields of a list that has none."""
-    return dataclasses.asdict(answer, dict_factory=lambda it: {name: value for name, value in it if value or "fields" not in name})
+    """The HTTP API leaves out the fields and the claims' ends of a list that has none."""
+    return dataclasses.asdict(answer, dict_factory=lambda it: {name: value for name, value in it if value or not name.endswith(("fields", "_ends"))})
 
 
 def in_a_child(number, order):

@@ -92,9 +92,9 @@ function toResult(error) {
 
 function plain(_, value) {
   if (!value?.itemFields) return value instanceof Map ? Object.fromEntries(value) : value;
-  // The HTTP API leaves out the fields of a list that has none.
-  const { fields, itemFields, ...rest } = value;
-  return { ...rest, ...(fields.size && { fields }), ...(itemFields.size && { item_fields: itemFields }) };
+  // The HTTP API leaves out the fields and the claims' ends of a list that has none.
+  const { fields, itemFields, claimEnds, ...rest } = value;
+  return { ...rest, ...(fields.size && { fields }), ...(itemFields.size && { item_fields: itemFields }), ...(claimEnds?.size && { claim_ends: claimEnds }) };
 }
 
 async function obey(order) {

@@ -44,6 +44,11 @@ export class Client {
     return this.#cluster.clock.newId();
   }
 
+  /** The time in Unix milliseconds: the nodes', if this device's clock is over 5 s from it. */
+  now(): number {
+    return this.#cluster.clock.now();
+  }
+
   /** A session on one list. With the `token` of an earlier one, it carries on from there. */
   session(list: string, { token = "" } = {}): Session {
     return new Session(this.#cluster, "list", list, token);

@@ -64,12 +64,12 @@ export class Clock {
   }
 
   newId(ageMs = 0): string {
-    return idAt(this.#now() - ageMs);
+    return idAt(this.now() - ageMs);
   }
 
   /** An id of this time, or of the present if that is later. */
   newIdFrom(unixMs: number): string {
-    return idAt(Math.max(this.#now(), unixMs));
+    return idAt(Math.max(this.now(), unixMs));
   }
 
   newIdAfter(id: string): string {
@@ -82,10 +82,10 @@ export class Clock {
   }
 
   #ageOf(id: string): number {
-    return this.#now() - unixMsOf(id);
+    return this.now() - unixMsOf(id);
   }
 
-  #now(): number {
+  now(): number {
     const leads = this.#leads();
     const [lower, upper] = [leads[(leads.length - 1) >> 1] ?? 0, leads[leads.length >> 1] ?? 0];
     // The device breaks a tie.

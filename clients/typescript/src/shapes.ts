@@ -22,6 +22,8 @@ export interface Contents {
 }
 
 export interface List extends Contents {
+  /** When each claim that expires is due to end, in Unix milliseconds. Compare it with `Client.now`. */
+  claimEnds: Map<string, number>;
   round: number;
   /** How many ordered operations the list has taken. */
   position: number;
@@ -70,7 +72,7 @@ export interface Shown {
 
 type Texts = Record<string, string>;
 export type JsonContents = { items: Record<string, number>; claims: Texts; fields?: Texts; item_fields?: Record<string, Texts> };
-export type JsonList = JsonContents & { round: number; position: number };
+export type JsonList = JsonContents & { claim_ends?: Record<string, number>; round: number; position: number };
 export type JsonOutcome = Omit<Outcome, "receipt" | "quantities"> & { receipt?: JsonContents; quantities?: Record<string, number> };
 export type JsonDecided = { id: string; outcome: JsonOutcome; unheard: string[]; list?: JsonList };
 export type JsonShown = { list: JsonList; unheard?: string[]; unverified?: boolean };
@@ -80,7 +82,7 @@ export function toShown({ list, unheard = [], unverified = false }: JsonShown): 
 }
 
 export function toList(list: JsonList): List {
-  return { ...toContents(list), round: list.round, position: list.position };
+  return { ...toContents(list), claimEnds: inOrder(Object.entries(list.claim_ends ?? {})), round: list.round, position: list.position };
 }
 
 export function toOutcome({ receipt, quantities, ...outcome }: JsonOutcome): Outcome {

@@ -359,8 +359,11 @@ fn shown(shown: Shown) -> Value {
     json!({"list": shown.list.map(list), "unheard": shown.unheard, "unverified": shown.unverified})
 }
 
-fn list(List { items, claims, round, position, fields, item_fields }: List) -> Value {
+fn list(List { items, claims, round, position, fields, item_fields, claim_ends }: List) -> Value {
     let mut list = contents(Receipt { items, claims, fields, item_fields });
+    for end in claim_ends {
+        list["claim_ends"][end.item] = end.unix_millis.into();
+    }
     (list["round"], list["position"]) = (round.into(), position.into());
     list
 }

@@ -45,6 +45,10 @@ impl<K: Ord + Clone> Deadlines<K> {
         self.0.iter().flat_map(|it| &it.by_time)
     }
 
+    pub fn by_name(&self) -> impl Iterator<Item = (&K, &u64)> {
+        self.0.iter().flat_map(|it| &it.by_name)
+    }
+
     pub fn first(&self) -> Option<u64> {
         Some(self.0.as_ref()?.by_time.first()?.0)
     }

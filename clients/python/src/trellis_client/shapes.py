@@ -20,6 +20,8 @@ class List:
     fields: dict[str, str] = dataclasses.field(default_factory=dict)
     item_fields: dict[str, dict[str, str]] = dataclasses.field(default_factory=dict)
     """The fields of each item that has any, whatever its quantity."""
+    claim_ends: dict[str, int] = dataclasses.field(default_factory=dict)
+    """When each claim that expires is due to end, in Unix milliseconds."""
 
 
 @dataclass(frozen=True)
@@ -77,7 +79,8 @@ class Shown:
 
 def to_list(json: Json) -> List:
     # A watch keeps its last list to compare, and the caller may change this one.
-    return List(dict(json["items"]), dict(json["claims"]), json["round"], json["position"], *_fields(json))
+    ends = dict(json.get("claim_ends", {}))
+    return List(dict(json["items"]), dict(json["claims"]), json["round"], json["position"], *_fields(json), ends)
 
 
 def _fields(json: Json) -> tuple[dict[str, str], dict[str, dict[str, str]]]:

@@ -177,7 +177,8 @@ fn outcome(outcome: Option<&api::Outcome>) -> Result<Box<Outcome>, Flaw> {
 fn list(list: &api::List) -> Result<List, Flaw> {
     let Receipt { items, claims, fields, item_fields } =
         contents(&list.items, &list.claims, &list.fields, &list.item_fields)?;
-    Ok(List { items, claims, fields, item_fields, round: list.round, position: list.position })
+    let claim_ends = list.claim_ends.iter().map(|end| (Text::from(&end.item), end.unix_millis)).collect();
+    Ok(List { items, claims, fields, item_fields, claim_ends, round: list.round, position: list.position })
 }
 
 fn contents(

@@ -295,6 +295,8 @@ pub struct List {
     pub fields: Fields,
     #[serde(default, skip_serializing_if = "is_default")]
     pub item_fields: BTreeMap<Text, Fields>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub claim_ends: BTreeMap<Text, i64>,
     pub round: u64,
     pub position: u64,
 }

@@ -342,7 +342,7 @@ impl Store {
     }
 
     fn step(&mut self, request: &Attempt, stamp: u64) {
-        let List { items, mut claims, fields, item_fields, round, position } = self.list(&self.agreed);
+        let List { items, mut claims, fields, item_fields, round, position, .. } = self.list(&self.agreed);
         let stamp = if self.makes(Mistake::StampByCounter) {
             format!("{position:09}{}", request.list)
         } else {

@@ -155,6 +155,7 @@ impl Script {
                     item_fields,
                     round,
                     position: position.unwrap_or(self.position),
+                    ..List::default()
                 };
                 let shown = Answer::Shown { token, list, unverified, unheard };
                 return ErrorCode::from_name(word).map_or(shown, |code| Answer::Error(Code(code)));
@@ -182,7 +183,7 @@ impl Script {
                 (outcome.holder, outcome.quantity) = (Some(shopper.into()), quantity.parse().ok())
             }
             (_, Verdict::Absent, Some(_)) => {
-                list = Some(List { items, claims, fields, item_fields, round, position })
+                list = Some(List { items, claims, fields, item_fields, round, position, ..List::default() })
             }
             (_, Verdict::Lost, Some(&holder)) => outcome.holder = Some(holder.into()),
             _ => {}

@@ -77,6 +77,9 @@ pub fn verdict_name(verdict: Verdict) -> String {
 
 pub fn list(list: &List) -> Value {
     let mut json = contents(&list.items, &list.claims, &list.fields, &list.item_fields);
+    for end in &list.claim_ends {
+        json["claim_ends"][&end.item] = end.unix_millis.into();
+    }
     json["round"] = list.round.into();
     json["position"] = list.position.into();
     json

@@ -123,6 +123,8 @@ impl Round {
         }
         self.start_outcome(tag::CHECKOUT_WON, outcome);
         outcome.put_sized(shopper.as_bytes());
+        // The claims end here, so the receipt has no deadlines.
+        self.deadlines = Deadlines::default();
         self.view(items, Point::Agreed, outcome);
         items.check_out();
         *self = Self::new(round.wrapping_add(1));
@@ -189,8 +191,8 @@ impl Ordered for Round {
         items.view(point, out);
         out.put_ascii_number(0);
         self.claims.write(out);
+        let mut is_first = true;
         if items.may_have_fields(point) {
-            let mut is_first = true;
             items.visit_fields(point, |parts| {
                 if std::mem::take(&mut is_first) {
                     out.put_ascii_number(0);
@@ -200,6 +202,14 @@ impl Ordered for Round {
                     out.put(part);
                 }
             });
+        }
+        if self.deadlines.count() > 0 {
+            (0..2 + usize::from(is_first)).for_each(|_| out.put_ascii_number(0));
+            for (item, unix_micros) in self.deadlines.by_name() {
+                out.put_ascii_number(item.len() as u64);
+                out.put(item);
+                out.put_ascii_number(unix_micros / 1000);
+            }
         }
     }
 
@@ -283,7 +293,7 @@ impl Ordered for Round {
     }
 
     fn view_bytes(&self, items: &items::Items) -> usize {
-        items.view_bytes() + self.claims.bytes()
+        items.view_bytes() + self.claims.bytes() + self.claims.bytes().min(self.deadlines.count() * MAX_NAME)
     }
 
     fn prefetch(&self) {

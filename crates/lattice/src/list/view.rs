@@ -1,6 +1,7 @@
 //! A list as a reader sees it, borrowed from the bytes that `view` wrote.
 //!
-//! The bytes are the round, the items, an empty name and the claims; then, if there are fields, an empty name and those.
+//! The bytes are the round, the items, an empty name and the claims; then, if more follows, an empty name and the fields;
+//! then, if any claim expires, two empty names and the ends of those claims.
 //! Numbers are written six bits to an ASCII byte, so the whole is valid UTF-8: it is checked once, not once for each name.
 
 use crate::Malformed;
@@ -12,6 +13,7 @@ pub struct View<'a> {
     items: Items<'a>,
     claims: Claims<'a>,
     fields: Fields<'a>,
+    claim_ends: Items<'a>,
 }
 
 impl<'a> View<'a> {
@@ -33,10 +35,19 @@ impl<'a> View<'a> {
         }
         let mut fields = Fields { text, left: 0 };
         while !text.0.is_empty() {
-            (0..3).try_for_each(|_| text.name().map(drop))?;
+            let (_item, field) = (text.name()?, text.name()?);
+            if field.is_empty() {
+                break;
+            }
+            text.name()?;
             fields.left += 1;
         }
-        Some(Self { round, items, claims, fields })
+        let mut claim_ends = Items { text, left: 0 };
+        while !text.0.is_empty() {
+            text.name().and_then(|_| text.number())?;
+            claim_ends.left += 1;
+        }
+        Some(Self { round, items, claims, fields, claim_ends })
     }
 
     /// Names and quantities, in the byte order of the names.
@@ -47,6 +58,11 @@ impl<'a> View<'a> {
     /// Items and their holders, in the byte order of the items.
     pub fn claims(&self) -> Claims<'a> {
         self.claims
+    }
+
+    /// The items whose claims expire and when, in Unix milliseconds, in the byte order of the items.
+    pub fn claim_ends(&self) -> Items<'a> {
+        self.claim_ends
     }
 
     /// Items, fields and texts: the list's own first, and then in the byte order of the items and the fields.

@@ -116,3 +116,32 @@ fn verdicts_follow_from_the_log_and_no_edit_ends_a_claim() {
         assert_eq!((claims_of(view), view.round), (decided.claims.clone(), decided.round));
     }
 }
+
+#[test]
+fn a_list_shows_when_its_claims_end_with_or_without_fields_and_a_receipt_does_not() {
+    let note = Edit::Put { item: Some("tea"), field: "note", text: "" };
+    for notes in [&[][..], &[note]] {
+        let mut list = Replica::list(1);
+        let adds = ["eggs", "milk", "tea"].map(|item| Edit::Add { item, quantity: 1 });
+        adds.iter().chain(notes).for_each(|edit| _ = list.plain(*edit));
+        let mut take = |operation: Operation| {
+            let delta = list.delta();
+            let outcome =
+                list.take(&Entry { delta, operation: Some(operation.encode()), ..Entry::default() });
+            (outcome, list.view(Point::Merged))
+        };
+        let claim =
+            |item, for_s| Operation::Claim { item, shopper: "ann", for_s: std::num::NonZero::new(for_s) };
+        take(claim("eggs", 0));
+        take(claim("tea", 1));
+        let (_, view) = take(claim("milk", 60));
+        let view = View::decode(&view).unwrap();
+        assert_eq!(Vec::from_iter(view.claim_ends()), [("milk", 60_000), ("tea", 1000)]);
+        assert_eq!((view.items().len(), view.claims().len(), view.fields().len()), (3, 3, notes.len()));
+
+        let (_, view) = take(Operation::Release { item: "milk", shopper: "ann" });
+        assert_eq!(Vec::from_iter(View::decode(&view).unwrap().claim_ends()), [("tea", 1000)]);
+        let (outcome, _) = take(Operation::Checkout { shopper: "ann", round: 0 });
+        assert_eq!(Outcome::decode(&outcome).unwrap().receipt.unwrap().claim_ends().len(), 0);
+    }
+}

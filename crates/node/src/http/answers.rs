@@ -49,6 +49,7 @@ const LIST: Shape = &[
     always(2, "claims", Map(&Text)),
     if_any(5, "fields", Map(&Text)),
     if_any(6, "item_fields", NestedMap),
+    if_any(7, "claim_ends", Map(&Signed)),
     always(3, "round", Number),
     always(4, "position", Number),
 ];

@@ -214,6 +214,12 @@ fn write_list(fields: &mut Fields, field: u8, view: &View) -> Result<(), Error> 
         write_contents(fields, &list);
         fields.number_unless_zero(3, list.round);
         fields.number_unless_zero(4, view.position);
+        for (item, unix_millis) in list.claim_ends() {
+            fields.message(7, |end| {
+                end.bytes(1, item.as_bytes());
+                end.number(2, unix_millis as u64);
+            });
+        }
     });
     Ok(())
 }

@@ -192,7 +192,17 @@ fn regions_from(seats: Seats) -> Vec<String> {
 fn list_from(view: &View) -> Result<api::List, Malformed> {
     let list = list::View::decode(&view.bytes)?;
     let api::Receipt { items, claims, fields, item_fields } = receipt_from(list);
-    Ok(api::List { items, claims, fields, item_fields, round: list.round, position: view.position })
+    let ends = list.claim_ends().map(|(item, unix_millis)| api::ClaimEnd { item: item.into(), unix_millis });
+    let claim_ends = ends.collect();
+    Ok(api::List {
+        items,
+        claims,
+        fields,
+        item_fields,
+        claim_ends,
+        round: list.round,
+        position: view.position,
+    })
 }
 
 fn receipt_from(list: list::View) -> api::Receipt {
