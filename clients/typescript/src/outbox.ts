@@ -19,7 +19,7 @@ export interface View {
   pending: ReadonlySet<string>;
   /** Each stays until it is dismissed. */
   failed: readonly FailedEdit[];
-  /** Why the outbox's last try failed. It goes on trying. */
+  /** Why the outbox's last try to send or to follow the list failed. It goes on trying. */
   problem?: string;
 }
 
@@ -97,8 +97,7 @@ export class Outbox {
       try {
         await (this.#state.pending.length > 0 ? this.#sendFirst() : this.#followUntilQueued());
       } catch (error) {
-        this.#contactUntil = 0;
-        this.#report(error instanceof Failed ? `${error.code}: ${error.message}` : String((error as Error)?.message ?? error));
+        this.#noteProblem(error);
         await sleep(LONGEST_PAUSE_MS, this.#closing.signal);
       }
     }
@@ -151,10 +150,12 @@ export class Outbox {
 
   async #follow(latest: number, stop: AbortSignal): Promise<void> {
     const watch = this.#carrier.follow<{ list: JsonList; token: string }>(stop);
-    for await (const event of watch.candidates()) {
-      if (stop.aborted || !watch.accepts(event)) continue;
-      this.#resumed = event.token;
-      await this.#update((state) => state.show(event, latest));
+    for await (const event of watch.candidates((failure) => stop.aborted || this.#noteProblem(failure))) {
+      if (stop.aborted) return;
+      if (watch.accepts(event)) {
+        this.#resumed = event.token;
+        await this.#update((state) => state.show(event, latest));
+      }
       this.#report(undefined);
     }
   }
@@ -192,6 +193,11 @@ export class Outbox {
       stop?.addEventListener("abort", look);
       look();
     });
+  }
+
+  #noteProblem(error: unknown): void {
+    this.#contactUntil = 0;
+    this.#report(error instanceof Failed ? `${error.code}: ${error.message}` : String((error as Error)?.message ?? error));
   }
 
   #report(problem: string | undefined): void {

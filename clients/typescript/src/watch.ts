@@ -42,8 +42,8 @@ export class Watch<E extends Event> {
     readonly stop?: AbortSignal,
   ) {}
 
-  /** The events of one stream after another. Each must be put to `accepts`. */
-  async *candidates(): AsyncGenerator<E, void> {
+  /** The events of one stream after another. Each must be put to `accepts`. `onOutage` hears of each failure that it outlasts. */
+  async *candidates(onOutage?: (failure: unknown) => void): AsyncGenerator<E, void> {
     while (!this.stop?.aborted) {
       const call = this.cluster.begin(this.name, "watch");
       try {
@@ -51,6 +51,7 @@ export class Watch<E extends Event> {
       } catch (failure) {
         if (failure instanceof Failed && failure.code === "session_lost") this.past.lose(this.#covers);
         if (!this.#outlasts(failure)) throw call.error(failure);
+        onOutage?.(failure);
         await sleep(LONGEST_PAUSE_MS, this.stop);
       }
     }
