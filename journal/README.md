@@ -61,6 +61,7 @@ Start with the first two.
 | [sealed-edits-in-libraries](sealed-edits-in-libraries.md) | One rule for every copy of an edit, the order of concurrent ones, resending, and keeping to one cluster |
 | [many-calls-from-one-process](many-calls-from-one-process.md) | Gathering calls over HTTP, one logic for blocking and asyncio Python, and leaving a dead node |
 | [outboxes](outboxes.md) | Queuing edits on a device, showing each once, and sharing the queue between tabs |
+| [example-app](example-app.md) | Keys and names in Basketline, and what building it added to the product |
 | [truthful-clients](truthful-clients.md) | What a client library may call final, and how its watch and its tokens keep up with its session |
 | [security](security.md) | Signed credentials, checked at the door, and one switch for all of it |
 | [lean-door](lean-door.md) | What a single call over HTTP or gRPC costs, and door threads that follow the load |

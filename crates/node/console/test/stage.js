@@ -11,7 +11,7 @@ import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
 const TARGET = process.env.CARGO_TARGET_DIR ?? fileURLToPath(new URL("../../../../target", import.meta.url));
-const BINARY = resolve(TARGET, "debug/trellis");
+export const BINARY = resolve(process.env.TRELLIS ?? join(TARGET, "debug/trellis"));
 /** Of 200. The Fetch standard forbids port 10080. */
 const FIRST_PORT = Number(process.env.PORT ?? 10_100);
 /** Far longer than anything takes, even on a slow and busy machine. */

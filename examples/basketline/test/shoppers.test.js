@@ -1,0 +1,184 @@
+// Two shoppers in a real browser, on five real nodes. Ann is in the west and Bob in the east.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { BINARY, PATIENCE_MS, startBrowser } from "../../../crates/node/console/test/stage.js";
+
+/** The app's. The demo has the next 17. */
+const PORT = Number(process.env.PORT ?? 10_300);
+const dir = mkdtempSync(join(tmpdir(), "trellis-basketline-"));
+const order = (...words) => execFileSync(BINARY, ["demo", ...words, "--dir", dir]);
+let app, ended, browser;
+
+before(async () => {
+  const env = { ...process.env, PORT, TRELLIS: BINARY, TRELLIS_DIR: dir };
+  const flags = ["--port", String(PORT + 1), "--set", "shards=64"];
+  app = spawn(process.execPath, ["--import", "tsx", "serve.ts", ...flags], { env, stdio: ["ignore", "pipe", "inherit"] });
+  ended = once(app, "close");
+  browser = await startBrowser();
+  for await (const line of createInterface(app.stdout)) if (line.includes("is ready")) return app.stdout.resume();
+  throw new Error("the app does not start");
+});
+
+after(async () => {
+  app.kill();
+  await Promise.all([ended, browser?.close()]);
+  rmSync(dir, { recursive: true });
+});
+
+async function eventually(read, expected) {
+  for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(50)) {
+    try {
+      return assert.deepEqual(await read(), expected);
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+    }
+  }
+}
+
+/** Each has a browser profile of their own. The test fails if the page throws or breaks its own policy. */
+async function shopper(t, query) {
+  const context = await browser.newContext();
+  const [page, faults] = [await context.newPage(), []];
+  page.setDefaultTimeout(PATIENCE_MS);
+  page.on("pageerror", (error) => faults.push(error));
+  page.on("console", (message) => message.text().includes("Content Security") && faults.push(message.text()));
+  t.after(async () => {
+    await context.close();
+    assert.deepEqual(faults, []);
+  });
+  await page.goto(`http://127.0.0.1:${PORT}/?${new URLSearchParams(query)}`);
+  const row = (name) => page.getByRole("listitem", { name, exact: true });
+  const type = async (field, text) => {
+    await field.fill(text);
+    await field.press("Enter");
+  };
+  const rows = () =>
+    page.locator(".row").evaluateAll((rows) =>
+      rows.map((row) => {
+        const parts = row.querySelectorAll(".name, .note, .stepper span, .tag, .holder b");
+        return Array.from(parts, (part) => part.value ?? part.textContent)
+          .filter(Boolean)
+          .join(" | ");
+      }),
+    );
+  return {
+    page,
+    row,
+    type,
+    add: (name) => type(page.getByLabel("New item"), name),
+    press: (name, button) => row(name).getByRole("button", { name: button }).press("Enter"),
+    sees: (...expected) => eventually(async () => (await rows()).sort(), expected.sort()),
+    isTold: (words) => page.getByRole("alert").getByText(words).waitFor(),
+    signal: (isOn) => context.setOffline(!isOn),
+    /** Presses a button whenever it is idle and matches, until `isDone`. On a busy machine a try may go unanswered. */
+    insists: (within, selector, isDone) =>
+      eventually(async () => {
+        if (await isDone()) return true;
+        await within.evaluate((it, selector) => it.querySelector(`${selector}[aria-busy=false]`)?.click(), selector);
+      }, true),
+  };
+}
+
+async function couple(t, list, more = {}) {
+  return [
+    await shopper(t, { shopper: "Ann", region: "west", list: `basketline/${list}` }),
+    await shopper(t, { shopper: "Bob", region: "east", list: `basketline/${list}`, ...more }),
+  ];
+}
+
+const FREE = ".claim:not(.mine, .theirs)";
+const shows = (within, text) => () => within.getByText(text).isVisible();
+const claims = ({ insists, row }, name) => insists(row(name), FREE, shows(row(name), "You have it"));
+const checksOut = ({ insists, page }) => insists(page.getByRole("main"), "footer button", shows(page, "Nothing to buy"));
+
+test("edits made without a signal outlast a reload and a checkout, and count once", async (t) => {
+  const [ann, bob] = await couple(t, "party");
+  await bob.sees("Candles | 8", "Lemonade | Cloudy | 6");
+  await bob.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+
+  await bob.signal(false);
+  await bob.page.getByText("You’re offline").waitFor();
+  await bob.add("Cafe\u0301");
+  await bob.press("Candles", "One more");
+  await bob.press("Lemonade", "I’ll get it");
+  await bob.isTold("need a connection");
+  const waiting = ["Cafe\u0301 | Not sent yet | 1", "Candles | Not sent yet | 9", "Lemonade | Cloudy | 6"];
+  await bob.sees(...waiting);
+  await bob.page.reload();
+  await bob.sees(...waiting);
+
+  await ann.sees("Candles | 8", "Lemonade | Cloudy | 6");
+  await checksOut(ann);
+  await ann.add("Café");
+  await ann.sees("Café | 1");
+  await ann.add("CAFE\u0301");
+  await ann.sees("Café | 2");
+
+  await bob.signal(true);
+  for (const { sees, page } of [ann, bob]) {
+    await sees("Candles | 1", "Cafe\u0301 | Listed twice | 1", "Café | Listed twice | 2");
+    await page.getByText("2 items, checked out by Ann").waitFor();
+    assert.deepEqual(await page.locator(".receipt li").allTextContents(), ["Candles  × 8", "Lemonade  × 6"]);
+    await page.getByText("Online", { exact: true }).waitFor();
+  }
+});
+
+test("a region that is cut off edits but cannot claim, and a rename there makes no second holder", async (t) => {
+  const [ann, bob] = await couple(t, "weekly");
+  const rest = ["Sourdough | Sliced, please | 1", "Crème fraîche | 1"];
+  for (const { sees } of [ann, bob]) await sees("Oat milk | The barista one | 2", "Lemons | 4", ...rest);
+
+  order("cut", "east");
+  t.after(() => order("heal"));
+  await claims(ann, "Lemons");
+  await ann.press("Oat milk", "One more");
+  await bob.type(bob.row("Lemons").getByLabel("Name"), "Limes");
+  await bob.press("Oat milk", "One more");
+  await bob.sees("Oat milk | The barista one | 3", "Limes | 4", ...rest);
+  await bob.insists(bob.row("Limes"), FREE, shows(bob.page, "The east region is cut off"));
+  await ann.sees("Oat milk | The barista one | 3", "Lemons | 4 | You have it", ...rest);
+
+  order("heal");
+  await ann.sees("Oat milk | The barista one | 4", "Limes | 4 | You have it", ...rest);
+  await bob.sees("Oat milk | The barista one | 4", "Limes | 4 | Ann has it", ...rest);
+  assert.match(await bob.row("Limes").locator("small").textContent(), /^(1[0-5]|[5-9]) min left$/);
+  await bob.insists(bob.row("Limes"), ".theirs", shows(bob.page, "Ann is already getting Limes"));
+
+  await ann.insists(ann.row("Limes"), ".mine", () => ann.row("Limes").locator(".mine").isHidden());
+  await claims(bob, "Limes");
+  await ann.sees("Oat milk | The barista one | 4", "Limes | 4 | Bob has it", ...rest);
+});
+
+test("the claim of a shopper who vanishes ends by itself, and text stays text", async (t) => {
+  const markup = "<img src=x onerror=boom()>";
+  const [ann, bob] = await couple(t, "garden", { shopper: markup, seconds: 2 });
+  const elsewhere = await shopper(t, { shopper: "Cy", region: "north" });
+  await eventually(() => ann.page.getByLabel("Title").inputValue(), "Garden");
+  await ann.type(ann.page.getByLabel("Title"), `Shed ${markup}`);
+  await ann.add(markup);
+  await ann.type(ann.row(markup).getByLabel("Note"), "<b>&amp;");
+  await bob.sees(`${markup} | <b>&amp; | 1`);
+  await elsewhere.page.getByRole("link", { name: `Shed ${markup} 1` }).waitFor();
+
+  // The claim is too short to be sure that a page shows it, so this looks at the node's answer.
+  let hasWon = false;
+  bob.page.on("response", async (response) => {
+    if (response.url().endsWith("/claim")) hasWon ||= /"holder":"<img/.test(await response.text().catch(() => ""));
+  });
+  await bob.insists(bob.row(markup), FREE, () => hasWon);
+  await bob.page.close();
+
+  await claims(ann, markup);
+  await checksOut(ann);
+  await ann.page.locator(".receipt li").getByText(markup).waitFor();
+  for (const { page } of [ann, elsewhere]) assert.equal(await page.locator("img:not(.brand img)").count(), 0);
+});
