@@ -92,6 +92,7 @@ Start with the first two.
 | [cpu](cpu.md) | Fewer wake-ups and fewer looks at cold memory, and what saved nothing |
 | [cpu-of-the-core](cpu-of-the-core.md) | Fast paths in the new lattice, rarer checkpoints and spare workers; both aims missed |
 | [fast-path](fast-path.md) | Reads and edits in healthy shards, cold lists without a job, and why the hosts alone cannot halve the CPU |
+| [turns-in-two-halves](turns-in-two-halves.md) | What a turn does before the sync and during it; reads at the door, and why they were removed |
 | [cpu-of-forgetting](cpu-of-forgetting.md) | Where named edits spent CPU, and collecting only when it pays |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |
 

@@ -74,7 +74,7 @@ The same method, with the new claims, half as many lists, and 12 s. Six workers 
 **The default takes 1.3 times the CPU of two workers,** where it took 1.6. Half of the excess is the door's, whose threads still followed the number of workers.
 Huge pages saved 1 to 5% for 12 to 22% more memory, and stay off.
 
-**The long waits with more workers were not traced.** The old build had them too. That cluster always had the same 16 cores, and ran on while the other one was
+**The long waits with more workers were [traced later](turns-in-two-halves.md).** The old build had them too. That cluster always had the same 16 cores, and ran on while the other one was
 being checked and removed, so the method may be to blame, for some of the CPU too.
 
 ## Not built
