@@ -19,8 +19,8 @@ and no collection**. CPU by thread is from `/proc`. A tracer noted each long par
 | 6 workers | 61.1; 56.4 | 21; 224 | 7.7; 205 | 33; 145 |
 | 12 workers | 65.3 | 133 | 118 | 173 |
 
-**The long waits are the generator's.** A call is timed from when it was due, and in every such run it had *left* that late. No part of any turn took over 46 ms, and the
-long ones mostly used no CPU. It happened on a calm host too (35 ms, of which 23 were lateness). More workers and door threads mean more and smaller answers, and more threads
+**The long waits are the generator's.** A call is timed from when it was due, and in every such run calls had *left* nearly that late. No part of any turn took over 46 ms.
+It happened on a calm host too (35 ms, of which 23 were lateness). More workers and door threads mean more and smaller answers, and more threads
 to run beside the generator's. Which of those makes it late was not separated. The first guess, a gap in the crew's relief, was wrong.
 
 Workers take 58% of the CPU, doors 23, the log's thread 11 and peers' packets 7. With 64 shards instead of 1,024 the sum was the same.
@@ -53,7 +53,24 @@ So on such a machine a read's p99 of 2 ms cannot be had together with less CPU.
 4. **A door that will wake within 0.5 ms is not roused.** Each wake-up reads and writes every connection.
 5. **The default is one worker for each GiB**, and up to four in a smaller budget. With the 3,277 MiB of these nodes it was twelve, and is four.
 
-RESULTS
+| `e122c0ab` and the same with 1 to 5, in turn | µs | Read p99, ms | Edit p99 | Claim p50; p99 | The generator's lateness |
+|---|---|---|---|---|---|
+| Before, 3 workers | 50.6, 51.3, 53.3 | 9.5, 14, 26 | 14, 19, 28 | 151.6 to 152.6; 173, 195, 184 | 1.8, 4.5, 13 |
+| **After** | 50.4, 48.0, 49.3 | 46, 7.8, 9.7 | 48, 12, 13 | 150.5 to 151.6; 212, 170, 213 | 33, 1.6, 2.2 |
+| Without 4 | 53.5 | 17 | 19 | 151.6; 175 | 5.6 |
+| With fewer and busier threads, not kept | 48.7, 48.9 | 41, 26 | 42, 28 | 151.6 to 152.6; 198, 193 | 28, 11 |
+| The default: 12 workers before; 4 after | 66.9; 56.4 | 15; 21 | 18; 24 | 151.6; 172 and 180 | 5.2; 8.8 |
+| Scale 0.02: before; after | 138; 123 | 7.7; 4.9 | 10.5; 7.4 | 147.5; 165 and 162 | 1.0; 0.9 |
+| Scale 0.05: before; after | 76; 81 | 8.0; 6.2 | 13; 52 | 148.5 and 149.5; 205 and 228 | 1.0; 1.0 |
+
+**The gain is about 4% of the CPU, most of it from 4, and a millisecond of a claim's median.** Both are near the noise. At scale 0.2 no gain in any p99 shows through the generator's lateness.
+At the two smaller scales, in single runs, a read's p99 fell by 2 to 3 ms. No answer was wrong, and no call failed.
+
+Two things were not traced. In a few runs of either build, a claim's p99 was 200 to 215 ms in most seconds, while reads and edits were normal. And at scale 0.05 the door stood in less often than before,
+probably since a turn now counts for up to 2 ms of its usual length, and not 0.7.
+
+Single calls gained nothing. In one round of `trellis-compare interfaces`, before and after, the stream did 391,000 and 407,000 a second, unary gRPC 211,000 and 219,000, and HTTP/1.1 111,000 and 109,000.
+The profile of an HTTP call is still flat: of a door thread's time, the kernel takes 26%, the allocator 8, and no library over 6.
 
 ## Not built
 
