@@ -266,6 +266,13 @@ impl Replica {
         if cx.disk_full && self.group.leading_term().is_some() {
             // It would drop every answer, and its prodding would keep breaking up the others' campaigns.
             self.forget_leader();
+            self.election.next_try = cx.now();
+        }
+        if cx.disk_full && self.has_stepped_down(me) && cx.now() >= self.election.next_try {
+            // Its followers see only that it ails, which is no reason to replace it while most of them do too.
+            self.election.next_try = cx.now() + self.longest_wait(cx);
+            let successor = self.candidates(cx).into_iter().find(|seat| *seat != me);
+            return successor.into_iter().for_each(|seat| self.nominate(cx, seat));
         }
         if self.group.leading_term().is_some() {
             (self.election.leaderless, self.election.candidacies) = (None, 0);
@@ -324,6 +331,13 @@ impl Replica {
                 let _ = self.group.node_mut().campaign();
             }
         }
+    }
+
+    /// Whether it has led this term, and no longer does.
+    fn has_stepped_down(&self, me: Seat) -> bool {
+        self.group.leader().is_none()
+            && self.group.raft().vote == raft_id(me)
+            && self.group.log().end().term == self.group.term()
     }
 
     pub fn campaign_now(&mut self, cx: &Context) {

@@ -49,3 +49,17 @@ fn followers_that_lack_the_last_appends_hold_up_no_election() {
         ));
     }
 }
+
+#[test]
+fn a_leader_whose_disk_fills_is_replaced_though_no_majority_is_well() {
+    tell(
+        "
+        with 3 regions
+        lag 600 north
+        wait 8000
+        expect west leads
+        fill west
+        election
+    ",
+    );
+}
