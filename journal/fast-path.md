@@ -39,7 +39,11 @@ A read then needs four lines of its shard in place of about fourteen, and no flu
 
 **Cold lists without a job** (`Host::load_cached`). Most of a cold list's cost was two wake-ups, and its request lost a turn. If the system has the row in memory, the worker now reads it
 with `RWF_NOWAIT`, at most 64 in a turn. Anything else goes to a job as before: a miss, a wrong checksum, a patch, a table with a gap. The store's files keep no access time, since
-recording it may wait for the file system. The example has no threads, so this gain was not measured alone.
+recording it may wait for the file system. The example has no threads, so this gain was not measured.
+On two nodes of a full-size run, three quarters of the cold lists came this way. Such a read bypasses the C library, and so the faults that tests inject there:
+it broke `disks-08`, and five other tests lost their slow disks, until `tests/cases/uncached.c` turned it off for them.
+
+**None of this was timed on real nodes, old against new.**
 
 ## What failed
 

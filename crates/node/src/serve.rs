@@ -170,8 +170,8 @@ fn allocator_setting(config: &Config) -> Option<(&'static str, &'static str)> {
         // larger node overruns its budget. See journal/small-budgets.md.
         Some(("MIMALLOC_PURGE_DELAY", "10"))
     } else {
-        // It walks a thread's pages after every 10,000 slow allocations, which took a tenth of the CPU with a heap of
-        // 4 GB. Off for smaller budgets, where the walk is short and returns memory sooner. See journal/fast-path.md.
+        // It walks a thread's pages after every 10,000 slow allocations, which took up to 2% of a large node's CPU.
+        // Off for smaller budgets, where the walk is short and returns memory sooner. See journal/fast-path.md.
         (config.memory_mib >= LARGE_MIB).then_some(("MIMALLOC_GENERIC_COLLECT", "500000"))
     }
 }
