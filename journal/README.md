@@ -45,6 +45,7 @@ Start with the first two.
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
 | [quic](quic.md) | Six transports on links that lose packets, and a controller that goes by delay |
+| [full-links](full-links.md) | Why claims were still slow on lossy links, and what a full link refuses |
 | [messages-in-any-order](messages-in-any-order.md) | What the protocol needs of a link that is no stream |
 | [bad-links](bad-links.md) | Measuring a link's loss, and when a detour pays |
 | [trying-every-way](trying-every-way.md) | Finding a route when heartbeats mislead, or when no neighbour has one |

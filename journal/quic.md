@@ -69,7 +69,7 @@ Two clusters ran side by side, and the second was the noisier: its local edits h
 
 No request failed and no answer was wrong. The claims' p99 misses its aims of 1.05, 1.08 and 1.7 times the first row: it is 1.07, 1.42 and 2.6.
 With jitter it is 1.6 for an aim of 1.15, and under the cap 1,532 ms for an aim of 450.
-The likely cause, not traced, is the slow path, which the probe lacked. It still takes streams, and late edits send more claims down it.
+The likely cause, not traced, is the slow path, which the probe lacked. It still takes streams, and late edits send more claims down it. [What came next](full-links.md).
 
 ## What failed
 
