@@ -2,6 +2,9 @@
 
 #![no_main]
 
+#[path = "../../crates/transport/src/compression.rs"]
+mod compression;
+
 #[allow(dead_code, reason = "only the decoder is used")]
 #[path = "../../crates/transport/src/frame.rs"]
 mod frame;
