@@ -37,8 +37,8 @@ An earlier guess, `249b989`, was that an old machine which can dial nobody takes
 ## A full leader leaves without a word
 
 `members-09` failed three times beside other cases, and passed 150 times alone. With 30 to 400 ms added to the other four nodes' syncs (`slow.py`), it failed 7 times of 20.
-A leader whose disk fills steps down, and tells nobody. Its followers go by its health, but take an ailing leader for sound unless a majority is well.
-So a quiet shard elects nobody, and if that is the map's, no node can join. Now it tells the first candidate to stand, and again every few seconds until the term has ended.
+A leader whose disk filled stepped down, and told nobody. Its followers go by its health, but take an ailing leader for sound unless a majority is well.
+So a quiet shard elected nobody, and if that was the map's, no node could join. Now it tells the first candidate to stand, and again every few seconds until the term has ended.
 
 ## A read that went round the tests' disks
 
