@@ -76,6 +76,42 @@ impl<const N: usize> Put for smallvec::SmallVec<[u8; N]> {
     }
 }
 
+/// For a few numbers, which must fit. It spares each byte the checks of a vector that may grow.
+pub(crate) struct Few {
+    bytes: [u8; 80],
+    len: usize,
+}
+
+impl Default for Few {
+    #[inline]
+    fn default() -> Self {
+        Self { bytes: [0; 80], len: 0 }
+    }
+}
+
+impl std::ops::Deref for Few {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.bytes[..self.len]
+    }
+}
+
+impl Put for Few {
+    #[inline(always)]
+    fn put(&mut self, bytes: &[u8]) {
+        self.bytes[self.len..self.len + bytes.len()].copy_from_slice(bytes);
+        self.len += bytes.len();
+    }
+
+    #[inline(always)]
+    fn put_byte(&mut self, byte: u8) {
+        self.bytes[self.len] = byte;
+        self.len += 1;
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reader<'a>(pub &'a [u8]);
 

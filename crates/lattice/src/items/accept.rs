@@ -70,7 +70,7 @@ impl Items {
             return Ok(());
         }
         let (mut new, origins) = (Vec::new(), self.seen(Point::Merged).origins::<Vec<Origin>>());
-        let names_more = |(item, row): &(&[u8], Row)| {
+        let names_more = |(item, row, _): &(&[u8], Row, &[u8])| {
             let copies =
                 self.piles.get(self.context(), item).rows_with(row.id).filter(|it| it.is_copy_of(row));
             let named = Vec::from_iter(copies.flat_map(|copy| copy.binding.names()));

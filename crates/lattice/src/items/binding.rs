@@ -101,8 +101,14 @@ impl<'a> Binding<'a> {
     }
 
     #[inline]
+    pub fn reads_the_same_under(&self, origins: Origins) -> bool {
+        self.is_empty() || !self.origins.0.is_empty() && origins.0.starts_with(self.origins.0)
+    }
+
+    #[inline]
     pub fn write(&self, out: &mut impl Put, origins: Origins) {
-        if self.is_empty() || !self.origins.0.is_empty() && origins.0.starts_with(self.origins.0) {
+        if self.is_empty() {
+        } else if self.reads_the_same_under(origins) {
             out.put(self.bytes);
         } else {
             write(out, origins, self.saw(), self.names(), self.awaits(), self.order());
@@ -130,15 +136,23 @@ fn write(
     awaits: impl Iterator<Item = Dot>,
     Order { awaited, followed, held, clock }: Order,
 ) {
-    let mut parts: [SmallVec<[u8; 64]>; 4] = Default::default();
-    saw.for_each(|dot| origins.put_dot(&mut parts[0], dot));
-    names.for_each(|id| parts[1].put(&id.0.to_le_bytes()));
-    awaits.for_each(|dot| origins.put_dot(&mut parts[2], dot));
+    let (mut part, mut skipped) = (SmallVec::<[u8; 128]>::new(), 0);
+    let mut end = |part: &mut SmallVec<[u8; 128]>| {
+        if part.is_empty() {
+            return skipped += 1;
+        }
+        (0..std::mem::take(&mut skipped)).for_each(|_| out.put_byte(0));
+        out.put_sized(part);
+        part.clear();
+    };
+    saw.for_each(|dot| origins.put_dot(&mut part, dot));
+    end(&mut part);
+    names.for_each(|id| part.put(&id.0.to_le_bytes()));
+    end(&mut part);
+    awaits.for_each(|dot| origins.put_dot(&mut part, dot));
+    end(&mut part);
     if held > 0 {
-        [awaited as u64, followed as u64, held as u64, clock]
-            .into_iter()
-            .for_each(|it| parts[3].put_number(it));
+        [awaited as u64, followed as u64, held as u64, clock].into_iter().for_each(|it| part.put_number(it));
+        end(&mut part);
     }
-    let used = parts.iter().rposition(|part| !part.is_empty()).map_or(0, |last| last + 1);
-    parts[..used].iter().for_each(|part| out.put_sized(part));
 }

@@ -11,7 +11,7 @@ use super::count::{Context, Fate};
 use super::erased::is_mask;
 use super::forgotten::{Forgotten, Memory};
 use super::pile::{Judged, Pile};
-use super::row::{Age, Kind, Row, Rows, unpack};
+use super::row::{Age, Kind, Packed, Row, Rows, unpack};
 use super::settled::{Left, Settled};
 use super::{Items, sum};
 use crate::migrated::Past;
@@ -98,7 +98,8 @@ impl Items {
         let (mut newest, mut of_writers) = (Age::Old, Vec::new());
         let mut erased = BTreeSet::new();
         self.piles.visit(cx, None, |item, pile| {
-            for row in pile.rows().filter(|row| is_old(row, passed, cut)) {
+            let rows = pile.packed().filter(|it| is_mask(item) || !it.is_old_add() && passed.has(it.dot));
+            for row in unpack(rows).filter(|row| is_old(row, passed, cut)) {
                 erased.extend(is_mask(item).then_some(row.id));
                 match row.age {
                     Age::Old | Age::Dated(_) => newest = newest.max(row.age),
@@ -200,8 +201,9 @@ impl Pass<'_> {
         let idle = self.judge(pile, &mut rows);
         let summed = sum::step(pile, &mut rows, self.turn, self.cut, self.passed);
         let was_taken = |row: &Row| self.forgotten.recall(row.age) == Memory::Taken;
+        let has_unagreed = pile.unagreed_rows() > 0;
         let (has_repeats, mut standing_numbers) =
-            (unpack(pile.beyond(agreed)).any(|row| was_taken(&row)), BTreeSet::new());
+            (has_unagreed && unpack(pile.beyond(agreed)).any(|row| was_taken(&row)), BTreeSet::new());
         for &(mut row, fate) in &rows {
             let is_old = is_old(&row, self.passed, self.cut);
             let waits = (row.kind.is_removal() || idle.contains(&edit_of(&row))) && self.waits(pile, &row);
@@ -230,7 +232,7 @@ impl Pass<'_> {
             Row { binding: binding.get(), ..row }.write(out, origins);
         }
         summed.merge_into(out, origins);
-        for row in unpack(pile.beyond(agreed)) {
+        for row in has_unagreed.then(|| unpack(pile.beyond(agreed))).into_iter().flatten() {
             // As if it had come after this collection.
             let is_spent = was_taken(&row) && !standing_numbers.contains(&row.id);
             Row { is_spent, ..row }.write(out, origins);
@@ -239,22 +241,31 @@ impl Pass<'_> {
         pile.long.is_some() || out != pile.short.bytes
     }
 
-    /// Whether it is one standing increase that has nothing to forget yet, or any more. Most piles are.
-    fn is_at_rest(&self, Pile { cx, mut short, .. }: Pile) -> bool {
-        let Some(Ok(row)) = short.next().filter(|_| short.bytes.is_empty()).map(|it| it.read()) else {
-            return false;
-        };
-        row.kind.is_increase()
-            && row.binding.is_empty()
-            && cx.seen.agreed.has(row.dot)
-            && !cx.is_spent_alone(&row)
-            && (row.age == Age::Old || !is_old(&row, self.passed, self.cut))
+    /// Whether it has only standing adds, or one set, with nothing to forget yet or any more. Most piles do.
+    fn is_at_rest(&self, Pile { cx, mut short, long, .. }: Pile) -> bool {
+        let stands = |row: &Packed| cx.seen.agreed.has(row.dot) && !cx.bought.has(row.dot);
+        let Some(first) = short.next().filter(|it| stands(it) && long.is_none()) else { return false };
+        if first.is_old_add() {
+            let count = short.try_fold(1, |count, it| (it.is_old_add() && stands(&it)).then_some(count + 1));
+            // The adds of a sum come with a seal.
+            return count.is_some_and(|count| self.cut.unsummed.is_none_or(|it| count <= 2 * it));
+        }
+        short.bytes.is_empty()
             && self.cut.unsummed != Some(0)
+            && first.read().is_ok_and(|row| {
+                row.kind.is_increase()
+                    && row.binding.is_empty()
+                    && !row.is_spent
+                    && (row.age == Age::Old || !is_old(&row, self.passed, self.cut))
+            })
     }
 
     /// Gives the agreed rows with their fates. Idle decreases that can never count again are spent. Returns the others.
     fn judge<'p>(&self, pile: Pile<'p>, rows: &mut Judged<'p>) -> BTreeSet<Edit> {
         pile.judge_agreed(rows);
+        if rows.iter().all(|it| it.1 != Fate::Idle) {
+            return BTreeSet::new();
+        }
         let idle: BTreeSet<_> =
             rows.iter().filter(|it| it.1 == Fate::Idle).map(|it| edit_of(&it.0)).collect();
         let copies = || rows.iter().map(|it| &it.0).filter(|row| idle.contains(&edit_of(row)));
@@ -290,6 +301,8 @@ impl Pass<'_> {
             }
             if !self.passed.has(packed.dot) {
                 self.young = self.young.saturating_add(packed.weight());
+            } else if packed.is_old_add() {
+                self.left.standing += 1;
             } else if let Ok(row) = packed.read() {
                 let is_seal = row.kind == Kind::Seal;
                 self.has_seal |= is_seal;

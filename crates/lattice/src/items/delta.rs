@@ -7,24 +7,21 @@ use smallvec::SmallVec;
 
 use super::erased::Masks;
 use super::forgotten::Memory;
-use super::row::{Age, Row, Rows, unpack, weight_of};
+use super::row::{Age, Row, Rows, weight_of};
 use super::settled::Settled;
 use super::{Context, Items, OWN_FIELDS, check_item};
 use crate::points::Points;
-use crate::table::Body;
-use crate::wire::{Origins, Put, Reader};
+use crate::wire::{Few, Origins, Put, Reader};
 use crate::{Dot, EditId, Malformed, Origin, Point, Seen};
 
-/// Each part's item and row.
-type Change<'a> = SmallVec<[(&'a [u8], Row<'a>); 1]>;
+/// Each part's item and row, and the bytes of that row's content.
+type Change<'a> = SmallVec<[(&'a [u8], Row<'a>, &'a [u8]); 1]>;
 
 /// A change has a sized item, and a sized row without its dot, for each part.
 #[inline]
 pub(super) fn put_part(change: &mut Vec<u8>, item: &[u8], row: &Row, origins: &[Origin]) {
-    let mut content = Body::new();
-    row.write_content(&mut content, Origins(origins));
     change.put_sized(item);
-    change.put_sized(&content);
+    row.write_after(Few::default(), change, Origins(origins));
 }
 
 /// Reads what [`Object::prepare`](crate::Object::prepare) wrote.
@@ -36,10 +33,11 @@ pub(super) fn read_change<'a>(
 ) -> Result<Change<'a>, Malformed> {
     let (mut reader, mut rows) = (Reader(change), SmallVec::new());
     while !reader.0.is_empty() {
-        let (item, row) = (reader.sized()?, Row::read_content(dot, reader.sized()?, Origins(origins))?);
+        let (item, content) = (reader.sized()?, reader.sized()?);
+        let row = Row::read_content(dot, content, Origins(origins))?;
         check_item(item)?;
         check_row(item, &row)?;
-        rows.push((item, row));
+        rows.push((item, row, content));
     }
     Ok(rows)
 }
@@ -76,36 +74,39 @@ impl Items {
         }
         self.retired.see(dot);
         for of_item in rows.chunk_by(|a, b| a.0 == b.0) {
-            self.insert(of_item[0].0, of_item.iter().map(|(_, row)| *row));
+            self.insert(of_item[0].0, of_item.iter().map(|(_, row, content)| (*row, *content)));
         }
         Ok(())
     }
 
     /// Stores rows whose dots `merged` has just seen.
     #[inline]
-    fn insert<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = Row<'a>>) {
+    fn insert<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = (Row<'a>, &'a [u8])>) {
         if self.is_erasing() {
             let masks = Masks::of(&self.piles, self.context(), item);
-            let rows = Vec::from_iter(rows.map(|row| (row, masks.kill(&row))));
+            let rows = Vec::from_iter(rows.map(|(row, content)| (row, content, masks.kill(&row))));
             self.store_rows(item, rows.into_iter());
         } else {
-            self.store_rows(item, rows.map(|row| (row, false)));
+            self.store_rows(item, rows.map(|(row, content)| (row, content, false)));
         }
     }
 
-    /// Each row comes with whether it is [dead](super::erased).
+    /// Each row comes with its content's bytes, and whether it is [dead](super::erased).
     #[inline]
-    fn store_rows<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = (Row<'a>, bool)>) {
+    fn store_rows<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = (Row<'a>, &'a [u8], bool)>) {
         let (settled, mut retirements) = (Settled::or_nothing(&self.settled), 0);
         let cx = Context { seen: &self.seen, retired: &self.retired, bought: &settled.bought };
         self.piles.extend(cx, item, |pile, out| {
-            for (row, is_dead) in rows {
+            for (row, content, is_dead) in rows {
                 // A replica on an old or empty disk cannot refuse the repeat of a number whose row is long gone.
                 let is_late = matches!(row.age, Age::Numbered(..))
                     && settled.forgotten.recall(row.age) == Memory::Taken
                     && !pile.rows_with(row.id).any(|it| !it.is_spent && cx.seen.agreed.has(it.dot));
-                let (start, row) = (out.len(), Row { is_spent: is_late || is_dead, ..row });
-                row.write(out, cx.seen.origins());
+                let (start, is_spent) = (out.len(), is_late || is_dead);
+                match row.is_spent == is_spent {
+                    true => row.copy(content, out, cx.seen.origins()),
+                    false => Row { is_spent, ..row }.write(out, cx.seen.origins()),
+                }
                 let weight = weight_of(out.len() - start, || row.binding.awaits().count());
                 self.young = self.young.saturating_add(weight);
                 self.unagreed = self.unagreed.saturating_add(1);
@@ -205,7 +206,7 @@ impl Items {
         for_each_item(items, span, |item, rows| {
             let mut new = rows.filter(|row| is_new(&before, row.dot)).peekable();
             if new.peek().is_some() {
-                self.insert(item, unpack(new));
+                self.insert(item, new.filter_map(|it| Some((it.read().ok()?, it.content))));
             }
             Ok(())
         })

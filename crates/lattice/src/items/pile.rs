@@ -31,9 +31,16 @@ impl<'a> Pile<'a> {
         self.short.filter(|row| !seen.has(row.dot)).chain(long)
     }
 
-    pub fn rows(&self) -> impl Iterator<Item = Row<'a>> {
+    #[inline]
+    pub fn packed(&self) -> impl Iterator<Item = Packed<'a>> {
         static NOTHING: Seen = Seen::NONE;
-        unpack(self.beyond(&NOTHING))
+        let origins = self.short.origins;
+        self.short
+            .chain(self.long.into_iter().flat_map(move |long| long.runs.between(origins, &NOTHING, None)))
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row<'a>> {
+        unpack(self.packed())
     }
 
     pub fn rows_with(&self, id: EditId) -> impl Iterator<Item = Row<'a>> + use<'a> {
@@ -111,14 +118,18 @@ impl<'a> Pile<'a> {
     /// The agreed rows with their fates.
     #[inline]
     pub fn judge_agreed(&self, judged: &mut Judged<'a>) {
-        let agreed = self.rows().filter(|row| self.cx.seen.agreed.has(row.dot));
+        let is_agreed = |row: &Packed| self.cx.seen.agreed.has(row.dot);
         if let Some(long) = self.long {
-            return judged.extend(agreed.map(|row| (row, long.tally(Point::Agreed).fate(&row))));
+            return judged.extend(
+                unpack(self.packed().filter(is_agreed))
+                    .map(|row| (row, long.tally(Point::Agreed).fate(&row))),
+            );
         }
-        let rows = SmallVec::<[Row; 8]>::from_iter(agreed);
+        let mut rows = SmallVec::<[Row; 8]>::new();
+        unpack(self.short.filter(is_agreed)).for_each(|row| rows.push(row));
         let mut fates = SmallVec::<[Fate; 32]>::from_elem(Fate::Spent, rows.len());
         count::judge(self.cx, &rows, &mut fates);
-        judged.extend(rows.iter().copied().zip(fates));
+        rows.iter().zip(&fates).for_each(|(row, fate)| judged.push((*row, *fate)));
     }
 
     /// What it would be with these rows too.

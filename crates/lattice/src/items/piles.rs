@@ -15,7 +15,7 @@ use super::pile::Pile;
 use super::row::{Packed, Row, Rows, unpack};
 use super::{ITEM_OVERHEAD, OWN_FIELDS, check_item};
 use crate::table::{self, Body, Stamp, Table, Verdict};
-use crate::wire::{Put, Reader};
+use crate::wire::{ASCII_MORE, Put, Reader};
 use crate::{Malformed, Point, Seen};
 
 /// A pile with more rows or bytes than this is long.
@@ -194,7 +194,7 @@ impl Piles {
     }
 
     /// False only if no short pile has these bytes in a row.
-    pub fn may_contain(&self, bytes: &[u8]) -> bool {
+    pub fn may_contain(&self, bytes: &[u8; 8]) -> bool {
         self.table.contains_bytes(bytes)
     }
 
@@ -222,13 +222,25 @@ impl Piles {
 
     #[inline]
     pub fn view_merged(&self, out: &mut Vec<u8>) {
-        out.reserve(self.size().view_bytes);
-        self.table.visit(None, |leaf| {
-            for row in leaf {
-                let mut rest = Reader(row.body);
-                if rest.ascii_number().is_ok_and(|quantity| quantity > 0) {
-                    out.put(row.head);
-                    row.body[..row.body.len() - rest.0.len()].iter().for_each(|byte| out.put_byte(*byte));
+        const HEAD_BYTES: usize = 32;
+        out.reserve(self.size().view_bytes + HEAD_BYTES);
+        self.table.visit(None, |mut leaf| {
+            while let (from, Some(row)) = (leaf.0, leaf.next()) {
+                match (row.body.first(), from.first_chunk::<HEAD_BYTES>()) {
+                    (Some(0), _) => {}
+                    // A copy of a fixed size needs no call.
+                    (Some(&quantity @ ..ASCII_MORE), Some(head)) if row.head.len() <= HEAD_BYTES => {
+                        let end = out.len() + row.head.len();
+                        out.extend_from_slice(head);
+                        out.truncate(end);
+                        out.push(quantity);
+                    }
+                    _ => {
+                        if let Ok(quantity @ 1..) = Reader(row.body).ascii_number() {
+                            out.put(row.head);
+                            out.put_ascii_number(quantity);
+                        }
+                    }
                 }
             }
         });

@@ -7,7 +7,7 @@ use super::collect::MANY_ROWS;
 use super::{ITEM_OVERHEAD, MAX_BATCH, MAX_TEXT, is_name};
 use crate::table::Body;
 use crate::token::Name;
-use crate::wire::{Origins, Put, Reader, is_text};
+use crate::wire::{Few, Origins, Put, Reader, is_text};
 use crate::{Dot, EditId, MAX_AMOUNT, Malformed, Origin, Recent, RequestId, Seen, Writer};
 
 /// Far beyond any real place, and low enough that no sum with one overflows.
@@ -174,14 +174,43 @@ impl<'a> Row<'a> {
     /// Its size, its dot and its content.
     #[inline]
     pub fn write(&self, out: &mut impl Put, origins: Origins) {
-        let mut bytes = Body::new();
-        origins.put_dot(&mut bytes, self.dot);
-        self.write_content(&mut bytes, origins);
-        out.put_sized(&bytes);
+        let mut head = Few::default();
+        origins.put_dot(&mut head, self.dot);
+        self.write_after(head, out, origins);
     }
 
+    /// As [`write`](Self::write), for a row that was read from this `content` and has not changed.
     #[inline]
-    pub fn write_content(&self, out: &mut impl Put, origins: Origins) {
+    pub fn copy(&self, content: &[u8], out: &mut impl Put, origins: Origins) {
+        if !self.binding.reads_the_same_under(origins) {
+            return self.write(out, origins);
+        }
+        let mut dot = Few::default();
+        origins.put_dot(&mut dot, self.dot);
+        out.put_number((dot.len() + content.len()) as u64);
+        out.put(&dot);
+        out.put(content);
+    }
+
+    /// The size of `head` and the content, and then both.
+    #[inline]
+    pub fn write_after(&self, mut head: Few, out: &mut impl Put, origins: Origins) {
+        self.write_numbers(&mut head);
+        let mut rest = Body::new();
+        if self.kind.has_field() {
+            rest.put_sized(self.field);
+            rest.put_sized(self.text);
+        }
+        self.binding.write(&mut rest, origins);
+        out.put_number((head.len() + rest.len()) as u64);
+        out.put(&head);
+        if !rest.is_empty() {
+            out.put(&rest);
+        }
+    }
+
+    #[inline(always)]
+    fn write_numbers(&self, out: &mut Few) {
         let (age, writer, number) = match self.age {
             Age::Old => (0, None, None),
             Age::Dated(millis) => (1, None, Some(millis)),
@@ -201,11 +230,7 @@ impl<'a> Row<'a> {
         out.put_number(self.place);
         if self.kind.has_amount() {
             out.put_signed(self.amount);
-        } else if self.kind.has_field() {
-            out.put_sized(self.field);
-            out.put_sized(self.text);
         }
-        self.binding.write(out, origins);
     }
 
     #[inline(always)]
@@ -271,7 +296,7 @@ pub(super) struct Packed<'a> {
     pub dot: Dot,
     /// All that [`Row::write`] wrote.
     pub bytes: &'a [u8],
-    content: &'a [u8],
+    pub content: &'a [u8],
     origins: Origins<'a>,
 }
 
@@ -283,6 +308,12 @@ impl<'a> Packed<'a> {
 
     pub fn is_put(&self) -> bool {
         self.content.first().is_some_and(|head| head & 7 == Kind::Put as u8)
+    }
+
+    /// Whether it is an add that is [old](Age::Old), and not marked as spent. Most rows are.
+    #[inline]
+    pub fn is_old_add(&self) -> bool {
+        self.content.first().is_some_and(|head| head & !HAS_PART == Kind::Add as u8)
     }
 
     /// How many rows of an ordinary length it counts for as garbage.

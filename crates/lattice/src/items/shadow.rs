@@ -18,7 +18,7 @@ use crate::{Dot, Malformed, Origin, Seen};
 pub fn shadow_of_change(change: &[u8], author: &Seen, new_author: &Seen) -> Result<Vec<u8>, Malformed> {
     let (old, new, mut shadow): (Vec<Origin>, Vec<Origin>, _) =
         (author.origins(), new_author.origins(), Vec::new());
-    for (item, row) in read_change(Row::NEXT_DOT, &old, change)? {
+    for (item, row, _) in read_change(Row::NEXT_DOT, &old, change)? {
         let awaits: Seen = row.binding.awaits().chain(row.binding.saw()).filter(Dot::is_edit).collect();
         let binding =
             NewBinding::new(row.binding.saw(), row.binding.names(), awaits.iter(), row.binding.order());

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::{Body, Verdict};
-use crate::wire::{Put, Reader};
+use crate::wire::{Few, Put, Reader};
 use crate::{Malformed, prefetch};
 
 #[derive(Clone, Copy)]
@@ -137,8 +137,8 @@ pub(super) fn sweep(leaf: &mut Vec<u8>, decide: &mut impl FnMut(Row, &mut Body) 
 }
 
 #[inline(always)]
-fn size(bytes: usize) -> smallvec::SmallVec<[u8; 16]> {
-    let mut size = smallvec::SmallVec::new();
+fn size(bytes: usize) -> Few {
+    let mut size = Few::default();
     size.put_ascii_number(bytes as u64);
     size
 }
@@ -163,14 +163,26 @@ fn extend_body(
     splice(leaf, old.end..old.end, &[back]) + splice(leaf, start..old.start + replaced, &[&new_size, front])
 }
 
-/// Millions of leaves are in memory at once, so they grow by small steps and give room back.
+/// Millions of leaves are in memory at once, so they have little room to spare. An allocator has four sizes to each
+/// doubling, and the rest of a size costs nothing.
+#[inline]
+fn capacity_for(bytes: usize) -> usize {
+    let wanted = bytes + 48;
+    wanted.next_multiple_of(1 << (wanted.ilog2() - 2))
+}
+
+pub(super) fn with_room(rows: &[u8]) -> Vec<u8> {
+    let mut leaf = Vec::with_capacity(if rows.is_empty() { 0 } else { capacity_for(rows.len()) });
+    leaf.extend_from_slice(rows);
+    leaf
+}
+
 #[inline]
 fn splice(leaf: &mut Vec<u8>, place: Range<usize>, parts: &[&[u8]]) -> isize {
     let added: usize = parts.iter().map(|part| part.len()).sum();
     let (old_len, new_len) = (leaf.len(), leaf.len() - place.len() + added);
-    let roomy = new_len + new_len / 8 + 48;
     if new_len > leaf.capacity() {
-        leaf.reserve_exact(roomy - old_len);
+        leaf.reserve_exact(capacity_for(new_len + new_len / 8) - old_len);
     }
     if new_len != old_len {
         leaf.resize(new_len.max(old_len), 0);
@@ -182,8 +194,8 @@ fn splice(leaf: &mut Vec<u8>, place: Range<usize>, parts: &[&[u8]]) -> isize {
         leaf[at..at + part.len()].copy_from_slice(part);
         at += part.len();
     }
-    if leaf.capacity() > 2 * roomy {
-        leaf.shrink_to(roomy);
+    if new_len < old_len && leaf.capacity() > 2 * capacity_for(new_len) {
+        leaf.shrink_to(capacity_for(new_len));
     }
     new_len as isize - old_len as isize
 }

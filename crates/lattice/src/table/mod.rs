@@ -67,8 +67,11 @@ struct Child {
 impl Table {
     /// From rows that passed [`Rows::check`].
     pub fn from_rows(rows: &[u8], stamp_of: impl FnMut(Rows) -> Seen) -> Self {
-        let root =
-            if rows.len() <= FLAT_BYTES { Node::Leaf(rows.to_vec()) } else { tree(leaves(rows, stamp_of)) };
+        let root = if rows.len() <= FLAT_BYTES {
+            Node::Leaf(leaf::with_room(rows))
+        } else {
+            tree(leaves(rows, stamp_of))
+        };
         Self { root, bytes: rows.len() }
     }
 
@@ -110,9 +113,13 @@ impl Table {
     }
 
     /// Whether these bytes occur anywhere in a row. That is far quicker to find out than to read the rows.
-    pub fn contains_bytes(&self, bytes: &[u8]) -> bool {
-        let (finder, mut is_found) = (memchr::memmem::Finder::new(bytes), false);
-        self.visit(None, |rows| is_found |= finder.find(rows.0).is_some());
+    pub fn contains_bytes(&self, bytes: &[u8; 8]) -> bool {
+        // A high byte is rare in names and small numbers.
+        let (rare, mut is_found) = ((0..8).max_by_key(|at| bytes[*at]).unwrap_or(0), false);
+        self.visit(None, |Rows(leaf)| {
+            let mut starts = memchr::memchr_iter(bytes[rare], leaf).filter_map(|at| at.checked_sub(rare));
+            is_found |= starts.any(|at| leaf[at..].first_chunk() == Some(bytes));
+        });
         is_found
     }
 

@@ -56,6 +56,9 @@ impl Long {
 
     /// Follows `agreed`, which was at `before`.
     pub fn agree(&mut self, cx: Context, before: &Seen) {
+        if self.runs.between(cx.seen.origins(), &cx.seen.agreed, None).next().is_none() {
+            return (self.agreed, self.rows_apart) = (self.merged.clone(), 0);
+        }
         let had = self.agreed.rows();
         let rows = self.runs.between(cx.seen.origins(), before, Some(&cx.seen.agreed));
         self.agreed.extend(self.runs.source(cx), unpack(rows));
