@@ -381,10 +381,10 @@ All 40 profiles ran on `3aa8055` with seed 937004, and 2,988,719 requests. Seven
 
 | Profile | What failed |
 |---|---|
-| `hours` | A claim won 21 where 22 were due, with cuts as the only faults. A decrease seems to have taken a later add, after edits were resent with `answered`. Not traced |
-| `mixed`, `lossy_disks` | One `session_unreachable` each, after resending. Not traced |
+| `hours` | A claim won 21 where 22 were due, with cuts as the only faults. A decrease seems to have taken a later add, after edits were resent with `answered`. [Found since](order-of-edits.md) |
+| `mixed`, `lossy_disks` | One `session_unreachable` each, after resending. [Found since](order-of-edits.md#a-resent-session-was-still-told-session_unreachable) |
 | `secured` | 15 breaches of `majority_orders` within 0.7 s, with four regions connected. A second run had 26. The cut was a chain, and central's only way led through south, which [waited on an empty disk](bug-waiting-node-relays-nothing.md). With that fixed, a third run was clean |
 | `stale` | A stray signal woke a paused node early. With that time corrected, the record is clean. Not run again |
 | `last_copy`, `holes` | Their known issues: 90 wrong answers, and 31 stalls |
 
-Two of its rules demand less than the guarantees. A checkout whose outcome stays unknown excuses every later missing add, and `stranded_moves_on` is off after any disk fault.
+One of its rules demands less than the guarantees: a checkout whose outcome stays unknown excuses every later missing add.

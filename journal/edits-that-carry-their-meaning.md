@@ -33,6 +33,8 @@ Two more were about places too. A resent add kept its first, low place, below it
 It now also goes above what its `after` names. And a restarted replica took an add without the old decrease that `after` named, and placed it below that.
 It cannot know that place, so it now takes one from its clock, far above all that were counted. If the decrease's replica had done the same by a faster clock, the add can still sort below it.
 
+[Another rule](order-of-edits.md) has since replaced floating and both of these cases.
+
 Forgetting ids by a majority's time was also wrong: four fast clocks moved a list's watermark 23 days ahead. It now takes all the clocks.
 
 ## Costs
@@ -48,3 +50,27 @@ On a busy machine, with `cargo run --release -p trellis-lattice --example costs`
 | Agreeing on, decoding or collecting that item | 2 to 4.6 s |
 
 The aim for the last two was 10 ms, and for the crate under 5,000 lines. It has 6,800. So the jobs that merge and collect a backlog on another thread are still needed.
+
+## Fewer instructions
+
+Counted by `valgrind --tool=callgrind` on `costs 4000 8`, since the machine was too busy to time. Each change is in its own row, but for merging.
+
+| On a list of 12 items | Before | After | By what |
+|---|---|---|---|
+| Collecting | 44,400 | 33,300 | An old add is known by its first byte, and a pile of them is left alone |
+| Preparing an edit | 3,460 | 2,860 | The search for its id looks for the rarest byte, and builds no searcher |
+| A view | 1,580 | 1,260 | Names are copied 32 bytes at a time |
+| Merging an edit | 3,950 | 3,640 | 240 by copying a row's bytes where its origins are the same. The rest by leaves that fill the allocator's sizes |
+| Decoding | 14,500 | 14,600 | Nothing. It now leaves room, so the first edit does not move the list |
+
+What is left is flat: mostly varints, and the walk to the item. A buffer of fixed size for a row's numbers gained nothing that could be counted.
+A long item whose rows are all agreed now shares its merged tally, and counts nothing again. If even one row is not agreed, it still counts all that are.
+
+## Two aims that the guarantees rule out
+
+**A token of under 300 characters for an add without an id.** It names up to 24 edits that some replica may lack, which makes 473. With its own name alone it had under 100.
+But then it has not seen what its replica had, and a decrease sent with it gets `token_too_old` or takes nothing, which `edits-32` forbids. That was committed and taken back.
+To see those edits without naming them would let their second copies escape a removal. Once the list is quiet, the token is short.
+
+**A much-changed item within twice a fresh list.** A token that lacks fewer than 256 of an item's edits must still take exactly what it saw, by dot or by name.
+So 256 to 512 rows stay, and their ids alone are 2 to 4 KB. Only a smaller number in the guarantee would change that.

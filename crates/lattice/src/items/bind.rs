@@ -67,8 +67,7 @@ impl Items {
             (None, _) => return Err(Rejected::Malformed),
         };
         let is_blind = lacks_object && parts.iter().any(|part| part.kind.is_removal());
-        let saw_all =
-            request.is_first_copy && !request.only_seen && !is_blind && parts.iter().any(Part::takes);
+        let saw_all = request.is_first_copy && !request.only_seen && !is_blind;
         let (mut base, mut clock, mut saw) = (self.clock.max(token.clock), token.clock, token.saw.clone());
         let is_unknown =
             |it: &&RequestId| Some(**it) != request.id && self.is_unknown(submission, (**it).into());

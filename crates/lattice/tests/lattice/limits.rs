@@ -217,12 +217,3 @@ fn limit_the_repeat_of_a_forgotten_add_at_an_unknown_copy_looks_like_an_add_that
     assert_eq!(repeat, only_copy);
     assert_eq!(only_copy.1, 1);
 }
-
-#[test]
-fn an_add_without_an_id_names_no_edit_of_others() {
-    let mut list = list_of(40);
-    let request = EditRequest { is_first_copy: true, only_seen: false, ..sealed(7, &[add("milk")]) };
-    let (accepted, _) = list.submit(&request, &Token::default()).unwrap();
-    let token = list.token_of_edit(Token::default(), &request, accepted);
-    assert!(characters(&token) < 100, "{} characters", characters(&token));
-}
