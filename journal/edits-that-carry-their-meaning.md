@@ -53,7 +53,7 @@ The aim for the last two was 10 ms, and for the crate under 5,000 lines. It has 
 
 ## Fewer instructions
 
-Counted by `valgrind --tool=callgrind` on `costs 4000 8`, since the machine was too busy to time. Each change is in its own row, but for merging.
+Counted by `valgrind --tool=callgrind` on `costs 4000 8`. Each change is in its own row, but for merging.
 
 | On a list of 12 items | Before | After | By what |
 |---|---|---|---|
@@ -65,6 +65,24 @@ Counted by `valgrind --tool=callgrind` on `costs 4000 8`, since the machine was 
 
 What is left is flat: mostly varints, and the walk to the item. A buffer of fixed size for a row's numbers gained nothing that could be counted.
 A long item whose rows are all agreed now shares its merged tally, and counts nothing again. If even one row is not agreed, it still counts all that are.
+
+Timed on one core of an idle AMD EPYC with `costs 200000`, three times each and alternately, against `6a055588`. That span also has [the new order](order-of-edits.md) and erasing.
+
+| | Before | After |
+|---|---|---|
+| Accepting an edit, among 200,000 lists | 1,908 to 2,436 ns | 1,602 to 1,820 |
+| Merging it | 1,013 to 1,346 | 943 to 1,189: no clear gain |
+| Merging into a list that is in the processor's cache | 822 to 968 | 731 to 736 |
+| A view | 448 to 498 | 478 to 514: it waits for memory |
+| Encoding and decoding | 1,686 to 1,754 | 1,881 to 2,633: **worse** |
+| Collecting | 4,995 to 5,654 | 3,962 to 5,531 |
+| A list after eight edits | 1,306 bytes | 1,371 |
+| 600,000 edits of one item: merging one | 3.6 to 3.7 µs | the same |
+| Agreeing on them all | 1,153 to 1,247 ms | 40 to 41 |
+| A removal that saw half; decoding | 0.5 s; 1.2 to 1.4 s | the same |
+| The collections that seal; that sum | 1.6 to 1.7 s; 0.6 s | 1.8 to 1.9 s; 0.7 to 0.8 s: **worse** |
+
+Neither loss was traced. The larger allocation of a decoded list, and the look at each summed row's place, are the likely causes.
 
 ## Two aims that the guarantees rule out
 
