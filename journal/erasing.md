@@ -26,6 +26,8 @@ the old ones go with the next checkpoints. That holds whether or not anything wa
 - The simulator, which searches every byte of every disk: a checkpoint also stores the Raft entries that are not yet applied.
   The erase's own entry carries edits. So a shard now purges until it has stored a checkpoint beyond that entry.
 - The simulator again: replicas compare their stored outcomes, and one that had stored an erase called a slower peer damaged.
+- The log's spare copy of a quiet worker's last batch kept its text. A renewal now drops a copy that is no longer needed.
+- An older fault: after a start from a log with a hole, a shard that had moved away kept the whole log from ever being freed.
 
 On three real nodes with time sped up, one of them dead, two erased lists were in no file of the other two after 20 minutes. That was one run, by hand.
 

@@ -885,8 +885,11 @@ impl<O: Object> Host<O> {
         self.next_release = self.cx.now() + IDLE_TICK;
         let newest = self.cx.outbox.newest();
         let unwritten = BatchId(newest.0 + u64::from(self.cx.outbox.is_synced(newest)));
-        let needs =
-            self.shards.iter().flatten().filter_map(|shard| shard.replica.checkpoints.needs_log_from());
+        // A hole in the log marks a shard that has moved away too, but that one makes no checkpoint.
+        let is_here =
+            |replica: &&crate::replica::Replica| !replica.tenancy.is_gone() || replica.tenancy.is_erasing();
+        let replicas = self.shards.iter().flatten().map(|shard| &shard.replica).filter(is_here);
+        let needs = replicas.filter_map(|replica| replica.checkpoints.needs_log_from());
         let first_needed = needs.fold(unwritten, BatchId::min);
         if first_needed > self.released.unwrap_or_default() {
             self.released = Some(first_needed);

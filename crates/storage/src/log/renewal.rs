@@ -29,6 +29,10 @@ impl<D: Disk> Log<D> {
         self.synced_end = self.written_end;
         self.write_tail()?;
         self.write_tail()?;
+        // A host that has fallen quiet would keep the copy of its last batch for good.
+        for (host, _) in self.needs.iter().enumerate().filter(|(_, needs)| needs.batches.is_empty()) {
+            self.last_batches.note(host, &[]);
+        }
         super::unless_out_of_room(self.last_batches.renew(
             &mut self.disk,
             self.synced_end,
