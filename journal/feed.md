@@ -17,6 +17,10 @@ it could have missed one. A replica that has no leader serves what it has, but d
 
 A poll at the head of the feed is answered from memory. Only a reader that is behind scans the store.
 
+One run, on the demo's five nodes on a busy machine: `trellis bench` sent the peak's 1,500 checkouts a second and little else, for 12 s.
+One `trellis receipts --follow` had all 16,436 receipts as they came, and a new reader got them again in 0.4 s.
+The feed has not been run beside the whole peak, and what it and erasing add to the peak's CPU has not been measured.
+
 ## Many watches
 
 HTTP/1.1 cannot add to a request, and a browser gives a site six connections. So `POST /v1/watch` names all its lists at
