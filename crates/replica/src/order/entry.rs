@@ -397,3 +397,11 @@ fn an_object_is_stored_again_when_a_turn_that_it_has_taken_gets_a_later_index() 
         assert_eq!((rig.slot.head.index, rig.slot.changed), (index, is_stored_again));
     }
 }
+
+#[test]
+fn the_front_of_a_command_says_which_object_it_is_about() {
+    let (own, other) = (crate::rig::key(), Key::new('l', "other"));
+    let encoded = wire::encode(&Command::take(Entry::new(own.clone(), 1)));
+    assert!(Command::is_about(&encoded, &own) && !Command::is_about(&encoded, &other));
+    assert!(!Command::is_about(&wire::encode(&Command::Settle(0)), &own));
+}

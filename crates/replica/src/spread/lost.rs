@@ -227,3 +227,22 @@ impl<O: Object> Visit<'_, O> {
         self.cx.destroyed.contains(&node) || lives.any(|life| node_of(life) == node && life != origin)
     }
 }
+
+#[test]
+fn a_sessions_missing_edit_is_asked_of_its_author_first_and_soon_of_all() {
+    use crate::rig::{ME, Rig, edits};
+
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    let mut caller =
+        Caller { ticket: crate::Ticket(1), token: Default::default(), arrived: rig.cx.now(), view_bytes: 0 };
+    caller.token.frontier.seen = edits(NodeId(3), 1);
+    let asked = |rig: &mut Rig| {
+        rig.output();
+        assert!(rig.visit().seek_session(&caller, Refusal::Behind).is_none());
+        rig.visit().send_fetches();
+        Vec::from_iter(rig.output().frames.iter().map(|(to, ..)| to.0))
+    };
+    assert_eq!(asked(&mut rig), [3]);
+    rig.wait(1);
+    assert_eq!(asked(&mut rig), [1, 2, 3, 4]);
+}
