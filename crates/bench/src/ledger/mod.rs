@@ -129,9 +129,10 @@ pub enum Intent {
 /// How an edit reached the replica that answered it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Manner {
-    /// An earlier attempt may have landed somewhere else, or may still.
-    pub repeated: bool,
-    /// Unless it was repeated, this means that it has the token of a `stale_token`.
+    /// An earlier attempt may have landed somewhere else, or may still. Or another replica's `stale_token` gave it
+    /// its token. Either way it need not have seen all that this replica has.
+    pub has_travelled: bool,
+    /// Unless it has travelled, this means that it has the token of a `stale_token`.
     pub only_seen: bool,
 }
 
@@ -310,7 +311,7 @@ impl Ledger {
         };
         self.strayed |= !source.is_within(self.side.region);
         let item = &mut self.items[at];
-        let replica_saw_all = !manner.repeated && item.source.is_heard(Heard::Replica(source));
+        let replica_saw_all = !manner.has_travelled && item.source.is_heard(Heard::Replica(source));
         let is_writer = item.writer == ticket.session;
         let session_saw_all =
             item.quantity == 0 || is_writer && !item.has_leftovers || item.is_agreed_by(ticket.seen_position);

@@ -229,7 +229,7 @@ fn a_repeated_set_takes_nothing_that_came_after_it() {
     let mut story = Story::new(0);
     let serial = story.add(2);
     let set = story.ledger.send(Intent::Edit { serial, quantity: 5, replaces: true }, ANN, 0);
-    story.ledger.edited(&set, THERE, Manner { repeated: true, only_seen: true });
+    story.ledger.edited(&set, THERE, Manner { has_travelled: true, only_seen: true });
     story.edit(BOB, serial, 7, HERE);
     assert!(story.ends_with(&[(serial, 7)], 0));
     assert!(!story.ends_with(&[(serial, 5)], 0));
@@ -242,7 +242,7 @@ fn a_smaller_set_may_stand_beneath_one_whose_token_was_not_refreshed() {
         let serial = story.add(2);
         for (session, quantity, only_seen) in [(ANN, 3, false), (BOB, 5, refreshed)] {
             let set = story.ledger.send(Intent::Edit { serial, quantity, replaces: true }, session, 0);
-            story.ledger.edited(&set, HERE, Manner { repeated: false, only_seen });
+            story.ledger.edited(&set, HERE, Manner { has_travelled: false, only_seen });
         }
         story.edit(BOB, serial, 0, THERE);
         assert_eq!(story.ends_with(&[(serial, 3)], 0), !refreshed);
@@ -276,7 +276,7 @@ fn a_repeated_add_counts_once_and_is_bought_once() {
     let mut story = Story::new(0);
     let serial = story.ledger.new_serial();
     let add = story.ledger.send(Intent::Edit { serial, quantity: 2, replaces: false }, ANN, 0);
-    story.ledger.edited(&add, HERE, Manner { repeated: true, only_seen: false });
+    story.ledger.edited(&add, HERE, Manner { has_travelled: true, only_seen: false });
     assert!(!story.reads(ANN, HERE, &[(serial, 4)], 0));
     let checkout = story.ledger.send(Intent::Checkout { round: 0 }, BOB, 0);
     assert!(story.checks_out(checkout, &[(serial, 2)], &[]));

@@ -83,7 +83,10 @@ impl Books {
                 checks.unless_passed_on.drain(..).for_each(|what| self.sources.hold(seat, now, what));
             }
             Answer::Edited(edited) if call.is_edit() && echoes(&edited.id, &edited.token) => {
-                let manner = Manner { repeated: *repeated, only_seen: is_only_seen(call) };
+                let manner = Manner {
+                    has_travelled: *repeated || finished.refreshed_elsewhere,
+                    only_seen: is_only_seen(call),
+                };
                 let relied_on_replica = ledger.edited(ticket, source, manner);
                 if let (Intent::Edit { serial, .. }, true) = (ticket.intent, self.sources.shards_can_move) {
                     self.sources.credit(Credited {

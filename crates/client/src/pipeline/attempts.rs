@@ -35,6 +35,8 @@ pub(super) struct Pending<T> {
     has_stayed: bool,
     /// The link whose node last had the id drawn again.
     redrawn_at: Option<usize>,
+    /// The link whose `stale_token` gave the call its token.
+    refreshed_at: Option<usize>,
     met_no_replica: bool,
     /// It has asked for a new credential.
     has_renewed: bool,
@@ -58,6 +60,7 @@ impl<T> Pending<T> {
             avoid: SmallVec::new(),
             has_stayed: false,
             redrawn_at: None,
+            refreshed_at: None,
             met_no_replica: false,
             has_renewed: false,
             last_error: None,
@@ -73,6 +76,7 @@ impl<T> Pending<T> {
         if refusal.code() == ErrorCode::StaleToken && !call::is_only_seen(call) && !refusal.token.is_empty() {
             call.token_mut().clone_from(&refusal.token);
             call::limit_to_seen(call);
+            self.refreshed_at = Some(link);
             return true;
         }
         let may_redraw = refusal.unix_millis > 0 && self.redrawn_at.replace(link) != Some(link);
@@ -226,6 +230,7 @@ impl<T> Pipeline<T> {
                 self.retry(key, link, error, now);
             }
             answer => {
+                let refreshed_elsewhere = pending.refreshed_at.is_some_and(|other| other != link);
                 let Pending { context, submission: Submission { call, .. }, terms, .. } =
                     self.pending.remove(key);
                 self.retries.earn(call.is_ordered());
@@ -235,7 +240,15 @@ impl<T> Pipeline<T> {
                 }
                 let (node, trail) = (Some(self.router.links[link].member.clone()), terms.trail);
                 let repeated = trail.doubt.is_some();
-                self.finished.push(Finished { context, call, result: Ok(answer), repeated, node, trail });
+                self.finished.push(Finished {
+                    context,
+                    call,
+                    result: Ok(answer),
+                    repeated,
+                    refreshed_elsewhere,
+                    node,
+                    trail,
+                });
             }
         }
     }
@@ -361,6 +374,7 @@ impl<T> Pipeline<T> {
             call,
             result: Err(error),
             repeated: in_doubt,
+            refreshed_elsewhere: false,
             node: None,
             trail,
         });

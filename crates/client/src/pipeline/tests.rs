@@ -4,6 +4,7 @@ use tonic::transport::Endpoint;
 use trellis_api::{ClaimRequest, Response};
 
 use super::*;
+use crate::call::CallExt;
 use crate::dial::Headers;
 use crate::link::Stream;
 
@@ -97,4 +98,27 @@ async fn a_call_in_doubt_does_not_follow_a_restore_and_one_that_was_never_sent_d
     client.resume_waiting(Instant::now() + Duration::from_secs(1));
     assert!(matches!(&client.finished[..], [Finished { result: Err(Error::Unknown { .. }), .. }]));
     assert_eq!(client.router.links[restored_west].in_flight, 1);
+}
+
+#[tokio::test]
+async fn an_edit_that_is_shed_after_a_stale_token_keeps_that_token_and_says_so() {
+    for is_shed in [false, true] {
+        let mut client = client_of("ours");
+        [WEST, NORTH].into_iter().for_each(|link| client.reaches(link));
+        let call = Call::Remove(trellis_api::RemoveRequest::default());
+        client.submit(Submission { call, route: Route::Nearest, session: 0 }, ());
+        let refusal =
+            |code| trellis_api::Error { token: "fresh".into(), ..trellis_api::Error::new(code, "") };
+        client.end_attempt(0, Answer::Error(refusal(ErrorCode::StaleToken)), Instant::now());
+        if is_shed {
+            client.end_attempt(0, Answer::Error(refusal(ErrorCode::Overloaded)), Instant::now());
+        }
+        let id = client.pending[0].submission.call.id().unwrap_or_default().into();
+        let edited = trellis_api::Edited { id, token: "next".into() };
+        client.end_attempt(0, Answer::Edited(edited), Instant::now());
+        let [Finished { call, repeated: false, refreshed_elsewhere, .. }] = &client.finished[..] else {
+            panic!("the edit has not ended, or is in doubt")
+        };
+        assert_eq!((call.token(), *refreshed_elsewhere), ("fresh", is_shed));
+    }
 }
