@@ -62,3 +62,8 @@ With the changes above, the p99 from 3 to 30 s after a heal went from 297 to 182
 
 The figures on real processes in this entry are single runs on a busy machine, at real-time priority, with the claims of scale 0.03, fewer edits and reads, and folders in memory.
 [Performance](../docs/performance.md) has those of a quiet machine.
+
+## A wait that outlasted its reason
+
+While most replicas ail, a candidate's wait is reckoned in steps of up to 4.5 s. In seed 3003 `--with apps` they were well again three seconds later, and the only replica that could win
+still waited four more. A wait is now reckoned anew when the step has shrunk to under a quarter.

@@ -15,6 +15,7 @@ pub mod token;
 #[path = "../../crates/node/src/http/transcode.rs"]
 pub mod transcode;
 
+use membership as feed;
 use membership as names;
 use trellis_map as map;
 mod membership {

@@ -157,7 +157,7 @@ mod tests {
             unheard,
             bytes: Default::default(),
         };
-        let kept = postcard::from_bytes(&postcard::to_stdvec(&(0u64, outcome)).unwrap()).unwrap();
+        let kept = postcard::from_bytes(&postcard::to_stdvec(&(0u64, outcome, 0u64)).unwrap()).unwrap();
         let mut writer = Writer::new(Vec::new()).unwrap();
         writer.write(&Item::Outcome(Key::new('l', "home"), kept)).unwrap();
         writer.write(&Item::Horizon(Default::default())).unwrap();

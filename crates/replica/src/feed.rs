@@ -211,13 +211,20 @@ impl Replica {
         let wanted = unread.filter(|((.., key), _)| scan.wants(key));
         scan.receipts = wanted.map(|(place, (outcome, _))| (place.clone(), outcome.clone())).collect();
         if after.index >= self.feed.stored_through.unwrap_or(u64::MAX).min(scan.through) {
-            self.end_feed_page(cx, scan);
+            self.answer_feed_page(cx, scan, cx.now() + REQUEST_LIFE);
         } else {
-            cx.outbox.run(Job { shard: self.id, work: Work::Feed(Box::new(scan)) });
+            let job = Job { shard: self.id, work: Work::Feed(Box::new(scan)) };
+            cx.outbox.run_scan(job, ticket, cx.now() + REQUEST_LIFE);
         }
     }
 
     pub fn end_feed_page(&mut self, cx: &mut Context, scan: FeedScan) {
+        if let Some(deadline) = cx.outbox.end_scan(scan.ticket) {
+            self.answer_feed_page(cx, scan, deadline);
+        }
+    }
+
+    fn answer_feed_page(&mut self, cx: &mut Context, scan: FeedScan, deadline: std::time::Duration) {
         if scan.has_met_a_hole || scan.setbacks != self.setbacks || !self.has_every_object() {
             return cx.outbox.answer(scan.ticket, Answer::Refused(Refusal::NotHere));
         }
@@ -225,7 +232,7 @@ impl Replica {
             self.feed.stored_through = self.feed.stored_through.into_iter().chain(scan.stored_through).min();
         }
         let (written_in, ticket) = (scan.written_in, scan.ticket);
-        cx.outbox.answer_after(written_in, cx.now() + REQUEST_LIFE, ticket, Answer::Feed(scan.into_page()));
+        cx.outbox.answer_after(written_in, deadline, ticket, Answer::Feed(scan.into_page()));
     }
 }
 

@@ -102,10 +102,11 @@ impl Replica {
     }
 
     pub fn end_names_page(&self, cx: &mut Context, scan: NameScan) {
+        let Some(deadline) = cx.outbox.end_scan(scan.ticket) else { return };
         if scan.has_met_a_hole || scan.setbacks != self.setbacks || !self.has_every_object() {
             return cx.outbox.answer(scan.ticket, Answer::Refused(Refusal::NotHere));
         }
-        cx.outbox.answer_after(scan.written_in, cx.now() + REQUEST_LIFE, scan.ticket, scan.into_answer());
+        cx.outbox.answer_after(scan.written_in, deadline, scan.ticket, scan.into_answer());
     }
 }
 
@@ -137,6 +138,7 @@ impl<O: Object> Shard<O> {
             setbacks: self.replica.setbacks,
             has_met_a_hole: false,
         };
-        cx.outbox.run(Job { shard: self.replica.id, work: Work::Names(Box::new(scan)) });
+        let job = Job { shard: self.replica.id, work: Work::Names(Box::new(scan)) };
+        cx.outbox.run_scan(job, ticket, cx.now() + REQUEST_LIFE);
     }
 }

@@ -759,6 +759,7 @@ impl<O: Object> Host<O> {
         }
         let over_budget = self.cx.small_bytes() > self.cx.room_for_small_objects();
         let mut restless = !self.stirred.is_empty() || self.unsynced_bytes() > 0 || over_budget;
+        restless |= self.cx.outbox.has_scans();
         let mut due = Vec::new();
         for &at in &self.stirred {
             self.schedules[at] =

@@ -56,6 +56,8 @@ struct Gated {
 }
 
 pub struct Outbox {
+    /// The requests that wait for a scan of the store, each with its deadline.
+    scans: Vec<(Ticket, Duration)>,
     pub queues: Queues,
     pub uploads: Uploads,
     limits: Limits,
@@ -88,6 +90,7 @@ impl Outbox {
     /// `seed` must be fresh at every start.
     pub fn new(limits: &Limits, seed: u64) -> Self {
         Self {
+            scans: Vec::new(),
             queues: Queues::default(),
             uploads: Uploads::new(limits, seed),
             limits: limits.clone(),
@@ -212,6 +215,21 @@ impl Outbox {
         gate.map_or(&mut self.open, |(_, gated)| gated).answers.push((ticket, answer, deadline));
     }
 
+    /// The request gets `Unknown` if the job takes beyond `deadline`.
+    pub fn run_scan(&mut self, job: Job, ticket: Ticket, deadline: Duration) {
+        self.scans.push((ticket, deadline));
+        self.run(job);
+    }
+
+    /// The request's deadline, unless that has passed.
+    pub fn end_scan(&mut self, ticket: Ticket) -> Option<Duration> {
+        self.scans.extract_if(.., |(waiting, _)| *waiting == ticket).next().map(|(_, deadline)| deadline)
+    }
+
+    pub fn has_scans(&self) -> bool {
+        !self.scans.is_empty()
+    }
+
     pub fn run(&mut self, job: Job) {
         // The store must never be ahead of the log.
         if job.kind() == JobKind::Write { &mut self.open.jobs } else { &mut self.ready.jobs }.push(job);
@@ -265,6 +283,9 @@ impl Outbox {
     /// Gives up on answers that a stalled disk has kept too long, and on long messages that nobody takes.
     pub fn expire(&mut self, now: Duration) {
         self.uploads.expire(now);
+        for (ticket, _) in Vec::from_iter(self.scans.extract_if(.., |(_, deadline)| *deadline <= now)) {
+            self.answer(ticket, Answer::Unknown);
+        }
         for (_, gated) in &mut self.waiting {
             let late = gated.answers.extract_if(.., |(.., deadline)| *deadline <= now);
             self.ready.answers.extend(late.map(|(ticket, ..)| (ticket, Answer::Unknown)));

@@ -57,6 +57,8 @@ pub struct Election {
     /// The term in which this replica has been without a leader, and since when.
     leaderless: Option<(u64, Duration)>,
     next_try: Duration,
+    /// The step by which that was reckoned.
+    step: Duration,
     /// Who has granted it a pre-vote since then.
     granted: Seats,
     /// Who would have, but has a longer log. And the longest of those.
@@ -288,7 +290,11 @@ impl Replica {
             return self.election.leaderless = None;
         }
         let (now, term, step) = (cx.now(), self.group.term(), self.step(cx));
-        if self.election.leaderless.is_none_or(|(since_term, _)| since_term != term) {
+        // A wait that was reckoned while most replicas ailed would outlast their recovery by seconds.
+        if self.election.leaderless.is_none_or(|(since_term, _)| since_term != term)
+            || step < self.election.step / 4
+        {
+            self.election.step = step;
             let candidates = self.candidates(cx);
             let rank = candidates.iter().position(|seat| *seat == me).unwrap_or(0) as u32;
             if rank > 0 && self.is_leader_silent(cx) && self.may_promise() && self.may_lead() {
