@@ -20,6 +20,8 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 /// The network is idle when two stretches in a row differ by less than this share.
 const STEADY_WITHIN: f64 = 0.05;
 const MOST_STRETCHES: u32 = 15;
+const LEADERS_SETTLED_AFTER: Duration = Duration::from_secs(17);
+const HANDOVERS: &str = "trellis_handovers_total";
 const COMPARISON_BYTES: &str = "trellis_comparison_bytes_total";
 
 /// For one claim.
@@ -63,6 +65,22 @@ impl Reading {
     fn per_second_since(&self, before: &Self) -> Vec<f64> {
         let seconds = (self.at - before.at).as_secs_f64();
         self.bytes.values().zip(before.bytes.values()).map(|(now, then)| (now - then) / seconds).collect()
+    }
+}
+
+/// After a cut or a heal, each shard that has been idle for 15 s moves to its best leader. Those bursts would pass for a claim's bytes too.
+pub async fn await_settled_leaders(scene: &Scene<'_>) {
+    let handovers = || -> f64 {
+        let metrics = scene.map.members.iter().filter_map(|member| Metrics::of(&scene.http, member).ok());
+        metrics.filter_map(|metrics| metrics.value(HANDOVERS)).sum()
+    };
+    let (began, mut last) = (Instant::now(), (handovers(), Instant::now()));
+    while last.1.elapsed() < LEADERS_SETTLED_AFTER && began.elapsed() < 6 * LEADERS_SETTLED_AFTER {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let count = handovers();
+        if count != last.0 {
+            last = (count, Instant::now());
+        }
     }
 }
 

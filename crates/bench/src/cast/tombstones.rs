@@ -114,10 +114,12 @@ impl Tombstones {
         let old_session = lists.client.session(sample.as_str()).via(absent.unwrap_or_default());
         old_session.read().await?;
         eprintln!("counting the bytes of claims, with the faults in force");
+        claim_bytes::await_settled_leaders(scene).await;
         lists.count_bytes("away", "away_", &mut findings).await?;
         let old_disk = lists.copy_disk(sample)?;
         faults::mend(scene)?;
         eprintln!("counting the bytes of claims, with all regions in reach");
+        claim_bytes::await_settled_leaders(scene).await;
         lists.age("whole", Instant::now()).await?;
         lists.count_bytes("whole", "", &mut findings).await?;
         for set in ["away", "whole"] {
