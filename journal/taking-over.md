@@ -60,8 +60,23 @@ and up to 1,200 beside ten hot lists. Accepting those appends would change invar
 After a heal, leaders went back to the best regions within 12 s. That delayed 2% of claims by 150 ms and more, to spare the rest 10 to 25. A leader that is within 50 ms of the best now has 75 s.
 With the changes above, the p99 from 3 to 30 s after a heal went from 297 to 182.
 
-The figures on real processes in this entry are single runs on a busy machine, at real-time priority, with the claims of scale 0.03, fewer edits and reads, and folders in memory.
-[Performance](../docs/performance.md) has those of a quiet machine.
+The figures on real processes so far are single runs on a busy machine, at real-time priority, with the claims of scale 0.03, fewer edits and reads, and folders in memory.
+
+## On a quiet machine
+
+`bf0c6db` and `0f019b4` took turns, three times, at scale 0.05. The later commit has much else beside these changes. The host took CPU away in four runs of the six,
+and in every run of `silent-regions` the generator was late. [Performance](../docs/performance.md#claims-through-failures) has the method, and the later commit's figures.
+
+| In ms | `bf0c6db` | `0f019b4` |
+|---|---|---|
+| A frozen node: the others' p99 | 274, 260, 281 | 185, 215, 216 |
+| A silent region: worst 10 s | 614, 602, 578 | 258, 295, 367 |
+| p99 while it is away | 183, 274, 334 | 220, 246, 270 |
+| A second region: worst 10 s | 942, 1,147, 1,012 | 655, 606, 500 |
+| p99 from 3 s after they return | 259, 506, 412 | 614, 326, 430 |
+
+The takeover's gains hold. **The gain after a heal does not show here**, where the returning nodes have six times the edits to catch up on. That was not traced.
+Slower handovers also spoilt the count of a claim's bytes in `tombstones`, which now waits for them to end.
 
 ## A wait that outlasted its reason
 
