@@ -18,7 +18,7 @@ sent their traffic through tunnels that took 0.6 to 0.9 of a core.
 ## Loading
 
 Forty million lists are 660 million items, and the loader sent an add for each. It now sends one batch for each list.
-Five machines took a million items a second that way, which is the rate that we asked for, so a load takes four minutes.
+Five machines took a million items a second that way, which is the rate that we asked for, so a node's share takes four minutes.
 The old loader was not timed on these machines.
 
 Clients could not have packets of 1,500 bytes: a west node sends them 60 MB a second, and at that size a tunnel carries a few hundred Mbit/s.
@@ -63,8 +63,63 @@ inside a write. Both were changed before the run at full size.
 A node that misses a neighbour asks a dozen others where it is, twice a second, and each answer carries the map. When a hundred start
 at once and are slow to meet, that is 2,400 connections a second, which keep them too busy to meet. The pause between rounds now grows with the
 cluster, by 40 ms for each member up to a hundred. With up to twelve members it is as it was.
+The demo then started in seconds, though the machine was also less busy. Three hundred nodes behind the proxy still run it out of files; without a proxy they are ready in 3 s.
 
 ## A shard moves within its region
 
 A new node took each shard from one of five replicas, by the shard's number, so four fifths crossed the long links. It now asks the node whose seat it takes,
 unless that one ails or has been left once, and waits up to 2 s for it to learn of the move.
+In `grow.toml`, one new node then had 523 of its 580 catch-ups from its own region.
+
+## The run at full size
+
+[Scaling](../docs/scaling.md) has the figures. The machines were far busier with other tenants than those of the smaller runs. Two that lost 35 and 63% of their
+time were exchanged before the measured load, and a third then lost 60% for three minutes of it.
+
+That one showed something by itself. It went on acknowledging edits faster than it could hand them on, until about 3 million batches were on its disk alone. They
+reached the others within three minutes of the load's end.
+
+**The peak collapsed within five seconds.** Fifteen nodes are three groups of five that share shards. One group kept up, one never did, and the third did in part.
+
+| Each second, on a node | The group that kept up | The one that did not |
+|---|---|---|
+| Peers' edits merged in order | 70,000 to 90,000 | 20 to 1,200 |
+| Fetches for clients, each to four peers | 0 | 6,000 to 11,000 |
+| Lists copied by catch-ups | 0 | 30 to 210 |
+| Requests under way | 700 to 12,000 | 13,000 to 63,000 |
+| Cores | 3.3 to 3.8 | 4.3 to 4.8 |
+
+Our reading of it: every session opens a cold list at the start, and the slowest node sheds. Clients take those calls to other regions, whose replicas must
+fetch what each token names. Fetches go in the claims' lane, which a worker takes whole, so the live edits wait and are dropped. Then no replica
+covers any moved session, and every call fetches. The catch-up that would end it sees jammed lanes and closes its window. Two minutes after the load, all were level.
+
+| Tried | Result |
+|---|---|
+| A fetch decoded every unapplied Raft entry of its shard, 5 to 6% of such a node's profile in `wire::decode` alone. It now reads only their keys | Kept, since it is only less work |
+| Ask the replica that took the missing edits first, and the others after its round trip and queue | Added in `692ae47e`, removed in `6028b810` |
+
+With both, in the `quick` profile, three minutes of the peak still failed 17% of calls. They were not timed apart, and the slower build may hide a gain.
+Not tried: a limit on sessions that leave a shedding node, a slice of each turn for fetches, and refusing edits while a node is far ahead of its peers.
+
+A run of the backlog at half the rates began well: in the seconds that we sampled in west, no call failed, and claim p99 was mostly 210 to 480 ms. We lost its results with the machines.
+
+## The ledger's objections
+
+Three overloaded runs had 78, 21 and 1, on ten items or more. Each showed more than the ledger expected, and three that we read afterwards still did.
+
+The ledger took an edit that was never in doubt to have seen all that the answering replica had. But a `remove` can get `stale_token` at a replica that is behind,
+take that token with `only_seen`, be shed there, and succeed at another. It then rightly leaves what only the second had. A test of the client shows that path,
+the third run took it 12,890 times, and the ledger now allows for it.
+
+**That does not prove it was the cause.** The third run's one list had two such removals, but so had over half of the lists that are as busy, and our
+trace cut off the items' names. None of the lists was in the sampled history. To settle it, overload a cluster with the hottest lists in the history, and let `trellis check` judge.
+
+## The soaks
+
+Five nodes at scale 0.005 with five times the claims, and with `OUTCOME_LIFE` and the receipts' `LIFE_MILLIS` changed to three minutes in the source.
+
+In the first, memory rose by 1 MiB a minute for 50 minutes. The benchmark's probe makes ten new lists a second, and the cache had not reached its budget. We also starved
+that run for two minutes by starting a hundred nodes on its cores, and it had 428 refusals with `no_majority`, which count as violations.
+
+The second had `memory_mib = 192`, and levelled off. It too failed requests, for 89 s, with 42 such refusals, while the machine's load was near 300. We did not trace that.
+Memory rose from 130 to 186 MiB in those seconds, and did not fall again.
