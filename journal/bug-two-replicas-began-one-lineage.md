@@ -25,3 +25,8 @@ By reading, two could still begin if one gains that retirement just as it is pas
 ## Cost
 
 An accepted loss takes a few more round trips. It needs the word at that first replica.
+
+## When the full disk had led
+
+`disks-16` later failed in 37 runs of 40: all those in which the full node had just been elected. Its peers went on to a new term without it. It then took itself to be owed their entries,
+which a full disk never takes, and kept silent about its copy. A replica that is both full and damaged now expects no entries, and so answers after 10 s.

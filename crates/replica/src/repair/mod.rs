@@ -514,7 +514,8 @@ impl Replica {
             .filter(|_| !self.group.awaits_opening())
             .map_or(self.group.dispatched, |index| index - 1);
         let (delivered, log) = (self.copied().max(decided), self.group.log());
-        if delivered >= wanted.index {
+        // A full disk takes no entries. If it is damaged too, peers would await its answer until somebody made room.
+        if delivered >= wanted.index || cx.disk_full && self.damage.exists() {
             return false;
         }
         let has_uncommitted = log.end().index > delivered;
