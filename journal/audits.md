@@ -1,5 +1,39 @@
 # The audits
 
+## All profiles on `1e422c1`
+
+`tests/audit/run --jobs 16 --seconds 45 --seed 604417` ran once, on a `quick` build: 42 profiles, 2,108,324 requests and 621 faults in six minutes, at a load average of about 200 on 32 cores.
+36 profiles were clean, among them `hours`, `mixed`, `lossy_disks` and `stale`, which [failed before](#on-the-new-lattice-and-claims). Two losses were excused, both in `vouched`, and seven unnamed copies.
+No profile was run again, and no rule was changed. Times are seconds into the profile.
+
+**`last_copy`: the limit of an old disk.** Central and north were cut off together at 33.2. Central was killed at 42.6, got its disk from 33.0 back, and returned while north stayed away.
+From 44.0 to 53.1, ordered operations missed what central had acknowledged in the cut, and did not name it: `claims_see_synced` 15, and `removals_hold`, `copies_go_together` and `counters_add_up` once each.
+The first half of the profile, with an empty disk, was clean. [No store can tell this](bug-emptied-region-counted-as-heard.md#why-a-snapshot-without-a-sign-is-a-limit), but the answers are wrong all the same.
+
+**`holes`: the known stop.** West's store rotted at 80.9, and from 89.0 only west, south and east were connected. `majority_orders` failed 31 times, for requests sent from 95.4 to 103.7.
+That fits [a hole that stops a bare majority](bug-hole-stops-a-bare-majority.md). The nodes' logs were not read.
+
+**`clocks`: `behind` just after the clocks were put right.** All five clocks went two days ahead at 14.7. At 21.2 those of west and east went two days behind, and all nodes restarted. At 26.91 all were put right.
+Four edits with young ids, sent from 26.92 to 27.00 to west and south, got `behind`. In the two answers that were read, `unix_millis` was two days ahead.
+So west, whose own clock was right by then, still went by what it had last heard from most regions. The audit allows `behind` only while the node's own clock is wrong, and the simulator allows this too.
+The edits had no effect. Either a restarted node should doubt its peers' time when its own clock leaps, or the documents should state this lag.
+
+**`rot`: a reported loss that the record does not show.** One page rotted on every disk at 23.3, the logs and stores of south and north at 30.3, the stores of all but north at 47.0, and the logs of south and west at 56.3.
+The backup at 71.1 exited with 3, and all five nodes reported a loss. No rule was broken, and no acknowledged edit was seen to be missing. The profile fails because the report could not be checked.
+It may be one of [the false alarms](bug-false-alarm-of-lost-edits.md), or true of an edit that was later removed. Not traced.
+
+**`secured`: `one_order` twice, most likely the audit's mistake.** A backup ran from 69.1 to 71.1. Two lists each had a timed claim that was due 2 s later, and each took a lost claim at about 71.0, at positions 28 and 9.
+The restored node, read at 97.0, showed those positions with no claim. That is right if the backup ended at 27 and 8, and the restored node then ended the claims itself.
+The backup was not kept, so this is inferred. `rules_of_order.py` holds a restored list against the original's operations, even beyond the backup's position. It should stop there.
+
+**`power_disks`: `replica_keeps` once, the audit's mistake.** South was killed from 11.83 to 12.14, got a disk from 8.2, and started at 12.28. It first served at 13.95.
+A read sent to it at 11.45 showed 4 at position 22. Its client stood still for 0.67 s, and noted the answer at 12.33. A read at 14.13 showed 1 at position 21.
+`disk_of` in `rules_of_edits.py` goes by the time of the answer, so it credits the first read to the new disk. It should skip a request that overlaps a change of disks.
+The second read had no token and was not marked `unverified`. The old disk showed no sign, it seems, and south was cut off from most regions.
+
+**What it leaves out.** Of the newer promises, no rule covers watches of many lists, `link_full`, `claim_ends`, the feed's expired or foreign cursors, or erased text leaving the disks.
+`erasures_hold` has one session on each list, so no edit is concurrent with an erase. It does not demand `outcome_erased`, though P87 names it.
+
 ## The first on the new lattice and on tentative entries
 
 All 40 profiles ran on `2a5412a` with seed 825805: 1.9 million requests and 491 faults, five profiles at a time on five cores of a busy machine.
