@@ -60,3 +60,14 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 - **A replaced add showed again** (seed 7006427). That was [a resend's token](order-of-edits.md#the-token-after-a-resend).
 - **A claim of 2 s expired after 0.3 s** when all monotonic clocks leapt five hours, with every wall clock right (seed 7020723 `--with clock-leaps`).
   It showed while the simulator excused only wrong wall clocks. That narrowing was taken back, since such a leap is a wrong clock at every node.
+
+## Checks that are weaker than they look
+
+From a reading of the changes up to `1e422c1` by someone who wrote none of them.
+
+- The lattice's seven `FOUND_BUGS` seeds draw other histories since erasing was added, so they pin nothing. They should become stories.
+- `trellis check` lets an erase take every edit sent before its answer, seen or not, and does not judge a lookup that shows erased text.
+- The lattice's `promises.rs` is silent beyond 300 states or 64 edits, and nothing demands that it ever ran.
+- No test names the refusal for a full link. No audit profile caps a link, or watches many lists.
+- `tombstones` no longer counts the bytes of claims just after a heal.
+- By reading, a Raft index might go back after `accept-loss`, and the feed could then skip receipts.
