@@ -9,8 +9,8 @@ use std::time::Duration;
 use trellis_transport::Writes;
 
 use super::inbox::{Inbox, Reliever};
-use super::pace::{BEAT, beat_after};
-use super::stand_in::BUDGET;
+use super::pace::{BEAT_, beat_after};
+use super::stand_in::BUDGET_;
 use super::uptime;
 use crate::node::Node;
 
@@ -27,7 +27,7 @@ impl CrewSize {
 
     /// `work` is what all workers' turns take on a beat. It shrinks only with a margin, so that it does not flap.
     pub fn fit(&self, work: Duration) {
-        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET.as_nanos()) as usize).max(1);
+        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET_().as_nanos()) as usize).max(1);
         self.0.store(self.0.load(Relaxed).clamp(needed(work), needed(work * 5 / 4)), Relaxed);
     }
 }
@@ -73,7 +73,7 @@ impl<'a> Member<'a> {
 
     /// Settles whose turns it takes after this beat. `rests` says whether its own worker keeps the beat.
     pub fn plan(&mut self, beat: Duration, rests: bool) {
-        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + BEAT);
+        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + BEAT_());
         let size = Some(inboxes.crew.0.load(Relaxed))
             .filter(|size| self.index < *size && rests && inboxes.crowd.keeps(next));
         if size != self.size {
@@ -93,7 +93,7 @@ impl<'a> Member<'a> {
 fn a_crew_grows_at_once_and_shrinks_with_a_margin() {
     let crew = CrewSize::new(21);
     let sizes = [0.1, 2.1, 1.9, 1.5, 0.0].map(|budgets| {
-        crew.fit(BUDGET.mul_f64(budgets));
+        crew.fit(BUDGET_().mul_f64(budgets));
         crew.0.load(Relaxed)
     });
     assert_eq!(sizes, [1, 3, 3, 2, 1]);

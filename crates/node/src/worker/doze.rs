@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread::Thread;
 use std::time::Duration;
 
-use super::pace::{BEAT, beat_after, smooth};
+use super::pace::{BEAT_, beat_after, smooth};
 use super::uptime;
 use crate::node::Node;
 
@@ -80,13 +80,14 @@ impl Doze {
             return false;
         }
         if let Some(since) = self.reading_since.take() {
+            crate::lab::stall("door", uptime() - since, Duration::ZERO);
             smooth(&mut self.usual_reading, (uptime() - since).min(LONGEST_READING));
             if self.stands_in {
                 node.stand_in(self.beat, self.usual_reading);
             }
         }
         let now = uptime();
-        let beat = (self.beat + BEAT).max(beat_after(now) - BEAT);
+        let beat = (self.beat + BEAT_()).max(beat_after(now) - BEAT_());
         if !node.inboxes.crowd.keeps(beat) {
             return false;
         }

@@ -20,6 +20,7 @@ const MOST_BYTES: usize = 96 << 10;
 impl Inboxes {
     /// Takes each worker's number and newest batch in a sync. Waits for nothing.
     pub fn synced(&self, batches: impl Iterator<Item = (usize, BatchId)>) {
+        let _span = crate::lab::span("errand");
         let mut helped = SmallVec::<[_; 8]>::new();
         for (index, batch) in batches {
             let inbox = &self.all()[index];

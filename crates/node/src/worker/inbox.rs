@@ -278,7 +278,7 @@ impl Inbox {
     pub(super) fn end_turn(&self, took: Duration) {
         self.turn_began.store(0, Relaxed);
         // One long turn, such as for a scrape of the metrics, says nothing about the next.
-        smooth(&mut self.lock().usual_turn, took.min(super::stand_in::BUDGET));
+        smooth(&mut self.lock().usual_turn, took.min(super::stand_in::BUDGET_()));
     }
 
     pub(super) fn usual_turn(&self) -> Duration {

@@ -37,7 +37,7 @@ pub use self::doze::Doze;
 use self::inbox::{ByClass, HOUSEHOLDS, Inbox, Tagged};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
 use self::lanes::FrameQueue;
-use self::pace::{BEAT, Pace, beat_after};
+use self::pace::{BEAT_, Pace, beat_after};
 use self::pass_on::Parcel;
 pub use self::replies::Asker;
 use self::replies::{Replies, ReplyId};
@@ -154,13 +154,15 @@ impl Worker {
         let mut member = crew::Member::new(&node, index);
         loop {
             inbox.wait(if member.relieves_any() { Duration::ZERO } else { patience });
+            let span = crate::lab::span("lock");
             let mut worker = lock();
+            drop(span);
             let began = uptime();
             node.inboxes.dozers.begin_turn();
             node.disk.log.begin_turn();
             let rest = worker.turn(inbox, began, beat_after(began));
             let (beat, mut writes, is_last) =
-                (beat_after(began) - BEAT, Writes::default(), !member.relieves_any());
+                (beat_after(began) - BEAT_(), Writes::default(), !member.relieves_any());
             if is_last {
                 node.disk.log.end_turn();
             }
@@ -187,6 +189,7 @@ impl Worker {
 
     /// Takes in what has arrived, and gives the log its batch. Returns `next_beat` if the worker may rest until then.
     fn turn(&mut self, inbox: &Inbox, began: Duration, next_beat: Duration) -> Option<Duration> {
+        let _span = crate::lab::span("turn");
         let mut events = std::mem::take(&mut self.events);
         inbox.begin_turn(began, &mut events);
         self.now = began;
@@ -216,7 +219,9 @@ impl Worker {
         }
         // A request may have been sent since this turn began, and its stamp must not be older than that.
         self.host.set_clock(self.node.clock());
+        let span = crate::lab::span("flush");
         self.host.flush(&mut self.output);
+        drop(span);
         self.hand_to_log();
         self.other_work = (uptime() - began).saturating_sub(sliced);
         let rests = self.intake.is_empty()
@@ -326,6 +331,7 @@ impl Worker {
     }
 
     fn hand_on(&mut self, writes: &mut Writes) {
+        let _span = crate::lab::span("handon");
         frames::queue(&self.node, [&mut self.output].into_iter(), writes);
         self.take_output();
         self.keep_deadlines();

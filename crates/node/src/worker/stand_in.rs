@@ -11,21 +11,22 @@ use trellis_transport::Writes;
 
 use super::inbox::Inbox;
 use super::inbox::Reliever::Door;
-use super::pace::{BEAT, LEAD};
+use super::pace::{BEAT_, LEAD};
 use super::uptime;
 use crate::frames;
 use crate::node::Node;
 
 /// What a stand-in may spend on a beat. Turns that would have run side by side take this much longer at worst.
-pub(super) const BUDGET: Duration = Duration::from_micros(700);
+#[allow(non_snake_case)]
+pub(super) fn BUDGET_() -> Duration { Duration::from_micros(crate::knob!("BUDGET", 700)) }
 const RELIEF: Duration = Duration::from_millis(10);
 
 impl Node {
     /// `reading` is how long this thread needs for its own sockets.
     pub(super) fn stand_in(&self, beat: Duration, reading: Duration) {
         self.take_turns(beat);
-        let (inboxes, next) = (self.inboxes.all(), beat + BEAT);
-        let fits = |needed, inbox: &Inbox| Some(needed + inbox.usual_turn()).filter(|it| *it <= BUDGET);
+        let (inboxes, next) = (self.inboxes.all(), beat + BEAT_());
+        let fits = |needed, inbox: &Inbox| Some(needed + inbox.usual_turn()).filter(|it| *it <= BUDGET_());
         if self.inboxes.crowd.keeps(next) && inboxes.iter().try_fold(reading, fits).is_some() {
             inboxes.iter().for_each(|inbox| inbox.relieve(Door, next, beat + RELIEF));
         } else {
@@ -51,7 +52,7 @@ impl Node {
         self.disk.log.begin_turn();
         for (inbox, worker, took) in &mut relieved {
             let began = uptime();
-            if worker.turn(inbox, began, beat + BEAT).is_none() {
+            if worker.turn(inbox, began, beat + BEAT_()).is_none() {
                 inbox.end_relief(Door, beat);
             }
             *took = uptime() - began;
