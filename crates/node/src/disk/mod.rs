@@ -105,6 +105,7 @@ impl LogNews {
         match event {
             LogEvent::Synced { batches, took } => {
                 self.slowest_sync_nanos.fetch_max(took.as_nanos() as u64, Relaxed);
+                crate::lab::stall("sync", took, Duration::ZERO);
                 if took > HUNG_AFTER {
                     self.hung_until_millis.store((uptime() + HUNG_AFTER).as_millis() as u64, Relaxed);
                 }

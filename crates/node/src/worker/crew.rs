@@ -12,11 +12,11 @@ use trellis_transport::Writes;
 
 use super::Worker;
 use super::inbox::Inbox;
-use super::pace::BEAT;
+use super::pace::BEAT_;
 use crate::node::Node;
 
 /// What one thread's turns may take on a usual beat.
-const BUDGET: Duration = Duration::from_micros(1000);
+fn BUDGET_() -> Duration { Duration::from_micros(crate::knob!("BUDGET", 1000)) }
 /// A relieved thread still wakes this often.
 const RELIEF: Duration = Duration::from_millis(20);
 /// Whoever holds a worker for longer is taking its turn.
@@ -32,7 +32,7 @@ impl CrewSize {
 
     /// `work` is what all workers' turns take on a beat. It shrinks only with a margin, so that it does not flap.
     pub fn fit(&self, work: Duration) {
-        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET.as_nanos()) as usize).max(1);
+        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET_().as_nanos()) as usize).max(1);
         self.0.store(self.0.load(Relaxed).clamp(needed(work), needed(work * 5 / 4)), Relaxed);
     }
 }
@@ -73,9 +73,9 @@ impl<'a> Member<'a> {
         log.end_turn();
         drop(writes);
         crate::wakes::rouse();
-        let rests = lock_own().end_turn(own, beat + BEAT);
+        let rests = lock_own().end_turn(own, beat + BEAT_());
         for inbox in begun {
-            if self.lock(inbox, beat).is_some_and(|mut worker| !worker.end_turn(inbox, beat + BEAT)) {
+            if self.lock(inbox, beat).is_some_and(|mut worker| !worker.end_turn(inbox, beat + BEAT_())) {
                 inbox.end_relief(self.index, beat);
             }
         }
@@ -92,7 +92,7 @@ impl<'a> Member<'a> {
 
     /// Settles whose turns it takes after this beat. `rests` says whether its own worker keeps the beat.
     pub fn plan(&mut self, beat: Duration, rests: bool) {
-        let (inboxes, me, next) = (&self.node.inboxes, self.index, beat + BEAT);
+        let (inboxes, me, next) = (&self.node.inboxes, self.index, beat + BEAT_());
         let size = Some(inboxes.crew.0.load(Relaxed))
             .filter(|size| self.index < *size && rests && inboxes.crowd.keeps(next));
         if size != self.size {
@@ -112,7 +112,7 @@ impl<'a> Member<'a> {
 fn a_crew_grows_at_once_and_shrinks_with_a_margin() {
     let crew = CrewSize::new(21);
     let sizes = [0.1, 2.1, 1.9, 1.5, 0.0].map(|budgets| {
-        crew.fit(BUDGET.mul_f64(budgets));
+        crew.fit(BUDGET_().mul_f64(budgets));
         crew.0.load(Relaxed)
     });
     assert_eq!(sizes, [1, 3, 3, 2, 1]);

@@ -10,12 +10,12 @@
 use std::time::Duration;
 
 use super::inbox::Inboxes;
-use super::pace::{BEAT, beat_after, smooth};
+use super::pace::{BEAT_, beat_after, smooth};
 use super::uptime;
 
 const MIN_LEAD: Duration = Duration::from_micros(100);
 const MAX_LOOK: Duration = Duration::from_micros(600);
-const MAX_DOZE: Duration = Duration::from_micros(1000);
+fn MAX_DOZE_() -> Duration { Duration::from_micros(crate::knob!("MAX_DOZE", 1000)) }
 /// A tenth of the wait at which a queue is held in an overload.
 const SLEEP_WHEN_SHEDDING: Duration = Duration::from_millis(20);
 
@@ -35,7 +35,7 @@ impl Doze {
             return std::thread::sleep(SLEEP_WHEN_SHEDDING);
         }
         let now = uptime();
-        let beat = (self.beat + BEAT).max(beat_after(now));
+        let beat = (self.beat + BEAT_()).max(beat_after(now));
         if !inboxes.crowd.keeps(beat) {
             return;
         }
@@ -44,7 +44,7 @@ impl Doze {
         }
         let last_look = beat.saturating_sub(MIN_LEAD + self.usual_look * 5 / 4);
         let wait = last_look.saturating_sub(now);
-        std::thread::park_timeout(if wait > MAX_DOZE * 5 / 4 { MAX_DOZE } else { wait });
+        std::thread::park_timeout(if wait > MAX_DOZE_() * 5 / 4 { MAX_DOZE_() } else { wait });
         let now = uptime();
         self.woke_at = Some(now);
         if now + MIN_LEAD >= last_look {

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Worker;
 use super::crew::CrewSize;
-use super::pace::{BEAT, Crowd, smooth};
+use super::pace::{BEAT_, Crowd, smooth};
 use super::replies::Asker;
 use super::report::Report;
 use crate::admission::{Account, Shares, Turnstile};
@@ -298,7 +298,7 @@ impl Inbox {
 
     pub(super) fn note_turn(&self, took: Duration) {
         // One long turn, such as for a scrape of the metrics, says nothing about the next.
-        smooth(&mut self.lock().usual_turn, took.min(BEAT));
+        smooth(&mut self.lock().usual_turn, took.min(BEAT_()));
     }
 
     pub(super) fn usual_turn(&self) -> Duration {

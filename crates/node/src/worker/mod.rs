@@ -41,7 +41,7 @@ pub use self::doze::Doze;
 use self::inbox::{ByClass, HOUSEHOLDS, Inbox, Tagged};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
 use self::lanes::FrameQueue;
-use self::pace::{BEAT, Pace, beat_after};
+use self::pace::{BEAT_, Pace, beat_after};
 use self::pass_on::Parcel;
 pub use self::prompt::{attend_soon, attend_to_requests};
 pub use self::replies::Asker;
@@ -160,8 +160,8 @@ impl Worker {
         loop {
             inbox.wait(if member.relieves_any() { Duration::ZERO } else { patience });
             let next_beat = beat_after(uptime());
-            let rests = member.take_turns(next_beat - BEAT);
-            member.plan(next_beat - BEAT, rests);
+            let rests = member.take_turns(next_beat - BEAT_());
+            member.plan(next_beat - BEAT_(), rests);
             // It takes nothing in before the beat, but what waited for a sync leaves as soon as that ends.
             while rests && inbox.await_sync(next_beat) {
                 worker.lock().attend(inbox);

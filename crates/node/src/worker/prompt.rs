@@ -42,7 +42,7 @@ pub fn attend_soon() {
 }
 
 fn has_a_few_requests(inbox: &Inbox) -> bool {
-    (1..=MAX_REQUESTS).contains(&inbox.queued_requests())
+    (1..=crate::knob!("PROMPT", 256) as usize).contains(&inbox.queued_requests())
 }
 
 impl Worker {

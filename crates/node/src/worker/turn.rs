@@ -25,6 +25,7 @@ pub struct Spent {
 
 impl Worker {
     pub(super) fn begin_turn(&mut self, inbox: &Inbox, writes: &mut Writes) {
+        let _span = crate::lab::span("first");
         let (began, mut events) = (uptime(), std::mem::take(&mut self.events));
         inbox.begin_work(began);
         inbox.take_events(&mut events);
@@ -61,11 +62,15 @@ impl Worker {
         inbox.begin_work(began);
         self.now = began;
         self.host.set_clock(self.node.clock());
+        let span = crate::lab::span("live");
         self.spent.live = self.take_live(inbox, next_beat);
+        drop(span);
         self.take_bulk(began.saturating_sub(self.spent.first_half));
         self.load_cached();
         self.host.set_clock(self.node.clock());
+        let span = crate::lab::span("timers");
         self.host.flush(&mut self.output);
+        drop(span);
         let deliveries = std::mem::take(&mut self.deliveries);
         let rests = !self.is_behind() && self.pace.rests(deliveries, next_beat, &self.node.inboxes.crowd);
         if !rests {
