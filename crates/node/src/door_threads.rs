@@ -10,11 +10,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::Notify;
 
 use crate::listener::Threads;
 use crate::node::Node;
-use crate::worker::Doze;
+use crate::worker::{Doze, attend_to_requests};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 /// The share of its time that a thread may be busy before more are used.
@@ -28,7 +27,7 @@ const MIB_PER_THREAD: usize = 64;
 pub fn start(node: &Arc<Node>) -> io::Result<Arc<Threads>> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let max = cores.min(node.membership.config().memory_mib / MIB_PER_THREAD);
-    let threads = Threads::new(spawn(node.clone(), true)?, max);
+    let threads = Threads::new(spawn(node)?, max);
     tokio::spawn(follow_load(node.clone(), threads.clone()));
     Ok(threads)
 }
@@ -41,9 +40,7 @@ async fn follow_load(node: Arc<Node>, threads: Arc<Threads>) {
         let (since, earlier) = std::mem::replace(&mut before, (Instant::now(), worked));
         let wanted = demand.review((worked - earlier).div_duration_f64(since.elapsed()), threads.in_use());
         threads.resize(wanted, || {
-            spawn(node.clone(), false)
-                .inspect_err(|error| tracing::debug!(%error, "no further door thread"))
-                .ok()
+            spawn(&node).inspect_err(|error| tracing::debug!(%error, "no further door thread")).ok()
         });
     }
 }
@@ -62,26 +59,15 @@ impl Demand {
     }
 }
 
-fn spawn(node: Arc<Node>, stands_in: bool) -> io::Result<Handle> {
-    let (doze, nudge) = (Mutex::new(Doze::new(stands_in)), Arc::new(Notify::new()));
-    let (inboxes, nudged) = (node.inboxes.clone(), nudge.clone());
-    let before_waiting = move || {
-        if doze.lock().expect("a panic ends the process").before_waiting(&node) {
-            // With a task to run, the runtime looks at its sockets without waiting for them.
-            nudge.notify_one();
-        }
-    };
+fn spawn(node: &Node) -> io::Result<Handle> {
+    let (doze, inboxes) = (Mutex::new(Doze::default()), node.inboxes.clone());
+    let before_waiting = move || doze.lock().expect("a panic ends the process").before_waiting(&inboxes);
     let runtime = Builder::new_current_thread().on_thread_park(before_waiting).enable_all().build()?;
     let handle = runtime.handle().clone();
-    runtime.spawn(async move {
-        loop {
-            nudged.notified().await;
-        }
-    });
     runtime.spawn(crate::wakes::relay());
+    runtime.spawn(attend_to_requests(node.inboxes.clone()));
     let run = move || runtime.block_on(std::future::pending::<()>());
-    let thread = std::thread::Builder::new().name("door".into()).spawn(run)?;
-    inboxes.dozers.enlist(thread.thread().clone());
+    std::thread::Builder::new().name("door".into()).spawn(run)?;
     Ok(handle)
 }
 

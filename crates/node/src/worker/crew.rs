@@ -6,16 +6,21 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::MutexGuard;
+use smallvec::SmallVec;
 use trellis_transport::Writes;
 
-use super::inbox::{Inbox, Reliever};
-use super::pace::{BEAT, beat_after};
-use super::stand_in::BUDGET;
-use super::uptime;
+use super::Worker;
+use super::inbox::Inbox;
+use super::pace::BEAT;
 use crate::node::Node;
 
+/// What one thread's turns may take on a usual beat.
+const BUDGET: Duration = Duration::from_micros(1000);
 /// A relieved thread still wakes this often.
 const RELIEF: Duration = Duration::from_millis(20);
+/// Whoever holds a worker for longer is taking its turn.
+const LOCK_TIMEOUT: Duration = Duration::from_micros(1000);
 
 /// How many threads the crew has. They are those of the first workers.
 pub struct CrewSize(AtomicUsize);
@@ -49,31 +54,45 @@ impl<'a> Member<'a> {
         self.share().next().is_some()
     }
 
-    /// It locks one worker at a time, so that a long turn holds up no other beyond its relief.
-    pub fn take_turns(&self, beat: Duration, writes: &mut Writes) {
-        let me = Reliever::Worker(self.index);
-        for inbox in self.share().filter(|inbox| inbox.is_relieved(me, beat)) {
-            // Whoever else has the lock holds it only for a moment, or is taking the turn.
-            let Some(mut worker) = inbox.worker.get().and_then(|worker| worker.try_lock().ok()) else {
-                inbox.end_relief(me, beat);
-                continue;
-            };
-            if inbox.is_empty() && !worker.patience().is_zero() {
-                continue;
-            }
-            let began = uptime();
-            let rest = worker.turn(inbox, began, beat_after(began));
-            worker.hand_on(writes);
-            inbox.end_turn(uptime() - began);
-            if rest.is_none() {
-                inbox.end_relief(me, beat);
+    /// Says whether its own worker may rest until the next beat. It locks one worker at a time, so that a long turn holds up
+    /// no other beyond its relief.
+    pub fn take_turns(&self, beat: Duration) -> bool {
+        let (own, log) = (&self.node.inboxes.all()[self.index], &self.node.disk.log);
+        let lock_own = || own.worker.wait().lock();
+        let (mut writes, mut begun) = (Writes::default(), SmallVec::<[_; 8]>::new());
+        log.begin_turn();
+        lock_own().begin_turn(own, &mut writes);
+        for inbox in self.share().filter(|inbox| inbox.is_relieved(self.index, beat)) {
+            if let Some(mut worker) = self.lock(inbox, beat)
+                && (!inbox.is_empty() || worker.patience().is_zero())
+            {
+                worker.begin_turn(inbox, &mut writes);
+                begun.push(inbox);
             }
         }
+        log.end_turn();
+        drop(writes);
+        crate::wakes::rouse();
+        let rests = lock_own().end_turn(own, beat + BEAT);
+        for inbox in begun {
+            if self.lock(inbox, beat).is_some_and(|mut worker| !worker.end_turn(inbox, beat + BEAT)) {
+                inbox.end_relief(self.index, beat);
+            }
+        }
+        rests
+    }
+
+    fn lock(&self, inbox: &'a Inbox, beat: Duration) -> Option<MutexGuard<'a, Worker>> {
+        let worker = inbox.worker.get().and_then(|worker| worker.try_lock_for(LOCK_TIMEOUT));
+        if worker.is_none() {
+            inbox.end_relief(self.index, beat);
+        }
+        worker
     }
 
     /// Settles whose turns it takes after this beat. `rests` says whether its own worker keeps the beat.
     pub fn plan(&mut self, beat: Duration, rests: bool) {
-        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + BEAT);
+        let (inboxes, me, next) = (&self.node.inboxes, self.index, beat + BEAT);
         let size = Some(inboxes.crew.0.load(Relaxed))
             .filter(|size| self.index < *size && rests && inboxes.crowd.keeps(next));
         if size != self.size {

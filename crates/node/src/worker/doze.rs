@@ -1,101 +1,54 @@
-//! On the beat, a thread that serves clients reads its sockets just before each turn, and dozes in between.
+//! On the beat, a thread that serves clients dozes between two looks at its sockets, so that each finds many requests.
 //!
-//! Nothing that it read sooner would be looked at sooner. Answers rouse it: once when the workers have ended
-//! their turns, and once after the sync. So each client gets two writes a beat, however many workers there are.
+//! One look ends just before the beat, in time for its edits and claims to join that turn's batch. Another comes between
+//! two beats, for the sake of reads, unless answers have [roused](crate::wakes) the thread by then.
 //!
 //! In an overload it sleeps through several beats, answers or not. The workers have a queue anyway, and a refusal
 //! costs next to nothing only if it shares its read and its write with hundreds of others. But it stays awake for
 //! households while only a credential for all lists is turned away, since they wait in no queue.
 
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::thread::Thread;
 use std::time::Duration;
 
+use super::inbox::Inboxes;
 use super::pace::{BEAT, beat_after, smooth};
 use super::uptime;
-use crate::node::Node;
 
-const LEAST_LEAD: Duration = Duration::from_micros(50);
-const LONGEST_READING: Duration = Duration::from_micros(800);
+const MIN_LEAD: Duration = Duration::from_micros(100);
+const MAX_LOOK: Duration = Duration::from_micros(600);
+const MAX_DOZE: Duration = Duration::from_micros(1000);
 /// A tenth of the wait at which a queue is held in an overload.
 const SLEEP_WHEN_SHEDDING: Duration = Duration::from_millis(20);
 
-/// The threads that may be dozing.
 #[derive(Default)]
-pub struct Dozers {
-    threads: Mutex<Vec<Thread>>,
-    has_answers: AtomicBool,
-    /// How many workers are in the middle of a turn.
-    turning: AtomicUsize,
-}
-
-impl Dozers {
-    pub fn enlist(&self, thread: Thread) {
-        self.threads.lock().expect("a panic ends the process").push(thread);
-    }
-
-    pub(super) fn note_answers(&self) {
-        self.has_answers.store(true, SeqCst);
-    }
-
-    pub(super) fn begin_turn(&self) {
-        self.turning.fetch_add(1, SeqCst);
-    }
-
-    /// However long another worker takes, the answers leave when the doze ends.
-    pub(super) fn end_turn(&self) {
-        if self.turning.fetch_sub(1, SeqCst) == 1 {
-            self.rouse();
-        }
-    }
-
-    pub(super) fn rouse(&self) {
-        if self.has_answers.swap(false, SeqCst) {
-            self.threads.lock().expect("a panic ends the process").iter().for_each(Thread::unpark);
-        }
-    }
-}
-
 pub struct Doze {
-    /// Whether this thread may [stand in](super::stand_in) for workers.
-    stands_in: bool,
-    /// The latest beat that it has read for.
+    /// The latest beat that it has looked for.
     beat: Duration,
-    reading_since: Option<Duration>,
-    usual_reading: Duration,
+    woke_at: Option<Duration>,
+    usual_look: Duration,
 }
 
 impl Doze {
-    pub fn new(stands_in: bool) -> Self {
-        Self { stands_in, beat: Duration::ZERO, reading_since: None, usual_reading: Duration::ZERO }
-    }
-
-    /// For when the thread has run out of tasks. Says whether it must not wait for its sockets now.
-    pub fn before_waiting(&mut self, node: &Node) -> bool {
-        if node.inboxes.turns_all_away() {
-            // Any relief that it has given lapses meanwhile.
-            self.reading_since = None;
-            std::thread::sleep(SLEEP_WHEN_SHEDDING);
-            return false;
-        }
-        if let Some(since) = self.reading_since.take() {
-            smooth(&mut self.usual_reading, (uptime() - since).min(LONGEST_READING));
-            if self.stands_in {
-                node.stand_in(self.beat, self.usual_reading);
-            }
+    /// For when the thread has run out of tasks.
+    pub fn before_waiting(&mut self, inboxes: &Inboxes) {
+        let woke_at = self.woke_at.take();
+        if inboxes.turns_all_away() {
+            return std::thread::sleep(SLEEP_WHEN_SHEDDING);
         }
         let now = uptime();
-        let beat = (self.beat + BEAT).max(beat_after(now) - BEAT);
-        if !node.inboxes.crowd.keeps(beat) {
-            return false;
+        let beat = (self.beat + BEAT).max(beat_after(now));
+        if !inboxes.crowd.keeps(beat) {
+            return;
         }
-        let alarm = beat.saturating_sub(LEAST_LEAD + self.usual_reading * 3 / 2);
-        std::thread::park_timeout(alarm.saturating_sub(now));
+        if let Some(woke_at) = woke_at {
+            smooth(&mut self.usual_look, (now - woke_at).min(MAX_LOOK));
+        }
+        let last_look = beat.saturating_sub(MIN_LEAD + self.usual_look * 5 / 4);
+        let wait = last_look.saturating_sub(now);
+        std::thread::park_timeout(if wait > MAX_DOZE * 5 / 4 { MAX_DOZE } else { wait });
         let now = uptime();
-        if now >= alarm {
-            (self.beat, self.reading_since) = (beat, Some(now));
+        self.woke_at = Some(now);
+        if now + MIN_LEAD >= last_look {
+            self.beat = beat;
         }
-        self.stands_in
     }
 }

@@ -9,7 +9,7 @@ use trellis_replica::{BatchId, Output};
 use trellis_transport::Writes;
 
 use super::requests::bytes_of;
-use super::{Event, Inboxes};
+use super::{Inboxes, Worker};
 use crate::frames;
 
 /// Rendering an answer costs about as much as copying this many bytes.
@@ -23,25 +23,27 @@ impl Inboxes {
         let mut helped = SmallVec::<[_; 8]>::new();
         for (index, batch) in batches {
             let inbox = &self.all()[index];
-            if let Some(mut worker) = inbox.worker.get().and_then(|worker| worker.try_lock().ok()) {
-                worker.release(batch);
+            if let Some(mut worker) = inbox.worker.get().and_then(|worker| worker.try_lock()) {
+                worker.host.synced(batch);
+                let Worker { host, output, .. } = &mut *worker;
+                host.release(output);
                 if is_small(&worker.output) {
                     helped.push(worker);
                     continue;
                 }
             }
-            inbox.post(Event::Synced(batch));
+            inbox.post_synced(batch);
         }
         let mut writes = Writes::default();
         if let Some(node) = helped.first().map(|worker| worker.node.clone()) {
             frames::queue(&node, helped.iter_mut().map(|worker| &mut worker.output), &mut writes);
         }
+        drop(writes);
         for mut worker in helped {
             worker.take_output();
             worker.send_replies();
         }
-        self.dozers.rouse();
-        drop(writes);
+        crate::wakes::rouse();
     }
 }
 

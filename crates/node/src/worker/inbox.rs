@@ -21,8 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Worker;
 use super::crew::CrewSize;
-use super::doze::Dozers;
-use super::pace::{Crowd, smooth};
+use super::pace::{BEAT, Crowd, smooth};
 use super::replies::Asker;
 use super::report::Report;
 use crate::admission::{Account, Shares, Turnstile};
@@ -52,7 +51,6 @@ pub enum Event {
         from: NodeId,
         responses: Bytes,
     },
-    Synced(BatchId),
     Finished(Done),
     Vouch,
     Report(oneshot::Sender<Report>),
@@ -99,30 +97,29 @@ struct Line {
     served: usize,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Reliever {
-    #[default]
-    Door,
-    Worker(usize),
-}
-
 #[derive(Default)]
 struct Queue {
     events: Vec<Event>,
     frame_bytes: usize,
     lines: ByClass<Line>,
+    /// The newest batch on disk, if the host has yet to hear of it.
+    synced: Option<BatchId>,
+    /// The host has taken requests since its last turn began.
+    wants_turn: bool,
     is_asleep: bool,
     /// Only the end of a sync wakes it.
     is_resting: bool,
     /// The beats on which another thread takes its turns.
     relief: Range<Duration>,
-    reliever: Reliever,
+    /// The worker whose thread that is.
+    reliever: usize,
     usual_turn: Duration,
 }
 
 impl Queue {
     fn is_empty(&self) -> bool {
-        self.events.is_empty() && self.lines.iter().all(|line| line.requests == 0)
+        let has_news = !self.events.is_empty() || self.synced.is_some() || self.wants_turn;
+        !has_news && self.lines.iter().all(|line| line.requests == 0)
     }
 }
 
@@ -130,17 +127,16 @@ pub struct Inbox {
     pub(super) limits: QueueLimits,
     queue: Mutex<Queue>,
     alarm: Condvar,
-    /// The uptime in microseconds at which the worker's turn began, or zero between turns.
-    turn_began: AtomicU64,
+    /// The uptime in microseconds at which some thread began to run the worker, or zero while none does.
+    work_began: AtomicU64,
     pub(super) turnstiles: ByClass<Turnstile>,
-    /// Its thread holds the lock, except while it sleeps.
-    pub(super) worker: OnceLock<Mutex<Worker>>,
+    pub(super) worker: OnceLock<parking_lot::Mutex<Worker>>,
 }
 
 impl Inbox {
     fn new(limits: QueueLimits) -> Self {
-        let (queue, alarm, turn_began, turnstiles, worker) = Default::default();
-        Self { limits, queue, alarm, turn_began, turnstiles, worker }
+        let (queue, alarm, work_began, turnstiles, worker) = Default::default();
+        Self { limits, queue, alarm, work_began, turnstiles, worker }
     }
 
     fn lock(&self) -> MutexGuard<'_, Queue> {
@@ -163,8 +159,27 @@ impl Inbox {
             }
             queue.frame_bytes += bytes.len();
         }
-        queue.is_asleep |= queue.is_resting && matches!(event, Event::Synced(_));
         queue.events.push(event);
+        self.wake(queue);
+    }
+
+    /// Whoever is at work takes it from here.
+    pub(super) fn post_synced(&self, batch: BatchId) {
+        let mut queue = self.lock();
+        queue.synced = Some(batch);
+        if self.work_began.load(Relaxed) == 0 {
+            queue.is_asleep |= queue.is_resting;
+            self.wake(queue);
+        }
+    }
+
+    pub(super) fn take_synced(&self) -> Option<BatchId> {
+        self.lock().synced.take()
+    }
+
+    pub(super) fn ask_for_turn(&self) {
+        let mut queue = self.lock();
+        queue.wants_turn = true;
         self.wake(queue);
     }
 
@@ -214,15 +229,14 @@ impl Inbox {
         }
     }
 
-    /// Waits for a sync to end, until the beat, or for as long after it as the worker is relieved.
-    pub(super) fn take_synced(&self, beat: Duration) -> Option<BatchId> {
+    /// Waits for a sync to end, until the beat, or for as long after it as the worker is relieved. Says whether one has.
+    pub(super) fn await_sync(&self, beat: Duration) -> bool {
         let mut queue = self.lock();
         loop {
             let until = if queue.relief.contains(&beat) { queue.relief.end } else { beat };
-            let patience = until.checked_sub(uptime())?;
-            let synced = queue.events.extract_if(.., |event| matches!(event, Event::Synced(_))).last();
-            if let Some(Event::Synced(batch)) = synced {
-                return Some(batch);
+            let Some(patience) = until.checked_sub(uptime()) else { return false };
+            if queue.synced.is_some() {
+                return true;
             }
             queue.is_resting = true;
             queue = self.alarm.wait_timeout(queue, patience).expect("a panic ends the process").0;
@@ -230,22 +244,19 @@ impl Inbox {
         }
     }
 
-    /// Starts or extends the relief. The door relieves the crew too, so no worker takes over from it.
-    pub(super) fn relieve(&self, by: Reliever, from: Duration, until: Duration) {
+    /// Starts or extends the relief.
+    pub(super) fn relieve(&self, by: usize, from: Duration, until: Duration) {
         let Queue { relief, reliever, .. } = &mut *self.lock();
-        let goes_on = relief.end > from;
-        if !goes_on || *reliever != Reliever::Door || by == Reliever::Door {
-            (*relief, *reliever) = (if goes_on { relief.start } else { from }..until, by);
-        }
+        (*relief, *reliever) = (if relief.end > from { relief.start } else { from }..until, by);
     }
 
-    pub(super) fn is_relieved(&self, by: Reliever, beat: Duration) -> bool {
+    pub(super) fn is_relieved(&self, by: usize, beat: Duration) -> bool {
         let queue = self.lock();
         queue.reliever == by && queue.relief.contains(&beat)
     }
 
     /// The worker takes this beat's turn itself, unless another thread has relieved it since.
-    pub(super) fn end_relief(&self, by: Reliever, beat: Duration) {
+    pub(super) fn end_relief(&self, by: usize, beat: Duration) {
         let mut queue = self.lock();
         if queue.reliever == by && queue.relief.end > beat {
             queue.relief.end = beat;
@@ -267,27 +278,36 @@ impl Inbox {
         Some(batch)
     }
 
-    /// Swaps the events into the empty `events`.
-    pub(super) fn begin_turn(&self, began: Duration, events: &mut Vec<Event>) {
-        self.turn_began.store(began.as_micros() as u64, Relaxed);
+    /// Swaps the events into the empty `events`, at the start of a turn.
+    pub(super) fn take_events(&self, events: &mut Vec<Event>) {
         let mut queue = self.lock();
-        queue.frame_bytes = 0;
+        (queue.frame_bytes, queue.wants_turn) = (0, false);
         std::mem::swap(&mut queue.events, events);
     }
 
-    pub(super) fn end_turn(&self, took: Duration) {
-        self.turn_began.store(0, Relaxed);
+    pub(super) fn begin_work(&self, now: Duration) {
+        self.work_began.store(now.as_micros() as u64, Relaxed);
+    }
+
+    /// Gives the sync that has ended meanwhile.
+    pub(super) fn end_work(&self) -> Option<BatchId> {
+        let mut queue = self.lock();
+        self.work_began.store(0, Relaxed);
+        queue.synced.take()
+    }
+
+    pub(super) fn note_turn(&self, took: Duration) {
         // One long turn, such as for a scrape of the metrics, says nothing about the next.
-        smooth(&mut self.lock().usual_turn, took.min(super::stand_in::BUDGET));
+        smooth(&mut self.lock().usual_turn, took.min(BEAT));
     }
 
     pub(super) fn usual_turn(&self) -> Duration {
         self.lock().usual_turn
     }
 
-    /// How long the worker has been at its present turn.
+    /// How long the worker has been at its present work.
     pub fn stuck_for(&self) -> Duration {
-        match self.turn_began.load(Relaxed) {
+        match self.work_began.load(Relaxed) {
             0 => Duration::ZERO,
             began => uptime().saturating_sub(Duration::from_micros(began)),
         }
@@ -313,7 +333,6 @@ pub struct Inboxes {
     households_until: AtomicU64,
     pub crowd: Crowd,
     pub(super) crew: CrewSize,
-    pub dozers: Dozers,
 }
 
 impl Inboxes {
@@ -324,7 +343,6 @@ impl Inboxes {
             households_until: AtomicU64::new(0),
             crowd: Crowd::default(),
             crew: CrewSize::new(workers),
-            dozers: Dozers::default(),
         }
     }
 
@@ -444,10 +462,10 @@ mod tests {
     #[test]
     fn a_worker_counts_as_stuck_from_when_its_turn_has_lasted_seconds_until_it_ends() {
         let inboxes = Inboxes::new(2, 8, QueueLimits::MAX);
-        inboxes.all()[1].begin_turn(uptime() + Duration::from_micros(1), &mut Vec::new());
+        inboxes.all()[1].begin_work(uptime() + Duration::from_micros(1));
         std::thread::sleep(STUCK_AFTER + Duration::from_millis(10));
         assert!(inboxes.has_stuck_worker());
-        inboxes.all()[1].end_turn(STUCK_AFTER);
+        inboxes.all()[1].end_work();
         assert!(!inboxes.has_stuck_worker());
     }
 

@@ -2,7 +2,8 @@
 //!
 //! If a turn took all the live edits that have come, peers that send more than the worker can merge would make it last
 //! seconds, and the node's own clients would be shed for having waited. So live frames queue here, and each turn takes
-//! a slice. Frames of the order lane are all taken at once.
+//! a slice. Frames of the order lane are all taken at once. While the worker keeps up, live frames also give way to
+//! requests, to the end of a sync and to the next beat.
 //!
 //! The answers to a window of fetches arrive in a clump, and merging all of it would make one turn last tens of
 //! milliseconds. Every claim in every region waits for this node as a witness, so bulk frames queue in the same way.
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use trellis_mesh::NodeId;
 use trellis_replica::PREFETCHED;
 
+use super::inbox::Inbox;
 use super::{Host, Worker, uptime};
 use crate::memory::QueueLimits;
 use crate::node::Node;
@@ -25,6 +27,10 @@ const REQUESTS_SLICE: Duration = Duration::from_millis(2);
 const PEERS_TO_CLIENTS: u32 = 4;
 /// The clock is read after this many bytes of live frames.
 const LIVE_BYTES_AT_A_TIME: usize = 16 << 10;
+/// The same while they give way.
+const LIVE_BYTES_AT_EASE: usize = 4 << 10;
+/// Peers send their edits in clumps, one in this time.
+const LATE_AFTER: Duration = Duration::from_millis(10);
 const LEAST_SLICE: Duration = Duration::from_micros(600);
 /// A catch-up must end on a busy node too, so it gets this part of what the turn took for everything else.
 const SHARE_WHEN_BUSY: u32 = 3;
@@ -34,15 +40,20 @@ pub struct FrameQueue {
     frames: VecDeque<(NodeId, Bytes)>,
     bytes: usize,
     max_bytes: usize,
+    /// The uptime at which it was last empty.
+    filled_at: Duration,
 }
 
 impl FrameQueue {
     pub fn new(max_bytes: usize) -> Self {
-        Self { frames: VecDeque::new(), bytes: 0, max_bytes }
+        Self { frames: VecDeque::new(), bytes: 0, max_bytes, filled_at: Duration::ZERO }
     }
 
     /// A frame is dropped if too many are waiting, as the network might have dropped it.
     pub fn push(&mut self, from: NodeId, frame: Bytes) {
+        if self.is_empty() {
+            self.filled_at = uptime();
+        }
         if self.bytes <= self.max_bytes {
             self.bytes += frame.len();
             self.frames.push_back((from, frame));
@@ -51,6 +62,10 @@ impl FrameQueue {
 
     pub fn is_empty(&self) -> bool {
         self.frames.is_empty()
+    }
+
+    pub fn is_late(&self, now: Duration) -> bool {
+        !self.is_empty() && now > self.filled_at + LATE_AFTER
     }
 
     /// Hands whole frames to `take`, a few at a time, until none is left or the live edits' slice of a turn is over.
@@ -63,16 +78,20 @@ impl FrameQueue {
     ) -> Duration {
         let (began, mut spent) = (clock(), Duration::ZERO);
         while !self.is_empty() && spent < other_work.max(REQUESTS_SLICE * PEERS_TO_CLIENTS) {
-            let (frames, mut count, mut bytes) = (self.frames.as_slices().0, 0, 0);
-            while count < frames.len() && bytes < LIVE_BYTES_AT_A_TIME {
-                (count, bytes) = (count + 1, bytes + frames[count].1.len());
-            }
-            take(&frames[..count]);
-            self.frames.drain(..count);
-            self.bytes -= bytes;
+            self.take_some(LIVE_BYTES_AT_A_TIME, &mut take);
             spent = clock() - began;
         }
         spent
+    }
+
+    fn take_some(&mut self, enough_bytes: usize, take: impl FnOnce(&[(NodeId, Bytes)])) {
+        let (frames, mut count, mut bytes) = (self.frames.as_slices().0, 0, 0);
+        while count < frames.len() && bytes < enough_bytes {
+            (count, bytes) = (count + 1, bytes + frames[count].1.len());
+        }
+        take(&frames[..count]);
+        self.frames.drain(..count);
+        self.bytes -= bytes;
     }
 
     /// The next few messages, as a frame of their own.
@@ -97,9 +116,22 @@ pub fn time_for_requests(spent: Duration) -> Duration {
 
 impl Worker {
     /// Returns how long it took.
-    pub(super) fn take_live(&mut self) -> Duration {
-        let take = |frames: &[_]| receive(&mut self.host, &self.node, self.limits, frames);
-        self.live.take_slice(self.other_work, uptime, take)
+    pub(super) fn take_live(&mut self, inbox: &Inbox, next_beat: Duration) -> Duration {
+        if self.is_behind() {
+            let take = |frames: &[_]| receive(&mut self.host, &self.node, self.limits, frames);
+            return self.live.take_slice(self.spent.other_work, uptime, take);
+        }
+        let began = self.now;
+        while !self.live.is_empty() {
+            let take = |frames: &[_]| receive(&mut self.host, &self.node, self.limits, frames);
+            self.live.take_some(LIVE_BYTES_AT_EASE, take);
+            self.interject(inbox);
+            self.now = uptime();
+            if self.now >= next_beat {
+                break;
+            }
+        }
+        self.now - began
     }
 
     pub(super) fn take_frames(&mut self) {
@@ -107,7 +139,7 @@ impl Worker {
         self.frames.clear();
     }
 
-    /// At the end of the intake of a turn that `began` then.
+    /// At the end of a turn that `began` then.
     pub(super) fn take_bulk(&mut self, began: Duration) {
         if self.bulk.is_empty() {
             return;

@@ -1,9 +1,11 @@
-//! A worker: one thread, one [`Host`], and all that the shell keeps for that host's shards.
+//! A worker: one [`Host`], and all that the shell keeps for that host's shards.
 //!
-//! Its loop takes in events and requests, flushes the host, and hands on what came out: a batch for the log, a
+//! It takes in events and requests, flushes the host, and hands on what came out: a batch for the log, a
 //! frame for each peer, a buffer of answers for each client. It shares only a few counts with other workers and never
-//! waits for a disk or a socket, so it can always keep its deadlines. While it sleeps, the log's thread may run an
-//! [`errand`] for it, and under light load one of the [`crew`] or a door thread may [`stand_in`] for it.
+//! waits for a disk or a socket, so it can always keep its deadlines.
+//!
+//! It has a thread of its own, but whoever holds its lock may run it. A [`turn`] is taken by one of the [`crew`]. Between
+//! turns, the door takes [`prompt`] care of requests, and the log's thread runs an [`errand`].
 
 mod crew;
 mod doze;
@@ -12,25 +14,27 @@ mod inbox;
 mod lanes;
 mod pace;
 mod pass_on;
+mod prompt;
 mod replies;
 mod report;
 mod requests;
-mod stand_in;
 mod strangers;
 mod tickets;
+mod turn;
 mod usage;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use trellis_api::Overload;
 use trellis_lattice::{AnyObject, Key, prefetch};
 use trellis_mesh::{Lane, NodeId, Peers};
-use trellis_replica::{BatchId, Output, PREFETCHED, ShardId};
+use trellis_replica::{Output, PREFETCHED, ShardId};
 use trellis_transport::Writes;
 
 pub use self::doze::Doze;
@@ -39,6 +43,7 @@ pub use self::inbox::{Event, Inboxes, Sorter, uptime};
 use self::lanes::FrameQueue;
 use self::pace::{BEAT, Pace, beat_after};
 use self::pass_on::Parcel;
+pub use self::prompt::{attend_soon, attend_to_requests};
 pub use self::replies::Asker;
 use self::replies::{Replies, ReplyId};
 pub use self::report::{Report, Waits};
@@ -57,7 +62,6 @@ pub type Host = trellis_replica::Host<AnyObject>;
 /// Further into a frame, the processor sees for itself what will be read next.
 const FRAME_START: usize = 512;
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
-const SHARE_USAGE_EVERY: Duration = Duration::from_millis(100);
 const SWEEP_WAITS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Worker {
@@ -83,8 +87,9 @@ pub struct Worker {
     frames: Vec<(NodeId, Bytes)>,
     live: FrameQueue,
     bulk: FrameQueue,
-    /// What the last turn took for all but live frames and requests.
-    other_work: Duration,
+    spent: turn::Spent,
+    /// Events and batches of requests, since its last turn ended.
+    deliveries: usize,
     /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
     intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
     shedding: ByClass<Shedding>,
@@ -124,7 +129,8 @@ impl Worker {
             frames: Vec::new(),
             live: FrameQueue::new(limits.bytes),
             bulk: FrameQueue::new(limits.bytes),
-            other_work: Duration::ZERO,
+            spent: turn::Spent::default(),
+            deliveries: 0,
             intake: VecDeque::new(),
             shedding: [Overload::ListShare, Overload::HouseholdShare]
                 .map(|unfair| Shedding::new(unfair, limits.requests)),
@@ -150,87 +156,18 @@ impl Worker {
         self.host.set_clock(node.clock());
         self.look();
         let worker = inbox.worker.get_or_init(|| Mutex::new(self));
-        let lock = || worker.lock().expect("a panic ends the process");
         let mut member = crew::Member::new(&node, index);
         loop {
             inbox.wait(if member.relieves_any() { Duration::ZERO } else { patience });
-            let mut worker = lock();
-            let began = uptime();
-            node.inboxes.dozers.begin_turn();
-            node.disk.log.begin_turn();
-            let rest = worker.turn(inbox, began, beat_after(began));
-            let (beat, mut writes, is_last) =
-                (beat_after(began) - BEAT, Writes::default(), !member.relieves_any());
-            if is_last {
-                node.disk.log.end_turn();
-            }
-            worker.hand_on(&mut writes);
-            inbox.end_turn(uptime() - began);
-            drop(worker);
-            if !is_last {
-                member.take_turns(beat, &mut writes);
-                node.disk.log.end_turn();
-            }
-            node.inboxes.dozers.end_turn();
-            drop(writes);
-            member.plan(beat, rest.is_some());
+            let next_beat = beat_after(uptime());
+            let rests = member.take_turns(next_beat - BEAT);
+            member.plan(next_beat - BEAT, rests);
             // It takes nothing in before the beat, but what waited for a sync leaves as soon as that ends.
-            while let Some(batch) = rest.and_then(|beat| inbox.take_synced(beat)) {
-                let mut worker = lock();
-                worker.release(batch);
-                worker.hand_on(&mut Writes::default());
-                node.inboxes.dozers.rouse();
+            while rests && inbox.await_sync(next_beat) {
+                worker.lock().attend(inbox);
             }
-            patience = lock().patience();
+            patience = worker.lock().patience();
         }
-    }
-
-    /// Takes in what has arrived, and gives the log its batch. Returns `next_beat` if the worker may rest until then.
-    fn turn(&mut self, inbox: &Inbox, began: Duration, next_beat: Duration) -> Option<Duration> {
-        let mut events = std::mem::take(&mut self.events);
-        inbox.begin_turn(began, &mut events);
-        self.now = began;
-        self.host.set_clock(self.node.clock());
-        if began >= self.next_usage {
-            self.next_usage = began + SHARE_USAGE_EVERY;
-            self.host.set_usage_elsewhere(self.node.usage.exchange(self.index, self.host.usage()));
-            if self.index == 0 {
-                self.node.inboxes.crew.fit(self.node.inboxes.all().iter().map(Inbox::usual_turn).sum());
-            }
-        }
-        let mut deliveries = events.len();
-        let has_read = events.iter().any(|event| matches!(event, Event::Finished(_)));
-        events.drain(..).for_each(|event| self.take_event(event));
-        self.events = events;
-        if has_read || began >= self.next_expiry {
-            self.resume_loaded();
-        }
-        let live_took = self.take_live();
-        self.take_frames();
-        let intake_began = uptime();
-        deliveries += self.take_requests(inbox, intake_began + lanes::time_for_requests(live_took));
-        let sliced = live_took + (uptime() - intake_began);
-        self.take_bulk(began);
-        if self.host.load_cached(&*self.node.disk.store) {
-            self.resume_loaded();
-        }
-        for (shedding, turnstile) in self.shedding.iter_mut().zip(&inbox.turnstiles) {
-            shedding.review_if_due(turnstile, self.now);
-        }
-        // A request may have been sent since this turn began, and its stamp must not be older than that.
-        self.host.set_clock(self.node.clock());
-        self.host.flush(&mut self.output);
-        self.hand_to_log();
-        self.other_work = (uptime() - began).saturating_sub(sliced);
-        let rests = self.intake.is_empty()
-            && self.live.is_empty()
-            && self.pace.rests(deliveries, next_beat, &self.node.inboxes.crowd);
-        rests.then_some(next_beat)
-    }
-
-    fn release(&mut self, synced: BatchId) {
-        self.host.synced(synced);
-        self.host.release(&mut self.output);
     }
 
     fn take_event(&mut self, event: Event) {
@@ -241,7 +178,6 @@ impl Worker {
                 if lane == Lane::Live { self.live.push(from, frame) } else { self.frames.push((from, frame)) }
             }
             Event::Answers { from, responses } => self.take_peer_answers(from, &responses),
-            Event::Synced(batch) => self.host.synced(batch),
             Event::Finished(done) => self.host.finished(done),
             Event::Vouch => self.host.vouch(),
             Event::Report(asker) => drop(asker.send(self.report())),
@@ -273,14 +209,12 @@ impl Worker {
         self.host.set_disk_full(self.node.disk.is_full());
     }
 
-    /// Returns how many batches it began.
-    fn take_requests(&mut self, inbox: &Inbox, until: Duration) -> usize {
-        let mut batches = 0;
+    fn take_requests(&mut self, inbox: &Inbox, until: Duration) {
         loop {
-            batches += self.fill_intake(inbox);
+            self.fill_intake(inbox);
             if self.intake.is_empty() {
                 self.shedding.iter_mut().for_each(Shedding::queue_ran_empty);
-                return batches;
+                return;
             }
             let upcoming = self.intake.iter().flat_map(|(.., calls)| calls.as_slice());
             self.host.prefetch(upcoming.map(|next| (next.shard, &next.call.key, &next.call.action)));
@@ -298,14 +232,13 @@ impl Worker {
                 if !inbox.has_households_waiting() {
                     self.shedding[HOUSEHOLDS].queue_ran_empty();
                 }
-                return batches;
+                return;
             }
         }
     }
 
-    /// Most batches are too small to be worth prefetching alone. Returns how many it took.
-    fn fill_intake(&mut self, inbox: &Inbox) -> usize {
-        let before = self.intake.len();
+    /// Most batches are too small to be worth prefetching alone.
+    fn fill_intake(&mut self, inbox: &Inbox) {
         let mut calls: usize = self.intake.iter().map(|(.., calls)| calls.len()).sum();
         while calls < PREFETCHED
             && let Some(batch) = inbox.take_batch()
@@ -314,8 +247,8 @@ impl Worker {
             calls += batch.calls.len();
             let reply = self.replies.open(batch.asker, batch.account, batch.calls.len());
             self.intake.push_back((reply, batch.arrived, batch.calls.into_iter()));
+            self.deliveries += 1;
         }
-        self.intake.len() - before
     }
 
     fn hand_to_log(&mut self) {
@@ -372,7 +305,8 @@ impl Worker {
 
     /// How long the worker may sleep if nothing arrives.
     fn patience(&self) -> Duration {
-        if !self.intake.is_empty() || !self.live.is_empty() || !self.bulk.is_empty() {
+        let has_frames = !self.live.is_empty() || !self.bulk.is_empty();
+        if has_frames || !self.intake.is_empty() || !self.output.log.is_empty() {
             return Duration::ZERO;
         }
         let own = [(self.owes_answers(), self.next_expiry), (!self.waiting.is_empty(), self.next_sweep)];

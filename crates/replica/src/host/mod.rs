@@ -538,6 +538,11 @@ impl<O: Object> Host<O> {
         if self.cx.now() >= self.next_tick {
             self.tick(out);
         }
+        self.flush_without_timers(out);
+    }
+
+    /// For when somebody waits for the batch. The shards' timers can take milliseconds, and run in the next [`Self::flush`].
+    pub fn flush_without_timers(&mut self, out: &mut Output) {
         while let Some((id, key)) = self.cx.alarms.take_due(self.cx.now()) {
             self.stir(id, Stirred::Objects, |shard, cx| shard.visit(cx, &key, |_| ()));
         }
