@@ -367,6 +367,13 @@ impl<O: Object> Shard<O> {
         self.replica.catch_up.pull().is_some()
     }
 
+    /// Only if it has just done its chores, and all was well.
+    pub fn hasten_easy_chores(&mut self, cx: &Context, by: Duration) {
+        if self.next_chores == cx.now() + EASY_CHORES_EVERY {
+            self.next_chores -= by;
+        }
+    }
+
     fn give_notices(&mut self, cx: &mut Context) {
         let (replica, last) = (&self.replica, self.last_glance);
         let source = replica.catch_up.pull().map(|pull| pull.source());

@@ -769,10 +769,24 @@ impl<O: Object> Host<O> {
             prefetch_objects(caches.flat_map(|cache| cache.lists.busy.iter().map(|key| (&cache.slots, key))));
             due.iter().for_each(|at| self.tick_shard(*at));
         }
+        self.stagger_chores(&due);
         self.release_log(out);
         self.last_tick = now;
         self.next_tick =
             (now + if restless { TICK } else { IDLE_TICK }).min(self.scrubber.next_slice().max(now + TICK));
+    }
+
+    /// Shards that do their chores in one tick would do so for ever, and such a tick holds up every read and claim for
+    /// milliseconds. So beyond a fair share, they do the next ones some ticks sooner.
+    fn stagger_chores(&mut self, ticked: &[usize]) {
+        const MIN_SHARE: usize = 32;
+        let share = self.shards.len().div_ceil(9).max(MIN_SHARE);
+        for (ticks, group) in (0..).zip(ticked.chunks(share)).skip(1) {
+            for at in group {
+                let shard = self.shards[*at].as_mut().expect("shards are never removed");
+                shard.hasten_easy_chores(&self.cx, TICK * ticks);
+            }
+        }
     }
 
     fn tick_shard(&mut self, at: usize) {
