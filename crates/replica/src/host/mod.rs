@@ -538,19 +538,24 @@ impl<O: Object> Host<O> {
         if self.cx.now() >= self.next_tick {
             self.tick(out);
         }
-        self.flush_without_timers(out);
+        self.advance();
+        self.write_reached();
+        self.cx.outbox.flush(self.cx.now(), out);
     }
 
     /// For when somebody waits for the batch. The shards' timers can take milliseconds, and run in the next [`Self::flush`].
     pub fn flush_without_timers(&mut self, out: &mut Output) {
+        self.advance();
+        self.cx.outbox.flush(self.cx.now(), out);
+    }
+
+    fn advance(&mut self) {
         while let Some((id, key)) = self.cx.alarms.take_due(self.cx.now()) {
             self.stir(id, Stirred::Objects, |shard, cx| shard.visit(cx, &key, |_| ()));
         }
         self.pull();
         self.shrink_cache();
         self.flush_shards();
-        self.write_reached();
-        self.cx.outbox.flush(self.cx.now(), out);
     }
 
     /// Holes at the same place in a majority's logs could otherwise take a quiet shard's last claims without a trace.
