@@ -49,6 +49,11 @@ impl<L, T> Loads<L, T> {
         self.queues.is_empty() && self.turns.is_empty()
     }
 
+    /// No request may overtake an earlier one of its pipeline.
+    pub fn has_queue(&self, hash: u64) -> bool {
+        !self.queues.is_empty() && self.queues.contains_key(&hash)
+    }
+
     /// When a request may go to the host. `household` is `None` if it is not limited.
     pub fn ask(
         &mut self,
@@ -57,8 +62,7 @@ impl<L, T> Loads<L, T> {
         household: Option<HouseholdId>,
         list: impl FnOnce() -> L,
     ) -> Passage {
-        // An edit must not overtake an earlier one of its pipeline.
-        if !self.queues.is_empty() && self.queues.contains_key(&hash) {
+        if self.has_queue(hash) {
             return Passage::Later;
         }
         let turn = match (presence, household) {

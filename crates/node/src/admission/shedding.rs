@@ -119,15 +119,8 @@ impl Shedding {
         self.review.hold_if_due(turnstile, now);
     }
 
-    /// Whoever is admitted must be reported to [`Self::leave`]. Times are uptimes.
-    pub fn admit(
-        &mut self,
-        flow: u64,
-        awaits: Awaits,
-        arrived: Duration,
-        now: Duration,
-    ) -> Result<(), Overload> {
-        self.judge_wait(flow, now.saturating_sub(arrived), now)?;
+    /// For a request that has passed [`Self::judge_wait`], and must wait. It must be reported to [`Self::leave`].
+    pub fn enter(&mut self, flow: u64, awaits: Awaits) -> Result<(), Overload> {
         let under_way = match awaits {
             Awaits::Disk => &mut self.local,
             Awaits::Peers => &mut self.with_peers,
@@ -185,7 +178,8 @@ impl Shedding {
         self.shares.forget();
     }
 
-    fn judge_wait(&mut self, flow: u64, waited: Duration, now: Duration) -> Result<(), Overload> {
+    /// `now` is an uptime.
+    pub fn judge_wait(&mut self, flow: u64, waited: Duration, now: Duration) -> Result<(), Overload> {
         if self.last_flow.replace(flow).is_some_and(|last| last != flow) {
             if now >= self.company_until {
                 // The queue was late for one flow's sake, which must get no newcomer refused.
@@ -224,6 +218,18 @@ pub fn roomy(used: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Shedding {
+        fn admit(
+            &mut self,
+            flow: u64,
+            awaits: Awaits,
+            arrived: Duration,
+            now: Duration,
+        ) -> Result<(), Overload> {
+            self.judge_wait(flow, now.saturating_sub(arrived), now).and_then(|()| self.enter(flow, awaits))
+        }
+    }
 
     /// Two seconds of a worker that serves a request in 10 µs and refuses one in 1 µs.
     /// Returns each request's list, and its wait if it was served.

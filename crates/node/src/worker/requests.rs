@@ -11,7 +11,7 @@ use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
 use crate::admission::{Account, Awaits, Passage, Shedding, Wait, cost};
-use crate::call::Lost;
+use crate::call::{Call, Lost};
 use crate::errors;
 use crate::map::ClusterMap;
 use crate::node::Node;
@@ -32,15 +32,35 @@ const SHORT_ANSWER_BYTES: usize = 256;
 const RESERVE_FROM_BYTES: usize = 4 << 10;
 
 impl Worker {
-    pub(super) fn admit(&mut self, reply: ReplyId, arrived: Duration, request: Tagged) {
+    pub(super) fn admit(&mut self, reply: ReplyId, arrived: Duration, mut request: Tagged) {
+        if let Err(reason) = self.judge(reply, arrived, &request) {
+            return self.write_error(reply, request.tag, &reason.into());
+        }
+        if self.read_now(reply, arrived, &mut request).is_some() {
+            return;
+        }
         let awaits = self.awaits(reply, &request);
-        let _wait = match self.judge(reply, arrived, awaits, &request) {
+        let _wait = match self.take_place(reply, awaits, &request) {
             Ok(wait) => wait,
             Err(reason) => return self.write_error(reply, request.tag, &reason.into()),
         };
         let (Tagged { tag, shard, list, call }, with) = (request, Holder::Host);
         let pending = Pending { reply, tag, shard, list, arrived, call, with, awaits, _wait, room: None };
         if self.seated[shard.0 as usize] { self.ask_host(pending) } else { self.pass_on(pending) }
+    }
+
+    /// Most reads wait for nothing, and so need no place, no ticket and no copy of their token.
+    fn read_now(&mut self, reply: ReplyId, arrived: Duration, request: &mut Tagged) -> Option<()> {
+        let Tagged { tag, shard, list, call } = request;
+        let is_plain = matches!(call.action, Action::Read) && !call.awaits_change;
+        if !is_plain || !self.seated[shard.0 as usize] || self.loads.has_queue(*list) {
+            return None;
+        }
+        let answer = self.host.read_now(*shard, &call.key, &mut call.session, RESERVE_FROM_BYTES)?;
+        self.replies.account(reply).charge_work(cost::of_answer(bytes_of(&answer)), self.now);
+        self.replies.write(reply, |out| write_answer(&self.node, &self.map, *tag, call, &answer, out));
+        self.observe_wait(call, arrived);
+        Some(())
     }
 
     fn awaits(&self, reply: ReplyId, Tagged { shard, call, .. }: &Tagged) -> Awaits {
@@ -61,14 +81,8 @@ impl Worker {
         }
     }
 
-    /// Whatever passes must end in [`Self::finish`] or [`Self::wait_for_change`].
-    fn judge(
-        &mut self,
-        reply: ReplyId,
-        arrived: Duration,
-        awaits: Awaits,
-        request @ Tagged { list, call, .. }: &Tagged,
-    ) -> Result<Option<Wait>, Overload> {
+    fn judge(&mut self, reply: ReplyId, arrived: Duration, request: &Tagged) -> Result<(), Overload> {
+        let Tagged { list, call, .. } = request;
         let account = self.replies.account(reply);
         account.check_room()?;
         if account.is_limited() {
@@ -88,9 +102,21 @@ impl Worker {
         }
         let is_own_call = !call.awaits_change && self.replies.is_single(reply);
         account.try_work(cost::of_call(call) + if is_own_call { cost::CALL } else { 0 }, self.now)?;
+        let waited = self.now.saturating_sub(arrived);
+        self.shedding[class_of(account)].judge_wait(account.flow(*list), waited, self.now)
+    }
+
+    /// Whatever passes must end in [`Self::finish`] or [`Self::wait_for_change`].
+    fn take_place(
+        &mut self,
+        reply: ReplyId,
+        awaits: Awaits,
+        request: &Tagged,
+    ) -> Result<Option<Wait>, Overload> {
+        let account = self.replies.account(reply);
         let held = if awaits == Awaits::Peers { self.bytes_held(reply, request) } else { 0 };
         let wait = (held > 0).then(|| account.try_wait(held)).transpose()?;
-        self.shedding[class_of(account)].admit(account.flow(*list), awaits, arrived, self.now)?;
+        self.shedding[class_of(account)].enter(account.flow(request.list), awaits)?;
         Ok(wait)
     }
 
@@ -227,11 +253,12 @@ impl Worker {
         match map {
             _ if self.refuse_if_unread(&pending, bytes) => {}
             Some(map) => self.answer_aside(pending, bytes, move |node, pending, out| {
-                write_answer(node, &map, pending, &answer, out)
+                write_answer(node, &map, pending.tag, &pending.call, &answer, out)
             }),
             None => {
-                self.replies
-                    .write(pending.reply, |out| write_answer(&self.node, &self.map, &pending, &answer, out));
+                self.replies.write(pending.reply, |out| {
+                    write_answer(&self.node, &self.map, pending.tag, &pending.call, &answer, out)
+                });
                 self.finish(&pending);
             }
         }
@@ -322,9 +349,12 @@ impl Worker {
     pub(super) fn finish(&mut self, pending: &Pending) {
         let account = self.replies.account(pending.reply);
         self.shedding[class_of(account)].leave(account.flow(pending.list), pending.awaits);
-        if !pending.call.awaits_change && pending.call.tried.first().is_none_or(|&node| node == self.node.id)
-        {
-            self.waits.observe(&pending.call.action, self.now.saturating_sub(pending.arrived));
+        self.observe_wait(&pending.call, pending.arrived);
+    }
+
+    fn observe_wait(&mut self, call: &Call, arrived: Duration) {
+        if !call.awaits_change && call.tried.first().is_none_or(|&node| node == self.node.id) {
+            self.waits.observe(&call.action, self.now.saturating_sub(arrived));
         }
     }
 
@@ -334,11 +364,9 @@ impl Worker {
     }
 }
 
-fn write_answer(node: &Node, map: &ClusterMap, pending: &Pending, answer: &Answer, out: &mut Vec<u8>) {
-    if let Err(error) =
-        (Renderer { seal: &node.seal, map, call: &pending.call }).answer(out, pending.tag, answer)
-    {
-        render::error(out, pending.tag, &error);
+fn write_answer(node: &Node, map: &ClusterMap, tag: u64, call: &Call, answer: &Answer, out: &mut Vec<u8>) {
+    if let Err(error) = (Renderer { seal: &node.seal, map, call }).answer(out, tag, answer) {
+        render::error(out, tag, &error);
         node.errors.count(&error);
     }
 }

@@ -42,7 +42,7 @@ use crate::spread::pull::Need;
 use crate::store::{Hole, Store, Table};
 use crate::{
     Action, Answer, BatchId, Done, Frontier, ObjectStatus, Output, Presence, Refusal, Request, Settings,
-    ShardId, Status, Tenant, Usage, wire,
+    ShardId, Status, Tenant, Token, Usage, wire,
 };
 
 const TICK: Duration = Duration::from_millis(25);
@@ -351,6 +351,12 @@ impl<O: Object> Host<O> {
     /// Reads its object even into a full cache. The caller must bound how often it does that.
     pub fn request_urgently(&mut self, request: Request) {
         self.take_request(request, true);
+    }
+
+    /// The answer to a read, if it has fewer bytes than that and need wait for nothing. Only then is `session` taken.
+    pub fn read_now(&mut self, id: ShardId, key: &Key, session: &mut Token, bytes: usize) -> Option<Answer> {
+        let at = self.index_of(id)?;
+        self.shards.get_mut(at)?.as_mut()?.read_now(&mut self.cx, key, session, bytes)
     }
 
     fn take_request(&mut self, mut request: Request, may_overfill: bool) {

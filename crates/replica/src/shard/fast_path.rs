@@ -4,14 +4,14 @@
 //! has changed. Each finds its memory cold. So every flush sums those answers up in one flag, and any input that might
 //! change one of them clears it. A read then needs four lines of its shard, and neither a read nor an edit needs a flush.
 
-use trellis_lattice::{Object, prefetch};
+use trellis_lattice::{Key, Object, prefetch};
 
 use super::{EASY_CHORES_EVERY, Shard};
-use crate::Request;
 use crate::host::context::Context;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
+use crate::{Answer, Request, Ticket, Token};
 
 impl Replica {
     /// Whether every object may be shown as it is. No read or edit makes this false.
@@ -41,22 +41,37 @@ impl Replica {
 impl<O: Object> Shard<O> {
     /// Answers a read of a short object that is in memory and covers the session. Says whether it did.
     pub fn read_at_once(&mut self, cx: &mut Context, request: &mut Request) -> bool {
-        let Some(slot) = self.cache.slots.get_mut(&request.key).filter(|_| self.is_healthy) else {
-            return false;
-        };
-        let session = &request.session.frontier;
-        if slot.is_long() || slot.head.turn < session.turn || !slot.seen().covers(&session.seen) {
-            return false;
-        }
-        slot.used = true;
-        let (token, view_bytes) = (std::mem::take(&mut request.session), slot.object.view_bytes());
-        let mut caller = Caller { ticket: request.ticket, token, arrived: cx.now(), view_bytes };
-        let mut visit = Visit { replica: &mut self.replica, cx, slot };
-        let expected = cfg!(debug_assertions).then(|| visit.try_view(&mut caller.clone()));
-        let answer = visit.show(&mut caller, false).expect("the view has not grown meanwhile");
-        debug_assert!(visit.replica.is_healthy() && expected.flatten().as_ref() == Some(&answer));
+        let Request { ticket, key, session, .. } = request;
+        let Some(mut visit) = self.visit_if_readable(cx, key, session) else { return false };
+        let (caller, answer) = visit.show_at_once(*ticket, session);
         visit.answer(&caller, answer);
         true
+    }
+
+    /// See [`Host::read_now`](crate::Host::read_now).
+    pub fn read_now(
+        &mut self,
+        cx: &mut Context,
+        key: &Key,
+        session: &mut Token,
+        bytes: usize,
+    ) -> Option<Answer> {
+        let mut visit = self.visit_if_readable(cx, key, session)?;
+        let may_leave = visit.cx.outbox.is_synced(visit.slot.written_in);
+        (may_leave && visit.slot.object.view_bytes() < bytes)
+            .then(|| visit.show_at_once(Ticket(0), session).1)
+    }
+
+    fn visit_if_readable<'a>(
+        &'a mut self,
+        cx: &'a mut Context,
+        key: &Key,
+        session: &Token,
+    ) -> Option<Visit<'a, O>> {
+        let (slot, session) = (self.cache.slots.get_mut(key).filter(|_| self.is_healthy)?, &session.frontier);
+        let is_readable =
+            !slot.is_long() && slot.head.turn >= session.turn && slot.seen().covers(&session.seen);
+        is_readable.then_some(Visit { replica: &mut self.replica, cx, slot })
     }
 
     /// After an edit, be it a client's or a peer's: whether a flush would find nothing to do.
@@ -66,5 +81,17 @@ impl<O: Object> Shard<O> {
             && self.next_chores <= cx.now() + EASY_CHORES_EVERY
             && self.replica.tasks.is_empty()
             && self.cache.is_at_rest()
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    fn show_at_once(&mut self, ticket: Ticket, session: &mut Token) -> (Caller, Answer) {
+        self.slot.used = true;
+        let (token, view_bytes) = (std::mem::take(session), self.slot.object.view_bytes());
+        let mut caller = Caller { ticket, token, arrived: self.cx.now(), view_bytes };
+        let expected = cfg!(debug_assertions).then(|| self.try_view(&mut caller.clone()));
+        let answer = self.show(&mut caller, false).expect("the view has not grown meanwhile");
+        debug_assert!(self.replica.is_healthy() && expected.flatten().as_ref() == Some(&answer));
+        (caller, answer)
     }
 }
