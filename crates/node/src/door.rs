@@ -19,7 +19,7 @@ use crate::call::{Call, Rules};
 use crate::node::{Node, Phase};
 use crate::outlet::{Outlet, Part};
 use crate::wakes::poll_relayed;
-use crate::worker::{Asker, Sorter, attend_soon, uptime};
+use crate::worker::{Asker, Sorter, uptime};
 use crate::{errors, guard, render};
 
 pub const MOST_REQUEST_BYTES: usize = 1 << 20;
@@ -172,7 +172,6 @@ impl<'a> Door<'a> {
     ) -> impl Future<Output = Result<Option<Rendered>, Error>> + use<> {
         let (sender, mut receiver) = oneshot::channel();
         let offered = self.node.inboxes.offer_one(call, account, sender).map_err(|it| self.refuse(it.into()));
-        attend_soon();
         async move {
             offered?;
             let answer = poll_fn(|context| poll_relayed(context, |context| receiver.poll_unpin(context)));
@@ -202,7 +201,6 @@ impl<'a> Door<'a> {
         });
         account.charge_intake(count * cost::PIPELINED, uptime());
         refused.extend(sorter.offer(account, || Asker::Stream(outlet.clone())));
-        attend_soon();
         self.node.refuse_all(&mut at_once, &refused);
         if !at_once.is_empty() {
             outlet.send(at_once);

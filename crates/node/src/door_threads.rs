@@ -10,10 +10,11 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Handle};
+use tokio::sync::Notify;
 
 use crate::listener::Threads;
 use crate::node::Node;
-use crate::worker::{Doze, attend_to_requests};
+use crate::worker::Doze;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 /// The share of its time that a thread may be busy before more are used.
@@ -27,7 +28,7 @@ const MIB_PER_THREAD: usize = 64;
 pub fn start(node: &Arc<Node>) -> io::Result<Arc<Threads>> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let max = cores.min(node.membership.config().memory_mib / MIB_PER_THREAD);
-    let threads = Threads::new(spawn(node)?, max);
+    let threads = Threads::new(spawn(node.clone(), true)?, max);
     tokio::spawn(follow_load(node.clone(), threads.clone()));
     Ok(threads)
 }
@@ -40,7 +41,9 @@ async fn follow_load(node: Arc<Node>, threads: Arc<Threads>) {
         let (since, earlier) = std::mem::replace(&mut before, (Instant::now(), worked));
         let wanted = demand.review((worked - earlier).div_duration_f64(since.elapsed()), threads.in_use());
         threads.resize(wanted, || {
-            spawn(&node).inspect_err(|error| tracing::debug!(%error, "no further door thread")).ok()
+            spawn(node.clone(), false)
+                .inspect_err(|error| tracing::debug!(%error, "no further door thread"))
+                .ok()
         });
     }
 }
@@ -59,13 +62,23 @@ impl Demand {
     }
 }
 
-fn spawn(node: &Node) -> io::Result<Handle> {
-    let (doze, inboxes) = (Mutex::new(Doze::default()), node.inboxes.clone());
-    let before_waiting = move || doze.lock().expect("a panic ends the process").before_waiting(&inboxes);
+fn spawn(node: Arc<Node>, stands_in: bool) -> io::Result<Handle> {
+    let (doze, nudge) = (Mutex::new(Doze::new(stands_in)), Arc::new(Notify::new()));
+    let nudged = nudge.clone();
+    let before_waiting = move || {
+        if doze.lock().expect("a panic ends the process").before_waiting(&node) {
+            // With a task to run, the runtime looks at its sockets without waiting for them.
+            nudge.notify_one();
+        }
+    };
     let runtime = Builder::new_current_thread().on_thread_park(before_waiting).enable_all().build()?;
     let handle = runtime.handle().clone();
+    runtime.spawn(async move {
+        loop {
+            nudged.notified().await;
+        }
+    });
     runtime.spawn(crate::wakes::relay());
-    runtime.spawn(attend_to_requests(node.inboxes.clone()));
     let run = move || runtime.block_on(std::future::pending::<()>());
     std::thread::Builder::new().name("door".into()).spawn(run)?;
     Ok(handle)

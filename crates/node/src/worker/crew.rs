@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use trellis_transport::Writes;
 
 use super::Worker;
-use super::inbox::Inbox;
+use super::inbox::{Inbox, Reliever};
 use super::pace::BEAT;
 use crate::node::Node;
 
@@ -19,8 +19,6 @@ use crate::node::Node;
 const BUDGET: Duration = Duration::from_micros(1000);
 /// A relieved thread still wakes this often.
 const RELIEF: Duration = Duration::from_millis(20);
-/// Whoever holds a worker for longer is taking its turn.
-const LOCK_TIMEOUT: Duration = Duration::from_micros(1000);
 
 /// How many threads the crew has. They are those of the first workers.
 pub struct CrewSize(AtomicUsize);
@@ -54,45 +52,15 @@ impl<'a> Member<'a> {
         self.share().next().is_some()
     }
 
-    /// Says whether its own worker may rest until the next beat. It locks one worker at a time, so that a long turn holds up
-    /// no other beyond its relief.
+    /// Says whether its own worker may rest until the next beat.
     pub fn take_turns(&self, beat: Duration) -> bool {
-        let (own, log) = (&self.node.inboxes.all()[self.index], &self.node.disk.log);
-        let lock_own = || own.worker.wait().lock();
-        let (mut writes, mut begun) = (Writes::default(), SmallVec::<[_; 8]>::new());
-        log.begin_turn();
-        lock_own().begin_turn(own, &mut writes);
-        for inbox in self.share().filter(|inbox| inbox.is_relieved(self.index, beat)) {
-            if let Some(mut worker) = self.lock(inbox, beat)
-                && (!inbox.is_empty() || worker.patience().is_zero())
-            {
-                worker.begin_turn(inbox, &mut writes);
-                begun.push(inbox);
-            }
-        }
-        log.end_turn();
-        drop(writes);
-        crate::wakes::rouse();
-        let rests = lock_own().end_turn(own, beat + BEAT);
-        for inbox in begun {
-            if self.lock(inbox, beat).is_some_and(|mut worker| !worker.end_turn(inbox, beat + BEAT)) {
-                inbox.end_relief(self.index, beat);
-            }
-        }
-        rests
-    }
-
-    fn lock(&self, inbox: &'a Inbox, beat: Duration) -> Option<MutexGuard<'a, Worker>> {
-        let worker = inbox.worker.get().and_then(|worker| worker.try_lock_for(LOCK_TIMEOUT));
-        if worker.is_none() {
-            inbox.end_relief(self.index, beat);
-        }
-        worker
+        let own = &self.node.inboxes.all()[self.index];
+        self.node.take_turns(Some(own), self.share(), Reliever::Worker(self.index), beat)
     }
 
     /// Settles whose turns it takes after this beat. `rests` says whether its own worker keeps the beat.
     pub fn plan(&mut self, beat: Duration, rests: bool) {
-        let (inboxes, me, next) = (&self.node.inboxes, self.index, beat + BEAT);
+        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + BEAT);
         let size = Some(inboxes.crew.0.load(Relaxed))
             .filter(|size| self.index < *size && rests && inboxes.crowd.keeps(next));
         if size != self.size {
@@ -106,6 +74,53 @@ impl<'a> Member<'a> {
         let inboxes = self.node.inboxes.all();
         self.size.into_iter().flat_map(move |size| inboxes.iter().skip(self.index + size).step_by(size))
     }
+}
+
+impl Node {
+    /// Takes the turns of `own` and of those `others` that are relieved `by` this thread: all first halves, and then all
+    /// second ones. It locks one worker at a time, so that a long turn holds up no other beyond its relief.
+    ///
+    /// Says whether `own` may rest until the next beat.
+    pub(super) fn take_turns<'a>(
+        &self,
+        own: Option<&Inbox>,
+        others: impl Iterator<Item = &'a Inbox>,
+        by: Reliever,
+        beat: Duration,
+    ) -> bool {
+        let (mut writes, mut begun) = (Writes::default(), SmallVec::<[_; 8]>::new());
+        self.inboxes.dozers.begin_turn();
+        self.disk.log.begin_turn();
+        own.into_iter().for_each(|own| own.worker.wait().lock().begin_turn(own, &mut writes));
+        for inbox in others.filter(|inbox| inbox.is_relieved(by, beat)) {
+            if let Some(mut worker) = lock_or_end_relief(inbox, by, beat)
+                && (!inbox.is_empty() || worker.patience().is_zero())
+            {
+                worker.begin_turn(inbox, &mut writes);
+                begun.push(inbox);
+            }
+        }
+        self.disk.log.end_turn();
+        drop(writes);
+        self.inboxes.dozers.end_turn();
+        let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + BEAT));
+        for inbox in begun {
+            if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + BEAT)) {
+                inbox.end_relief(by, beat);
+            }
+        }
+        rests
+    }
+}
+
+fn lock_or_end_relief(inbox: &Inbox, by: Reliever, beat: Duration) -> Option<MutexGuard<'_, Worker>> {
+    /// An errand is over by then. Whoever holds the worker for longer is taking its turn.
+    const TIMEOUT: Duration = Duration::from_micros(300);
+    let worker = inbox.worker.get().and_then(|worker| worker.try_lock_for(TIMEOUT));
+    if worker.is_none() {
+        inbox.end_relief(by, beat);
+    }
+    worker
 }
 
 #[test]

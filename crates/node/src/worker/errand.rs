@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 use trellis_replica::{BatchId, Output};
 use trellis_transport::Writes;
 
+use super::Inboxes;
 use super::requests::bytes_of;
-use super::{Inboxes, Worker};
 use crate::frames;
 
 /// Rendering an answer costs about as much as copying this many bytes.
@@ -24,9 +24,7 @@ impl Inboxes {
         for (index, batch) in batches {
             let inbox = &self.all()[index];
             if let Some(mut worker) = inbox.worker.get().and_then(|worker| worker.try_lock()) {
-                worker.host.synced(batch);
-                let Worker { host, output, .. } = &mut *worker;
-                host.release(output);
+                worker.release(batch);
                 if is_small(&worker.output) {
                     helped.push(worker);
                     continue;
@@ -43,7 +41,7 @@ impl Inboxes {
             worker.take_output();
             worker.send_replies();
         }
-        crate::wakes::rouse();
+        self.dozers.rouse();
     }
 }
 

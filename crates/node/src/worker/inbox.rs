@@ -21,7 +21,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Worker;
 use super::crew::CrewSize;
-use super::pace::{BEAT, Crowd, smooth};
+use super::doze::Dozers;
+use super::pace::{Crowd, smooth};
 use super::replies::Asker;
 use super::report::Report;
 use crate::admission::{Account, Shares, Turnstile};
@@ -31,6 +32,7 @@ use crate::outlet::Part;
 
 /// Few requests are shorter on the wire.
 const REQUEST_BYTES: usize = 64;
+const MAX_USUAL_TURN: Duration = Duration::from_millis(2);
 const HOUSEHOLDS_LINGER: Duration = Duration::from_secs(600);
 
 /// The clock of the shell's own waits.
@@ -97,6 +99,13 @@ struct Line {
     served: usize,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Reliever {
+    #[default]
+    Door,
+    Worker(usize),
+}
+
 #[derive(Default)]
 struct Queue {
     events: Vec<Event>,
@@ -104,21 +113,18 @@ struct Queue {
     lines: ByClass<Line>,
     /// The newest batch on disk, if the host has yet to hear of it.
     synced: Option<BatchId>,
-    /// The host has taken requests since its last turn began.
-    wants_turn: bool,
     is_asleep: bool,
     /// Only the end of a sync wakes it.
     is_resting: bool,
     /// The beats on which another thread takes its turns.
     relief: Range<Duration>,
-    /// The worker whose thread that is.
-    reliever: usize,
+    reliever: Reliever,
     usual_turn: Duration,
 }
 
 impl Queue {
     fn is_empty(&self) -> bool {
-        let has_news = !self.events.is_empty() || self.synced.is_some() || self.wants_turn;
+        let has_news = !self.events.is_empty() || self.synced.is_some();
         !has_news && self.lines.iter().all(|line| line.requests == 0)
     }
 }
@@ -175,12 +181,6 @@ impl Inbox {
 
     pub(super) fn take_synced(&self) -> Option<BatchId> {
         self.lock().synced.take()
-    }
-
-    pub(super) fn ask_for_turn(&self) {
-        let mut queue = self.lock();
-        queue.wants_turn = true;
-        self.wake(queue);
     }
 
     /// Adds the tags of the calls for which there is no room to `refused`.
@@ -244,19 +244,22 @@ impl Inbox {
         }
     }
 
-    /// Starts or extends the relief.
-    pub(super) fn relieve(&self, by: usize, from: Duration, until: Duration) {
+    /// Starts or extends the relief. The door relieves the crew too, so no worker takes over from it.
+    pub(super) fn relieve(&self, by: Reliever, from: Duration, until: Duration) {
         let Queue { relief, reliever, .. } = &mut *self.lock();
-        (*relief, *reliever) = (if relief.end > from { relief.start } else { from }..until, by);
+        let goes_on = relief.end > from;
+        if !goes_on || *reliever != Reliever::Door || by == Reliever::Door {
+            (*relief, *reliever) = (if goes_on { relief.start } else { from }..until, by);
+        }
     }
 
-    pub(super) fn is_relieved(&self, by: usize, beat: Duration) -> bool {
+    pub(super) fn is_relieved(&self, by: Reliever, beat: Duration) -> bool {
         let queue = self.lock();
         queue.reliever == by && queue.relief.contains(&beat)
     }
 
     /// The worker takes this beat's turn itself, unless another thread has relieved it since.
-    pub(super) fn end_relief(&self, by: usize, beat: Duration) {
+    pub(super) fn end_relief(&self, by: Reliever, beat: Duration) {
         let mut queue = self.lock();
         if queue.reliever == by && queue.relief.end > beat {
             queue.relief.end = beat;
@@ -281,7 +284,7 @@ impl Inbox {
     /// Swaps the events into the empty `events`, at the start of a turn.
     pub(super) fn take_events(&self, events: &mut Vec<Event>) {
         let mut queue = self.lock();
-        (queue.frame_bytes, queue.wants_turn) = (0, false);
+        queue.frame_bytes = 0;
         std::mem::swap(&mut queue.events, events);
     }
 
@@ -298,7 +301,7 @@ impl Inbox {
 
     pub(super) fn note_turn(&self, took: Duration) {
         // One long turn, such as for a scrape of the metrics, says nothing about the next.
-        smooth(&mut self.lock().usual_turn, took.min(BEAT));
+        smooth(&mut self.lock().usual_turn, took.min(MAX_USUAL_TURN));
     }
 
     pub(super) fn usual_turn(&self) -> Duration {
@@ -333,6 +336,7 @@ pub struct Inboxes {
     households_until: AtomicU64,
     pub crowd: Crowd,
     pub(super) crew: CrewSize,
+    pub dozers: Dozers,
 }
 
 impl Inboxes {
@@ -343,6 +347,7 @@ impl Inboxes {
             households_until: AtomicU64::new(0),
             crowd: Crowd::default(),
             crew: CrewSize::new(workers),
+            dozers: Dozers::default(),
         }
     }
 

@@ -3,7 +3,7 @@
 //! If a turn took all the live edits that have come, peers that send more than the worker can merge would make it last
 //! seconds, and the node's own clients would be shed for having waited. So live frames queue here, and each turn takes
 //! a slice. Frames of the order lane are all taken at once. While the worker keeps up, live frames also give way to
-//! requests, to the end of a sync and to the next beat.
+//! the end of a sync and to the next beat.
 //!
 //! The answers to a window of fetches arrive in a clump, and merging all of it would make one turn last tens of
 //! milliseconds. Every claim in every region waits for this node as a witness, so bulk frames queue in the same way.
@@ -125,7 +125,7 @@ impl Worker {
         while !self.live.is_empty() {
             let take = |frames: &[_]| receive(&mut self.host, &self.node, self.limits, frames);
             self.live.take_some(LIVE_BYTES_AT_EASE, take);
-            self.interject(inbox);
+            self.release_synced(inbox);
             self.now = uptime();
             if self.now >= next_beat {
                 break;

@@ -4,8 +4,8 @@
 //! frame for each peer, a buffer of answers for each client. It shares only a few counts with other workers and never
 //! waits for a disk or a socket, so it can always keep its deadlines.
 //!
-//! It has a thread of its own, but whoever holds its lock may run it. A [`turn`] is taken by one of the [`crew`]. Between
-//! turns, the door takes [`prompt`] care of requests, and the log's thread runs an [`errand`].
+//! It has a thread of its own, but whoever holds its lock may run it. Under light load one of the [`crew`] takes its
+//! [`turn`], or a door thread may [`stand_in`] for it. Between turns, the log's thread may run an [`errand`] for it.
 
 mod crew;
 mod doze;
@@ -14,10 +14,10 @@ mod inbox;
 mod lanes;
 mod pace;
 mod pass_on;
-mod prompt;
 mod replies;
 mod report;
 mod requests;
+mod stand_in;
 mod strangers;
 mod tickets;
 mod turn;
@@ -43,7 +43,6 @@ pub use self::inbox::{Event, Inboxes, Sorter, uptime};
 use self::lanes::FrameQueue;
 use self::pace::{BEAT, Pace, beat_after};
 use self::pass_on::Parcel;
-pub use self::prompt::{attend_soon, attend_to_requests};
 pub use self::replies::Asker;
 use self::replies::{Replies, ReplyId};
 pub use self::report::{Report, Waits};
@@ -88,7 +87,7 @@ pub struct Worker {
     live: FrameQueue,
     bulk: FrameQueue,
     spent: turn::Spent,
-    /// Events and batches of requests, since its last turn ended.
+    /// Events and batches of requests in this turn.
     deliveries: usize,
     /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
     intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
@@ -164,7 +163,7 @@ impl Worker {
             member.plan(next_beat - BEAT, rests);
             // It takes nothing in before the beat, but what waited for a sync leaves as soon as that ends.
             while rests && inbox.await_sync(next_beat) {
-                worker.lock().attend(inbox);
+                worker.lock().release_synced(inbox);
             }
             patience = worker.lock().patience();
         }

@@ -135,7 +135,11 @@ impl Worker {
 
     /// The caller must then see to it that the door is roused.
     pub(super) fn send_replies(&mut self) {
+        if !self.replies.has_written() {
+            return;
+        }
         self.replies.send().for_each(|answers| self.node.answer_peer(answers));
+        self.node.inboxes.dozers.note_answers();
     }
 
     fn number(&self) -> u16 {

@@ -124,6 +124,10 @@ impl Replies {
         self.for_peers.drain(..)
     }
 
+    pub fn has_written(&self) -> bool {
+        !self.written.is_empty()
+    }
+
     pub fn account(&self, id: ReplyId) -> &Account {
         &self.open[id.0].account
     }

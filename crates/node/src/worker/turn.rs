@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use trellis_replica::BatchId;
 use trellis_transport::Writes;
 
 use super::inbox::{Event, Inbox};
@@ -75,11 +76,11 @@ impl Worker {
         let took = self.spent.first_half + (uptime() - began);
         self.spent.other_work = took.saturating_sub(self.spent.live + self.spent.requests);
         inbox.note_turn(took);
-        self.attend(inbox);
+        self.node.inboxes.dozers.rouse_unless_turning();
         rests
     }
 
-    pub(super) fn load_cached(&mut self) {
+    fn load_cached(&mut self) {
         if self.host.load_cached(&*self.node.disk.store) {
             self.resume_loaded();
         }
@@ -96,12 +97,30 @@ impl Worker {
         }
     }
 
+    /// Then its turns follow each other at once, and share its time out.
+    pub(super) fn is_behind(&self) -> bool {
+        !self.intake.is_empty() || self.live.is_late(self.now)
+    }
+
+    /// Lets out what waited for a sync, if one has ended.
+    pub(super) fn release_synced(&mut self, inbox: &Inbox) {
+        if let Some(batch) = inbox.take_synced() {
+            self.release(batch);
+            self.hand_on(&mut Writes::default());
+            self.node.inboxes.dozers.rouse();
+        }
+    }
+
+    pub(super) fn release(&mut self, synced: BatchId) {
+        self.host.synced(synced);
+        self.host.release(&mut self.output);
+    }
+
     /// A sync that ends during the work wakes nobody, so this must let out what it has freed.
-    pub(super) fn end_work(&mut self, inbox: &Inbox, writes: &mut Writes) {
+    fn end_work(&mut self, inbox: &Inbox, writes: &mut Writes) {
         self.hand_on(writes);
         if let Some(batch) = inbox.end_work() {
-            self.host.synced(batch);
-            self.host.release(&mut self.output);
+            self.release(batch);
             self.hand_on(writes);
         }
     }
