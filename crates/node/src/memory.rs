@@ -45,9 +45,10 @@ impl QueueLimits {
     }
 }
 
-/// More workers than this would make the budget [tight](Memory::is_tight).
+/// Each worker costs CPU even with little to do, and one can serve the sessions that fill a GiB. A smaller budget gets
+/// up to four, as far as that does not make it [tight](Memory::is_tight).
 pub fn max_useful_workers(budget_mib: usize) -> usize {
-    (budget_mib / (TIGHT_BYTES_PER_WORKER >> 20)).max(2)
+    (budget_mib / (TIGHT_BYTES_PER_WORKER >> 20)).clamp(2, 4).max(budget_mib >> 10)
 }
 
 impl Memory {

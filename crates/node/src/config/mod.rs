@@ -54,7 +54,7 @@ pub struct ServeArgs {
     /// How many replicas may begin to move each second in the whole cluster, while it is in use [default: 10]
     #[arg(long, value_name = "N")]
     pub moves_per_s: Option<u32>,
-    /// How many threads share the shards [default: two thirds of the cores, as far as each gets 256 MiB]
+    /// How many threads share the shards [default: two thirds of the cores, but at most 4, or one for each GiB of the budget]
     #[arg(long)]
     pub threads: Option<usize>,
     /// The memory budget [default: 1024, or half of the machine's if that is less]
