@@ -538,9 +538,7 @@ impl<O: Object> Host<O> {
 
     pub fn flush(&mut self, out: &mut Output) {
         self.download();
-        if std::mem::take(&mut self.has_had_edits) || !self.stirred.is_empty() {
-            self.next_tick = self.next_tick.min(self.last_tick + TICK);
-        }
+        self.tick_soon_after_input();
         if self.cx.now() >= self.next_tick {
             self.tick(out);
         }
@@ -551,8 +549,15 @@ impl<O: Object> Host<O> {
 
     /// For when somebody waits for the batch. The shards' timers can take milliseconds, and run in the next [`Self::flush`].
     pub fn flush_without_timers(&mut self, out: &mut Output) {
+        self.tick_soon_after_input();
         self.advance();
         self.cx.outbox.flush(self.cx.now(), out);
+    }
+
+    fn tick_soon_after_input(&mut self) {
+        if std::mem::take(&mut self.has_had_edits) || !self.stirred.is_empty() {
+            self.next_tick = self.next_tick.min(self.last_tick + TICK);
+        }
     }
 
     fn advance(&mut self) {
