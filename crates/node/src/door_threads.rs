@@ -57,8 +57,8 @@ impl Demand {
     fn review(&mut self, busy: f64, in_use: usize) -> usize {
         self.0.rotate_right(1);
         self.0[0] = busy;
-        let ample = (self.0.into_iter().fold(0.0, f64::max) / EASY_BUSY).ceil() as usize;
-        in_use.min(ample).max((busy / MAX_BUSY).ceil() as usize).max(1)
+        let ample = (self.0.into_iter().fold(0.0, f64::max) / (crate::knob!("BUSY", 50) as f64 * 0.007)).ceil() as usize;
+        in_use.min(ample).max((busy / (crate::knob!("BUSY", 50) as f64 / 100.0)).ceil() as usize).max(1)
     }
 }
 

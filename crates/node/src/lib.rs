@@ -25,6 +25,7 @@ mod grpc;
 mod guard;
 mod http;
 mod import;
+mod lab;
 mod listener;
 mod lobby;
 mod logging;

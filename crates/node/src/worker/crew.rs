@@ -16,7 +16,7 @@ use super::pace::BEAT;
 use crate::node::Node;
 
 /// What one thread's turns may take on a usual beat.
-const BUDGET: Duration = Duration::from_micros(1000);
+fn BUDGET_() -> Duration { Duration::from_micros(crate::knob!("BUDGET", 1000)) }
 /// A relieved thread still wakes this often.
 const RELIEF: Duration = Duration::from_millis(20);
 
@@ -30,7 +30,7 @@ impl CrewSize {
 
     /// `work` is what all workers' turns take on a beat. It shrinks only with a margin, so that it does not flap.
     pub fn fit(&self, work: Duration) {
-        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET.as_nanos()) as usize).max(1);
+        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET_().as_nanos()) as usize).max(1);
         self.0.store(self.0.load(Relaxed).clamp(needed(work), needed(work * 5 / 4)), Relaxed);
     }
 }
@@ -127,7 +127,7 @@ fn lock_or_end_relief(inbox: &Inbox, by: Reliever, beat: Duration) -> Option<Mut
 fn a_crew_grows_at_once_and_shrinks_with_a_margin() {
     let crew = CrewSize::new(21);
     let sizes = [0.1, 2.1, 1.9, 1.5, 0.0].map(|budgets| {
-        crew.fit(BUDGET.mul_f64(budgets));
+        crew.fit(BUDGET_().mul_f64(budgets));
         crew.0.load(Relaxed)
     });
     assert_eq!(sizes, [1, 3, 3, 2, 1]);

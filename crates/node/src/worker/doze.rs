@@ -19,7 +19,7 @@ use crate::node::Node;
 const LEAST_LEAD: Duration = Duration::from_micros(50);
 const LONGEST_READING: Duration = Duration::from_micros(800);
 /// Answers wait for a doze that ends sooner than this. A wake-up means a read and a write for each connection.
-const MIN_WORTH_ROUSING: Duration = Duration::from_micros(500);
+fn MIN_WORTH_ROUSING_() -> Duration { Duration::from_micros(crate::knob!("MIN_WORTH_ROUSING", 500)) }
 /// A tenth of the wait at which a queue is held in an overload.
 const SLEEP_WHEN_SHEDDING: Duration = Duration::from_millis(20);
 
@@ -69,7 +69,7 @@ impl Dozers {
 
     pub(super) fn rouse(&self) {
         if self.has_answers.swap(false, SeqCst) {
-            let soon = (uptime() + MIN_WORTH_ROUSING).as_micros() as u64;
+            let soon = (uptime() + MIN_WORTH_ROUSING_()).as_micros() as u64;
             for dozer in &*self.threads.lock().expect("a panic ends the process") {
                 // One that is awake may be about to doze, and must find that it was roused.
                 if !(1..soon).contains(&dozer.alarm_micros.load(SeqCst)) {

@@ -53,7 +53,7 @@ impl Worker {
     fn read_now(&mut self, reply: ReplyId, arrived: Duration, request: &mut Tagged) -> Option<()> {
         let Tagged { tag, shard, list, call } = request;
         let is_plain = matches!(call.action, Action::Read) && !call.awaits_change;
-        if !is_plain || !self.seated[shard.0 as usize] || self.loads.has_queue(*list) {
+        if crate::knob!("READNOW", 1) == 0 || !is_plain || !self.seated[shard.0 as usize] || self.loads.has_queue(*list) {
             return None;
         }
         let answer = self.host.read_now(*shard, &call.key, &mut call.session, RESERVE_FROM_BYTES)?;

@@ -796,6 +796,7 @@ impl<O: Object> Host<O> {
     /// milliseconds. So beyond a fair share, they do the next ones some ticks sooner.
     fn stagger_chores(&mut self, ticked: &[usize]) {
         const MIN_SHARE: usize = 32;
+        if std::env::var_os("NO_STAGGER").is_some() { return; }
         let share = self.shards.len().div_ceil(9).max(MIN_SHARE);
         for (ticks, group) in (0..).zip(ticked.chunks(share)).skip(1) {
             for at in group {
