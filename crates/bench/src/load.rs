@@ -1,21 +1,24 @@
-//! Filling the lists before a run, with ordinary adds at each household's home replica, as fast as it takes them.
+//! Filling the lists before a run, with batches of adds at each household's home replica, as fast as it takes them.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use trellis_api::request::Call;
-use trellis_api::{AddRequest, ErrorCode};
+use trellis_api::{BatchEdit, BatchRequest, ErrorCode, Op};
 use trellis_client::{Client, Error, Route, Submission};
 
 use crate::converge::{self, Stage};
 use crate::ledger::{Checks, Ledger};
 use crate::names;
 use crate::plan::{CALL_DEADLINE, Part, Plan, block_on, on_threads};
-use crate::population::{Purpose, Region, Side};
+use crate::population::{Population, Purpose, Region, Side};
 use crate::report::{Loaded, Violations};
 
-const WINDOW: usize = 4096;
+/// Calls in flight on each thread.
+const WINDOW: usize = 512;
+/// The most edits that the store takes in one call.
+const MAX_BATCH: usize = 100;
 const LISTS_PER_THREAD: f64 = 200_000.0;
 const MOST_THREADS: u32 = 8;
 /// An edit's id may expire after a minute, and then nothing says whether it counted.
@@ -81,6 +84,8 @@ pub fn load(plan: &Plan, rate: Option<f64>, violations: &mut Violations) -> Resu
 /// Returns how many items it added.
 async fn fill(plan: &Plan, thread: Part, rate: f64, progress: &ProgressBar) -> Result<u64> {
     let mut pipeline = plan.connect::<(Region, Option<Instant>)>().await?;
+    // At a set rate, a fiftieth of a second's items.
+    let window = WINDOW.min((rate / 50.0 / plan.scenario.lists.median_items + 1.0) as usize);
     let routes = plan.routes(Route::Region);
     let submission =
         |call, region: Region| Submission { call, route: routes[usize::from(region)].clone(), session: 0 };
@@ -92,14 +97,11 @@ async fn fill(plan: &Plan, thread: Part, rate: f64, progress: &ProgressBar) -> R
             tokio::time::sleep(ahead).await;
         }
         let (now, mut lists) = (Instant::now(), 0);
-        while pipeline.in_flight() < WINDOW.min((rate / 50.0 + 1.0) as usize)
+        while pipeline.in_flight() < window
             && let Some(side) = homes.next()
         {
-            let list = plan.population.list_name(side.household);
-            for (serial, quantity) in plan.population.loaded(side) {
-                let (list, item) = (list.to_string(), names::item(side.household, side.owner, serial));
-                let add = AddRequest { list, item, quantity: Some(quantity.into()), ..Default::default() };
-                pipeline.submit(submission(Call::Add(add), side.region), (side.region, None));
+            for batch in batches(&plan.population, side) {
+                pipeline.submit(submission(Call::Batch(batch), side.region), (side.region, None));
             }
             lists += 1;
         }
@@ -119,10 +121,11 @@ async fn fill(plan: &Plan, thread: Part, rate: f64, progress: &ProgressBar) -> R
         for call in finished.drain(..) {
             let (region, in_doubt_since) = call.context;
             let Err(error) = call.result else {
-                (items, last_taken) = (items + 1, now);
+                let Call::Batch(batch) = &call.call else { unreachable!("only batches are sent") };
+                (items, last_taken) = (items + batch.edits.len() as u64, now);
                 continue;
             };
-            // An add that was only ever refused may be sent for as long as others get through.
+            // A batch that was only ever refused may be sent for as long as others get through.
             let doubt = matches!(error, Error::Unknown { .. }).then(|| now - CALL_DEADLINE);
             let in_doubt_since = in_doubt_since.or(doubt);
             let may_pass =
@@ -133,4 +136,22 @@ async fn fill(plan: &Plan, thread: Part, rate: f64, progress: &ProgressBar) -> R
             pipeline.submit(submission(call.call, region), (region, in_doubt_since));
         }
     }
+}
+
+/// One call for each item would be sixteen times as many calls, each applied at five replicas.
+fn batches(population: &Population, side: Side) -> Vec<BatchRequest> {
+    let add = |(serial, quantity): (u32, i32)| BatchEdit {
+        op: Op::Add.into(),
+        item: Some(names::item(side.household, side.owner, serial)),
+        quantity: Some(quantity.into()),
+        ..Default::default()
+    };
+    let (list, mut adds) =
+        (population.list_name(side.household), population.loaded(side).map(add).peekable());
+    let next = || {
+        adds.peek()?;
+        let edits = adds.by_ref().take(MAX_BATCH).collect();
+        Some(BatchRequest { list: list.to_string(), edits, ..Default::default() })
+    };
+    std::iter::from_fn(next).collect()
 }

@@ -120,6 +120,10 @@ fn plan(args: &Args, seed: u64) -> Result<Plan> {
     let mut plan = Plan::new(scenario, seed, args.part.unwrap_or(Part::WHOLE))?;
     plan.access = args.access.load()?;
     (plan.nodes, plan.doomed_disks) = (args.nodes.clone(), args.lost_disk.clone());
+    if !args.nodes.is_empty() {
+        let wipes = plan.scenario.faults.iter().filter(|timed| matches!(timed.fault, faults::Fault::Wipe(_)));
+        plan.doomed_disks.extend(wipes.flat_map(|timed| timed.fault.names()).cloned());
+    }
     plan.own_notes = args.own_notes;
     if let Some(name) = &args.region {
         plan.region =

@@ -116,6 +116,14 @@ impl<'a> Saboteur<'a> {
         Ok(())
     }
 
+    pub fn restart_empty(&self, node: &str) -> Result<()> {
+        self.look_for_crashes();
+        self.cluster.kill(node)?;
+        self.cluster.wipe_disk(node)?;
+        self.lose_disk(node, None)?;
+        self.cluster.start(node)
+    }
+
     pub fn damage_disk(&self, node: &str) -> Result<()> {
         self.scene.plan.lost_disks.add(self.region_of(node)?);
         self.scene.plan.recorder.iter().for_each(|recorder| recorder.disk_damaged(node, Instant::now()));

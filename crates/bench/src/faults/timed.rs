@@ -57,6 +57,10 @@ pub enum Fault {
     Leave(Vec<String>),
     /// Lasts until the shards have come to rest. It names nobody.
     Rest(Vec<String>),
+    /// One node is killed, and started again on an empty disk.
+    Wipe(Vec<String>),
+    /// Lasts until these nodes have made up for their disks.
+    Refilled(Vec<String>),
     /// In place of the last such fault.
     Links(BadLinks),
 }
@@ -77,6 +81,8 @@ impl Fault {
             Self::Join(_) => "join",
             Self::Leave(_) => "leave",
             Self::Rest(_) => "rest",
+            Self::Wipe(_) => "wipe",
+            Self::Refilled(_) => "refilled",
             Self::Links(_) => "links",
         }
     }
@@ -101,6 +107,8 @@ impl Fault {
         | Join(names)
         | Leave(names)
         | Rest(names)
+        | Wipe(names)
+        | Refilled(names)
         | Links(BadLinks { between: names, .. })) = self;
         names
     }
@@ -120,12 +128,14 @@ impl Fault {
         | Join(names)
         | Leave(names)
         | Rest(names)
+        | Wipe(names)
+        | Refilled(names)
         | Links(BadLinks { between: names, .. })) = self;
         names
     }
 
     pub fn is_repair(&self) -> bool {
-        matches!(self, Self::Start(_) | Self::Resume(_) | Self::Heal(_) | Self::Rest(_))
+        matches!(self, Self::Start(_) | Self::Resume(_) | Self::Heal(_) | Self::Rest(_) | Self::Refilled(_))
             || matches!(self, Self::Links(links) if links.describe().is_empty())
     }
 
@@ -152,6 +162,11 @@ impl Fault {
             Self::Join(_) => saboteur.join(names),
             Self::Leave(_) => saboteur.leave(names),
             Self::Rest(_) => saboteur.rest(),
+            Self::Wipe(_) => names.iter().try_for_each(|node| saboteur.restart_empty(node)),
+            Self::Refilled(_) => {
+                wait_for_refill(saboteur.scene, names)?;
+                names.iter().try_for_each(|node| saboteur.note_if_refilled(node).map(drop))
+            }
             Self::Links(links) => {
                 links.impose(saboteur.cluster.network(), &saboteur.scene.plan.scenario.cluster)
             }
@@ -172,6 +187,13 @@ pub(super) fn stutter(
         }
     }
     Ok(())
+}
+
+/// A refill may outlast the traffic, and the report must then still say how long it took.
+fn wait_for_refill(scene: &Scene, names: &[String]) -> Result<()> {
+    let members: Vec<_> = scene.map.members.iter().filter(|it| names.contains(&it.name)).cloned().collect();
+    let deadline = scene.timing.end + Duration::from_secs(scene.plan.scenario.converge_s.into());
+    nodes::wait_for(&scene.http, &members, deadline, |status| status.is_whole() && status.catching_up == 0)
 }
 
 /// Finds a misspelt name before the lists are loaded.
@@ -215,12 +237,16 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
             Some(saboteur) => {
                 *at_s = scene.seconds_now();
                 fault.strike(saboteur, next)?;
-                if matches!(fault, Fault::Rest(_)) {
+                if matches!(fault, Fault::Rest(_) | Fault::Refilled(_)) {
                     *at_s = scene.seconds_now();
                 }
             }
             None if matches!(fault, Fault::Rest(_)) => {
                 members::watch_for_rest(scene);
+                *at_s = scene.seconds_now();
+            }
+            None if matches!(fault, Fault::Refilled(_)) => {
+                wait_for_refill(scene, fault.names())?;
                 *at_s = scene.seconds_now();
             }
             None => eprintln!("-- due: {}", fault.describe()),

@@ -4,6 +4,7 @@ mod backlog;
 mod growth;
 mod hot_list;
 mod overload;
+mod refill;
 mod stretches;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ pub fn of(measured: &Measured) -> Named {
         hot_list::figures(&run),
         backlog::figures(&run),
         overload::figures(&run),
+        refill::figures(&run),
         stretches::figures(&run),
     ];
     figures.extend(found.into_iter().flatten().flatten().map(|(name, value)| (name.into(), value)));
