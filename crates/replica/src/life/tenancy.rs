@@ -104,6 +104,11 @@ impl Tenancy {
         self.tenants.iter().any(|tenant| tenant.successor == Some(node))
     }
 
+    /// The tenant whose seat `successor` is to take. The two are in one region.
+    pub fn tenant_before(&self, successor: NodeId) -> Option<NodeId> {
+        self.tenants.iter().find(|tenant| tenant.successor == Some(successor)).map(|tenant| tenant.node)
+    }
+
     pub fn is_leaving(&self, seat: Seat) -> bool {
         self.tenants[seat.index()].successor.is_some()
     }

@@ -36,6 +36,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A queue makes for more patience, but beyond this another peer is worth a try.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
+/// For a moving shard's tenant to learn of the move and report, before the shard is copied from another region.
+const LOCAL_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DOUBLINGS: u32 = 10;
 const BOOKMARK_EVERY: Duration = Duration::from_secs(1);
 /// By then the peers' progress has shown whether a round has left a gap.
@@ -262,15 +264,19 @@ impl Replica {
         self.catch_up.is_wanted = !useful.is_empty();
         let may_begin =
             (admitted || self.is_snapshot_urgent(cx)) && cx.can_write() && self.checkpoints.replaying == 0;
-        if !self.catch_up.is_wanted || !may_begin {
+        let local = self.tenancy.tenant_before(cx.settings.node);
+        let awaits_local = local.is_some_and(|node| cx.reaches(node) && self.sources.get(node).is_none())
+            && cx.since(self.tenancy.changed_at) < LOCAL_SOURCE_TIMEOUT;
+        if !self.catch_up.is_wanted || !may_begin || awaits_local {
             return;
         }
         let (mark, catch_up) = (self.mark(), &mut self.catch_up);
         catch_up.began = cx.now();
         catch_up.active = catch_up.paused.take_if(|pull| useful.contains(&pull.source()));
         if catch_up.active.is_none() {
-            let rank =
-                |node: &NodeId| (catch_up.left.is_none_or(|(left, _)| left != *node), cx.health(*node));
+            let rank = |node: &NodeId| {
+                (catch_up.left.is_none_or(|(left, _)| left != *node), cx.health(*node), local == Some(*node))
+            };
             let best = useful.iter().map(rank).max();
             useful.retain(|node| Some(rank(node)) == best);
             // Shards take different peers, so that no one region serves a whole healed one.
