@@ -9,3 +9,5 @@ The lattice, the transport and the claim protocol are new, and none has run beyo
    Five nodes at a third of the peak answer that, since each then has the work of one among fifteen.
 2. Do fifteen nodes carry all of it on 40 million lists: healthy, while a node and then a region lose power, while a
    region returns with its backlog, and while an empty node refills? If not, what gives way first?
+3. The first of those runs showed a catch-up that crawls under load. Does the changed window cure that? One machine
+   cannot say, since the delays that closed the window come from five busy machines.

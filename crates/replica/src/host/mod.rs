@@ -768,12 +768,15 @@ impl<O: Object> Host<O> {
     }
 
     fn tick_shard(&mut self, at: usize) {
-        let admit = self.cx.window.admits_another(self.pulling.len());
+        let is_finishing =
+            self.shards[at].as_ref().is_some_and(|shard| shard.replica.catch_up.is_finishing());
+        let admit = self.cx.window.admits_another(self.pulling.len())
+            || is_finishing && self.cx.window.admits_later_round();
         if let Some((cached, true)) =
             self.with_index(at, |shard, cx| (shard.cache.len(), shard.tick(cx, admit)))
             && !self.pulling.contains(&at)
         {
-            self.pulling.push_back(at);
+            self.pulling.insert(if is_finishing { 0 } else { self.pulling.len() }, at);
             self.cx.window.admitted(cached);
         }
     }

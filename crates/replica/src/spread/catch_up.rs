@@ -42,6 +42,8 @@ const MAX_DOUBLINGS: u32 = 10;
 const BOOKMARK_EVERY: Duration = Duration::from_secs(1);
 /// By then the peers' progress has shown whether a round has left a gap.
 const NEXT_ROUND_WITHIN: Duration = Duration::from_secs(3);
+/// A shard that needs more rounds than this waits its turn again, so that it cannot keep the others from their first.
+const MAX_ROUNDS_AHEAD: u32 = 3;
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -66,6 +68,8 @@ pub struct CatchUp {
     began: Duration,
     /// Once a round has ended: when the replica was last seen to be behind.
     behind_at: Option<Duration>,
+    /// How many have ended since it was last level.
+    rounds: u32,
     /// When the last page or object came, or nothing was needed.
     moved: Duration,
     /// See [`Progress::is_copying`](super::progress::Progress::is_copying).
@@ -96,6 +100,12 @@ impl CatchUp {
     /// Whether a round has ended, and the replica is not yet known to be level.
     pub fn has_had_a_round(&self) -> bool {
         self.behind_at.is_some()
+    }
+
+    /// Whether its next round goes ahead of other shards' first. That round fetches what has changed since the last
+    /// began, so it is short if it follows at once. Behind all the others, no shard would be level until all were.
+    pub fn is_finishing(&self) -> bool {
+        (1..=MAX_ROUNDS_AHEAD).contains(&self.rounds)
     }
 
     /// Objects that are listed and not yet copied.
@@ -150,7 +160,9 @@ impl Replica {
         let pages_came = cx.downloads.last_progress(self.id).filter(|_| self.catch_up.active.is_some());
         if !self.is_catching_up() {
             self.catch_up.left = None;
-            self.catch_up.behind_at.take_if(|at| cx.since(*at) > NEXT_ROUND_WITHIN);
+            if self.catch_up.behind_at.take_if(|at| cx.since(*at) > NEXT_ROUND_WITHIN).is_some() {
+                self.catch_up.rounds = 0;
+            }
         } else if let Some(at) = &mut self.catch_up.behind_at {
             *at = cx.now();
         }
@@ -427,6 +439,7 @@ impl Replica {
         }
         (self.catch_up.behind_at, self.catch_up.logged) = (Some(cx.now()), None);
         self.catch_up.was_cut_short = false;
+        self.catch_up.rounds = self.catch_up.rounds.saturating_add(1);
         self.write(cx, &Record::CaughtUp(reached.clone()));
         self.caught_up(&reached);
         // If an earlier source was behind this one, the keys that came from there need another round.
@@ -555,4 +568,23 @@ impl<O: Object> Visit<'_, O> {
         }
         has_it
     }
+}
+
+#[test]
+fn a_moving_shard_waits_briefly_for_its_tenant_and_is_copied_from_there() {
+    use crate::Tenant;
+    use crate::rig::{ME, NEIGHBOUR, Rig};
+
+    let source_after = |then: fn(&mut Rig)| {
+        let mut rig = Rig::new(Tenant { successor: Some(ME), ..Tenant::founder(NEIGHBOUR) });
+        (1..5).for_each(|node| rig.hear(NodeId(node), |_| ()));
+        rig.shard.replica.tick_catch_up(&mut rig.cx, true);
+        then(&mut rig);
+        rig.shard.replica.tick_catch_up(&mut rig.cx, true);
+        rig.shard.replica.catch_up.pull().map(Pull::source)
+    };
+    assert_eq!(source_after(|_| ()), None);
+    assert_eq!(source_after(|rig| rig.hear(NEIGHBOUR, |_| ())), Some(NEIGHBOUR));
+    assert_eq!(source_after(|rig| rig.set_health(NEIGHBOUR, Health::Down)), Some(NodeId(1)));
+    assert_eq!(source_after(|rig| rig.wait(3)), Some(NodeId(1)));
 }

@@ -18,8 +18,9 @@ use trellis_mesh::NodeId;
 use super::pull::{Need, Pull};
 use crate::host::queues::JAMMED;
 
-/// Queueing beyond this would be felt by live requests.
-const TOLERATED: Duration = Duration::from_millis(20);
+/// With no catch-up at all, a probe between busy nodes waits 20 to 40 ms: at each end for a turn, for a sync, and in the
+/// live lane for its batch. A limit within that range closes the window for as long as the load lasts.
+const TOLERATED: Duration = Duration::from_millis(60);
 /// A catch-up must end on a busy machine too, so only a jam, or a queue ahead of claims, takes the window below its usual least.
 const NARROWEST: usize = 8;
 const SHARES_FOR_SOURCES: usize = 8;
@@ -135,10 +136,12 @@ impl Window {
 
     /// Whether to begin on another shard, with `pulling` under way.
     pub fn admits_another(&self, pulling: usize) -> bool {
-        pulling < MOST_SHARDS
-            && !self.is_far_ahead()
-            && self.has_room_for_page()
-            && self.listed_in_tick < LISTED_IN_A_TICK
+        pulling < MOST_SHARDS && !self.is_far_ahead() && self.admits_later_round()
+    }
+
+    /// The same for a shard that [is finishing](super::catch_up::CatchUp::is_finishing), however much is queued.
+    pub fn admits_later_round(&self) -> bool {
+        self.has_room_for_page() && self.listed_in_tick < LISTED_IN_A_TICK
     }
 
     /// Whether a shard with this many objects `queued` may have more listed.
@@ -178,6 +181,8 @@ impl Window {
     /// A fetch has come back after queueing for `own`, while claims and edits for that peer queue for `others`.
     pub fn answered(&mut self, own: Duration, others: Duration) {
         let (least, most) = self.bounds;
+        // What delays every lane alike is no queue of fetches.
+        let own = own.saturating_sub(others);
         let is_too_wide = if self.size > least as f64 {
             own.max(others) > TOLERATED
         } else {
@@ -210,4 +215,14 @@ fn objects_that_never_come_hold_up_no_other_shard_of_the_same_source() {
     assert!(!window.admits_object(source, 0, STUCK_AFTER));
     assert!(window.admits_object(source, 0, 2 * STUCK_AFTER));
     assert!(!window.admits_object(source, 1, 2 * STUCK_AFTER));
+}
+
+#[test]
+fn it_opens_on_busy_machines_and_closes_behind_a_queue() {
+    let mut window = Window::new((256, 4096));
+    let mut settle = |own, others| {
+        (0..100_000).for_each(|_| window.answered(Duration::from_millis(own), Duration::from_millis(others)));
+        window.size.round() as usize
+    };
+    assert_eq!([settle(70, 40), settle(120, 40), settle(70, 40), settle(400, 400)], [4096, 256, 4096, 8]);
 }
