@@ -35,6 +35,8 @@ const JOIN_PATIENCE: Duration = Duration::from_secs(120);
 const PLEA_LIFE: Duration = Duration::from_secs(8);
 const BETWEEN_ROUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 const MAX_CONTACTS: usize = 8;
+/// Between two rounds of questions, for each member of the cluster, up to a hundred.
+const PAUSE_PER_MEMBER: Duration = Duration::from_millis(40);
 
 const AWAITING_INIT: &str =
     "this node has yet to meet its cluster; if that is a new one, found it with `trellis init`";
@@ -357,7 +359,8 @@ impl Arrival<'_> {
                 bail!(obstacle);
             }
             self.wait_because(obstacle);
-            let _ = timeout(pause, self.reception.has_news.notified()).await;
+            let at_least = min_pause(self.intent.members.len()) / 2;
+            let _ = timeout(pause.max(at_least), self.reception.has_news.notified()).await;
             pause = (pause * 5 / 4).min(BETWEEN_ROUNDS.1);
         }
     }
@@ -615,6 +618,12 @@ pub async fn running_members(reception: &Reception) -> BTreeSet<String> {
     let answers: Vec<_> = reception.ask_all(&contacts, ASK_PATIENCE).collect().await;
     let members = answers.iter().filter_map(|(_, it)| who_answered(it)).filter(|it| it.cluster().is_some());
     members.map(|it| it.member.name.clone()).collect()
+}
+
+/// A round opens a dozen connections, and all nodes make rounds at once when they start or are too busy to hear each
+/// other. At the pace of a small cluster, a large one's questions would keep it that busy for good.
+pub fn min_pause(members: usize) -> Duration {
+    PAUSE_PER_MEMBER * members.min(100) as u32
 }
 
 /// Some of the addresses at which the operator says that the cluster is.

@@ -13,7 +13,7 @@ use trellis_map::{Change, Introduction, Role, Strangers};
 use trellis_mesh::{Health, NodeId};
 
 use super::arrival::{
-    ASK_PATIENCE, configured_contacts, find_successor, find_twin, rival_cluster, with_neighbours,
+    ASK_PATIENCE, configured_contacts, find_successor, find_twin, min_pause, rival_cluster, with_neighbours,
 };
 use super::message::Message;
 use super::reception::{Contact, Plea, who_answered};
@@ -54,7 +54,7 @@ pub async fn run(node: &Node) {
             is_urgent |= look_around(node, &map, 2 * lost > neighbours.len(), &mut strangers).await;
         }
         let age = if is_urgent { Duration::ZERO } else { uptime() / 10 };
-        sleep(age.clamp(BETWEEN_ROUNDS.0, BETWEEN_ROUNDS.1)).await;
+        sleep(age.clamp(BETWEEN_ROUNDS.0, BETWEEN_ROUNDS.1).max(min_pause(map.members.len()))).await;
     }
 }
 
