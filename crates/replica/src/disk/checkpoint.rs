@@ -34,8 +34,9 @@ const LEAST_INTERVAL: Duration = Duration::from_millis(500);
 const BACKLOGS_ENCODED_HERE: usize = 8;
 /// How many times sooner a shard is stored while it needs the log of an earlier run.
 const HASTE_AFTER_START: u32 = 8;
-/// A busy shard's checkpoint is [put off](Checkpoints::put_off) by at most so many intervals.
-const MAX_PUT_OFF: u8 = 2;
+/// A busy shard's checkpoint is [put off](Checkpoints::put_off) by so many intervals in all. With a fixed number, the
+/// shards that became busy together would be written in waves for ever.
+const PUT_OFF_INTERVALS: std::ops::Range<f32> = 1.0..3.0;
 /// With fewer changed objects, a checkpoint is cheap anyway.
 const MIN_OBJECTS_TO_PUT_OFF: usize = 64;
 /// Bounds what a start must replay.
@@ -145,7 +146,8 @@ pub struct Checkpoints {
     newest_outcome: Option<u64>,
     /// The same for receipts, whose times are a day later.
     newest_receipt: Option<u64>,
-    times_put_off: u8,
+    /// How much longer the next may be put off, once that has been drawn.
+    may_put_off: Option<Duration>,
     draft: Option<Draft>,
     writing: Option<Writing>,
     last: Duration,
@@ -189,7 +191,7 @@ impl Checkpoints {
             newest_outcome: Some(cx.clock.wall_micros / 1000),
             newest_receipt: Some(cx.clock.wall_micros / 1000 + receipts::LIFE_MILLIS),
             records: 0,
-            times_put_off: 0,
+            may_put_off: None,
             draft: None,
             writing: None,
             last: cx.now(),
@@ -220,14 +222,17 @@ impl Checkpoints {
 
     /// Skips a checkpoint that is due, if the same objects keep changing. A later one then writes few more of them, and a
     /// start, most of which is reading those objects, takes little longer. Says whether it did.
-    fn put_off(&mut self, changed_objects: usize, interval: Duration) -> bool {
-        let pays = self.times_put_off < MAX_PUT_OFF
+    fn put_off(&mut self, changed_objects: usize, interval: Duration, rng: &mut impl Rng) -> bool {
+        let pays = self.may_put_off != Some(Duration::ZERO)
             && self.first_batch > Some(BatchId(0))
             && changed_objects >= MIN_OBJECTS_TO_PUT_OFF
             && (2 * changed_objects..MAX_RECORDS_TO_PUT_OFF).contains(&self.records)
             && self.repaired_by <= self.stored;
         if pays {
-            (self.next, self.times_put_off) = (self.next + interval, self.times_put_off + 1);
+            let left =
+                self.may_put_off.unwrap_or_else(|| interval.mul_f32(rng.random_range(PUT_OFF_INTERVALS)));
+            (self.next, self.may_put_off) =
+                (self.next + left.min(interval), Some(left.saturating_sub(interval)));
         }
         pays
     }
@@ -289,7 +294,7 @@ impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
         let checkpoints = &mut self.replica.checkpoints;
         let is_due = cx.now() >= checkpoints.due()
-            && !checkpoints.put_off(self.cache.lists.dirty.len(), cx.settings.checkpoint_every);
+            && !checkpoints.put_off(self.cache.lists.dirty.len(), cx.settings.checkpoint_every, &mut cx.rng);
         if is_due || cx.disk_full || cx.log_crowded {
             // Only a checkpoint lets the store drop outcomes, so a shard that has fallen quiet needs one more.
             let has_expired = |newest: &mut u64| cx.expiry.is_droppable(*newest);
@@ -308,7 +313,7 @@ impl<O: Object> Shard<O> {
         if self.replica.is_open() {
             self.replica.write(cx, &Record::Present(cx.expiry.present()));
             self.replica.checkpoints.next = cx.now();
-            self.replica.checkpoints.times_put_off = MAX_PUT_OFF;
+            self.replica.checkpoints.may_put_off = Some(Duration::ZERO);
             self.replica.unspread.is_log_damaged = true;
             self.replica.unspread_edits.is_log_damaged = true;
             self.checkpoint(cx);
@@ -341,7 +346,7 @@ impl<O: Object> Shard<O> {
         }
         // Uneven, so that shards which were once written together drift apart.
         checkpoints.next = cx.now() + cx.settings.checkpoint_every.mul_f32(cx.rng.random_range(0.85..1.0));
-        checkpoints.times_put_off = 0;
+        checkpoints.may_put_off = None;
         if checkpoints.first_batch.is_some() || !self.cache.lists.dirty.is_empty() {
             checkpoints.draft =
                 Some(Draft { slice: cx.settings.limits.checkpoint_slice, ..Draft::default() });
@@ -472,16 +477,19 @@ impl<O: Object> Shard<O> {
 }
 
 #[test]
-fn a_checkpoint_is_put_off_only_twice_and_only_if_a_start_would_take_little_longer() {
+fn a_checkpoint_is_put_off_by_one_to_three_intervals_and_only_if_a_start_would_take_little_longer() {
     let rig = &mut crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
-    let mut times_put_off = |first_batch, objects, records| {
+    let mut seconds_put_off = |first_batch, objects, records| {
         let mut checkpoints = Checkpoints::new(&mut rig.cx);
         (0..records).for_each(|_| checkpoints.note_write(BatchId(first_batch)));
-        (0..9).take_while(|_| checkpoints.put_off(objects, Duration::from_secs(30))).count()
+        let due = checkpoints.next;
+        (0..9).for_each(|_| _ = checkpoints.put_off(objects, Duration::from_secs(30), &mut rig.cx.rng));
+        (checkpoints.next - due).as_secs()
     };
-    assert_eq!(times_put_off(1, 500, 2000), 2);
-    assert_eq!(times_put_off(0, 500, 2000), 0, "it holds the log of an earlier run");
-    assert_eq!(times_put_off(1, 500, 600), 0, "most records change another object");
-    assert_eq!(times_put_off(1, 500, 20_000), 0);
-    assert_eq!(times_put_off(1, 5, 2000), 0);
+    let drawn = std::collections::BTreeSet::from_iter((0..1000).map(|_| seconds_put_off(1, 500, 2000)));
+    assert_eq!(drawn, (30..90).collect());
+    assert_eq!(seconds_put_off(0, 500, 2000), 0, "it holds the log of an earlier run");
+    assert_eq!(seconds_put_off(1, 500, 600), 0, "most records change another object");
+    assert_eq!(seconds_put_off(1, 500, 20_000), 0);
+    assert_eq!(seconds_put_off(1, 5, 2000), 0);
 }
