@@ -22,6 +22,7 @@ mod catalog;
 mod gap;
 mod merge;
 mod open;
+mod pace;
 mod parity;
 pub mod patch;
 mod piece;
@@ -46,6 +47,7 @@ use crate::disk::{FileDisk, SharedDisk};
 use cache::Cache;
 use catalog::{Catalog, Pointer};
 use merge::{Trust, Walk};
+use pace::Totals;
 use piece::FileId;
 use room::Loan;
 use shard::Shard;
@@ -55,10 +57,6 @@ const REMAINS: &str = ".damaged";
 /// A rewrite that found no room is tried again once there is more, or else after it has been due this often.
 const PUT_OFF_TIMES: u32 = 60;
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(250);
-/// How many times its usual garbage a shard may hold while it waits for [`ObjectStore::tidy`] on a roomy disk.
-const MOST_LEEWAY: f64 = 5.0;
-/// For each unit of leeway, how many times as long as a rewrite took the disk is then left alone.
-const REST_FOR_LEEWAY: f64 = 3.0;
 
 /// The shard that a file in the store's folder holds, if any.
 pub(crate) fn shard_of_file(name: &str) -> Option<u32> {
@@ -155,7 +153,7 @@ pub struct ObjectStore {
     /// Each shard as last committed. A reader keeps what it took, even once the file is removed.
     shards: RwLock<BTreeMap<u32, Arc<Shard>>>,
     /// Of all of them. Many writes ask, and a sum would visit every shard.
-    disk_bytes: AtomicU64,
+    totals: Mutex<Totals>,
     turns_to_write: Mutex<HashMap<u32, Arc<Mutex<()>>>>,
     /// For each shard, since their owners forget different ids. An owner that is not told of a dropped outcome
     /// takes its id for new, and runs the operation again.
@@ -202,7 +200,7 @@ impl ObjectStore {
             sizes,
             catalog,
             cache,
-            disk_bytes: AtomicU64::new(shards.values().map(|shard| shard.bytes()).sum()),
+            totals: Mutex::new(shards.values().fold(Totals::default(), |sum, it| sum.plus(it.totals()))),
             shards: RwLock::new(shards),
             turns_to_write: Mutex::default(),
             expired: Mutex::default(),
@@ -240,7 +238,7 @@ impl ObjectStore {
     }
 
     /// Frees the room that garbage and expired outcomes take in one shard. Returns how long to rest before the
-    /// next, which is longer on a slow or roomy disk, or `None` if there was nothing that it could do.
+    /// next, as [`pace`] has it, or `None` if there was nothing that it could do.
     pub fn tidy(&self) -> Result<Option<Duration>, StoreError> {
         let leeway = self.leeway();
         // Most of a small shard's rewrite is its three syncs, whatever it frees. So a roomy disk lets it gather more,
@@ -262,7 +260,7 @@ impl ObjectStore {
         for (number, _) in ranked.into_iter().rev() {
             let began = Instant::now();
             if self.in_turn(number, || self.rewrite_if(number, due))? {
-                return Ok(Some(began.elapsed().mul_f64(REST_FOR_LEEWAY * leeway)));
+                return Ok(Some(began.elapsed().mul_f64(self.totals().rest_for_work(leeway))));
             }
         }
         Ok(None)
@@ -275,7 +273,7 @@ impl ObjectStore {
 
     pub fn stats(&self) -> StoreStats {
         StoreStats {
-            disk_bytes: self.disk_bytes.load(Relaxed),
+            disk_bytes: self.totals().bytes,
             memory_bytes: self.cache.bytes(),
             appended_bytes: self.appended_bytes.load(Relaxed),
             rewritten_bytes: self.rewritten_bytes.load(Relaxed),
@@ -287,6 +285,10 @@ impl ObjectStore {
 
     fn shards(&self) -> RwLockReadGuard<'_, BTreeMap<u32, Arc<Shard>>> {
         self.shards.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn totals(&self) -> MutexGuard<'_, Totals> {
+        self.totals.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn shard(&self, number: u32) -> Option<Arc<Shard>> {
@@ -330,12 +332,10 @@ impl ObjectStore {
         }
     }
 
-    /// The looseness at which a write cannot leave its shard to [`Self::tidy`]. It shrinks as the disk fills, and
-    /// is gone while there is still room for the store twice over.
+    /// The looseness at which a write cannot leave its shard to [`Self::tidy`].
     fn leeway(&self) -> f64 {
         let disk = self.disk.space().ok().filter(|_| self.defers_rewrites.load(Relaxed));
-        let free = disk.map_or(0, |disk| disk.free);
-        (free as f64 / self.stats().disk_bytes.max(1) as f64 - 1.0).clamp(1.0, MOST_LEEWAY)
+        disk.map_or(1.0, |disk| self.totals().leeway(disk.free))
     }
 
     /// Returns whether it did. Leaves the shard as it is if there is no room for a second copy.
@@ -458,7 +458,7 @@ impl ObjectStore {
             .write()
             .unwrap_or_else(PoisonError::into_inner)
             .insert(new.file.id.shard, new.clone());
-        self.disk_bytes.fetch_add(new.bytes().wrapping_sub(replaced.map_or(0, |it| it.bytes())), Relaxed);
+        self.totals().replace(replaced.as_ref().map_or_else(Totals::default, |it| it.totals()), new.totals());
         for run in old.all_runs() {
             if old.file.id != new.file.id || new.all_runs().all(|kept| kept.index != run.index) {
                 self.cache.forget(old.file.id, run);

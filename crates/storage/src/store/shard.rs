@@ -16,6 +16,7 @@ use trellis_replica::store::{Hole, Row, ScrubCursor, Table, Visitor, WouldBlock}
 use super::cache::Cache;
 use super::gap::{Gap, hidden_runs};
 use super::merge::{Runs, Trust, Walk};
+use super::pace::Totals;
 use super::parity::Stripe;
 use super::patch;
 use super::piece::{Appender, Fields, FileId, ReadPiece, ShardFile, Written, put_number};
@@ -516,10 +517,22 @@ impl Shard {
         if self.file.is_flawed() {
             return f64::INFINITY;
         }
+        self.garbage() as f64 / self.due_garbage() as f64
+    }
+
+    pub(super) fn totals(&self) -> Totals {
+        // What a damaged manifest says must not overflow a sum.
+        Totals {
+            bytes: self.bytes(),
+            garbage: self.garbage().min(self.bytes()),
+            due_garbage: self.due_garbage(),
+        }
+    }
+
+    fn due_garbage(&self) -> u64 {
         let percent =
             GROWTH_PERCENT.start + self.file.id.scramble(0) % (GROWTH_PERCENT.end - GROWTH_PERCENT.start);
-        self.garbage() as f64
-            / self.file.sizes.min_growth_bytes.max(self.manifest.first_bytes / 100 * percent) as f64
+        self.file.sizes.min_growth_bytes.max(self.manifest.first_bytes / 100 * percent)
     }
 
     /// About how many bytes a rewrite would free.
