@@ -2,8 +2,8 @@
 //!
 //!     cargo run --release -p trellis-storage --example measure_hosts -- FOLDER [SCALE] [SECONDS] [SHARDS] [CACHE_MIB]
 //!
-//! The scale is that of `peak-few-lists`. There are no sockets, tokens are not sealed, and the log is only counted. The
-//! second half of the run is measured. Collection begins after 70 seconds.
+//! The scale is that of `peak-few-lists`. There are no sockets, tokens are not sealed, and no log is written. The
+//! second half of the run is measured. Collection begins after 70 seconds. At the end one node starts again.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -16,7 +16,7 @@ use trellis_lattice::list::{self, Edit, Operation};
 use trellis_lattice::{AnyObject, Key};
 use trellis_mesh::{Clock, Health, Lane, Link, NodeId, Peers};
 use trellis_replica::{
-    Action, Answer, Done, EditRequest, FilesId, Host, JobKind, Limits, Output, PREFETCHED, Request,
+    Action, Answer, BatchId, Done, EditRequest, FilesId, Host, JobKind, Limits, Output, PREFETCHED, Request,
     RequestId, Settings, ShardId, SyncLevel, Tenant, Ticket, Token,
 };
 use trellis_storage::{DataFolder, Identity, ObjectStore, StoreOptions};
@@ -60,6 +60,7 @@ fn main() -> anyhow::Result<()> {
     cluster.run(seconds / 2.0, &mut shoppers, Shoppers::shop)?;
     let (after, stored) = counters(&cluster);
 
+    cluster.nodes[0].time_a_start(cluster.now)?;
     let Tally { cpu, answers, refusals, log_bytes, live_bytes, order_bytes } = cluster.tally;
     let each = |time: Duration| time.as_secs_f64() * 1e6 / answers as f64;
     for ((name, _, after), (.., before)) in after.all().into_iter().zip(before.all()) {
@@ -98,6 +99,10 @@ struct Node {
     output: Output,
     frames: VecDeque<(Duration, NodeId, Vec<u8>)>,
     finished: Vec<Done>,
+    settings: Settings,
+    shards: u32,
+    /// Only the first node keeps it.
+    log: VecDeque<(BatchId, Vec<u8>)>,
     _folder: DataFolder,
 }
 
@@ -121,18 +126,47 @@ impl Node {
             outcome_life: Duration::from_secs(3600),
             limits: Limits::default(),
         };
-        let mut host = Host::new(settings, clock(Duration::ZERO));
-        let tenants = Vec::from_iter((0..5).map(|node| Tenant::founder(NodeId(node))));
-        (0..shards).for_each(|shard| host.place(ShardId(shard), &tenants));
+        let mut host = Host::new(settings.clone(), clock(Duration::ZERO));
+        place(&mut host, shards);
         let mut peers = Peers::default();
         for other in 0..5 {
             let round_trip = if other == node { Duration::ZERO } else { 2 * ONE_WAY };
             peers.set(NodeId(other), Link { health: Health::Well, round_trip });
         }
         host.set_peers(peers);
-        let (output, frames, finished) = Default::default();
-        Ok(Self { host, store, output, frames, finished, _folder: folder })
+        let (output, frames, finished, log) = Default::default();
+        Ok(Self { host, store, output, frames, finished, settings, shards, log, _folder: folder })
     }
+
+    fn time_a_start(&self, now: Duration) -> anyhow::Result<()> {
+        let (began, resident) = (cpu_time(), resident_mib()?);
+        let settings = Settings { founder: false, seed: u64::MAX, ..self.settings.clone() };
+        let (mut host, mut output) = (Host::<AnyObject>::new(settings, clock(now)), Output::default());
+        host.open(&self.store)??;
+        self.log.iter().try_for_each(|(_, batch)| host.replay(batch))?;
+        place(&mut host, self.shards);
+        let (read, taken) = (cpu_time() - began, resident_mib()?.saturating_sub(resident));
+        host.flush(&mut output);
+        for job in output.jobs.into_iter().filter(|job| job.kind() == JobKind::Read) {
+            host.finished(job.run(&self.store)?);
+        }
+        let log_mib = self.log.iter().map(|(_, batch)| batch.len()).sum::<usize>() >> 20;
+        let all = cpu_time() - began;
+        println!(
+            "a start reads {log_mib} MiB of log in {read:.2?} and {taken} MiB, and is done in {all:.2?}"
+        );
+        Ok(())
+    }
+}
+
+fn place(host: &mut Host<AnyObject>, shards: u32) {
+    let tenants = Vec::from_iter((0..5).map(|node| Tenant::founder(NodeId(node))));
+    (0..shards).for_each(|shard| host.place(ShardId(shard), &tenants));
+}
+
+fn resident_mib() -> anyhow::Result<usize> {
+    let pages = std::fs::read_to_string("/proc/self/statm")?;
+    Ok(pages.split(' ').nth(1).unwrap_or_default().parse::<usize>()? >> 8)
 }
 
 fn clock(uptime: Duration) -> Clock {
@@ -176,7 +210,7 @@ impl Cluster {
     }
 
     fn iterate(&mut self, region: usize, requests: Vec<Request>) -> anyhow::Result<()> {
-        let Node { host, store, output, frames, finished, .. } = &mut self.nodes[region];
+        let Node { host, store, output, frames, finished, log, .. } = &mut self.nodes[region];
         let mut began = cpu_time();
         let mut count_as = |part: usize| {
             let now = cpu_time();
@@ -202,6 +236,10 @@ impl Cluster {
         for (batch, bytes) in output.log.drain(..) {
             self.tally.log_bytes += bytes.len() as u64;
             host.synced(batch);
+            log.extend((region == 0).then_some((batch, bytes)));
+        }
+        if let Some(first_needed) = output.release.take() {
+            log.drain(..log.partition_point(|(batch, _)| *batch < first_needed));
         }
         host.release(output);
         count_as(3);
