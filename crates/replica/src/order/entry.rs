@@ -45,6 +45,12 @@ impl Command {
             .map_or(Seats::NONE, |it| it.0.1)
     }
 
+    /// Whether it has an entry of this object. It reads only the front.
+    pub fn is_about(encoded: &[u8], key: &Key) -> bool {
+        let front = wire::decode_front::<(u32, Seats, &[u8])>(encoded);
+        front.is_ok_and(|((kind, _, name), _)| kind == 0 && name == key.as_bytes())
+    }
+
     pub fn entry(encoded: &[u8]) -> Option<Entry> {
         if let Ok(Self::Take(_, entry)) = wire::decode(encoded) { Some(*entry) } else { None }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use raft::eraftpb::{self, MessageType};
 use raft::{Config, ProgressState, Raft, RawNode, SnapshotStatus, StateRole, Storage};
 use serde::{Deserialize, Serialize};
-use trellis_lattice::prefetch;
+use trellis_lattice::{Key, prefetch};
 use trellis_mesh::{Lane, NodeId};
 
 use super::congestion::Congestion;
@@ -212,6 +212,14 @@ impl Group {
     pub fn unapplied_entries(&self) -> impl Iterator<Item = Entry> {
         (self.applied() + 1..)
             .map_while(|index| self.log().get(index))
+            .filter_map(|(_, it)| Command::entry(it))
+    }
+
+    /// Those of one object. Every fetch asks for them, and a replica that is behind has thousands of others.
+    pub fn unapplied_entries_of(&self, key: &Key) -> impl Iterator<Item = Entry> {
+        (self.applied() + 1..)
+            .map_while(|index| self.log().get(index))
+            .filter(move |(_, it)| Command::is_about(it, key))
             .filter_map(|(_, it)| Command::entry(it))
     }
 

@@ -170,10 +170,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// The entries in the log that the object has yet to take.
     fn logged_entries(&self) -> impl Iterator<Item = Entry> {
-        self.replica
-            .group
-            .unapplied_entries()
-            .filter(|it| it.key == self.slot.key && it.turn > self.slot.head.turn)
+        self.replica.group.unapplied_entries_of(&self.slot.key).filter(|it| it.turn > self.slot.head.turn)
     }
 
     /// Whether the objects have all that earlier terms decided.
