@@ -38,6 +38,7 @@ pub(super) struct Pending<T> {
     met_no_replica: bool,
     /// It has asked for a new credential.
     has_renewed: bool,
+    advised_at: Option<usize>,
     last_error: Option<Box<trellis_api::Error>>,
 }
 
@@ -60,6 +61,7 @@ impl<T> Pending<T> {
             redrawn_at: None,
             met_no_replica: false,
             has_renewed: false,
+            advised_at: None,
             last_error: None,
         }
     }
@@ -73,6 +75,7 @@ impl<T> Pending<T> {
         if refusal.code() == ErrorCode::StaleToken && !call::is_only_seen(call) && !refusal.token.is_empty() {
             call.token_mut().clone_from(&refusal.token);
             call::limit_to_seen(call);
+            self.advised_at = Some(link);
             return true;
         }
         let may_redraw = refusal.unix_millis > 0 && self.redrawn_at.replace(link) != Some(link);
@@ -226,6 +229,10 @@ impl<T> Pipeline<T> {
                 self.retry(key, link, error, now);
             }
             answer => {
+                if pending.advised_at.is_some_and(|it| it != link) && pending.terms.trail.doubt.is_none() {
+                    let text = format!("{:?}", pending.submission.call);
+                    eprintln!("ADVISED {} {}", self.router.links[link].member.name, &text[..text.len().min(130)]);
+                }
                 let Pending { context, submission: Submission { call, .. }, terms, .. } =
                     self.pending.remove(key);
                 self.retries.earn(call.is_ordered());
