@@ -77,7 +77,6 @@ and in every run of `silent-regions` the generator was late. [Performance](../do
 
 The takeover's gains hold. **The gain after a heal does not show here**, where the returning nodes have six times the edits to catch up on. That was not traced.
 Slower handovers also spoilt the count of a claim's bytes in `tombstones`, which now waits for them to end.
-It then failed once more, by a burst of 50 KB that was not traced, and so takes the median of three groups of lists.
 
 ## A wait that outlasted its reason
 

@@ -226,22 +226,12 @@ impl<'a> Lists<'a> {
     /// Each list's first claim ever is measured apart from the later ones, and the worse counts.
     async fn count_bytes(&self, set: &str, prefix: &str, findings: &mut Findings) -> Result<()> {
         let items: Vec<_> = (0..self.spec.live_items).map(item).collect();
-        // A first claim cannot be repeated, and a burst of other traffic outweighs a few. So those go by the median of three groups.
-        for (which, items, groups) in [("first", &items[..1], 3), ("later", &items[1..], 1)] {
+        for (which, items) in [("first", &items[..1]), ("later", &items[1..])] {
             let idle = claim_bytes::idle_rates(self.scene).await?;
-            let mut costs = [Past::Fresh, Past::Removed, Past::Changed].map(|past| (past, Vec::new()));
-            for group in 0..groups.min(self.spec.copies as usize) {
-                for (past, costs) in &mut costs {
-                    let names = self.names(set, *past);
-                    let names = names.iter().skip(group).step_by(groups);
-                    let lists: Vec<_> = names.map(|list| self.session(list, 0)).collect();
-                    costs.push(claim_bytes::of_claims(self.scene, &idle, &lists, items).await?);
-                }
-            }
             let mut fresh = 0.0;
-            for (past, mut costs) in costs {
-                costs.sort_by(|a, b| a.most_to_one.total_cmp(&b.most_to_one));
-                let cost = costs[costs.len() / 2];
+            for past in [Past::Fresh, Past::Removed, Past::Changed] {
+                let lists: Vec<_> = self.names(set, past).iter().map(|list| self.session(list, 0)).collect();
+                let cost = claim_bytes::of_claims(self.scene, &idle, &lists, items).await?;
                 let name = format!("{prefix}{which}_claim_bytes_in_all_{past:?}").to_lowercase();
                 findings.worst(&name, cost.in_all);
                 if past == Past::Fresh {
