@@ -90,7 +90,11 @@ fn a_hot_list_is_decided_rightly_while_its_leaders_fail() {
 
 #[test]
 fn a_long_past_adds_nothing_to_a_claim_or_to_the_disk() {
-    let report = run("tombstones", 10, &["tombstones.churn = 3000", "tombstones.restarts = 20"]);
+    let report = run(
+        "tombstones",
+        10,
+        &["tombstones.churn = 3000", "tombstones.restarts = 20", "tombstones.copies = 12"],
+    );
     for figure in ["claim_bytes", "away_claim_bytes"] {
         expect(&report, figure, ..4096.0);
     }
