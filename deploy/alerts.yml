@@ -61,7 +61,7 @@ groups:
           summary: "{{ $labels.instance }} has lost data in {{ $value }} shards that no other replica has."
           action: >-
             Lost lists answer with an error, and the rest serve. No backup is whole. `trellis accept-loss` says what is known of them.
-            Restore a backup, or run it with --yes. See "Damage" in docs/operating.md.
+            Restore a backup, or run it with --yes. See "Damage" in docs/recovery.md.
 
       - alert: TrellisShedsLoad
         expr: >-
@@ -72,7 +72,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} turns away more than 1% of its requests."
           action: >-
-            trellis_overloaded_total says why, and "Limits on clients" in docs/operating.md what to do about each reason.
+            trellis_overloaded_total says why, and docs/limits.md what to do about each reason.
 
       - alert: TrellisLimitsAHousehold
         expr: sum by (instance, reason) (rate(trellis_overloaded_total{reason=~"household_.*"}[5m])) > 10

@@ -38,7 +38,7 @@ The simulated disk has only lasting read errors, and takes no controls.
 ## Cost
 
 A hiccup of the disk stops the node. So does lasting damage that leaves a file of several pages, or more than 64 KiB in a row, unreadable; near
-the ends of a file, more than 32 KiB. The node used to repair that from its peers, and now needs [an operator](../docs/operating.md#damage).
+the ends of a file, more than 32 KiB. The node used to repair that from its peers, and now needs [an operator](../docs/recovery.md#damage).
 A bad sector is tried five times as often, which is slow on a disk that takes seconds to give up. Reads that succeed cost no more calls than before.
 
 ## What is open

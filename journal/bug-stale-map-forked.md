@@ -28,7 +28,7 @@ neither misses a neighbour, and they stay two clusters until an operator stops o
 others took their seats beyond the cut. What is false then is the word that no copy is left.
 
 So a mistaken word now stops a healthy majority at the heal. That is better than two clusters that both name winners for good, and
-the folders keep their data: `docs/operating.md` has the way back.
+the folders keep their data: `docs/recovery.md` has the way back.
 
 ## Test
 
