@@ -89,6 +89,7 @@ Start with the first two.
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and what excuses a bare majority |
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
+| [figures-of-the-first-design](figures-of-the-first-design.md) | Every target and measurement from before the present lattice, claims and transport |
 | [peak](peak.md) | Each bottleneck on the way to the peak, and what removed it |
 | [cpu](cpu.md) | Fewer wake-ups and fewer looks at cold memory, and what saved nothing |
 | [cpu-of-the-core](cpu-of-the-core.md) | Fast paths in the new lattice, rarer checkpoints and spare workers; both aims missed |

@@ -278,13 +278,13 @@ second generator had longer lists, of up to 1,000 items.
 
 | Round | Commit | Attempts | Ended in an error | Faults | Violations | Report |
 |---|---|---|---|---|---|---|
-| 1 | `320d07d` | 122,321,173 | 9,881,157 | 515 | **2,691**, of one cause | [JSON](../docs/reports/audit-round-1.json) |
-| 1b: `disks` only, no loss of power | `47f92dc` | 24,745,154 | 814,418 | 91 | 0 | [JSON](../docs/reports/audit-round-1b.json) |
-| 2 | `851c38e` | 124,710,365 | 12,518,508 | 519 | **1**, of stamps | [JSON](../docs/reports/audit-round-2.json) |
-| Rehearsal A: `power` | `ee5c129` | 28,800,727 | 2,253,542 | 109 | 0 | [JSON](../docs/reports/audit-rehearsals.json) |
+| 1 | `320d07d` | 122,321,173 | 9,881,157 | 515 | **2,691**, of one cause | [JSON](reports/audit-round-1.json) |
+| 1b: `disks` only, no loss of power | `47f92dc` | 24,745,154 | 814,418 | 91 | 0 | [JSON](reports/audit-round-1b.json) |
+| 2 | `851c38e` | 124,710,365 | 12,518,508 | 519 | **1**, of stamps | [JSON](reports/audit-round-2.json) |
+| Rehearsal A: `power` | `ee5c129` | 28,800,727 | 2,253,542 | 109 | 0 | [JSON](reports/audit-rehearsals.json) |
 | Rehearsal B: `disks`, `members` | `d0deb70` | 52,263,278 | 4,177,885 | 198 | 0 | the same |
 | Rehearsal C: `power` | `f5fb7d8` | 21,938,481 | 1,478,451 | 74 | 0 | the same |
-| **3** | `1cca66e` | 127,622,907 | 11,105,839 | 530 | **0** | [JSON](../docs/reports/audit-round-3.json) |
+| **3** | `1cca66e` | 127,622,907 | 11,105,839 | 530 | **0** | [JSON](reports/audit-round-3.json) |
 
 Each had seeds of its own, and none was repeated. In round 3 the peak's mix alone was 103.9 million operations, and the ledger had no
 objection. Four more faults were drawn but not done in full, and are not counted.
@@ -309,7 +309,7 @@ Fixed in `0d03d44` and `c37e024`. Round 1b aimed at it, and had five such discov
 
 **2. Waits were slow to settle after overload** (round 1). At 3.3 times the best rate, 81% of that rate still succeeded, in
 122 MiB, and failures ended 2 s after the load did. But the slowest waits took 16 s to be normal, against a target of 5.
-At 2.0 times, it was 89% and 1 s. One run each, on one machine of 5 cores ([JSON](../docs/reports/audit-overload.json)).
+At 2.0 times, it was 89% and 1 s. One run each, on one machine of 5 cores ([JSON](reports/audit-overload.json)).
 
 **3. A stamp was older than its request** (round 2). Once in 4 million outcomes, on a node that had been up for 2.5 s:
 

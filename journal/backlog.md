@@ -23,12 +23,12 @@ The runs in the first table are single ones: a sixth of the peak, on five machin
   for a seat that has been gone for 15 s.
 
 With these, a scaled run (0.02, a cut of 222 s, one machine) met the targets: claims 1.11×, edits 1.28×, alike after 10 s
-([report](../docs/reports/backlog-scaled.json)), though a later one like it gave 1.86×. At full size it did not:
+([report](reports/backlog-scaled.json)), though a later one like it gave 1.86×. At full size it did not:
 
 | Full size, 35 machines | Claims | Edits | First claim in the healed region | All alike after |
 |---|---|---|---|---|
-| [`f801d11`](../docs/reports/backlog-full-size-first.json) | 1.76× | 3.2× | 1.0 s | 110 s |
-| [`851c38e`](../docs/reports/backlog-full-size-second.json) | 2.31× | failed for 30 s | 1.0 s | 65 s |
+| [`f801d11`](reports/backlog-full-size-first.json) | 1.76× | 3.2× | 1.0 s | 110 s |
+| [`851c38e`](reports/backlog-full-size-second.json) | 2.31× | failed for 30 s | 1.0 s | 65 s |
 
 The second of the heal is the worst, at 550 ms; then come 20 s at 200 to 350.
 
@@ -50,14 +50,14 @@ claims left the fast path. In west it was 5 claims of 720 in the worst second, a
   *starts*, which does not keep their answers apart. Now bulk frames queue in the worker, and each turn takes 0.6 ms of them
   (`node/src/worker/lanes.rs`). The window sees that queue and shrinks by itself.
 
-| Scale 0.12 on five machines, one run each ([report](../docs/reports/merge-in-turn.json)) | Claims | Edits | Healed region's claims, p99 | All alike after |
+| Scale 0.12 on five machines, one run each ([report](reports/merge-in-turn.json)) | Claims | Edits | Healed region's claims, p99 | All alike after |
 |---|---|---|---|---|
 | As it was (a cut of 200 s; the others 150) | 1.85× | 12.5× | 218 ms | 13 s |
 | A returning witness is probed first | 1.27× | 6.6× | 322 ms | 12 s |
 | And a slice of each turn (**kept**) | 1.04× | 1.47× | 164 ms | 13 s |
 
 At full size, on 40 machines, claims then held 1.16× and edits 1.20×, and all were alike after 27 s
-([`f5fb7d8`](../docs/reports/backlog-full-size.json)). The heal's own second is still slow, at 530 ms. We believe that is the fifth
+([`f5fb7d8`](reports/backlog-full-size.json)). The heal's own second is still slow, at 530 ms. We believe that is the fifth
 of the shards whose leader changed in the cut, where the returning witness cannot hold an offer until it learns the new term.
 Two more seconds, just after the merge, were as slow, and we did not find out why.
 

@@ -4,7 +4,7 @@
 measured against it, in [performance](../docs/performance.md). It already had the claim in one round trip.
 
 All runs had a machine of 32 cores to themselves, for five nodes, the proxy and the generator.
-They are kept in [baseline.json](../docs/reports/baseline.json).
+They are kept in [baseline.json](reports/baseline.json).
 
     git checkout baseline && cargo build --release
     target/release/trellis bench scenarios/peak.toml --scale 0.02
@@ -17,4 +17,4 @@ They are kept in [baseline.json](../docs/reports/baseline.json).
 | 0.1, with 4 threads and 16 GiB a node | 122,000 | 0, 0 | **37** | 7.1 | 212 | 82 |
 
 **The highest scale that it held is 0.05**, of these three, with one run of each. With only a tenth of the lists it
-held the rates of 0.2, [three times](../docs/reports/in-turn.json). So its limit here was the size of the data, not the rate.
+held the rates of 0.2, [three times](reports/in-turn.json). So its limit here was the size of the data, not the rate.

@@ -28,7 +28,7 @@ the busiest at 47% of a core. A server that dropped one edit in a thousand was c
 
 ## Three things that the ledger had wrong
 
-The runs below were on one busy machine. [Their report](../docs/reports/ledger.json) has each scenario and command.
+The runs below were on one busy machine. [Their report](reports/ledger.json) has each scenario and command.
 
 **An item is not always the sum of its edits.** A full-size run ended with "shows as 12, not 9": a change of -3 was
 missing. Either the store had lost it, or a restarted replica had found the item below zero and cleared it, as designed.

@@ -81,7 +81,7 @@ An object that has retired nothing is stored as it was before there were retirem
 
     trellis bench scenarios/tombstones.toml --scale 0.001 --json --node-setting threads=2
 
-Only the background is scaled. Both [runs](../docs/reports/tombstones-restarts.json) were on one busy machine; the report of the
+Only the background is scaled. Both [runs](reports/tombstones-restarts.json) were on one busy machine; the report of the
 earlier one without retiring was not kept. The second has no room to spare, and the benchmark stops waiting once a
 figure is within the target. What holds always is a bound, not a ratio: at rest a vector names the present lives, at most three
 ended ones, and the retirements. The simulator demands that of every seed.

@@ -9,7 +9,7 @@ waiting for memory: a node has a thousand shards and some hundred thousand lists
 ## How it was measured
 
 Five machines of 8 cores each ran a node of two workers and its region's generator, 100 ms apart. At scale 0.2 a node has the load
-that it would have at full size in a cluster of 25. The runs are [kept](../docs/reports/cpu.json). A wait below is the p99 of the
+that it would have at full size in a cluster of 25. The runs are [kept](reports/cpu.json). A wait below is the p99 of the
 median second, which hides spikes.
 
 One build differed by a fifth from minute to minute, which is more than most options gain. So options were tried as **two clusters
@@ -33,7 +33,7 @@ rewrites, and these runs are too short to pay for them. One run after a warm-up 
 The last step also costs a claim 2 ms and a read 0.6 ms, which gives back what the first had won.
 
 Against Redis, an edit fell from 30–33 µs to 21. A claim fell from 1,200–1,500 µs to 700 at 2,000 a second, and from 150–175 to
-115–145 at the highest rate ([report](../docs/reports/compare.json)). Those runs were not in turn, and include other changes.
+115–145 at the highest rate ([report](reports/compare.json)). Those runs were not in turn, and include other changes.
 
 ## What was kept
 

@@ -1,7 +1,7 @@
 # What the log was waiting for
 
 **The problem.** At scale 0.25 on one machine, claim p99 was 737 ms and edit p99 297. With a tenth of the lists the waits were
-fine, so we suspected the disk, but had not looked. All runs below are in [one report](../docs/reports/disk-stalls.json).
+fine, so we suspected the disk, but had not looked. All runs below are in [one report](reports/disk-stalls.json).
 
 ## The trace
 
@@ -43,7 +43,7 @@ The fourth row rests on one stall of two seconds. Small steps and background rew
 
 The price is disk: where there is room, a busy shard's file may reach 2.9 times its contents.
 
-**Old against new**, in turn, three times each ([report](../docs/reports/peak-one-machine.json)). It did not repeat the last row.
+**Old against new**, in turn, three times each ([report](reports/peak-one-machine.json)). It did not repeat the last row.
 
 | | Claim p99, ms | Edit p99 | Read p99 | Generator late, p99 | CPU, µs |
 |---|---|---|---|---|---|

@@ -10,7 +10,7 @@ own, so every peer still looked near and well, and every timeout went by a round
 We had written "any message may be lost", and had forgotten that TCP mostly does not lose them. It only makes them late.
 
 **The options.** Scale 0.02, links of 6 Mbit/s, a cut of 60 s, a crash 4 s after the heal, on machines of 8 cores
-([report](../docs/reports/jammed-lanes.json)). The load ends 70 s after the heal.
+([report](reports/jammed-lanes.json)). The load ends 70 s after the heal.
 
 | | Calls that ended as `unknown` | All alike after | Claims' p99 in mid-merge |
 |---|---|---|---|
@@ -41,7 +41,7 @@ Guessing at the queue from the catch-up's own window was the wrong turn: it show
 ## Holding the claims' ratio on such a link
 
 Without the crash, the other regions' worst ten seconds should stay within 1.25 times their usual p99. Live traffic takes
-half of the link ([report](../docs/reports/narrow-links.json)).
+half of the link ([report](reports/narrow-links.json)).
 
 | Each with those above it, unless dropped | Claims | All alike after |
 |---|---|---|

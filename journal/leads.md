@@ -5,7 +5,7 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 ## Ordered operations and losses
 
 - With four stores rotted and one whole but behind, a backup exited with 1 after 64 s, rather than with 3. That was seen twice.
-- Random repeated losses with every store rotted often never end, on `c538134` and since. That fits [a known issue](bug-second-loss-of-a-list.md#what-is-open), but was not traced.
+- Random repeated losses with every store rotted often never end, on `c538134` and since. That fits [a known issue](bug-second-loss-of-a-list.md), but was not traced.
 - A restored founder that restarts between the survey and its entry may lose its mark, and its shards then wait for `accept-loss`.
 - In an accepted loss, a replica that gathers the logs after a new leader has begun them again takes none of their old entries. [One seed](bug-two-replicas-began-one-lineage.md) showed a replica doing so.
 - A decided offer that only a lagging replica still holds is refuted by the witnesses that have released it, and so is given up in an accepted loss.

@@ -38,7 +38,7 @@ What a patch adds to its row is not counted as garbage.
 
 ## What it gave
 
-Long against short, on 8 quiet cores, old and new in turn ([report](../docs/reports/long-lists.json)):
+Long against short, on 8 quiet cores, old and new in turn ([report](reports/long-lists.json)):
 
 | `trellis-compare long-list` | Edit, bytes | Claim, bytes | Edit, CPU | Claim, CPU |
 |---|---|---|---|---|

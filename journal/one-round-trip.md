@@ -35,7 +35,7 @@ offers and the counters of holds, chains and recall are B's alone.
 One machine of 32 cores, with the demo's delays between real processes. Each figure is the median of three runs, seeds 1
 to 3, with the range in brackets; waits are in ms. No run had a violation. The runs are short and small, and have fewer
 lists than their scale would give. At this load, CPU for each operation is mostly fixed costs, and does not tell the three
-apart. [The report](../docs/reports/one-round-trip.json) has every run, and says which were disturbed.
+apart. [The report](reports/one-round-trip.json) has every run, and says which were disturbed.
 
     trellis bench scenarios/peak.toml --warm-up 5 --scale 0.05 --set lists.count=8000000 --duration 25
 

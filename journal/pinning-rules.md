@@ -103,7 +103,7 @@ now waits, and 3,600 runs after that stopped no node. This is a search and not a
 
 ## Mutation testing
 
-[The report](../docs/reports/mutants.md) has the runs and every survivor. What they showed that reading had not:
+[The report](reports/mutants.md) has the runs and every survivor. What they showed that reading had not:
 
 - Nothing tested the choice between rival holds on rejoining: 15 of its mutants survived, and all 5 of `Offer::outlasts`.
 - Nothing noticed if holds were never released by a later term or by the leader. Every test ends with claims of its

@@ -19,14 +19,14 @@ At first they shared the reads' earnings, which [cost a real overload dearly](sh
 
 | `scenarios/peak-failure.toml` at full size, one run each | Calls that failed as `overloaded` | Failed claims | Worst ten seconds, p99 |
 |---|---|---|---|
-| [Before](../docs/reports/peak-failure-full-size-first.json) | 918,658 | 10,416 | failed |
-| [After](../docs/reports/peak-failure-full-size-second.json) | 29 | 171 | 852 ms |
+| [Before](reports/peak-failure-full-size-first.json) | 918,658 | 10,416 | failed |
+| [After](reports/peak-failure-full-size-second.json) | 29 | 171 | 852 ms |
 
 The first run cut real power; the second paused the processes, killed them and dropped the kernel's caches.
 
 None of the 171 failed at a restart. They ended as `unknown` when the region went down. We believe that these were under way at that
 moment, in sessions whose last edits never left, so that every retry got `session_unreachable`. The report has since learnt to count
-that kind apart, and in six small runs there was no other. In [the last run at full size](../docs/reports/peak-failure-full-size.json),
+that kind apart, and in six small runs there was no other. In [the last run at full size](reports/peak-failure-full-size.json),
 90 of 109 were of that kind. The other 19 we have not traced.
 
 **What it costs.** For 20 s after a restart, some reads and edits go to the next region that could have stayed at home. A load

@@ -35,7 +35,7 @@ nodes' core. Keeping it off changed nothing (0.60 to 0.72, against 0.68 to 0.77)
   its read and its write were not.
 
 **The options.** Nine runs each, on three machines of 8 cores, at 3.0 to 4.9 times the best rate
-([report](../docs/reports/overload.json)). The first three took turns. Rates are medians.
+([report](reports/overload.json)). The first three took turns. Rates are medians.
 
 | | Succeeded: worst, median | Answers a second | Claims a second | Claims with a region unheard | Normal in 5 s |
 |---|---|---|---|---|---|
