@@ -99,7 +99,7 @@ Here a loss of power was a pause, a kill, and the kernel's caches dropped. In [a
 the final check found one item at 12 where the ledger expected 9. Its edits were not recorded. What was stored has the shape of an
 increase at a replica that was behind, which at that time cleared earlier decreases. 353 such objections
 were [provoked afterwards](checking-a-benchmark.md), and that rule explained every one exactly. It gave 12 for `5 ‖ (-3, +7)`, and has been
-replaced: [changes now add up](../docs/guarantees.md#edits).
+replaced: [changes now add up](../docs/api.md#edits).
 
 ![Claims beside a hot list](reports/hot-list-full-size.svg)
 

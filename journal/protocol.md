@@ -53,7 +53,7 @@ checkout could then buy `add 5` and a later `add 1` without the removal between 
 
 ## Known limits
 
-These two are of the first design of edits, which [edits with names](edit-names.md) replaced. [The guarantees](../docs/guarantees.md#sending-an-edit-again-or-late) have today's.
+These two are of the first design of edits, which [edits with names](edit-names.md) replaced. [The guarantees](../docs/api.md#sending-an-edit-again-or-late) have today's.
 
 - An edit's id reaches a replica with its change, with a fetch, or among the last eight in an entry. A replica that got a
   removal only through an entry with more, and is sent the retry within the second before it catches up, runs it again.

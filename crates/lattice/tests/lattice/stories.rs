@@ -1,4 +1,4 @@
-//! The table of merges in `docs/guarantees.md`, and late, repeated and returning edits. The oracle watches them too.
+//! The table of merges in `docs/api.md`, and late, repeated and returning edits. The oracle watches them too.
 //!
 //! `a0+5`: session a changes milk by 5 at replica 0. `=` sets, `x` removes, `r` reads, `o` adds another item, and `s`
 //! resends a stranded session's edits. After an edit, `?` loses its answer and `p` leaves out `only_seen`. A capital is
