@@ -1,6 +1,6 @@
 # Narrowing the simulator's allowances
 
-A review named five places where the simulator had become looser than on `861fd06`. Each was taken out, to see what then fails. [What is left](../docs/testing.md#what-the-simulator-allows) is in the page on testing.
+A review named five places where the simulator had become looser than on `861fd06`. Each was taken out, to see what then fails. [What is left](../docs/simulator.md#what-the-simulator-allows) is in the page on testing.
 The counts are of `c538134` and the commits just after it.
 
 | Allowance | Why it was made | Without it | Now |

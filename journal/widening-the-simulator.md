@@ -9,7 +9,7 @@ five lists, all busy, so the next request repaired whatever a catch-up had misse
 came after the storm had ended, when anything recovers.
 
 **The choice.** Use the real part wherever it has no I/O, and make each widening a named [feature](../crates/sim/src/feature.rs) that
-some seeds draw and `--with` forces on all. [Testing](../docs/testing.md#the-simulators-world) lists them.
+some seeds draw and `--with` forces on all. [Testing](../docs/simulator.md#the-simulators-world) lists them.
 
 - **The object store** now runs behind `SharedDisk`, a second trait beside the log's `Disk`. The log has one user and names its files. The store has
   many threads, which keep a file open after it is removed, so one trait for both would have put a lock around every read. Its sizes
