@@ -86,7 +86,7 @@ Start with the first two.
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
 | [pinning-rules](pinning-rules.md) | A story, told by message, for each rule that safety rests on; invariants in production; mutation testing |
 | [checks-of-the-first-design](checks-of-the-first-design.md) | Long runs, planted mistakes and fuzzing, before the present lattice and claims |
-| [leads](leads.md) | What testers suspect from reading, or saw once, and had no time to show |
+| [leads](leads.md) | Suspicions from reading, or from one sighting, that no test shows yet |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and what excuses a bare majority |
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
@@ -171,7 +171,7 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 
 - Timeouts of ordinary claims for 40 s after a hot list's leader came back from isolation. They were seen once, and [two tries](bug-hot-lists-on-starved-nodes.md) did not reproduce them.
 - One `behind` where `session_lost` was due, which [the audit](audits.md#where-it-stood) saw once.
-- [The testers' leads](leads.md), which nobody has had time to run.
+- [The leads](leads.md).
 - [The seeds that have failed and are not yet stories](../docs/testing.md#the-latest-results).
 - [The first seeds on the new lattice](first-seeds-on-the-new-lattice.md)
 - The limits that the guarantees and the older files here admit, but that no test shows yet.

@@ -124,7 +124,7 @@ All these ran on one machine of 32 cores, beside other work. "Load" is its load 
 | `c27c944` | 53475: `last_copy` | 55 to 70 | 59,257 | 9 | 2 | `claims_see_synced` 115, `removals_hold` 10, `copies_go_together` 5, `counters_add_up` 5 |
 | `c27c944` | 53474: `mixed`, `full` and `words`, with and without moves; `power`, `power_disks`, `full_disks`, `clock_disks`, `words_rot`, `backups`, `churn`, and `upgrade` from `5b39d95` | 25 to 70 | 1,044,163 | 339 | 1 | `words`: `copies_go_together` 3. A first start of `power_disks` lacked a file of the audit's, and sent nothing |
 | `c27c944` | 53473: the audit's first form, with its 13 profiles and `--seconds 90` | 40 to 90 | 921,137 | 211 | 26 | `disks`: `majority_orders` 225: a waiting node; `errors_justified` 1. `late`: `removals_hold` 10, `late_copy_takes_nothing` 3. `holes`: `majority_orders` 20. `copies_go_together` 1 each in `cuts`, `vouched` and `holes` |
-| `5b39d95` | 40771 and 40772: 35 profiles, of which 31 were clean. Run by a tester, who matched the failures to known issues by their symptoms, and did not trace them | not kept | 1,291,414 | 650 | 5 | `late`: `late_copy_takes_nothing` 2, `removals_hold` 2. `holes`: `majority_orders` 5. `copies_go_together` 2 each in `holes` and `heavy`. `rot` fails: its backup exited with 3 |
+| `5b39d95` | 40771 and 40772: 35 profiles, of which 31 were clean. The failures were matched to known issues by their symptoms, and not traced | not kept | 1,291,414 | 650 | 5 | `late`: `late_copy_takes_nothing` 2, `removals_hold` 2. `holes`: `majority_orders` 5. `copies_go_together` 2 each in `holes` and `heavy`. `rot` fails: its backup exited with 3 |
 | `832a867` | 105: `moves`, `mixed_moves`, `words_moves`, `power_moves`, `wiped` and `rot` | up to 285 | 359,964 | 167 | 0 | `rot` fails: a backup reported a loss that the record does not show |
 | `832a867` | 104: `members`, `power_moves`, `full_moves`, `clock_moves`, `full_disks` and `backups`. `churn` was not judged: see below | up to 285 | 323,844 | 142 | 0 | `full_disks`: `nodes_stay_up` 1: a full disk; `replica_keeps` 2: the audit's mistake |
 | `6a9036e` | 104: `rot`, `wiped`, `disks`, `mixed`, `snapshots`, `vouched`, `words`, `words_rot`, `power_disks`, `clock_disks`, `moves`, `mixed_moves` and `words_moves` | 35 to 265 | 694,495 | 354 | 32 | none |
@@ -200,11 +200,11 @@ The other eight make 11, which every node showed. But `check_value` allows for a
 when no edit was on one harmed disk alone. That one is very likely false, and is not explained. 68 more rounds of single pages brought no report.
 Four more runs of that seed, which are not in the table, [showed two false alarms and one true loss](bug-salvaged-edits-out-of-order.md).
 
-**A tester's own load**, with checkers of its own, found no wrong answer and no loss: 18 runs (seeds 101 to 118) and 2,602,313 attempts over HTTP, on 1, 2, 3, 4, 5 and 7 regions. Its scripts are not in this repository.
+**A separate load**, with checkers of its own, found no wrong answer and no loss: 18 runs (seeds 101 to 118) and 2,602,313 attempts over HTTP, on 1, 2, 3, 4, 5 and 7 regions. Its scripts are not in this repository.
 
 - The faults were kills, stops, pauses, losses of power, cuts of up to 40 s, also of single links and one way, emptied disks, moves, and enough restarts to retire origins.
 - One checker judged order, winners, tokens, `sync`, stamps and watches. Two held each roaming session against an exact model, with repeats, numbered and late edits, joined tokens, counters, and 25,000 objects in 64 MiB.
-- Seed 116 was never seen to come to rest, by the tester's mistake: the script took one node's name for another's. Seed 118 is the mended run.
+- Seed 116 was never seen to come to rest, by a mistake: the script took one node's name for another's. Seed 118 is the mended run.
 
 ### Earlier runs
 
@@ -226,7 +226,7 @@ All of these failed. The machine was overloaded in most.
 | `23ca281` | 53; only `mixed`, `mixed_moves`, `full`, `full_moves`, `power` and `secured`, `--seconds 200` | 725,686 | 306 | 0 | `copies_go_together` 3, `minority_refuses` 5. By the audit's mistake, `strangers_refused` 1 |
 | `23ca281` | 52; only the newer profiles, without `heavy`, `--seconds 70` | 589,199 | 176 | 1 | `copies_go_together` 2. By mistakes in the new profiles, `minority_refuses` 10, `strangers_refused` 8, `backups_complete` 1 |
 | `23ca281` | 51, `--seconds 100` | 1,009,594 | 232 | 7 | `late_copy_takes_nothing` 9, `removals_hold` 4, `copies_go_together` 8, `majority_orders` 11 |
-| `23ca281` | 41, run by a developer; only `snapshots`, `vouched`, `moves`, `outage`, `disks` and `wiped`, `--seconds 100` | not kept | not kept | not kept | `copies_go_together` 1 |
+| `23ca281` | 41; only `snapshots`, `vouched`, `moves`, `outage`, `disks` and `wiped`, `--seconds 100` | not kept | not kept | not kept | `copies_go_together` 1 |
 | `d29d969` | 31, `--seconds 100` | 713,531 | 226 | 24 | `late_copy_takes_nothing` 11, `removals_hold` 17, `copies_go_together` 7, `majority_orders` 3 |
 | `9a7074f` | 21, `--seconds 100` | 1,051,499 | 226 | 109 | lists forked |
 | `861fd06` | 11; only `outage`, `crashes` and `disks`, `--seconds 120` | 307,274 | 87 | 39 | `copies_go_together` 5 |

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-A tester who attacked [the fix for a false alarm](bug-salvaged-edit-passed-for-lost.md) accepted the loss of some edits, took a whole backup, and restarted all nodes within half a minute.
+An attack on [the fix for a false alarm](bug-salvaged-edit-passed-for-lost.md) accepted the loss of some edits, took a whole backup, and restarted all nodes within half a minute.
 They reported the same loss again, and backups exited with 3.
 
 ## Cause
@@ -15,11 +15,11 @@ Only a checkpoint keeps the acceptance, and nothing hurried the next one or wait
 
 A node answers once it has stored that checkpoint (`accept_loss` in `node/src/http/operator.rs`). The command tells all nodes at once, so that these waits do not add up.
 
-A second tester showed that the word for damage whose repair had yet to end was still forgotten, if all nodes were killed within about 3 s.
+A second test showed that the word for damage whose repair had yet to end was still forgotten, if all nodes were killed within about 3 s.
 So a node now also waits for that repair, and for the checkpoint that follows it (`has_stored` in `replica/src/host/mod.rs`). The repair itself is unchanged.
 
 After 10 s, as on a full disk or in a shard that must first elect a leader, the node logs a warning and answers all the same.
-A restart then still forgot the word, and damaged logs were not waited for. A third tester killed all nodes within a second of the word, and a second word was needed in 4 of 4 runs. No run without the kill was compared.
+A restart then still forgot the word, and damaged logs were not waited for. A third test killed all nodes within a second of the word, and a second word was needed in 4 of 4 runs. No run without the kill was compared.
 
 So each checkpoint now stores the word with the holes that it covers, until its repair has ended (`repair/acceptance.rs`). A start resumes it only in the same files, and with no new damage.
 The folder's `accepted` file could have kept it, but the checkpoint writes it in one step with the state that it is about. To let the command wait for every repair would not help if it is interrupted, and would hang in a cut.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the client libraries, in all three. A `remove` was answered by a region that was cut off. The same session added milk elsewhere,
+Found in a test of the client libraries, in all three. A `remove` was answered by a region that was cut off. The same session added milk elsewhere,
 and then made the `remove` again under the answer's id, as a queue does that delivers twice. After the heal there was no milk.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-A tester of the operator's tools found it. East was cut off while Ann won the milk. West and central then started on empty or old disks.
+A test of the operator's tools found it. East was cut off while Ann won the milk. West and central then started on empty or old disks.
 The shard rightly ordered nothing, and `trellis status` said why. But a backup copied east, and exited with 0. After a restore, Bob won the milk too.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-A tester of the operator's tools found it. A slow backup was copying from a node that was removed, and then taken back with `node add`.
+A test of the operator's tools found it. A slow backup was copying from a node that was removed, and then taken back with `node add`.
 The backup exited with 0 and passed `--verify`, but had 330 of 400 lists and 281 of 400 outcomes. After a restore, items got a second winner.
 
 ## Cause
@@ -26,7 +26,7 @@ The other ways to change a store need no count. A snapshot or catch-up only merg
 ## Test
 
 `an_erasure_is_a_setback_from_before_the_store_changes_until_after_the_shard_is_back`, `damage_is_a_setback_even_once_it_is_repaired`, and
-`a_copy_has_no_end_if_its_shard_has_had_a_setback`. No test in CI has all three parts together: the tester's script needs real processes, a slow link and 90 s.
+`a_copy_has_no_end_if_its_shard_has_had_a_setback`. No test in CI has all three parts together: the script that found it needs real processes, a slow link and 90 s.
 
 ## Cost
 

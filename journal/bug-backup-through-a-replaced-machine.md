@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-A tester of the operator's tools found it. A new machine took the name west-1, took an edit that did not spread, and went down.
+A test of the operator's tools found it. A new machine took the name west-1, took an edit that did not spread, and went down.
 The old machine booted where only the operator could reach it, and `--nodes` still led there. The backup lacked the edit, and exited with 0.
 
 ## Cause

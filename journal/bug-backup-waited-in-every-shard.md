@@ -4,7 +4,7 @@ Status: fixed, but for the first shards.
 
 ## How it showed
 
-In the [audit](../docs/audit.md), a backup of 16 shards ran for over a minute, in a cut beside two old disks. A developer set up the same faults, with claims under way, and it took 101 s.
+In the [audit](../docs/audit.md), a backup of 16 shards ran for over a minute, in a cut beside two old disks. A test set up the same faults, with claims under way, and it took 101 s.
 
 ## Cause
 

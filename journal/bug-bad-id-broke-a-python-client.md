@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the client libraries. `add("tea", id="order-17")` met a paused node. From then on every `remove`, `set` and decrease of that client took effect and raised `ValueError`.
+Found in a test of the client libraries. `add("tea", id="order-17")` met a paused node. From then on every `remove`, `set` and decrease of that client took effect and raised `ValueError`.
 
 ## Cause
 

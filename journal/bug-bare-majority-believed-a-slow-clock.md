@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-A tester of the operator's tools found it, in an attack on [an earlier fix](bug-right-ids-refused-as-ahead.md). East's clock was two days slow, one region of three was down, and east was paused for 3 s.
+A test of the operator's tools found it, in an attack on [an earlier fix](bug-right-ids-refused-as-ahead.md). East's clock was two days slow, one region of three was down, and east was paused for 3 s.
 From then on every claim at east got `invalid`, as if its id were from the future: 217 of 217 in 12 s. With all five regions up, that lasted for about 0.2 s. Nothing was lost, but `invalid` tells its sender not to try again.
 
 ## Cause
@@ -22,4 +22,4 @@ An id is too far ahead only if it is so by the latest time that a majority's clo
 ## Cost
 
 While only a bare majority's clocks are known and one of them is fast, its peers take ids that are that far ahead too, as its own node did already. Their outcomes are [kept for longer](bug-ids-from-ahead.md). No format changed.
-A tester saw such a peer take ids from 3,000 days ahead, until the fast clock was put right.
+A test saw such a peer take ids from 3,000 days ahead, until the fast clock was put right.

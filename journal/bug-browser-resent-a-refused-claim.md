@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-A tester of the client libraries ran the TypeScript library in Chromium, behind a TCP load balancer, with east cut off. A claim won at west,
+A test of the client libraries ran the TypeScript library in Chromium, behind a TCP load balancer, with east cut off. A claim won at west,
 which was killed before its answer was delivered. The caller got Refused, with `no_majority`, while the list showed the claim.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-A tester of the operator's tools found it. After a power cut one region stayed away, and the other four started at new addresses. `status` showed all as down, `vouch` left all out, and a backup failed.
+A test of the operator's tools found it. After a power cut one region stayed away, and the other four started at new addresses. `status` showed all as down, `vouch` left all out, and a backup failed.
 Claims came back only after `POST /v1/admin/vouch` to each node by hand.
 
 ## Cause

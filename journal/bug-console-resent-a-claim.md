@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the clients, in Chromium. A connection closed after the node had answered, and the browser sent the claim again. The demo's shopper read "Lost milk to Ann", though she was Ann.
+Found in a test of the clients, in Chromium. A connection closed after the node had answered, and the browser sent the claim again. The demo's shopper read "Lost milk to Ann", though she was Ann.
 
 ## Cause
 
@@ -12,7 +12,7 @@ The console gave ids only to edits, so the second copy was a second claim.
 
 ## Fix
 
-Every request of a shopper has an id. A second tester showed that a browser with a wrong clock could then not claim, so the id takes its time from the nodes.
+Every request of a shopper has an id. A second test showed that a browser with a wrong clock could then not claim, so the id takes its time from the nodes.
 
 ## Test
 

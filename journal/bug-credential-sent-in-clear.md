@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-A tester of the client libraries gave Python a `host:port` and a credential but no CA file, as one would with a publicly trusted certificate.
+A test of the client libraries gave Python a `host:port` and a credential but no CA file, as one would with a publicly trusted certificate.
 The credential went out in clear five or six times, and the caller was told only `no_replica`. TypeScript did the same for an `http://` URL.
 
 ## Cause

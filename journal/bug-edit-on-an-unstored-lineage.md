@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-A tester of the clients found it, in 3 runs of 3. Claims were in holds when rot took a list from four stores. The loss was accepted, west acknowledged an add, and was killed.
+A test of the clients found it, in 3 runs of 3. Claims were in holds when rot took a list from four stores. The loss was accepted, west acknowledged an add, and was killed.
 After its restart and another `accept-loss`, the other replicas showed the list without the add, and its token got `session_lost`. West answered `behind`, also for lists that nobody had edited, and backups were not whole.
 That lasted until each list had taken a few more turns.
 
@@ -21,7 +21,7 @@ No model has the rules for an accepted loss, so this was checked by tests and se
 
 ## Test
 
-`edits_on_an_unstored_lineage_fit_it_when_it_begins_again_from_an_earlier_turn` in `repair/lineage.rs`. The tester's script passed 4 runs of 4, and failed beside them on the build before.
+`edits_on_an_unstored_lineage_fit_it_when_it_begins_again_from_an_earlier_turn` in `repair/lineage.rs`. The script that found it passed 4 runs of 4, and failed beside them on the build before.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Status: fixed for disks that are known to be empty, old or damaged. A snapshot t
 
 ## How it showed
 
-Found by a tester of ordered operations. West acknowledged an add while it reached only central, which copied it. West's disk was then emptied, or replaced by a snapshot,
+Found in a test of ordered operations. West acknowledged an add while it reached only central, which copied it. West's disk was then emptied, or replaced by a snapshot,
 and it rejoined through the other three while central stayed cut off. A claim got `absent` with `unheard: ["central"]`. The add was not lost: it showed everywhere after the heal.
 
 ## Cause

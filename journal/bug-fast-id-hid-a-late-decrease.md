@@ -4,7 +4,7 @@ Status: fixed by [sealed edits and named clusters](sealed-edits-in-libraries.md)
 
 ## How it showed
 
-Found by a tester of the client libraries, in all three. Ann's id was 4 s fast, and her `change milk -1` went to a region that was cut off. Bob removed the milk elsewhere and added 1.
+Found in a test of the client libraries, in all three. Ann's id was 4 s fast, and her `change milk -1` went to a region that was cut off. Bob removed the milk elsewhere and added 1.
 Another process repeated her call there after 3.5 s, and Bob's milk was gone for good.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: open. One fix was tried, and let a remove take an add that nobody had be
 
 ## How it showed
 
-Found by a tester of the core. After a claim came 45 adds of milk. Fifty seconds later a session looked the claim up.
+Found in a test of the core. After a claim came 45 adds of milk. Fifty seconds later a session looked the claim up.
 Its `only_seen` remove, 30 s after that and with the lookup's token, got `token_too_old`. With the token of a read it was taken.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-A developer found it with a story, while tracing [a false alarm](bug-salvaged-edit-passed-for-lost.md). A hole in west's log takes an edit that no peer has.
+Found with a story, while tracing [a false alarm](bug-salvaged-edit-passed-for-lost.md). A hole in west's log takes an edit that no peer has.
 West sees the gap in its numbers, but north is away and may have the edit, so the loss is not yet noted. West makes a checkpoint and restarts. After the heal, a backup passes for whole.
 
 ## Cause
@@ -24,5 +24,5 @@ The shard's base keeps the gaps that have yet to be weighed (`disk/checkpoint.rs
 The base has a new last field. An older base is read as having no gaps, so an upgrade forgets one that the older build had yet to weigh and had made a checkpoint over.
 [The steps of an upgrade](../docs/operating.md#upgrade) leave none, since every node is up beforehand.
 
-A tester who attacked the fix showed this for a store that was put back while a region was away. `861fd06` and `57ba3db` forget that gap at their own next restart too.
+An attack on the fix showed this for a store that was put back while a region was away. `861fd06` and `57ba3db` forget that gap at their own next restart too.
 `5b39d953` found it again from the names in its log, and an upgrade from it does lose that report, but it was never released.

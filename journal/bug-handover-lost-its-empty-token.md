@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the client libraries. A new session added milk 5, and its node died. `add tea` and `remove milk`, under stored ids, ended in Unknown. Bob added milk 2.
+Found in a test of the client libraries. A new session added milk 5, and its node died. `add tea` and `remove milk`, under stored ids, ended in Unknown. Bob added milk 2.
 A new process repeated both from the errors' tokens, and Bob's milk was gone for good.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed by [sealed edits and named clusters](sealed-edits-in-libraries.md)
 
 ## How it showed
 
-A tester who attacked those fixes found both forms. Milk was 5, and an acknowledged `set milk 3` should have left 3.
+An attack on those fixes found both forms. Milk was 5, and an acknowledged `set milk 3` should have left 3.
 
 - An add of 2 ended in Unknown, and the process died with the `set` stored. Its heir settled the add, and [would not send the `set`](bug-settled-edit-widened-a-remove.md). Repeated from its stored token, as the error advises, it left 5.
 - The `set` was held back after a replayed claim, and [its error's token was empty](bug-token-of-an-unsent-edit.md). A process started from that, added bread, and repeated it. It left 8. Rust had always done so.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-A developer found it while tracing why [a fix for repeated adds](bug-repeated-add-forgives-a-decrease.md) had failed a test. It was there without that fix too.
+Found while tracing why [a fix for repeated adds](bug-repeated-add-forgives-a-decrease.md) had failed a test. It was there without that fix too.
 
 Ann adds 2, and Bob removes them. At a replica that has neither edit, Ann changes the item by -1. Bob sets 3 there, without `only_seen`,
 and so takes the decrease. A collection forgets Ann's add. Bob's repeat of the set then arrives from a replica that lacked the decrease.

@@ -22,8 +22,8 @@ It takes the longer of two readings: uptime, and the system clock, since uptime 
 A call that is passed on is stamped with the receiver's time less that wait. It is passed on again if the receiver's clock has changed against the sender's uptime.
 `clocks-10` is unchanged.
 
-A tester showed that this let late copies through for one round trip longer [after a suspension](bug-woken-machine-takes-a-late-copy.md). There the vote was slow when the time of sending was compared with it.
-So for a call that says when it was sent, a forward jump of the vote still counts as a delay. It does at the door too, until the client has learnt the new time. The tester's probe is refused again, 6 times of 6.
+A test showed that this let late copies through for one round trip longer [after a suspension](bug-woken-machine-takes-a-late-copy.md). There the vote was slow when the time of sending was compared with it.
+So for a call that says when it was sent, a forward jump of the vote still counts as a delay. It does at the door too, until the client has learnt the new time. That test's probe is refused again, 6 times of 6.
 
 ## Test
 

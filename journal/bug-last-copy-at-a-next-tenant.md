@@ -20,7 +20,7 @@ The step is taken only where the answer was `session_lost`, and sends nothing un
 ## An earlier tenant
 
 A seat's earlier tenant was asked, but not waited for. If it was out of reach with the last copy of an edit that another node took, the session was called lost, and the edit merged later.
-A developer found this with a story, while looking for siblings. It is now waited for. The price is that every lost session of its shards gets `behind` until that node returns or is declared destroyed.
+Found with a story, while looking for siblings. It is now waited for. The price is that every lost session of its shards gets `behind` until that node returns or is declared destroyed.
 
 ## What is open
 
@@ -41,4 +41,4 @@ In `crates/sim/tests/bugs/moving.rs`. These four got `session_lost` without the 
 ## Cost
 
 No format or message changed. While a shard moves, `session_lost` takes one more round trip. While its successor does not answer, a lost session gets `behind` instead, until that node is back or the move is called off.
-If the seat's tenant is leaving and its dead successor is the region's only other node, nothing calls it off but `trellis node add` of that tenant. A tester who attacked the fix saw that, and found no wrong answer.
+If the seat's tenant is leaving and its dead successor is the region's only other node, nothing calls it off but `trellis node add` of that tenant. An attack on the fix showed that, and found no wrong answer.

@@ -22,7 +22,7 @@ damage beyond that parity would still have passed for a torn write.
 
 ### When the tail is damaged too
 
-A tester who attacked [the fix for passing read errors](bug-passing-read-errors.md) still lost an add, with a kill and two bad sectors: one in the last frame, one in the newer slot.
+An attack on [the fix for passing read errors](bug-passing-read-errors.md) still lost an add, with a kill and two bad sectors: one in the last frame, one in the newer slot.
 A copy of that folder with zeros for those sectors started without a word. The broken slot passed for torn, and so did the frame.
 
 No crash tears both. A commit syncs its frame before it writes a slot, so a torn slot always has an intact frame beyond the other slot's end. But a broken slot with no such
@@ -44,7 +44,7 @@ A hole at the log's very end shows in `trellis status`, but nothing names the ed
 `tests/cases/disks-06-last-write-damaged`, and `damage_to_a_synced_frame_is_mended_or_reported_though_the_power_goes_at_once`
 in `crates/storage/tests/log.rs`. There too: `zeros_in_the_last_frame_and_the_tail_are_mended`, and
 `the_last_frame_never_passes_for_a_torn_write_however_much_of_the_tail_is_lost_with_it`, which tries every set of the tail's pages.
-`crashes_lose_nothing_that_was_synced_and_never_look_like_damage` passed 150,000 cases. The tester's run on ext4 now keeps its add.
+`crashes_lose_nothing_that_was_synced_and_never_look_like_damage` passed 150,000 cases. The test on ext4 now keeps its add.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Status: fixed by the new lattice. Every copy of a decrease takes only what its t
 
 ## How it showed
 
-A tester of the client libraries found it, in all three. A list had milk 5. Ann's `change -1` was held up on its way to west, her library
+A test of the client libraries found it, in all three. A list had milk 5. Ann's `change -1` was held up on its way to west, her library
 repeated it at east behind a cut, and the call returned. Bob then removed the milk at west and added 1. The first copy arrived and took that.
 Bob's claim got `absent`. If he checked out before the heal, his milk was on no receipt and no list.
 
@@ -33,10 +33,10 @@ The add returns when the copies meet, with two exceptions:
 - A checkout has taken both it and the first copy.
 - The repeat's replica had more edits of the item. Neither copy says which is the repeat, so the one that came after fewer edits counts, and that is then the late one.
 
-A library cannot wait past its deadline, or for a copy that an earlier call sent. Nor can it see [a browser's own second copy](bug-browser-resent-a-refused-claim.md), as a second tester showed,
+A library cannot wait past its deadline, or for a copy that an earlier call sent. Nor can it see [a browser's own second copy](bug-browser-resent-a-refused-claim.md), as a second test showed,
 unless every decrease there waits for 3 s. The wait is also short by as much as the library has the node's clock wrong,
 which is at most a round trip once it has heard that node. Until then Python and TypeScript go by the earliest clock of the other nodes.
-They went by the device's at first, and the same tester lost an add with a device that was 4 s ahead (`libraries-15-decrease-at-an-unheard-node`).
+They went by the device's at first, and the same test lost an add with a device that was 4 s ahead (`libraries-15-decrease-at-an-unheard-node`).
 
 ## An attempt to bring the add back after a checkout
 

@@ -4,7 +4,7 @@ Status: fixed. Such a node can still wait for every region before it leaves.
 
 ## How it showed
 
-Found by a tester of the operator's tools. A node took edits behind a cut, and rot took 46 of them from its log. It was then removed. `trellis status` showed nothing, and a backup exited with 0.
+Found in a test of the operator's tools. A node took edits behind a cut, and rot took 46 of them from its log. It was then removed. `trellis status` showed nothing, and a backup exited with 0.
 
 ## Cause
 
@@ -12,9 +12,9 @@ A node hands a shard over, and erases it, once a majority has its edits. It did 
 
 ## Fix
 
-`has_handed_over` now waits for both. A second tester showed that a node with a full disk then never left, since it could not note the loss. Without a seat it now notes it in memory, and its peers store it.
+`has_handed_over` now waits for both. A second test showed that a node with a full disk then never left, since it could not note the loss. Without a seat it now notes it in memory, and its peers store it.
 At first it also waited for every region, and its waiting shards then held up a dead node's replacement. It now goes by a majority and all others in reach.
-A third tester killed the peers just after the hand-over, when the loss was only in their memory. They now store it at once, and count only when they have.
+A third test killed the peers just after the hand-over, when the loss was only in their memory. They now store it at once, and count only when they have.
 
 ## What is open
 

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester who attacked [an earlier fix](bug-second-loss-of-a-list.md), in 11 of 11 runs. Claims were under way when rot took a list from four stores. The loss was accepted, Ann won the milk, and all nodes were killed.
+Found by attacking [an earlier fix](bug-second-loss-of-a-list.md), in 11 of 11 runs. Claims were under way when rot took a list from four stores. The loss was accepted, Ann won the milk, and all nodes were killed.
 The list then hung. After another restart or `accept-loss`, Eve won the same milk.
 
 ## Cause
@@ -14,7 +14,7 @@ The list had begun its new lineage in memory only, after taking a held offer. Th
 ## Fix
 
 A lineage now exists only once it is on disk. The replica that begins it neither offers nor proposes a turn on it, nor gives it to a peer, until a checkpoint has its row (`has_unstored_lineage`).
-A second tester showed that it still answered a repeated claim from it, and that one kill then gave a second winner. So until then it refuses all but edits, as it did while the list was lost. Edits needed [a fix of their own](bug-edit-on-an-unstored-lineage.md).
+A second test showed that it still answered a repeated claim from it, and that one kill then gave a second winner. So until then it refuses all but edits, as it did while the list was lost. Edits needed [a fix of their own](bug-edit-on-an-unstored-lineage.md).
 No model has the rules for an accepted loss, so this was checked by cases and seeds alone.
 
 ## Test

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the client libraries, with no fault. A list and a counter had the same name, and one id was used for both. The `remove` took an add that its session had not been shown, or nothing at all.
+Found in a test of the client libraries, with no fault. A list and a counter had the same name, and one id was used for both. The `remove` took an add that its session had not been shown, or nothing at all.
 
 ## Cause
 

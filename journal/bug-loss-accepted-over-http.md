@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-A tester of the operator's tools found it. Two regions of three started without their volumes. `POST /v1/admin/accept-loss`, with no body, went to every node,
+A test of the operator's tools found it. Two regions of three started without their volumes. `POST /v1/admin/accept-loss`, with no body, went to every node,
 claims resumed, and Bob won the milk. One volume was then put back. It was not refused, and its node showed Ann as the holder.
 
 ## Cause

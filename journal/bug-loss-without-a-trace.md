@@ -4,10 +4,10 @@ Status: fixed by [noting the last edits](noting-the-last-edits.md). The rest of 
 
 ## How it showed
 
-It was read from the code, and a developer then showed it with a story. South takes an edit behind a cut. Rot takes that list's row, every version of the shard's base, and the whole log.
+It was read from the code, and then shown with a story. South takes an edit behind a cut. Rot takes that list's row, every version of the shard's base, and the whole log.
 The edit's session gets `session_lost`, as it should. But `trellis status` reports nothing, and a backup passes for whole. If any one of the three is spared, the edit is either back or reported.
 
-A developer who worked on [the log's last write](bug-last-write-damaged.md) found that less is enough if the edit is in no checkpoint yet: a hole at the very end of the log.
+The work on [the log's last write](bug-last-write-damaged.md) found that less is enough if the edit is in no checkpoint yet: a hole at the very end of the log.
 On real processes `trellis status` showed a damaged log until the node had rejoined. The add was gone, and the backup exited with 0.
 
 ## Cause
@@ -29,7 +29,7 @@ Nor was it tried to note each shard's last edit in `log/tail`. That would cover 
 
 ## A gap that only the base knew
 
-A developer found this with a story, while trying to break [a fix](bug-salvaged-edits-out-of-order.md). It is older than that fix. A hole in west's log takes an edit that no peer has.
+Found with a story, while trying to break [a fix](bug-salvaged-edits-out-of-order.md). It is older than that fix. A hole in west's log takes an edit that no peer has.
 North is away, so [the gap waits in the base](bug-gap-in-a-log-was-forgotten.md). Rot then takes every version of that base. The log has only later edits, and a start without a base takes the earlier ones to be in rows. The backup passes for whole.
 
 **Tried, and not kept:** a start without a base takes the edits before the log's first for a gap. The loss is then told. But a cut-off node that loses only its base then reports the edits in its sound rows as lost.

@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-A tester of the operator's tools restored three regions, and cut east off in the second between its rejoining and the first election. West and central
+A test of the operator's tools restored three regions, and cut east off in the second between its rejoining and the first election. West and central
 went on, and Ann won the milk. Both then started on empty folders, and east returned. The cluster went back to the backup without a word, and Bob won the milk too.
 
 ## Cause
@@ -18,8 +18,8 @@ The cluster's charter names those disks. Like the founders of `init`, they keep 
 most seats are on such a disk, with no hole and not outrun (`is_a_restore` in `life/rejoin.rs`). That only takes an exception away, so such a shard waits for `accept-loss` as any other would.
 The models have no restores, and did not check it.
 
-A first fix went by the disk's id alone. A second tester got the same second winner from folders that had kept their id and lost their logs.
-That tester also found a sibling that needs no narrow moment: snapshots of restored folders from before their first start were never found to be old,
+A first fix went by the disk's id alone. A second test got the same second winner from folders that had kept their id and lost their logs.
+That test also found a sibling that needs no narrow moment: snapshots of restored folders from before their first start were never found to be old,
 though a peer knew that their nodes had counted since. They are now held against the peers' records like any disk with a past.
 
 ## Test

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester who traced [a second winner that was seen once](bug-second-loss-of-a-list.md#test). A list took 60 adds and then Ann's claim, while one replica was cut off. Its rows rotted at the other four.
+Found by tracing [a second winner that was seen once](bug-second-loss-of-a-list.md#test). A list took 60 adds and then Ann's claim, while one replica was cut off. Its rows rotted at the other four.
 A log still had Ann's claim, but after `accept-loss` Eve won the item.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-Found by a tester of the core. Each region had two nodes. East and `central-2` were down, and west reached only central. `central-1` had sound links to every running node.
+Found in a test of the core. Each region had two nodes. East and `central-2` were down, and west reached only central. `central-1` had sound links to every running node.
 After 30 s north still lacked west's edits on the shards of `central-2`, and claims on those got `no_majority`.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed by the new lattice. A number beside an id names nothing and orders
 
 ## How it showed
 
-Found by a tester of edits. A client without a library used one `writer` for good, gave each edit an id, and counted from 1 in each session. It sent `add` as number 1 and `set 2` as number 2.
+Found in a test of edits. A client without a library used one `writer` for good, gave each edit an id, and counted from 1 in each session. It sent `add` as number 1 and `set 2` as number 2.
 Ten minutes later it read the list and sent `add 5` as number 1. That was acknowledged, and the list kept showing 2. A `remove` or `set` likewise left what it had just read.
 
 ## Cause
@@ -14,7 +14,7 @@ Between two edits of one writer the numbers alone decide which saw which.
 
 ## Fix
 
-None. `587f6b8` took such an edit without its number, if another id had had that number or the id of a higher one was forgotten. A tester then showed two worse bugs.
+None. `587f6b8` took such an edit without its number, if another id had had that number or the id of a higher one was forgotten. A test then showed two worse bugs.
 
 - A `remove` that was merely two minutes late looked the same, and took its own writer's later add for good. That client had broken no rule.
 - A plain retry of an edit that had lost its number passed for [a replay by another writer](bug-replayed-add-is-missed-by-a-set.md), and undid the edit.

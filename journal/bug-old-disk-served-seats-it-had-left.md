@@ -4,7 +4,7 @@ Status: open. No fix is possible while a cut-off replica must take edits.
 
 ## How it showed
 
-Found by a tester of the operator's tools. Shards moved off a node. Its disk was then put back to a snapshot from before, and it started behind a cut. It took edits for those shards.
+Found in a test of the operator's tools. Shards moved off a node. Its disk was then put back to a snapshot from before, and it started behind a cut. It took edits for those shards.
 Claims with `sync: all` missed them, and so did a backup that exited with 0. They merged at the heal.
 
 ## Cause

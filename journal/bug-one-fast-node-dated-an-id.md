@@ -4,7 +4,7 @@ Status: fixed by [sealed edits and named clusters](sealed-edits-in-libraries.md)
 
 ## How it showed
 
-A tester of the client libraries restarted west behind a cut, with a clock that was 150 s fast. A Python or TypeScript client added milk there, and ended in Unknown.
+A test of the client libraries restarted west behind a cut, with a clock that was 150 s fast. A Python or TypeScript client added milk there, and ended in Unknown.
 The cut healed, and the milk was bought. After 165 s another process settled the call at central, and the milk was on the list again.
 
 ## Cause

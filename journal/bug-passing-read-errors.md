@@ -1,6 +1,6 @@
 # Read errors that passed made a node destroy intact data
 
-Status: fixed. Errors in only a few pages, which the last section leaves open, have [a later fix](unreadable-is-not-lost.md). Found by a tester of ordered operations.
+Status: fixed. Errors in only a few pages, which the last section leaves open, have [a later fix](unreadable-is-not-lost.md). Found in a test of ordered operations.
 
 ## How it showed
 
@@ -47,10 +47,10 @@ Errors in a few pages, with the pages beside them readable, are just what bad se
 mended from parity. More are reported as damage and repaired from peers, so what only this disk had is lost (`disks-08-passing-read-errors:stretch`).
 The store keeps the old file as `*.damaged`, but does not read it again. To stop here too would make two bad sectors side by side a case for an operator.
 A small file with no copy that alone cannot be read still counts as damaged.
-Since [a lost slot of `log/tail` is reported](bug-last-write-damaged.md), so does a log if both copies of a slot cannot be read during a start, as a tester of that fix showed
+Since [a lost slot of `log/tail` is reported](bug-last-write-damaged.md), so does a log if both copies of a slot cannot be read during a start, as a test of that fix showed
 (`disks-18-passing-read-errors-in-the-tail`). That fix stays, since the loss that it ended was silent.
 
-A tester who attacked the fix showed, on ext4, two ways in which two bad sectors stopped a node that used to repair them. One sector in the last frame and one in
+An attack on the fix showed, on ext4, two ways in which two bad sectors stopped a node that used to repair them. One sector in the last frame and one in
 `tail` no longer do (`bad_sectors_in_the_last_frame_and_the_tail_are_mended`).
 
 The other stop is kept: the two sectors take both pages of a small shard's file (`disks-09-bad-sector-fails-a-write:small-file`). No control can end it for free.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the operator's tools. The command said that a node "holds nothing that the cluster waits for", which is the word to wipe it, though it had the only copy of an edit.
+Found in a test of the operator's tools. The command said that a node "holds nothing that the cluster waits for", which is the word to wipe it, though it had the only copy of an edit.
 
 ## Cause
 
@@ -13,7 +13,7 @@ And a node behind a cut went by its own old map, in which the removal was long d
 
 ## Fix
 
-It also knows the machine by its new name, and among the members by its number, which a second tester found missing. And a change of members succeeds only if a majority of the regions has confirmed the map.
+It also knows the machine by its new name, and among the members by its number, which a second test found missing. And a change of members succeeds only if a majority of the regions has confirmed the map.
 
 ## Test
 

@@ -4,7 +4,7 @@ Status: fixed by the new lattice. `the_edits_of_a_disk_that_was_given_up_count_r
 
 ## How it showed
 
-Found by a tester of the core. A session added milk at a node that was cut off, and removed it at another with its token. The first node was removed with `--destroyed`.
+Found in a test of the core. A session added milk at a node that was cut off, and removed it at another with its token. The first node was removed with `--destroyed`.
 After 100 s of ordinary use the cut healed. The milk showed again, and a checkout bought it, on 7 lists of 7. Without `--destroyed` it stayed removed.
 
 ## Cause
@@ -14,8 +14,8 @@ But the edits of such a disk still merge if it turns up.
 
 ## Fix
 
-None. **Tried, and left out:** without that rule, a removal goes on waiting for a destroyed disk's edit. The tester's script and 3,240 seeds passed.
-But a second tester showed what it does when the disk really is gone, as it is meant to be. The list then [grows for good](bug-set-of-a-lost-session-is-never-summed.md): 197 KB in memory after 2,000 checkouts, in place of 4 KB.
+None. **Tried, and left out:** without that rule, a removal goes on waiting for a destroyed disk's edit. The script that found it and 3,240 seeds passed.
+But a second test showed what it does when the disk really is gone, as it is meant to be. The list then [grows for good](bug-set-of-a-lost-session-is-never-summed.md): 197 KB in memory after 2,000 checkouts, in place of 4 KB.
 And after a `set`, the item is never summed, which exposes it to the wrong quantities of long items. That would follow a true word, while this bug needs a false one.
 
 ## Test

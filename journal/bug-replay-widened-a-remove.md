@@ -4,7 +4,7 @@ Status: fixed for a repeated claim, and for a prepared edit. After a read, a cal
 
 ## How it showed
 
-Found by a tester of the client libraries, in all three. Ann stored her token and two ids, claimed tea and removed the milk. Her process died, with the `remove` behind a cut.
+Found in a test of the client libraries, in all three. Ann stored her token and two ids, claimed tea and removed the milk. Her process died, with the `remove` behind a cut.
 Bob added milk and claimed eggs. A new process made both of Ann's calls again, and Bob's milk was gone for good.
 
 ## Cause

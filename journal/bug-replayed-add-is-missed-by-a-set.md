@@ -4,7 +4,7 @@ Status: fixed, but for the cases under [What is open](#what-is-open).
 
 ## How it showed
 
-A tester who attacked [a related fix](bug-set-missed-a-settled-add.md) found it in all three libraries. A process stored its token and two ids, added milk 5 under the first, and died.
+An attack on [a related fix](bug-set-missed-a-settled-add.md) found it in all three libraries. A process stored its token and two ids, added milk 5 under the first, and died.
 Another opened the token, repeated the add, and set the milk to 3 under the second id. It then read 8. A `remove` left 5.
 
 ## Cause
@@ -17,7 +17,7 @@ A replica that has an edit, and gets it again under another writer, stores one m
 A replica that lacked the edit always did. So the new writer's later edits follow it by their numbers, and no token is widened.
 The new copy is void: it never counts, even if the first has lost its id meanwhile. Rows keep their form, and the libraries are unchanged.
 
-At first the copy of a counter's negative `add` was written as a list's decrease is, and read back under another name. A tester found that later repeats then got `id_reused`. That is mended.
+At first the copy of a counter's negative `add` was written as a list's decrease is, and read back under another name. A test found that later repeats then got `id_reused`. That is mended.
 
 | Weighed | Set aside because |
 |---|---|
@@ -30,7 +30,7 @@ At first the copy of a counter's negative `add` was written as a list's decrease
 No copy is stored, and the edit is missed as before:
 
 - if the replica lacks a lower number of a writer that sent the edit earlier. That number may be on its way, or have been refused, or removed and forgotten.
-  A tester met this seven times in 170,000 edits, merely by changing nodes quickly;
+  A test met this seven times in 170,000 edits, merely by changing nodes quickly;
 - for a `set`, if its new writer has an earlier edit of the item that stands, or lacks a lower number. The copy would take those, though the first `set` may be much older;
 - if the edit has 8 copies, or has lost its id, which takes over a minute.
 

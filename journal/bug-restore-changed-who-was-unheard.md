@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-A tester of the operator's tools found it. A claim missed an add in a cut-off region, and said so: `absent`, with `east` in `unheard`. After a restore into three regions
+A test of the operator's tools found it. A claim missed an add in a cut-off region, and said so: `absent`, with `east` in `unheard`. After a restore into three regions
 its repeat had an empty `unheard`, and so passed for certain. After a restore into the same five in another order, it named `west`.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed by the new lattice. `numbers_may_begin_anywhere_and_have_any_gaps`
 
 ## How it showed
 
-Found by a tester of edits. A till sent numbers 1 to 10, was silent for five weeks, and went on with 11. None of its edits was collected after that, and number 16,395 got `too_large` on an empty list.
+Found in a test of edits. A till sent numbers 1 to 10, was silent for five weeks, and went on with 11. None of its edits was collected after that, and number 16,395 got `too_large` on an empty list.
 
 ## Cause
 
@@ -12,7 +12,7 @@ A list forgot a writer after 31 days. Its next number then looked like that of a
 
 ## Fix
 
-None. `587f6b8` kept the numbers of a list's 1,024 busiest idle writers. A tester then showed that a writer which counts from 1 again after 35 days had its adds acknowledged and dropped.
+None. `587f6b8` kept the numbers of a list's 1,024 busiest idle writers. A test then showed that a writer which counts from 1 again after 35 days had its adds acknowledged and dropped.
 That silent loss is worse than this refusal.
 
 A second attempt kept the idle writers too, and refused their old numbers as reused. The test below passed, and nothing was dropped in silence.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the core. `shopper-122215` claimed milk under the id of `shopper-61250`'s claim. It got that claim's outcome, `won` with the holder `shopper-61250`, in place of `id_reused`.
+Found in a test of the core. `shopper-122215` claimed milk under the id of `shopper-61250`'s claim. It got that claim's outcome, `won` with the holder `shopper-61250`, in place of `id_reused`.
 Finding the two names took 122,000 tries.
 
 ## Cause

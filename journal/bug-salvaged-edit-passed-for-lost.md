@@ -5,7 +5,7 @@ Status: fixed while the store has the edit. Open before its checkpoint, and if t
 ## How it showed
 
 The [audit](../docs/audit.md) found it in `rot`, with seed 105: all five nodes reported lost edits to a backup, though the record shows none.
-A developer ran that seed five times more, on a build that printed each loss as it was noted. Three runs failed in the same way.
+That seed ran five times more, on a build that printed each loss as it was noted. Three runs failed in the same way.
 
 - In two, the reports came from gaps in a log. Each of the four gaps was the last edit before a kill, at a node whose log had then rotted. All five nodes had given tokens with that edit.
 - In one, a node that was cut off lost rows and a part of its log together. That is [the false alarm that was known](bug-false-alarm-of-lost-edits.md).
@@ -30,7 +30,7 @@ The names of an edit that is truly lost are passed on from one checkpoint to the
 If the second hole comes before that checkpoint, takes the salvaged edit and spares a later one, the log shows a gap. It does not tell the edit's list, and no progress counts the edit.
 A fix would let a node's progress count its salvaged edits. Collection and catching up rely on that progress, so the last attempt below leaves it alone.
 
-A tester who attacked the fix found a second way. The edit is salvaged, spreads and is stored. While the log still names it, the node's `store/` is removed or put back from an older copy.
+An attack on the fix found a second way. The edit is salvaged, spreads and is stored. While the log still names it, the node's `store/` is removed or put back from an older copy.
 The name then counts as a gap again, and all nodes report lost edits until `accept-loss`, though each has them all.
 
 **Tried, and taken back:** asking the named lists, as they are filled again, whether they have their edits. That ends the false alarm, but hides a true loss.

@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 
 The [audit](../docs/audit.md) found it in `rot`, with seed 68103: in three runs of three, all five nodes reported lost edits to a backup, though the record shows none.
-A developer ran that seed four times more, on a build that printed each loss as it was noted. One run reported nothing.
+That seed ran four times more, on a build that printed each loss as it was noted. One run reported nothing.
 
 - In one, a node's log rotted, and 25 s later its store. It reported four gaps in three shards, and had salvaged every edit in them. That is this bug.
 - In one, an edit was truly lost. A second hole in that log then brought two more reports, of edits that had been salvaged. That is this bug too.

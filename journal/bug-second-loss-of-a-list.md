@@ -23,7 +23,7 @@ only if it is younger than its own damage (`give_up_lost_turns` in `repair/objec
 ## A row from before the earlier loss
 
 That left the random repeated losses stuck in 3 of 3 runs: a row from before the earlier loss begins that loss's lineage again, and its lists stay `behind`.
-So `686590b` began each lineage beyond every turn that a log, a hold or a waiting change named, and all 4 runs passed. But a tester then killed all nodes just after a first loss was accepted.
+So `686590b` began each lineage beyond every turn that a log, a hold or a waiting change named, and all 4 runs passed. But a test then killed all nodes just after a first loss was accepted.
 The rows were back in the old lineage, the next one skipped the claims that the logs had, and items got second winners. That is worse, so this part was undone.
 
 Now a list first [takes every logged turn](bug-lost-turn-takes-logged-claims.md), across gaps and lineages, and only then begins a lineage beyond all that are named. Both that and `disks-13` pass.
@@ -38,7 +38,7 @@ the asker begins another lineage. As at a first loss, it takes the logged turns 
 `a_row_from_before_an_earlier_loss_does_not_begin_that_lineage_again` in `repair/object.rs` shows the second cause. No scripted cluster has shown it, only the random one.
 
 The first case failed once with this fix, on a very busy machine, and then passed 15 times. The whole row had probably missed a turn of the leader's own,
-which no log then kept: a later tester got the same second winner that way in 4 of 4 runs, and found nothing else in 43. The case waits for that turn, and [another](bug-lost-turn-takes-logged-claims.md) shows the bug.
+which no log then kept: a later test got the same second winner that way in 4 of 4 runs, and found nothing else in 43. The case waits for that turn, and [another](bug-lost-turn-takes-logged-claims.md) shows the bug.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-A tester of the client libraries found it, in all three. A session settled another process's `add milk 5` under that call's id, while a claim of its own was under way.
+A test of the client libraries found it, in all three. A session settled another process's `add milk 5` under that call's id, while a claim of its own was under way.
 The add was answered, and then the claim. `set milk 3` under a stored id then left 8.
 
 ## Cause

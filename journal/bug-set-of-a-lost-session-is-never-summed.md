@@ -11,7 +11,7 @@ Three hundred later adds were never summed, and the list took 1,299 bytes. After
 
 A `set` is kept while an edit that it saw has yet to arrive, since the disk may turn up. No fold can pass it (`folded` in `lattice/src/bag/fold.rs`).
 So each later edit of that item takes about four bytes, a `remove` for good, and the item can become [a long one](bug-one-item-freezes-nodes.md).
-Such a `remove` is kept too. It holds up no fold, but a tester found that every later checkout of the list is then kept with it: 13 bytes on disk and about 96 in memory each.
+Such a `remove` is kept too. It holds up no fold, but a test found that every later checkout of the list is then kept with it: 13 bytes on disk and about 96 in memory each.
 
 ## Fix
 

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the client libraries, in all three. Ann's `add tea` ended in Unknown, and her process died during `remove milk`. Bob added milk 2.
+Found in a test of the client libraries, in all three. Ann's `add tea` ended in Unknown, and her process died during `remove milk`. Bob added milk 2.
 A new process had the add's error token, and only the id of the `remove`. It repeated both in order, and Bob's milk was gone for good.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-A tester of edits set the clocks of three regions back by two months, for two minutes. A phone had sent numbers 1 and 3 to a list.
+A test of edits set the clocks of three regions back by two months, for two minutes. A phone had sent numbers 1 and 3 to a list.
 Minutes later its number 2 was acknowledged, and showed at no replica. On another list, its repeat of an add that had been bought counted again.
 
 ## Cause
@@ -15,7 +15,7 @@ But it came from the wall clock and the horizon of ids, and both fall back with 
 ## Fix
 
 The day is also no earlier than the time that the node believed before, or than the ids that it has forgotten (`Expiry::latest`). 
-A second tester showed that both still fell back where no outcome had expired yet, since a node then gives its belief up at once. So it now remembers what it gave up, until it stops.
+A second test showed that both still fell back where no outcome had expired yet, since a node then gives its belief up at once. So it now remembers what it gave up, until it stops.
 
 If all clocks are slow at a cluster's founding, the nodes believe them, and no later time is known. The correction is then a leap ahead, and looks just like time spent down.
 So a leap now counts only after further running time (`Expiry::lasting_horizon`). The forgotten times of ids already record that, on disk: each leap begins a new interval, which grows as the node runs.
@@ -23,7 +23,7 @@ A collection goes by the end of the last interval that is 31 days long.
 
 ## A leap that is hidden
 
-A tester of that fix showed that the earlier interval grows too, and meets the later one after as long as the leap was. Their sum then passes for running time.
+A test of that fix showed that the earlier interval grows too, and meets the later one after as long as the leap was. Their sum then passes for running time.
 So clocks that were 3 to 29 days slow still cost a writer some of its days. At worst, by reading, it keeps 16, where it used to keep one. To wait twice as long would mend that, but would keep every gap for 62 days.
 
 When rot takes outcomes at every replica, the intervals are joined into one, since the lost ids may be from any time. That also hides the leap. It matters only within a month of such a correction.

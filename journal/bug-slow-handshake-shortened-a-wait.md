@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the client libraries. A TLS handshake took 1.8 s, and the decrease that followed was held up. Another node answered the repeat, and the call returned after its 3 s.
+Found in a test of the client libraries. A TLS handshake took 1.8 s, and the decrease that followed was held up. Another node answered the repeat, and the call returned after its 3 s.
 The first copy then arrived, looked only 1.2 s old, and took an add that Bob had made since.
 
 ## Cause
@@ -17,7 +17,7 @@ The stamp is from before it connects too, as in TypeScript.
 
 ## Test
 
-`test_a_copy_is_stamped_before_it_connects`, in `clients/python/tests/test_node.py`. The tester's run on a secured cluster passes too.
+`test_a_copy_is_stamped_before_it_connects`, in `clients/python/tests/test_node.py`. The test on a secured cluster passes too.
 
 ## Cost
 

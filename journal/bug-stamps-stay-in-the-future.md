@@ -4,7 +4,7 @@ Status: fixed, unless [all clocks are ahead](limits.md).
 
 ## How it showed
 
-Found by a tester of the core. Three clocks of five were a year ahead for five seconds and one claim. Ten minutes after all agreed again,
+Found in a test of the core. Three clocks of five were a year ahead for five seconds and one claim. Ten minutes after all agreed again,
 that list's new stamps were still a year ahead of those of later outcomes on another list. One wrong clock of five does not do that.
 
 ## Cause

@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-A tester of ordered operations recorded 98 requests of 5.7 s and more, all at nodes that were starting on slow disks. With 1,024 shards and 8 ms for each read, an add waited over 12 s.
+A test of ordered operations recorded 98 requests of 5.7 s and more, all at nodes that were starting on slow disks. With 1,024 shards and 8 ms for each read, an add waited over 12 s.
 
 ## Cause
 

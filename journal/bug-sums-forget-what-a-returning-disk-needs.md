@@ -4,7 +4,7 @@ Status: fixed by the new lattice. `the_edits_of_a_disk_that_was_given_up_count_r
 
 ## How it showed
 
-Found by a tester of the core. East took edits behind a cut, and then ran without its volume and was refilled. Others added 1 sixty times. Ninety seconds later east got its real folder back.
+Found in a test of the core. East took edits behind a cut, and then ran without its volume and was refilled. Others added 1 sixty times. Ninety seconds later east got its real folder back.
 
 - A session had added 10 at east, and taken 9 away at west with its token. 61 was due, and every replica showed 70.
 - East had set 5 while west set 3. 65 was due, and every replica showed 68.

@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-A tester of the operator's tools found it. East was cut off while Ann won some items. West and central lost their disks, and the loss was accepted.
+A test of the operator's tools found it. East was cut off while Ann won some items. West and central lost their disks, and the loss was accepted.
 On the healthy cluster every read with Ann's token then got `behind`, and every claim `session_unreachable`. The libraries drop a token only on `session_lost`.
 
 ## Cause

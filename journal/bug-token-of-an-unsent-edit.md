@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-Found by a tester of the client libraries, in Python and TypeScript, with no fault. A process added tea, and repeated an old `change milk -1` under a stored id.
+Found in a test of the client libraries, in Python and TypeScript, with no fault. A process added tea, and repeated an old `change milk -1` under a stored id.
 That was rightly not sent, and ended in Unknown. Another process repeated it with that error's token, and took from milk that Bob had added since.
 A `remove` that was held back [after a replayed claim](bug-replay-widened-a-remove.md) took all of Bob's milk in the same way.
 

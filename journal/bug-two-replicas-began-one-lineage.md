@@ -15,8 +15,8 @@ But one looked at its own log after a new leader had begun it again, and so took
 
 Only one replica begins a lineage: of those that have lost the list, the one in the first seat. The others fetch it from there (`leaves_lineage_to_a_peer`).
 A replica whose copy lacks a retirement is passed over, since it cannot get the best copy. Without that, 55 of 1,200 seeds never ended their loss.
-So is one that is not well, since a tester showed that one full disk then kept the loss from ending anywhere.
-By reading, two could still begin if one gains that retirement just as it is passed over, or ails and can still write. A tester's 46 runs with ailing, slow and paused replicas showed no difference. No run has shown it, and no model has these rules.
+So is one that is not well, since a test showed that one full disk then kept the loss from ending anywhere.
+By reading, two could still begin if one gains that retirement just as it is passed over, or ails and can still write. A further 46 runs with ailing, slow and paused replicas showed no difference. No run has shown it, and no model has these rules.
 
 ## Test
 

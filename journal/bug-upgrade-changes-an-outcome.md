@@ -11,7 +11,7 @@ Four nodes then answered a repeat of the checkout with an empty receipt, and the
 the list, and nothing repaired it. In two runs with a claim, `won` became `absent` at every node.
 An upgrade from `861fd06` to `57ba3db` does the same the other way round: an empty receipt gained the 10 at three nodes.
 
-A tester of the operator's tools showed that the rest below is not always enough. An item had 1,200 numbered changes, with gaps in the numbers, which keep edits unsummed for 30 days.
+A test of the operator's tools showed that the rest below is not always enough. An item had 1,200 numbered changes, with gaps in the numbers, which keep edits unsummed for 30 days.
 After a rest of 200 s, an upgrade from `57ba3db` took it from 189 to 191 at all replicas, and so did a restore. That was 1 of 20 such random lists. Without the gaps it stayed.
 
 ## Cause

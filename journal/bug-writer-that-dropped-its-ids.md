@@ -4,7 +4,7 @@ Status: fixed by the new lattice. `numbers_may_begin_anywhere_and_have_any_gaps`
 
 ## How it showed
 
-Found by a tester of the core. A device sent numbers 1 to 100 beside ids. Five minutes later it went on from 101 without ids.
+Found in a test of the core. A device sent numbers 1 to 100 beside ids. Five minutes later it went on from 101 without ids.
 None of those edits was collected, and from about number 16,500 its adds got `too_large` on an empty list.
 
 ## Cause

@@ -11,7 +11,7 @@ Holds also lived outside the Raft log. Recovering them, after a new leader, a re
 
 ## The options
 
-Modelled p99 in ms, on the brief's five regions. The model has no queues, and assumes datagrams for all.
+Modelled p99 in ms, on the demo's five regions. The model has no queues, and assumes datagrams for all.
 
 | | Holds | (1) Any four of five | (2) Holds, with a good slow path | (3) Raft after complete streams | (4) Tentative entries | (5) As (3), with marks |
 |---|---|---|---|---|---|---|

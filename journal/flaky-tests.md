@@ -42,5 +42,5 @@ The fault was the store's: [a jump of the voted time passed for a delay](bug-jum
 The conformance row "add that meets `no_replica…`" failed once on a busy machine, with Unknown in place of a refusal. Such a call tries until its deadline.
 If that falls while an attempt is under way, the client cannot know its fate, so Unknown is right. In 360 more runs of the row that happened once.
 The suite now allows that once for a row, if the call lasted to its deadline. The next 30 runs of the row must then all end in the refusal.
-A first form took any one refusal in five more runs. A reviewer showed that a client which wrongly says Unknown half of the time then nearly always passed.
-A second reviewer measured the present form with eight runs, and worked out that with 30 it keeps 96% of the original's catches of a client that is wrong one time in ten. So it is still a little looser for faults that rare.
+A first form took any one refusal in five more runs. A review showed that a client which wrongly says Unknown half of the time then nearly always passed.
+A second review measured the present form with eight runs, and worked out that with 30 it keeps 96% of the original's catches of a client that is wrong one time in ten. So it is still a little looser for faults that rare.

@@ -1,6 +1,6 @@
 # Leads
 
-What testers suspected and had no time to show. None is a known bug yet: each comes from reading, unless it says that it was seen. Try the first of each list first.
+Suspicions that no test shows yet. None is a known bug yet: each comes from reading, unless it says that it was seen. Try the first of each list first.
 
 ## Ordered operations and losses
 
@@ -35,7 +35,7 @@ What testers suspected and had no time to show. None is a known bug yet: each co
 ## Disks and operating
 
 - [The report of a lost slot](bug-last-write-damaged.md) is off at the first start on an older build's folder, and after an upgrade on a full disk.
-- No test of the log would notice if a start failed to take back `has_whole_tail`, set it on a full disk, or never reported `EndUnknown`. A tester broke each, and found the real code right in 50,000 cases for the first.
+- No test of the log would notice if a start failed to take back `has_whole_tail`, set it on a full disk, or never reported `EndUnknown`. Each was broken on purpose, and the real code was right in 50,000 cases for the first.
 - A change of members that finds a majority only at its second look was checked against the older map.
 - **Seen once:** with lost lists that nobody had accepted, replacing every node did not end in 100 s.
 - **Seen once:** three regions took no claims, even after `vouch`, after overlapping changes of address and an emptied disk.

@@ -4,7 +4,7 @@
 
 ## The problem
 
-A reviewer deleted twenty safety rules of `3d5162d`, one at a time. Eleven of the deletions left every story and 3,000
+A review deleted twenty safety rules of `3d5162d`, one at a time. Eleven of the deletions left every story and 3,000
 seeds green. Each of those rules matters only after six to ten particular events, which random faults seldom line up.
 Stories could not say such a race either: they had only a clock (`wait 90; crash south; wait 810`), and the loss of
 a whole lane.
@@ -64,7 +64,7 @@ state, since frames and answers still wait for the log. The rule would matter fo
 checkpoint lacks. Edit ids were such a thing, until they moved into the objects. Even before that, a story written to
 make an edit count twice did not, and we did not find out why.
 
-Folding was rebuilt meanwhile, and its rule now lives in `order/stability.rs`. The line that the reviewer deleted then
+Folding was rebuilt meanwhile, and its rule now lives in `order/stability.rs`. The line that the review deleted then
 guarded only the retiring of ended lives, and is now `order/retiring.rs`. Our first story for it passed with the rule deleted,
 since a replica that *lacks* the edit takes it away when it comes. The rule is for one that *has* the edit and has not agreed on it:
 that one acknowledges an `only_seen` removal under a shortened token, and goes on showing the item (`retire-what-not-all-have`).
