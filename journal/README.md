@@ -2,22 +2,18 @@
 
 One file for each key decision: the problem and how it showed, the options with their numbers, the choice, and the
 wrong guesses. Its figures are from the day of the decision; [performance](../docs/performance.md) has today's.
-Start with the first two.
+Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md) and [claims-without-holds](claims-without-holds.md). [Three earlier designs are gone](#designs-that-are-gone).
 
 | File | The decision |
 |---|---|
 | **The core** | |
 | [protocol](protocol.md) | Where Trellis departs from the paper: two points instead of a freeze, and entries that name their turn |
-| [lattice](lattice.md) | How a list is held, so that an edit costs the same on a long list and a removal leaves nothing |
 | [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md) | Fixing what an edit takes in its request. It replaces the rules of `lattice`, `edit-names` and `late-copies-and-gaps` |
 | [order-of-edits](order-of-edits.md) | Keeping each edit before those that saw it, whichever copies a replica has |
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
-| [one-round-trip](one-round-trip.md) | Claims at the floor from any region: three designs, built and measured |
 | [claims-without-holds](claims-without-holds.md) | Tentative Raft entries. They replace the holds of `one-round-trip` |
 | [taking-over](taking-over.md) | Replacing a silent leader that may wake, the wait for reports, and handing back |
 | [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |
-| [edit-names](edit-names.md) | Counting a repeated edit once and a decrease rightly, and what must be remembered for that |
-| [late-copies-and-gaps](late-copies-and-gaps.md) | Repeats at an old disk, gaps in a writer's numbers, what a blind decrease takes and keeps, exact sums around a gap, and a busy item's size |
 | [backlog](backlog.md) | Merging ten minutes of a region's edits, the lists in use first |
 | [catching-up](catching-up.md) | Pages that say what they cover, polls in place of timeouts, and messages of any size |
 | [ending-every-catch-up](ending-every-catch-up.md) | Long Raft entries, rounds that outlast their buffers, and where a refill's bytes went |
@@ -85,19 +81,45 @@ Start with the first two.
 | [narrowing-the-simulators-allowances](narrowing-the-simulators-allowances.md) | Five things that the simulator excused, what fails without each, and what they hid |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
 | [pinning-rules](pinning-rules.md) | A story, told by message, for each rule that safety rests on; invariants in production; mutation testing |
-| [checks-of-the-first-design](checks-of-the-first-design.md) | Long runs, planted mistakes and fuzzing, before the present lattice and claims |
+| [first-seeds-on-the-new-lattice](first-seeds-on-the-new-lattice.md) | What the simulator found when the lattice was replaced |
 | [leads](leads.md) | Suspicions from reading, or from one sighting, that no test shows yet |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and what excuses a bare majority |
 | **Measuring** | |
 | [baseline](baseline.md) | The first commit that ran the peak's mix, against which later work is measured |
-| [figures-of-the-first-design](figures-of-the-first-design.md) | Every target and measurement from before the present lattice, claims and transport |
 | [peak](peak.md) | Each bottleneck on the way to the peak, and what removed it |
 | [cpu](cpu.md) | Fewer wake-ups and fewer looks at cold memory, and what saved nothing |
 | [cpu-of-the-core](cpu-of-the-core.md) | Fast paths in the new lattice, rarer checkpoints and spare workers; both aims missed |
 | [fast-path](fast-path.md) | Reads and edits in healthy shards, cold lists without a job, and why the hosts alone cannot halve the CPU |
 | [turns-in-two-halves](turns-in-two-halves.md) | What a turn does before the sync and during it; reads at the door, and why they were removed |
-| [cpu-of-forgetting](cpu-of-forgetting.md) | Where named edits spent CPU, and collecting only when it pays |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |
+
+## Designs that are gone
+
+Version 0.2.0 replaced three designs of 0.1.0 (`e3f7f27`):
+
+- **The first lattice**, a `Bag` in which a removal took whatever its replica had seen, with folds, gaps in writers' numbers and send times.
+- **Claims by holds**, in which witnesses stored an offer before Raft had it, with desks, recalls and adoption.
+- **A TCP connection for each lane** between nodes. [quic](quic.md) replaced it.
+
+These entries describe only those:
+
+| File | The decision | See instead |
+|---|---|---|
+| [lattice](lattice.md) | How a list is held, so that an edit costs the same on a long list and a removal leaves nothing | [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md) |
+| [edit-names](edit-names.md) | Counting a repeated edit once and a decrease rightly, and what must be remembered for that | [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md) |
+| [late-copies-and-gaps](late-copies-and-gaps.md) | Repeats at an old disk, gaps in a writer's numbers, what a blind decrease takes and keeps, exact sums around a gap, and a busy item's size | [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md) |
+| [cpu-of-forgetting](cpu-of-forgetting.md) | Where named edits spent CPU, and collecting only when it pays | [cpu-of-the-core](cpu-of-the-core.md) |
+| [one-round-trip](one-round-trip.md) | Claims at the floor from any region: three designs, built and measured | [claims-without-holds](claims-without-holds.md) |
+| [figures-of-the-first-design](figures-of-the-first-design.md) | Every target and measurement from before the present lattice, claims and transport | [Performance](../docs/performance.md) |
+| [checks-of-the-first-design](checks-of-the-first-design.md) | Long runs, planted mistakes and fuzzing, before the present lattice and claims | [Testing](../docs/testing.md) |
+
+The decisions of these still hold, but their details and figures are partly of the old designs:
+
+| Of | Entries |
+|---|---|
+| The first lattice | [collection](collection.md), [long-lists](long-lists.md), [checking-quantities](checking-quantities.md), [checking-a-benchmark](checking-a-benchmark.md), [truthful-clients](truthful-clients.md), [cpu](cpu.md), [peak](peak.md), [baseline](baseline.md), [comparing](comparing.md) |
+| Holds | [succession](succession.md), [two-old-disks](two-old-disks.md), [holes-in-logs](holes-in-logs.md), [expiry](expiry.md), [model-checking](model-checking.md), [pinning-rules](pinning-rules.md), [simulation](simulation.md), [audits](audits.md) |
+| TCP lanes | [mesh](mesh.md), [jammed-lanes](jammed-lanes.md), [backlog](backlog.md), [thousand-nodes](thousand-nodes.md) |
 
 ## Bugs
 
@@ -106,66 +128,38 @@ above says otherwise, these are the later word. [The known issues](../docs/known
 
 ### Open, wholly or in part
 
-Each says what is left, and whether a fix for that was tried and failed, cannot exist, or has not been tried.
+Each says what is left, and whether a fix for that has been tried.
 
-- [A second machine on a node's folder made an edit count twice](bug-unknown-copy-repeats-an-edit.md)
 - [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)
-- [Four healthy regions never ordered](bug-bar-outlived-its-leader.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](bug-busy-lists-fill-memory.md)
-- [A collection moved the quantity of a long item](bug-collection-moved-a-long-item.md)
-- [`sync: all` missed the edits of a second copy of a node](bug-copied-folder-took-unseen-edits.md)
-- [Decreases that roamed between removes took the square of their number](bug-decreases-among-removes-froze-nodes.md)
-- [Edits from a restored or returning disk were undone, or swallowed later adds](bug-edits-from-a-returning-disk.md)
-- [A sum forgets a decrease or a `set` that a returning disk's edit needs](bug-sums-forget-what-a-returning-disk-needs.md)
-- [A region with an empty or old disk counted as heard, though its edit was only at an unheard peer](bug-emptied-region-counted-as-heard.md)
-- [A node that waits to enter its cluster relays nothing](bug-waiting-node-relays-nothing.md)
 - [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)
 - [An edit that had been salvaged passed for lost after a second hole](bug-salvaged-edit-passed-for-lost.md)
-- [A loss goes unreported if rot takes the edit's row, the base and the log](bug-loss-without-a-trace.md)
-- [A link that had flapped gave way to a route that carried only heartbeats](bug-flapped-link-yields-to-a-blocked-way-round.md)
-- [The Rust client sent calls to another cluster at a dead member's address](bug-client-wandered-into-another-cluster.md)
-- [Another cluster's folder acknowledged edits behind a cut](bug-foreign-folder-took-edits.md)
-- [A held claim that was in a hole on every disk got a second winner](bug-held-claim-in-every-hole.md)
 - [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
 - [Hot lists made other lists' claims time out](bug-hot-lists-on-starved-nodes.md)
-- [The first copy of a remove came last, and took later adds for good](bug-late-first-copy.md)
-- [A leader kept its shard while only its heartbeats got through](bug-leader-behind-blocked-lanes.md)
+- [One edit or claim can count a much-edited item anew](bug-one-edit-recounts-its-item.md)
+- [Tentative entries beside lost ones](bug-tentative-entries-beside-lost-ones.md)
+- [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
+- [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
+
+### What is left is a limit
+
+[The faults page](../docs/faults.md) or [the clients' guide](../clients/README.md#edits-that-are-sent-again) has each in a user's words.
+
+- [A second machine on a node's folder made an edit count twice](bug-unknown-copy-repeats-an-edit.md)
+- [Four healthy regions never ordered](bug-bar-outlived-its-leader.md)
+- [`sync: all` missed the edits of a second copy of a node](bug-copied-folder-took-unseen-edits.md)
+- [Edits from a restored or returning disk were undone, or swallowed later adds](bug-edits-from-a-returning-disk.md)
+- [A region with an empty or old disk counted as heard, though its edit was only at an unheard peer](bug-emptied-region-counted-as-heard.md)
+- [Another cluster's folder acknowledged edits behind a cut](bug-foreign-folder-took-edits.md)
+- [A held claim that was in a hole on every disk got a second winner](bug-held-claim-in-every-hole.md)
 - [No claim worked after wrong clocks were put right](bug-no-claims-after-wrong-clocks.md)
 - [An old disk showed what a set had replaced](bug-old-disk-shows-what-a-set-replaced.md)
-- [One edit or claim can count a much-edited item anew](bug-one-edit-recounts-its-item.md)
-- [One node's fast clock made a library repeat an edit for too long](bug-one-fast-node-dated-an-id.md)
-- [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
-- [Each repeated edit has a long item counted anew](bug-one-repeat-recounts-its-item.md)
-- [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
-- [Logged claims were trimmed before an operator could accept a loss](bug-claims-trimmed-before-the-word.md)
-- [Tentative entries beside lost ones](bug-tentative-entries-beside-lost-ones.md)
-- [A remove in a hole makes its list as large as its shard is old](bug-remove-in-a-hole-names-every-origin.md)
 - [A removed add was bought through its twin](bug-removed-add-bought-through-its-twin.md)
-- [The repeat of a `remove` brings back what its first copy took](bug-repeat-brings-back-what-was-removed.md)
 - [Removed and retired edits came back when a loss was accepted](bug-retired-edits-return-after-a-loss.md)
-- [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
-- [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
-- [A removed add came back with a disk that had been declared destroyed](bug-removed-add-returned-with-a-destroyed-disk.md)
-- [An item is never summed after a `set` whose session saw a lost edit](bug-set-of-a-lost-session-is-never-summed.md)
-- [A writer that stopped sending ids was taken to have a gap](bug-writer-that-dropped-its-ids.md)
-- [The fresh token of a lookup was called too old](bug-fresh-token-of-a-lookup.md)
-- [A node that has only other shards relays nothing](bug-node-of-other-shards-relays-nothing.md)
 - [A session was called lost while its edit was reaching a peer](bug-session-lost-while-its-edit-waits.md)
 - [A replayed claim let the `remove` after it take a later add](bug-replay-widened-a-remove.md)
 - [An old disk behind a cut served seats that it had given up](bug-old-disk-served-seats-it-had-left.md)
-- [A late decrease under a stored id took a later add](bug-late-decrease-under-a-stored-id.md)
-- [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
-- [An id that was a little fast made a late decrease seem prompt](bug-fast-id-hid-a-late-decrease.md)
-- [A session was called lost while a seat's next tenant had its edit](bug-last-copy-at-a-next-tenant.md)
-- [A sound disk refused a read after restarts](bug-sound-disk-refused-a-read.md)
-- [A machine that wakes from a suspension takes late copies](bug-woken-machine-takes-a-late-copy.md)
-- [A `set` that a library had held back took too little when it was repeated](bug-held-back-set-takes-too-little.md)
-- [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
-- [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
-- [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)
-- [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
 - [Two harmed disks can stop a shard that has lost nothing](bug-two-harmed-disks-stop-a-shard.md)
-- [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
 
 ### Not tried yet
 
@@ -173,10 +167,11 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - One `behind` where `session_lost` was due, which [the audit](audits.md#where-it-stood) saw once.
 - [The leads](leads.md).
 - [The seeds that have failed and are not yet stories](../docs/testing.md#the-latest-results).
-- [The first seeds on the new lattice](first-seeds-on-the-new-lattice.md)
 - The limits that the guarantees and the older files here admit, but that no test shows yet.
 
 ### Fixed
+
+Many were bugs of [the designs that are gone](#designs-that-are-gone), and name code and tests that went with those.
 
 - [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
 - [The first copy of a decrease came last, and took a later add](bug-late-first-copy-of-a-decrease.md)
@@ -318,3 +313,36 @@ Each says what is left, and whether a fix for that was tried and failed, cannot 
 - [A list's second accepted loss gave a second winner, or never ended](bug-second-loss-of-a-list.md)
 - [`vouch` misses nodes that have moved while the map has no majority](bug-commands-miss-nodes-that-have-all-moved.md)
 - [A backup failed while the cluster grew](bug-backup-failed-while-shards-moved.md)
+- [A collection moved the quantity of a long item](bug-collection-moved-a-long-item.md)
+- [Decreases that roamed between removes took the square of their number](bug-decreases-among-removes-froze-nodes.md)
+- [A sum forgets a decrease or a `set` that a returning disk's edit needs](bug-sums-forget-what-a-returning-disk-needs.md)
+- [A node that waits to enter its cluster relays nothing](bug-waiting-node-relays-nothing.md)
+- [A loss goes unreported if rot takes the edit's row, the base and the log](bug-loss-without-a-trace.md)
+- [A link that had flapped gave way to a route that carried only heartbeats](bug-flapped-link-yields-to-a-blocked-way-round.md)
+- [The Rust client sent calls to another cluster at a dead member's address](bug-client-wandered-into-another-cluster.md)
+- [The first copy of a remove came last, and took later adds for good](bug-late-first-copy.md)
+- [A leader kept its shard while only its heartbeats got through](bug-leader-behind-blocked-lanes.md)
+- [One node's fast clock made a library repeat an edit for too long](bug-one-fast-node-dated-an-id.md)
+- [One item's concurrent changes froze every node](bug-one-item-freezes-nodes.md)
+- [Each repeated edit has a long item counted anew](bug-one-repeat-recounts-its-item.md)
+- [A `remove` after a brief claim took nothing](bug-remove-after-a-brief-claim.md)
+- [Logged claims were trimmed before an operator could accept a loss](bug-claims-trimmed-before-the-word.md)
+- [A remove in a hole makes its list as large as its shard is old](bug-remove-in-a-hole-names-every-origin.md)
+- [The repeat of a `remove` brings back what its first copy took](bug-repeat-brings-back-what-was-removed.md)
+- [A `set` under a stored id left an add that was replayed under one](bug-replayed-add-is-missed-by-a-set.md)
+- [A writer that returned after a month was taken to have a gap](bug-returning-writer-had-a-gap.md)
+- [A removed add came back with a disk that had been declared destroyed](bug-removed-add-returned-with-a-destroyed-disk.md)
+- [An item is never summed after a `set` whose session saw a lost edit](bug-set-of-a-lost-session-is-never-summed.md)
+- [A writer that stopped sending ids was taken to have a gap](bug-writer-that-dropped-its-ids.md)
+- [The fresh token of a lookup was called too old](bug-fresh-token-of-a-lookup.md)
+- [A node that has only other shards relays nothing](bug-node-of-other-shards-relays-nothing.md)
+- [A late decrease under a stored id took a later add](bug-late-decrease-under-a-stored-id.md)
+- [An id that was a little fast made a late decrease seem prompt](bug-fast-id-hid-a-late-decrease.md)
+- [A session was called lost while a seat's next tenant had its edit](bug-last-copy-at-a-next-tenant.md)
+- [A sound disk refused a read after restarts](bug-sound-disk-refused-a-read.md)
+- [A machine that wakes from a suspension takes late copies](bug-woken-machine-takes-a-late-copy.md)
+- [A `set` that a library had held back took too little when it was repeated](bug-held-back-set-takes-too-little.md)
+- [Two minutes of slow clocks made a list forget its writers](bug-slow-clocks-forgot-writers.md)
+- [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)
+- [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
+- [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)

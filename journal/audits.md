@@ -44,7 +44,7 @@ All 40 profiles ran on `2a5412a` with seed 825805: 1.9 million requests and 491 
 | In a later run, 7 where 10 was due | The store: a stranded session's decrease took its later add. Fixed in `5329ea5` |
 | No catch-up ended with 5% of packets lost and 40 ms of reordering | The transport, it seems: the same seed is clean on `a7c14ad`, which tells jitter from a queue |
 | Edits seemed lost in that run | The audit: nobody had learnt a checkout's outcome, and the replicas had not caught up |
-| A removed add showed through a copy that its session had made | A join of tokens keeps eight own names, but not the newest eight. The contract allows it, and now the audit does |
+| A removed add showed through a copy that its session had made | A join of tokens keeps eight own names, but not the newest eight. The specification allows it, and now the audit does |
 | A stranded session stayed so in `holes` | The audit: the session keeps its position, which the harmed majority lacked |
 | Late answers in `heavy`, `power_disks` and `full_disks` | The machine, it seems. With three profiles at a time, on `7489610`, there were none |
 

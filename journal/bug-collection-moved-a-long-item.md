@@ -1,6 +1,6 @@
 # A collection moved the quantity of a long item
 
-Status: fixed for forgotten decreases of nothing. Open where a fold meets edits that are not yet agreed.
+Status: gone with [the first lattice](edits-that-carry-their-meaning.md), whose cheaper rule for long items caused it. The rest is as it stood before.
 
 ## How it showed
 

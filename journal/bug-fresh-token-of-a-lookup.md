@@ -1,6 +1,6 @@
 # The fresh token of a lookup was called too old
 
-Status: open. One fix was tried, and let a remove take an add that nobody had been shown. An edit is refused, and no list is wrong.
+Status: gone with [the first lattice](edits-that-carry-their-meaning.md), since `token_too_old` no longer goes by a token's age. The rest is as it stood before.
 
 ## How it showed
 

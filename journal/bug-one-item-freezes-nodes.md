@@ -1,6 +1,6 @@
 # One item's concurrent changes froze every node
 
-Status: fixed, but for the fault under "Still open".
+Status: fixed. The fault under "Still open" went with [the first lattice](edits-that-carry-their-meaning.md). The rest is as it stood before.
 
 ## How it showed
 
@@ -41,7 +41,7 @@ they are, and one more edit costs in proportion to the edits that knew it before
 ## Test
 
 `crates/lattice/tests/lattice/long.rs` has the loads above at up to 40,000 edits. It also requires one quantity whatever
-the order and the batches in which edits arrive. `histories.rs` tells its stories, the contract's table among them, on a
+the order and the batches in which edits arrive. `histories.rs` tells its stories, the specification's table among them, on a
 long item too. `long_promises.rs` holds random long items to each promise about quantities, where it leaves one answer. On real processes: `tests/cases/run edits-01 edits-08 security-01`.
 
 ## Cost

@@ -14,7 +14,7 @@ A `remove` or `set` that may be a repeat takes only from the lists that its sess
 ## Fix
 
 Such a call is no longer sent if its session has no token to start from, has been shown no list, and has made no edit. The error says to read the list first.
-Before, any token let it through. With a list or an edit it takes those, as the contract says.
+Before, any token let it through. With a list or an edit it takes those, as the specification says.
 
 A first fix counted every outcome as a list that was shown. A second test found that a repeated `remove` then took a later add for good, since the token of a lookup
 covers all that is agreed by now. That fix was undone.
@@ -30,7 +30,7 @@ After a claim under a stored id the remove still missed the milk. It was not kep
 
 A later test of the client libraries showed the miss with no stored id. The session had read the list before the item was added, and its first node was paused. The read before the `remove` took 6 s, so the first copy was late, and went by the old list.
 A fix was built in Python: until an attempt is in doubt, the copy keeps the token of that read. The `remove` and the `set` then took the milk.
-It was not kept. That token covers what others have added in the seconds since the call was made, which the contract forbids a late copy to take. And a repeat would miss the item as before.
+It was not kept. That token covers what others have added in the seconds since the call was made, which the specification forbids a late copy to take. And a repeat would miss the item as before.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A `set` under a stored id left an add that was replayed under one
 
-Status: fixed, but for the cases under [What is open](#what-is-open).
+Status: gone with [the first lattice](edits-that-carry-their-meaning.md), since writers' numbers no longer order edits. The rest is as it stood before.
 
 ## How it showed
 

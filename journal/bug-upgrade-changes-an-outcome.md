@@ -1,6 +1,6 @@
 # An upgrade can change the outcome of a claim or checkout of a long item
 
-Status: open.
+Status: it concerns only upgrades between builds of [the first lattice](lattice.md), up to `e3f7f27`. [The upgrade's first step](../docs/upgrading.md) allows for it. The rest is as it stood before.
 
 ## How it showed
 

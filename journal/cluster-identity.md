@@ -135,7 +135,7 @@ old founder; up throughout, between the founders, or after them; the empty found
 | Option | Why not |
 |---|---|
 | Never follow a caller | The last founder to remain could no longer have its disk replaced with the same command |
-| A restore waits while an old node calls | The contract has it found once all have met, and a node that is started later would remain. `init` does wait: it would hide that half a cluster is left |
+| A restore waits while an old node calls | The specification has it found once all have met, and a node that is started later would remain. `init` does wait: it would hide that half a cluster is left |
 | Give way to any cluster that was restored from one's own | A rehearsal would close the real cluster |
 | Give way to one stranger at a member's address | So would a rehearsal on a dead member's machine |
 

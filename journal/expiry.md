@@ -51,7 +51,7 @@ ahead, and gets an id from now. The nodes see the same, and the first must get `
 | Regions that were reached only through relays kept their wrong votes after the correction, and outvoted the node | Refusing takes all regions |
 | A machine that woke from suspension judged by the last vote | Its own clock counts as it is now |
 
-Not refusing during a cluster's first hour would end the one case too, but the contract has old ids refused from the start.
+Not refusing during a cluster's first hour would end the one case too, but the specification has old ids refused from the start.
 
 An expiry is final, so a backup carries it. The simulator allowed for ids that had expired ahead of their time in the first cluster, but not in one restored
 from it (seeds 34824, 36833 and 68593 of `c7dca65`). It now makes the same allowance there.

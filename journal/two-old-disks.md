@@ -13,7 +13,7 @@ real folders are then the old ones.
 
 | Option | |
 |---|---|
-| Count only the answers of replicas that have rejoined, or else wait for all | Safe with any minority of old disks, and needs no signs. But after a power cut with one machine dead nothing would order, and the contract says that three answers will do. |
+| Count only the answers of replicas that have rejoined, or else wait for all | Safe with any minority of old disks, and needs no signs. But after a power cut with one machine dead nothing would order, and the specification says that three answers will do. |
 | A counter on every disk, sent with each heartbeat and stored by the peers | Finds every snapshot from before the last contact. It costs a write on each node for each peer, and a second path to disk beside the shards'. Not built. |
 | **Look for signs in what is stored anyway, and count no answer of a disk that shows one** | Chosen (`life/doubt.rs`). An ordinary restart is as it was. |
 
@@ -60,7 +60,7 @@ Not built: letting a sign in one shard put the whole node in doubt. The other sh
 
 South and east are cut off. West and central are snapshotted while running. They and north decide a claim. West and central are put back,
 north dies, and the cut heals. Now take the same story without the claim, in which west and central merely restart. The four that are connected have the same
-bytes in both. The contract has them order in the second, so they do in the first. The first option above would refuse both.
+bytes in both. The specification has them order in the second, so they do in the first. The first option above would refuse both.
 The same goes for two real folders that return after their nodes ran on copies behind the cut, by an operator's word. That one is open, and
 an outsider got second winners from it in 3 runs of 3. Refusing to vouch for a copy would end it, but would strand a cluster whose folders were moved while a region was dead.
 
