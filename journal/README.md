@@ -118,7 +118,7 @@ The decisions of these still hold, but their details and figures are partly of t
 | Of | Entries |
 |---|---|
 | The first lattice | [collection](collection.md), [long-lists](long-lists.md), [checking-quantities](checking-quantities.md), [checking-a-benchmark](checking-a-benchmark.md), [truthful-clients](truthful-clients.md), [cpu](cpu.md), [peak](peak.md), [baseline](baseline.md), [comparing](comparing.md) |
-| Holds | [succession](succession.md), [two-old-disks](two-old-disks.md), [holes-in-logs](holes-in-logs.md), [expiry](expiry.md), [model-checking](model-checking.md), [pinning-rules](pinning-rules.md), [simulation](simulation.md), [audits](audits.md) |
+| Holds | [succession](succession.md), [accepting-a-loss](accepting-a-loss.md), [holes-in-logs](holes-in-logs.md), [model-checking](model-checking.md), [pinning-rules](pinning-rules.md), [simulation](simulation.md), [audits](audits.md) |
 | TCP lanes | [mesh](mesh.md), [jammed-lanes](jammed-lanes.md), [backlog](backlog.md), [thousand-nodes](thousand-nodes.md) |
 
 ## Bugs

@@ -1,6 +1,7 @@
 # Leads
 
 Suspicions that no test shows yet. None is a known bug yet: each comes from reading, unless it says that it was seen. Try the first of each list first.
+The first four lists are from before [the present lattice and claims](README.md#designs-that-are-gone), so those about holds, hidden decreases and send times no longer apply.
 
 ## Ordered operations and losses
 
@@ -63,7 +64,7 @@ Suspicions that no test shows yet. None is a known bug yet: each comes from read
 
 ## Checks that are weaker than they look
 
-From a reading of the changes up to `1e422c1` by someone who wrote none of them.
+From a review of the changes up to `1e422c1`.
 
 - The lattice's seven `FOUND_BUGS` seeds draw other histories since erasing was added, so they pin nothing. They should become stories.
 - `trellis check` lets an erase take every edit sent before its answer, seen or not, and does not judge a lookup that shows erased text.

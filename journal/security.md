@@ -34,3 +34,7 @@ caller to the door is refused there.
 
 TLS between nodes, TLS for clients and credentials come together or not at all. Credentials without TLS can be read
 off the wire, and TLS without credentials lets anyone in, so neither half is worth a setting.
+
+## Cost
+
+With TLS and credentials, the peak's mix took 0.5%, 10% and 3% more of the nodes' CPU in [three runs of `b893394`](reports/in-turn.json), when nodes still spoke TCP to each other.

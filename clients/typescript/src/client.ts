@@ -11,8 +11,8 @@ import { followAll, type News } from "./watches.js";
 import type { Answer, Fetch } from "./wire.js";
 
 export interface ClientOptions {
-  // This and a `fetch` that trusts the authority gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU
-  // (docs/performance.md), and the client's cost was not measured. Off, since a node without [tls] speaks no TLS;
+  // This and a `fetch` that trusts the authority gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU,
+  // and the client's cost was not measured. Off, since a node without [tls] speaks no TLS;
   // give them for any node that has it. See journal/security.md.
   /**
    * Sent as a bearer, so every URL must begin with `https://`.

@@ -145,6 +145,8 @@ pub struct Cluster {
     /// Of all links between regions, once the lists are loaded.
     #[serde(default)]
     pub links: Impairment,
+    // Gains figures of a cluster as it is deployed. Off where a scenario omits it, so that older files run as they did.
+    // `peak.toml` turns it on, as any run for a figure should. journal/security.md has its cost.
     /// TLS everywhere, and credentials.
     #[serde(default)]
     pub tls: bool,

@@ -32,7 +32,8 @@ Exit codes:
 pub struct ImportArgs {
     /// A data folder on which no node runs, or a `given-up-N` inside any
     folder: PathBuf,
-    // Off, since a mistyped path would mix two clusters' lists for good. See journal/importing-a-folder.md.
+    // Gains the edits of another cluster's folder; there is nothing to measure. Off, since a mistyped path would mix two
+    // clusters' lists for good. Give it if that folder took this cluster's edits. See journal/importing-a-folder.md.
     /// Take it though it is neither of this cluster nor of the one that this was restored from
     #[arg(long)]
     other_cluster: bool,

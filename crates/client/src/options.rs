@@ -11,8 +11,8 @@ use crate::CredentialSource;
 
 #[derive(Clone)]
 pub struct Options {
-    // An authority and a credential gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU
-    // (docs/performance.md), and the client's cost was not measured. Off, since a node without [tls] speaks no TLS;
+    // An authority and a credential gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU,
+    // and the client's cost was not measured. Off, since a node without [tls] speaks no TLS;
     // give them for any node that has it. See journal/security.md.
     /// For a secured cluster.
     pub access: Access,

@@ -48,6 +48,8 @@ struct Args {
     /// The `trellis` program of format 3. Data folders need it, and a backup does not
     #[arg(long, value_name = "FILE")]
     old_build: Option<PathBuf>,
+    // Gains a migration when some old data is gone for good; there is nothing to measure. Off, since it gives that data
+    // up. Turn it on only when the rest cannot be had. See journal/migration.md.
     /// Go on although the old data is incomplete. Edits may then be lost, and an item may get a second winner
     #[arg(long)]
     give_up_the_rest: bool,

@@ -8,7 +8,7 @@ use crate::Access;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct AccessArgs {
-    // This and the credential gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU (docs/performance.md),
+    // This and the credential gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU,
     // and the client's cost was not measured. Off, since a node without [tls] speaks no TLS; give them for any node
     // that has it. See journal/security.md.
     /// Use TLS, and trust nodes whose certificates this authority signed

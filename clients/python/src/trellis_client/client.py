@@ -22,8 +22,8 @@ class _Client:
         self,
         nodes: str | Sequence[str],
         *,
-        # `credential` and `ca_file` gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU
-        # (docs/performance.md), and the client's cost was not measured. Off, since a node without [tls] speaks no
+        # `credential` and `ca_file` gain a secured cluster. TLS cost the nodes 0.5 to 10% more CPU,
+        # and the client's cost was not measured. Off, since a node without [tls] speaks no
         # TLS; give them for any node that has it. See journal/security.md.
         credential: Credential | None = None,
         ca_file: str | os.PathLike[str] | None = None,

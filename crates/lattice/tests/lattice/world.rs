@@ -545,7 +545,7 @@ impl World {
         Ok(None)
     }
 
-    /// What the contract says that a copy has seen, and where it is placed.
+    /// What the guarantees say that a copy has seen, and where it is placed.
     fn meaning(&self, Request { request, parts, then, .. }: &Request, replica: &Replica, dot: Dot) -> Copy {
         let (sight, id) = (Sight::of(&then.token), request.edit_id());
         let here = || self.facts.iter().map(|it| &it.copy).filter(|it| replica.have.has(it.dot));
@@ -751,7 +751,7 @@ impl World {
         self.log[..=turn as usize].iter().map(|it| &**it).filter(was_missed).filter(move |_| is_of_bad_disk)
     }
 
-    /// The contract's first limit: such a copy may meet a sum of its item.
+    /// A limit in `docs/faults.md`: such a copy may meet a sum of its item.
     fn may_meet_a_sum(&self, fact: &Fact, item: &str, turn: u64) -> bool {
         let sums = |it: &Turn| {
             let agreed = self.facts.iter().filter(|fact| it.agreed.has(fact.copy.dot));

@@ -142,15 +142,14 @@ pub struct Config {
     #[serde(skip)]
     pub give_up_unreadable: bool,
     // Lets a proxy carry the links between nodes, which is how the demo delays and cuts them. Off, since nodes can
-    // usually dial each other. Set it where they cannot, or to a dead port to read a folder in isolation
-    // (docs/operating.md). No gain was measured, and no journal entry covers it.
+    // usually dial each other. Set it where they cannot. No gain was measured, and no journal entry covers it.
     pub peer_proxy: Option<String>,
     // Gains the console's tour and its buttons for faults; there is nothing to measure. Off, since only a demo takes
     // such orders. `trellis demo` sets it, and nobody else should. No journal entry covers it.
     /// Where `trellis demo` takes orders. The node only tells the console, which then shows its buttons.
     pub demo_control: Option<String>,
-    // Gains encryption and credentials, which come together. It cost 0.5%, 10% and 3% more CPU in three runs
-    // (docs/performance.md). Off, since it needs certificates; without it a node listens only on loopback. Turn it on
+    // Gains encryption and credentials, which come together. It cost 0.5%, 10% and 3% more CPU in three runs.
+    // Off, since it needs certificates; without it a node listens only on loopback. Turn it on
     // for any cluster of several machines. See journal/security.md, "One switch".
     pub tls: Option<TlsFiles>,
     // Lets shoppers in by their login's own token, so that no service need hold the signing key; there is nothing to

@@ -61,7 +61,7 @@ pub struct Size {
     pub bytes: usize,
     /// The part of that which no collection will free.
     pub lasting_bytes: usize,
-    /// See [`Object::bytes_per_young_edit`](trellis_lattice::Object::bytes_per_young_edit).
+    /// See [`trellis_lattice::list::BYTES_PER_YOUNG_EDIT`].
     pub edit_bytes: usize,
 }
 
