@@ -35,6 +35,22 @@ The new leader now fetches each undecided object first. At first it withdrew aga
 - A peer that was silent for 3 s kept the only such row. The leader now waits for every seat, as `accept-loss` does anyway. An acceptance lasts until a term has opened, so the next leader waits too.
 - A leader whose own row had rotted did not ask at all, since its repair may need the term to open. It now asks without waiting for that repair.
 
+- A damaged peer was excused after 3 s, for the same reason. A story forked that too, with a peer whose damage was in another list. No silence is excused now.
+  A peer that has lost the row answers with what is left of it, and that counts.
+
+## A claim that was never committed got `id_expired`
+
+It was restored like one whose outcome is lost: 1 seed of 2,000 with these features. No seat could show that it never had the entry, because
+`Record::Reached` also counts the links that a replica has pooled. So each now stores, as it rejoins, how far its own log may have lost entries (`repair/log_copy.rs`).
+An empty disk, an outrun one and a log with no end say "all, up to this term".
+
+| If fewer than a majority may have had the entry | |
+|---|---|
+| Drop it | Two disks that were put back without a sign would hide its commit, and the item would be won again though a log had the claim |
+| **Run it afresh,** on all merged edits | Chosen. Its id gets an outcome. With those two disks the item keeps its winner, though a repeat may name another quantity |
+
+It is dropped only if its edits are gone, or its id may have run. A claim that may have been committed still gets `id_expired`, since its caller may have been told an outcome.
+
 ## Two seeds that the new byte drew
 
 - A device's clock was 25 s ahead, so after its last edit the list got a pass and an entry every second, for 27 s. Ids that are left young now share
@@ -44,13 +60,7 @@ The new leader now fetches each undecided object first. At first it withdrew aga
 
 ## What is left
 
-- **An entry that was never committed is still restored.** Its id then gets `id_expired`, which the simulator rightly does not expect of a healed
-  cluster: 1 seed of 2,000 with these features. To drop it, a majority must show that it never had the entry. None can today, because
-  `Record::Reached` also counts the links that a replica has pooled from its peers. Each seat would have to store how far its own log came.
-  `known_issue_a_stranded_claim_that_was_never_committed_gets_no_outcome` shows it.
 - An edit that the log has behind a hole may wait for the peers. Meanwhile its node says `behind` to an edit that names it in `after` (seed 7002082 `--with log-holes,backups`, with `5418de60` applied to `b05f936a`).
   To take that one, the lattice would have to place it after an edit that it has not merged.
 - Seed 7006004 `--with log-holes,early-acceptance` on the same code ends in a stop. Three replicas have holes in their logs and stores, and refill from the leader, whose store is the only whole one.
   Their copies stall, two lists short, and without them the leader commits nothing. No entry is undecided. It is not traced further, and has no story.
-- Not shown by any story: a row goes unheard if its replica is damaged elsewhere, is in reach, and gives no whole answer for 3 s.
-  Its repair may need the term to open, so to wait for it could stop the shard for ever.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use trellis_lattice::{Key, Object};
 
+use crate::RequestId;
 use crate::host::context::Context;
 use crate::object::history::Recorded;
 use crate::object::task::Task;
@@ -16,10 +17,6 @@ use crate::object::visit::Visit;
 use crate::order::entry::{Command, Entry};
 use crate::repair::lineage::lineage_of;
 use crate::replica::Replica;
-use crate::{RequestId, Seat};
-
-/// A damaged peer may give no full answer before the term is open.
-const TIME_TO_HEAR_DAMAGED_PEERS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Leadership {
@@ -199,16 +196,10 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// An acceptance needs every seat anyway. So one that is silent is waited for, however long that takes.
+    /// A peer that has lost the row need only show what is left of it, since its repair may need the term to open.
     fn has_heard_every_row(&mut self) -> bool {
         let (others, since) = (self.replica.tenancy.others(), self.replica.leadership.recovery_began);
-        let silent = others.minus(self.hear_from(others, since));
-        let is_excused = |seat: Seat| {
-            let node = self.replica.tenancy.node(seat);
-            self.replica.sources.get(node).is_some_and(|it| it.progress.damaged)
-                && self.cx.reaches(node)
-                && self.cx.since(since) >= TIME_TO_HEAR_DAMAGED_PEERS
-        };
-        silent.iter().all(is_excused)
+        self.hear_from(others, since).or(self.slot.busy().fetching.not_ahead_since(since)).covers(others)
     }
 
     fn has_outcome(&mut self, id: RequestId) -> Option<bool> {

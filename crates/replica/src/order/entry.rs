@@ -325,7 +325,7 @@ impl<O: Object> Visit<'_, O> {
         self.note_untidiness();
     }
 
-    fn step(&mut self, operation: &Operation, step: &[u8]) -> Outcome {
+    pub fn step(&mut self, operation: &Operation, step: &[u8]) -> Outcome {
         let slot = &mut *self.slot;
         slot.object.set_time(operation.time);
         let bytes = self.cx.bytes(|out| slot.object.step(step, out).unwrap_or(()));

@@ -63,7 +63,11 @@ impl Link {
         Self::chain(LogEnd { term: log.term(index).unwrap_or_default(), index }, entries)
     }
 
-    fn entry(&self) -> Option<Entry> {
+    pub fn at(&self) -> LogEnd {
+        self.at
+    }
+
+    pub fn entry(&self) -> Option<Entry> {
         Command::entry(&self.command)
     }
 
@@ -135,6 +139,10 @@ impl Fragments {
 
     pub fn note_reached(&mut self, end: LogEnd) {
         self.reached = self.reached.max(end);
+    }
+
+    pub fn reached(&self) -> LogEnd {
+        self.reached
     }
 
     /// Whether this seat's log once came further than it does now. Links alone may be a peer's.

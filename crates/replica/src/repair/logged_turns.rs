@@ -9,13 +9,14 @@
 //!
 //! Up to the first turn that no log has, each gives what it gave before. A later one ran on a state that is lost, and could come
 //! out otherwise. So its operations are [restored](Object::restore_step) by their [stored outcomes](super::logged_outcomes).
+//! One that was [never committed](super::log_copy) has no outcome to keep, and runs last, as a new one would.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Lane, NodeId};
 
+use super::log_copy::{LogCopy, never_committed};
 use super::logged_outcomes::{FindLogged, Ids};
 use super::object::Provisional;
 use super::{Case, RepairMessage, RepairWork, Retry};
@@ -25,20 +26,10 @@ use crate::object::history::Kept;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::order::entry::{Entry, Operation};
-use crate::order::fragments::{Link, entries_that_stand};
-use crate::order::raft_log::LogEnd;
+use crate::order::fragments::entries_that_stand;
 use crate::replica::Replica;
 use crate::store::Table;
 use crate::{IdTimes, Outcome, RequestId, Seat, Seats};
-
-/// All that one replica has of the shard's Raft log.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct LogCopy {
-    committed: LogEnd,
-    links: Vec<Link>,
-    /// Committed entries that its lost rows could not take.
-    untaken: Vec<Entry>,
-}
 
 #[derive(Default)]
 pub struct LoggedTurns {
@@ -51,6 +42,7 @@ pub struct LoggedTurns {
     /// The nodes that have yet to look for those in their stores.
     unsearched: BTreeSet<NodeId>,
     outcomes: BTreeMap<Key, BTreeMap<RequestId, Outcome>>,
+    never_committed: BTreeSet<RequestId>,
 }
 
 impl LoggedTurns {
@@ -60,12 +52,6 @@ impl LoggedTurns {
 }
 
 impl Replica {
-    pub(super) fn copy_log(&self) -> LogCopy {
-        let log = self.group.log();
-        let links = Link::of_log(log, 0).chain(self.fragments.to_vec()).collect();
-        LogCopy { committed: log.committed(), links, untaken: self.damage.untaken_entries() }
-    }
-
     pub(super) fn on_log_copy(&mut self, from: NodeId, case: Case, copy: LogCopy) {
         let is_wanted = self.damage.is_current(case) && self.damage.logged_turns.objects.is_none();
         if let Some(seat) = self.tenancy.seat_of(from).filter(|_| is_wanted) {
@@ -114,11 +100,12 @@ impl Replica {
 
     fn sort_logged_turns(&mut self, cx: &Context) {
         let mut copies = std::mem::take(&mut self.damage.logged_turns.copies);
-        copies.extend(self.tenancy.seat.map(|me| (me, self.copy_log())));
+        copies.extend(self.tenancy.seat.map(|me| (me, self.copy_log(cx))));
+        let never_committed = never_committed(&Vec::from_iter(copies.values()), self.majority());
         let mut objects = BTreeMap::<Key, Vec<Entry>>::new();
         let committed = Vec::from_iter(copies.values().map(|copy| copy.committed));
         let untaken = Vec::from_iter(copies.values_mut().flat_map(|copy| std::mem::take(&mut copy.untaken)));
-        for entry in entries_that_stand(copies.into_values().flat_map(|copy| copy.links), &committed) {
+        for entry in entries_that_stand(copies.into_values().flat_map(LogCopy::into_links), &committed) {
             objects.entry(entry.key.clone()).or_default().push(entry);
         }
         // A leader that was elected without the lost entries has a log that leads back to none of those behind them.
@@ -144,8 +131,13 @@ impl Replica {
         }
         let peers = self.tenancy.others().iter().map(|seat| self.tenancy.node(seat));
         let unsearched = peers.chain([cx.settings.node]).filter(|_| !ids.is_empty()).collect();
-        self.damage.logged_turns =
-            LoggedTurns { objects: Some(objects), ids, unsearched, ..LoggedTurns::default() };
+        self.damage.logged_turns = LoggedTurns {
+            objects: Some(objects),
+            ids,
+            unsearched,
+            never_committed,
+            ..LoggedTurns::default()
+        };
         // A turn leaves a log once it is in a row, and an earlier answer about that row would lack it too.
         self.damage.objects.values_mut().for_each(Provisional::forget_answers);
     }
@@ -157,6 +149,8 @@ struct Restoration {
     in_doubt: Vec<Vec<u8>>,
     /// The times of the ids that have run, and whose outcomes cannot be shown.
     unanswerable: Vec<u64>,
+    /// With only those of their operations.
+    never_committed: Vec<Entry>,
 }
 
 impl<O: Object> Visit<'_, O> {
@@ -188,22 +182,49 @@ impl<O: Object> Visit<'_, O> {
                 continue;
             }
             // A delta that builds on lost edits changes nothing. The cut and the retirement hold only with those edits.
-            let mut deltas = [&entry.delta].into_iter().chain(&entry.offered_edits);
-            let has_its_edits =
-                deltas.all(|delta| self.slot.object.agree(delta).is_ok()) && entry.covers_earlier_edits;
+            let has_its_edits = self.agree_on_edits_of(&entry) && entry.covers_earlier_edits;
             self.slot.head.turn = entry.turn;
             let restoration = restoration.get_or_insert_default();
-            for operation in &entry.operations {
-                self.restore(operation, outcomes.get(&operation.id), has_its_edits, restoration);
+            for operation in std::mem::take(&mut entry.operations) {
+                match outcomes.get(&operation.id) {
+                    None if self.replica.damage.logged_turns.never_committed.contains(&operation.id) => {
+                        entry.operations.push(operation)
+                    }
+                    outcome => self.restore(&operation, outcome, has_its_edits, restoration),
+                }
             }
+            restoration.never_committed.extend((!entry.operations.is_empty()).then_some(entry));
         }
+        let Restoration { unanswerable, never_committed, .. } = restoration.unwrap_or_default();
         // No step may change the object without a position. These come last, so that the stored outcomes keep theirs.
-        for millis in restoration.unwrap_or_default().unanswerable {
+        for millis in unanswerable {
             self.slot.head.expired.join(&IdTimes::of(millis..millis + 1));
             self.record_for_nobody(millis);
         }
+        never_committed.iter().for_each(|entry| self.run_afresh(entry));
         // No reader of the feed has passed this index, so none misses a receipt that is restored.
         self.index_outcomes(self.replica.copied() + 1);
+    }
+
+    fn agree_on_edits_of(&mut self, entry: &Entry) -> bool {
+        let mut deltas = [&entry.delta].into_iter().chain(&entry.offered_edits);
+        deltas.all(|delta| self.slot.object.agree(delta).is_ok())
+    }
+
+    /// To drop the entry would do, but for disks that were put back without a sign. Those can hide a commit, and the item would be won again.
+    /// So it is dropped only if it might miss its session's edits, or run twice.
+    fn run_afresh(&mut self, entry: &Entry) {
+        // The edits that the lost turns had agreed on are among these, if any replica has them.
+        let merged = self.cx.bytes(|out| self.slot.object.unagreed(out));
+        if self.slot.object.agree(&merged).is_err() || !self.agree_on_edits_of(entry) {
+            return;
+        }
+        for operation in &entry.operations {
+            let head = &mut self.slot.head;
+            if let Some(step) = operation.admit(head).filter(|_| !head.may_have_run(operation.id)) {
+                self.step(operation, step);
+            }
+        }
     }
 
     /// It never records an outcome that the caller may not have been told. A retry gets the stored one, or `IdExpired`.

@@ -22,6 +22,7 @@
 pub mod acceptance;
 pub mod compare;
 pub mod lineage;
+mod log_copy;
 mod logged_outcomes;
 mod logged_turns;
 pub mod losses;
@@ -44,8 +45,9 @@ use trellis_mesh::{Lane, NodeId};
 
 use self::acceptance::StoredAcceptance;
 use self::compare::{Comparison, Differences, Page};
+use self::log_copy::LogCopy;
 use self::logged_outcomes::{FindLogged, Ids};
-use self::logged_turns::{LogCopy, LoggedTurns};
+use self::logged_turns::LoggedTurns;
 use self::losses::{LossDetails, LossRecord};
 use self::names::{NameSearch, Names, NamesWanted};
 use self::object::{Provisional, Testimony};
@@ -765,7 +767,7 @@ impl<O: Object> Shard<O> {
                 cx,
                 from,
                 Lane::Bulk,
-                RepairMessage::Log(case, self.replica.copy_log()),
+                RepairMessage::Log(case, self.replica.copy_log(cx)),
             ),
             RepairMessage::Log(case, copy) => self.replica.on_log_copy(from, case, copy),
             RepairMessage::LoggedOutcomesWanted(case, ids) => {

@@ -141,6 +141,8 @@ impl Fetched {
 pub struct Fetching {
     asked: [Option<Duration>; Seat::MOST],
     answered: [Option<Duration>; Seat::MOST],
+    /// The last answers that do not count as `answered` because of damage, but showed no turn that is lacking here.
+    not_ahead: Vec<(Seat, Duration)>,
     /// Those whose last answers came from disks that are being refilled.
     pub refilling: Seats,
     /// The life that gave the last answer, if it spoke for its whole disk.
@@ -163,6 +165,11 @@ pub struct Fetching {
 impl Fetching {
     pub fn is_about_to_ask(&self) -> bool {
         !self.wanted.is_empty()
+    }
+
+    /// The seats that have shown no later turn since then, in answers that damage kept from counting as heard.
+    pub fn not_ahead_since(&self, since: Duration) -> Seats {
+        self.not_ahead.iter().filter(|(_, sent)| *sent >= since).map(|(seat, _)| *seat).collect()
     }
 
     /// Whether an answer to a question that was sent at `since` or later spoke of edits that wait behind a hole.
@@ -362,10 +369,17 @@ impl<O: Object> Visit<'_, O> {
         }
         // It could bring back dots that are retired here, and a provisional object would not know them.
         let is_older = fetched.seen.retirements() < self.slot.seen().retirements();
-        if is_older
+        let is_unusable = is_older
             && !matches!(fetched.body, Body::Nothing)
-            && self.replica.damage.is_provisional(&self.slot.key)
+            && self.replica.damage.is_provisional(&self.slot.key);
+        if (is_unusable || fetched.is_partial)
+            && fetched.turn <= self.slot.head.turn
+            && let (Some(seat), Some(busy)) = (self.replica.tenancy.seat_of(from), &mut self.slot.busy)
         {
+            busy.fetching.not_ahead.retain(|(other, _)| *other != seat);
+            busy.fetching.not_ahead.push((seat, echo.sent));
+        }
+        if is_unusable {
             return;
         }
         if let Body::Outcomes(run) = fetched.body {

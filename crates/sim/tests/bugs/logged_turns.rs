@@ -357,12 +357,43 @@ fn a_stranded_claim_that_holds_its_item_takes_a_position() {
 
 /// Only west ever had the entry, so nobody can have been told its outcome.
 #[test]
-#[should_panic(expected = "but it was: id_expired")]
-fn known_issue_a_stranded_claim_that_was_never_committed_gets_no_outcome() {
+fn a_stranded_claim_that_was_never_committed_gets_an_outcome() {
     stranded_behind_an_uncommitted_entry(
         "cathy@west claim tea session\n wait 20\n danny@west claim milk session",
         "danny@south again -> won 1",
     );
+}
+
+/// Only the signs on their disks tell that two more seats had the entry. To run it afresh would tell annie that she has won 3.
+#[test]
+fn a_stranded_claim_gets_no_second_outcome_if_emptied_disks_may_have_committed_it() {
+    for restart in ["", "crash central north\n heal\n wait 8000"] {
+        tell(&format!(
+            "
+            with log holes
+            bobby@west add eggs 1          -> ok
+            annie@west add milk 1          -> ok
+            wait 1000
+            checkpoint west central north south east
+            cut south east
+            bobby@west claim eggs session  -> won 1
+            wait 1500
+            annie@west claim milk session  -> won 1
+            cathy@east add milk 2          -> ok
+            wait 1500
+            crash west central north
+            erase bobby west
+            wipe central north
+            heal
+            wait 20000
+            {restart}
+            {ACCEPT}
+            eve@west claim milk            -> lost to annie
+            annie@east again               -> id_expired
+            given-up annie bobby
+        "
+        ));
+    }
 }
 
 /// The leader lacks the rice, so only cathy's entry has it.
@@ -434,12 +465,17 @@ fn a_stranded_withdrawal_keeps_its_claim_if_only_the_store_can_tell_that_its_id_
     with_a_stranded_withdrawal("dan@west claim rice aged -20 -> absent");
 }
 
-/// The withdrawal is in no log, and only south has taken the withdrawn turn. North has every edit, so it fetches nothing.
 fn with_a_lost_withdrawal(until_south_fetches: u32, after: &str) {
+    with_a_lost_withdrawal_after("", until_south_fetches, after);
+}
+
+/// The withdrawal is in no log, and only south has taken the withdrawn turn. North has every edit, so it fetches nothing.
+fn with_a_lost_withdrawal_after(before: &str, until_south_fetches: u32, after: &str) {
     tell(&format!(
         "
         with log holes
         with checkpoints every 1000000
+        {before}
         annie@east add milk 1    -> ok
         wait 1000
         checkpoint west central north south east
@@ -485,6 +521,25 @@ fn a_new_leader_waits_for_a_silent_peer_that_may_have_taken_a_lost_withdrawal() 
          fay@south again       -> won 1"
     );
     with_a_lost_withdrawal(160, &after);
+}
+
+#[test]
+fn a_new_leader_waits_for_that_peer_though_it_is_damaged_elsewhere() {
+    let after = format!(
+        "rot-rows eggs south
+         heal
+         drop Fetched to south
+         drop Fetched Raft.RequestPreVote Raft.RequestVote from south
+         wait 1000
+         hal@south:1 read  -> behind
+         wait 8000
+         {ACCEPT}
+         pass Any
+         wait 10000
+         fay@north claim milk  -> won 1
+         fay@south again       -> won 1"
+    );
+    with_a_lost_withdrawal_after("with 2 lists\n bobby@west:1 add eggs 1 -> ok", 160, &after);
 }
 
 /// South has the withdrawal's own turn too. The outcome in it does not show that the claim ran in the withdrawn entry.
