@@ -222,6 +222,7 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [A session's decrease was undone by a second copy of its own set](bug-decrease-died-with-a-second-copy-of-a-set.md)
 - [Edits were lost among hundreds of repeated ones](bug-decrease-lost-among-repeats.md)
 - [`node remove --destroyed` gave up another machine's disk](bug-destroyed-named-the-wrong-disk.md)
+- [A dead node passed for one that leaves](bug-dead-node-passed-for-leaving.md)
 - [An edit on top of turns that were given up stalled its replica](bug-edit-on-given-up-turns.md)
 - [Emptied founders entered the cluster that a restore was to replace](bug-emptied-founders-entered-the-old-cluster.md)
 - [An emptied heir inherited again, and hid the loss of a majority](bug-emptied-heir-inherited-again.md)

@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep_until};
 use trellis_mesh::{Health, NodeId};
 
-use super::message::Message;
+use super::message::{Echo, Message};
 use super::{Mailbox, current, lock};
 use crate::map::ClusterMap;
 use crate::node::Node;
@@ -59,11 +59,19 @@ fn take_in(node: &Node, from: NodeId, message: Message) -> bool {
         let latest = &mut *lock(&membership.latest_heard_of);
         *latest = Some(epoch).max(*latest);
     }
-    lock(&membership.heard_at).insert(from, uptime());
+    let asked = match message {
+        // A later time is that of an earlier run.
+        Message::Epoch { echo: Echo::Reply(asked), .. } if asked <= uptime() => asked,
+        _ => Duration::ZERO,
+    };
+    lock(&membership.answered_at).entry(from).and_modify(|at| *at = asked.max(*at)).or_insert(asked);
     membership.reception.note_alive(from);
     match message {
-        Message::Epoch { epoch, wants_reply } if wants_reply || epoch < own => {
-            Message::Epoch { epoch: own, wants_reply: false }.send(node, [from]);
+        Message::Epoch { echo: Echo::Request(asked), .. } => {
+            Message::Epoch { epoch: own, echo: Echo::Reply(asked) }.send(node, [from]);
+        }
+        Message::Epoch { epoch, .. } if epoch < own => {
+            Message::Epoch { epoch: own, echo: Echo::None }.send(node, [from]);
         }
         Message::Epoch { .. } => {}
         Message::Fetch => Message::Map(membership.reception.encoded_map()).send(node, [from]),
@@ -98,7 +106,7 @@ pub fn adopt(node: &Node, map: ClusterMap, encoded: Bytes) {
     }
     // Those whom the new map lets go are told too.
     let told = &contacts(&map, node.id) | &contacts(&old, node.id);
-    let news = Message::Epoch { epoch: map.epoch, wants_reply: false };
+    let news = Message::Epoch { epoch: map.epoch, echo: Echo::None };
     node.membership.reception.set_map(encoded);
     node.membership.introduce(node.id, &map);
     node.adopt(map);
@@ -116,7 +124,8 @@ pub async fn await_news(node: &Node, waited: Duration) {
         || lock(&node.membership.latest_heard_of).is_some_and(|epoch| epoch <= current(node).epoch);
     let is_open = || !node.membership.is_unconfirmed.load(Relaxed) && !node.membership.is_unmet.load(Relaxed);
     while !(contacts.is_empty() || is_current() && is_open()) && Instant::now() < deadline {
-        Message::Epoch { epoch: map.epoch, wants_reply: true }.send(node, contacts.iter().copied());
+        Message::Epoch { epoch: map.epoch, echo: Echo::Request(uptime()) }
+            .send(node, contacts.iter().copied());
         tokio::time::sleep(ASK_FOR_NEWS_EVERY).await;
     }
 }
@@ -132,6 +141,6 @@ fn remind(node: &Node) {
     // A node that has been away for long may find that everyone it knew best has gone.
     let stranger = || map.members.keys().filter(|&&other| other != node.id).choose(&mut rand::rng());
     let other = in_reach.choose(&mut rand::rng()).or_else(stranger).copied();
-    let reminder = Message::Epoch { epoch: map.epoch, wants_reply: false };
+    let reminder = Message::Epoch { epoch: map.epoch, echo: Echo::None };
     reminder.send(node, map.kin(node.id).into_iter().chain(other));
 }

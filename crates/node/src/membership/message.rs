@@ -22,7 +22,7 @@ pub enum Message {
     /// The sender's map has this epoch.
     Epoch {
         epoch: u64,
-        wants_reply: bool,
+        echo: Echo,
     },
     Fetch,
     Map(Bytes),
@@ -33,6 +33,14 @@ pub enum Message {
     },
     /// For the stewards too.
     Wish(Change),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Echo {
+    None,
+    /// The asker's uptime.
+    Request(Duration),
+    Reply(Duration),
 }
 
 impl Message {
@@ -54,13 +62,16 @@ impl Message {
 }
 
 /// Those of `nodes` that answer now. They need not be neighbours.
+///
+/// No other message counts, since a link that heals can deliver those of a node that has died meanwhile.
 pub async fn probe(node: &Node, nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let (began, mut silent) = (uptime(), nodes.clone());
     while !silent.is_empty() && uptime() < began + PROBE_PATIENCE {
-        Message::Epoch { epoch: current(node).epoch, wants_reply: true }.send(node, silent.iter().copied());
+        Message::Epoch { epoch: current(node).epoch, echo: Echo::Request(uptime()) }
+            .send(node, silent.iter().copied());
         tokio::time::sleep(PROBE_EVERY).await;
-        let heard_at = lock(&node.membership.heard_at);
-        silent.retain(|other| heard_at.get(other).is_none_or(|&at| at < began));
+        let answered_at = lock(&node.membership.answered_at);
+        silent.retain(|other| answered_at.get(other).is_none_or(|&at| at < began));
     }
     &nodes - &silent
 }

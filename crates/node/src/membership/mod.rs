@@ -77,8 +77,8 @@ pub struct Membership {
     /// It is out of the cluster, and another machine has its name.
     is_superseded: AtomicBool,
     mailbox: mpsc::Sender<(NodeId, Message)>,
-    /// The uptime at which each node last said anything here.
-    heard_at: Mutex<BTreeMap<NodeId, Duration>>,
+    /// Each node that has said anything here, with the uptime of the last question that it has answered, or zero.
+    answered_at: Mutex<BTreeMap<NodeId, Duration>>,
     /// The highest epoch that any other node has named.
     latest_heard_of: Mutex<Option<u64>>,
     desk: Desk,
@@ -110,7 +110,7 @@ impl Membership {
             files,
             is_superseded: AtomicBool::new(false),
             mailbox: sender,
-            heard_at: Mutex::default(),
+            answered_at: Mutex::default(),
             latest_heard_of: Mutex::default(),
             desk: Desk::default(),
             has_accepted_a_loss: Notify::new(),

@@ -87,8 +87,8 @@ pub async fn confirm_copy(node: &Node) {
 /// Edits that another cluster's folder takes never reach the cluster that the clients mean. Behind a cut nobody can say
 /// whose the folder is. So one that last served under another secret takes no requests until a node of its own cluster is heard.
 pub async fn confirm_cluster(node: &Node) {
-    let Membership { is_unmet, reception, folder, heard_at, .. } = &node.membership;
-    while is_unmet.load(Relaxed) && lock(heard_at).keys().all(|other| *other == node.id) {
+    let Membership { is_unmet, reception, folder, answered_at, .. } = &node.membership;
+    while is_unmet.load(Relaxed) && lock(answered_at).keys().all(|other| *other == node.id) {
         if current(node).neighbours(node.id).into_iter().any(|other| !is_lost(node, other)) {
             break;
         }
