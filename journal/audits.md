@@ -16,11 +16,14 @@ That fits [a hole that stops a bare majority](bug-hole-stops-a-bare-majority.md)
 **`clocks`: `behind` just after the clocks were put right.** All five clocks went two days ahead at 14.7. At 21.2 those of west and east went two days behind, and all nodes restarted. At 26.91 all were put right.
 Four edits with young ids, sent from 26.92 to 27.00 to west and south, got `behind`. In the two answers that were read, `unix_millis` was two days ahead.
 So west, whose own clock was right by then, still went by what it had last heard from most regions. The audit allows `behind` only while the node's own clock is wrong, and the simulator allows this too.
-The edits had no effect. Either a restarted node should doubt its peers' time when its own clock leaps, or the documents should state this lag.
+The edits had no effect. To believe its own clock after a leap would let an old disk with a wrong clock count an old edit twice.
+So such an edit now first fetches its list from the peers, which makes its age harmless (`a_restarted_node_takes_a_young_edit_as_soon_as_all_clocks_are_put_right`).
 
 **`rot`: a reported loss that the record does not show.** One page rotted on every disk at 23.3, the logs and stores of south and north at 30.3, the stores of all but north at 47.0, and the logs of south and west at 56.3.
 The backup at 71.1 exited with 3, and all five nodes reported a loss. No rule was broken, and no acknowledged edit was seen to be missing. The profile fails because the report could not be checked.
-It may be one of [the false alarms](bug-false-alarm-of-lost-edits.md), or true of an edit that was later removed. Not traced.
+It may be one of [the false alarms](bug-false-alarm-of-lost-edits.md), or true of an edit that was later removed. The record cannot tell.
+Once [salvaged edits were counted](bug-salvaged-edit-passed-for-lost.md), seeds 604417, 79202 and 105 ran for 60 s each, on a build that printed each loss as it was noted. Only 105 reported one:
+rot had taken the last quarter second of a log, which is [a limit](../docs/faults.md#what-no-store-can-tell). In 604417 one edit got `behind`, since [its `after` named one behind a hole](bug-tentative-entries-beside-lost-ones.md#an-edit-whose-after-waited-behind-a-hole).
 
 **`secured`: `one_order` twice, most likely the audit's mistake.** A backup ran from 69.1 to 71.1. Two lists each had a timed claim that was due 2 s later, and each took a lost claim at about 71.0, at positions 28 and 9.
 The restored node, read at 97.0, showed those positions with no claim. That is right if the backup ended at 27 and 8, and the restored node then ended the claims itself.

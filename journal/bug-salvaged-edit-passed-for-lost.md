@@ -1,6 +1,6 @@
 # An edit that had been salvaged passed for lost after a second hole
 
-Status: fixed while the store has the edit. Open before its checkpoint, and if that store is then removed or put back.
+Status: fixed.
 
 ## How it showed
 
@@ -25,10 +25,9 @@ It then asked the peers' progress, which did not count it either, and noted a lo
 What the store's own checkpoint has named is in the store, and is no gap (`look_for_unstored_edits` in `disk/salvage.rs`).
 The names of an edit that is truly lost are passed on from one checkpoint to the next too, so this needed [gaps to be kept in the base](bug-gap-in-a-log-was-forgotten.md).
 
-## Still open
+## Two more ways
 
 If the second hole comes before that checkpoint, takes the salvaged edit and spares a later one, the log shows a gap. It does not tell the edit's list, and no progress counts the edit.
-A fix would let a node's progress count its salvaged edits. Collection and catching up rely on that progress, so the last attempt below leaves it alone.
 
 An attack on the fix found a second way. The edit is salvaged, spreads and is stored. While the log still names it, the node's `store/` is removed or put back from an older copy.
 The name then counts as a gap again, and all nodes report lost edits until `accept-loss`, though each has them all.
@@ -39,14 +38,18 @@ The log is alike in both cases, since it names only each list's last edit. To te
 
 **Tried, and not kept:** a gap waits until the replica has caught up, and is filled if each edit in it beyond the peers' progress is the last of its origin in some list that was merged meanwhile.
 Both open stories then pass, and the true loss is still told. But both fail again once the salvaged list has two edits instead of one, since a list's progress has only the last. Under load that is the usual case.
-It also delays every true report. A whole fix needs a lasting record of each salvaged edit at the peers, which is a change of the protocol.
+It also delays every true report.
+
+**Chosen:** a node's progress counts its salvaged edits, as far as none is missing before them (`count_salvaged_edits`). That had looked dangerous, since collection and catching up rely on the progress.
+But it says only that every such edit is in its list, which is true, and a replay of the log counted them already. The peers then catch up as usual, and their progress is the lasting record.
+A true loss stops the count, so it is still told.
 
 A third way [is fixed](bug-salvaged-edits-out-of-order.md).
 
 ## Test
 
-In `crates/sim/tests/bugs/logs.rs`: `a_backup_is_whole_if_a_second_hole_follows_the_checkpoint_of_a_salvaged_edit`, and for what is open,
-`known_issue_a_salvaged_edit_is_called_lost_if_a_second_hole_takes_it_before_a_checkpoint` and `known_issue_a_salvaged_edit_is_called_lost_if_its_store_is_then_removed`.
+In `crates/sim/tests/bugs/logs.rs`: `a_backup_is_whole_if_a_second_hole_follows_the_checkpoint_of_a_salvaged_edit`, and for the other two ways,
+`no_salvaged_edit_is_called_lost_if_a_second_hole_takes_it_before_a_checkpoint` and `no_salvaged_edit_is_called_lost_if_its_store_is_then_removed`.
 `a_backup_is_not_whole_if_the_store_is_removed_that_knew_of_a_gap_before_a_salvaged_edit` is the story that failed with the attempt.
 
 After the fix, three runs of seed 105 were clean. The false alarms that are still open can fail it again.

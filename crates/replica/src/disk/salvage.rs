@@ -107,6 +107,8 @@ pub struct Salvage {
     pub(super) gaps: Vec<Dot>,
     /// Start-up: this node's edits that have been salvaged from the log.
     own_salvaged: BTreeSet<Dot>,
+    /// Edits from behind the hole that are in their objects, and that their streams do not count yet.
+    uncounted: BTreeSet<Dot>,
 }
 
 impl Salvage {
@@ -441,7 +443,25 @@ impl Replica {
         self.standing.verified || self.tenancy.seat.is_none()
     }
 
+    /// Their origins have ended, so no stream would ever count them. After a second hole they would pass for lost.
+    fn count_salvaged_edits(&mut self) {
+        let mut uncounted = std::mem::take(&mut self.checkpoints.salvage.uncounted);
+        uncounted.retain(|&dot| {
+            if dot == self.streams.next_of(dot.origin) {
+                self.resume_streams(&Seen::from_iter([dot]));
+            }
+            dot > self.streams.next_of(dot.origin)
+        });
+        // Otherwise what comes before the rest is lost.
+        if !self.is_settled() || self.checkpoints.salvage.has_gaps() {
+            self.checkpoints.salvage.uncounted = uncounted;
+        }
+    }
+
     pub fn tick_salvage(&mut self, cx: &Context) {
+        if !self.checkpoints.salvage.uncounted.is_empty() {
+            self.count_salvaged_edits();
+        }
         if self.checkpoints.salvage.has_gaps() {
             self.weigh_gaps(cx);
         }
@@ -632,10 +652,15 @@ impl<O: Object> Visit<'_, O> {
 
     /// Says whether the object now has it.
     fn rescue(&mut self, change: &Change) -> bool {
-        if !self.is_salvaged(change) && self.covers_session(&change.author) {
+        let (dot, fits) = (change.dot, self.covers_session(&change.author));
+        let is_new = !self.is_salvaged(change);
+        let is_uncounted = !dot.origin.is_shadow() && dot >= self.replica.streams.next_of(dot.origin);
+        // One that came by a fetch is logged too, so that a start counts it again.
+        if fits && (is_new || is_uncounted && self.slot.seen().has(dot)) {
             self.log(&Record::Change(change.clone()));
             self.merge_change(change);
-            self.cx.counters.salvaged_edits += 1;
+            self.cx.counters.salvaged_edits += u64::from(is_new);
+            self.replica.checkpoints.salvage.uncounted.extend(is_uncounted.then_some(dot));
         }
         self.is_salvaged(change)
     }

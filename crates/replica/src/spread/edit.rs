@@ -30,11 +30,23 @@ impl<O: Object> Visit<'_, O> {
             && edit.request.is_first_copy
             && !edit.request.only_seen
             && self.slot.object.takes_away(&edit.request.edit);
-        if is_blind && self.slot.busy().edits.len() < self.cx.settings.limits.waiters {
+        let must_wait = is_blind || !self.is_verified(&caller) && self.is_old_only_by_the_vote(&edit.request);
+        if must_wait && self.slot.busy().edits.len() < self.cx.settings.limits.waiters {
             self.slot.busy().edits.push((caller, edit));
         } else {
             self.edit(caller, &edit);
         }
+    }
+
+    /// The vote lags when all clocks are put right. A disk that may be old takes no old id, but one that has the peers' copy does.
+    fn is_old_only_by_the_vote(&self, request: &EditRequest) -> bool {
+        let clock = &self.cx.clock;
+        let disputed = self.old_ids_before(clock.system_micros)..self.old_ids_before(clock.wall_micros);
+        request.id.is_some_and(|id| disputed.contains(&id.unix_millis()))
+    }
+
+    fn old_ids_before(&self, now_micros: u64) -> u64 {
+        (now_micros / 1000).saturating_sub(self.cx.settings.limits.unverified_id_life().as_millis() as u64)
     }
 
     pub fn advance_edits(&mut self) {
@@ -109,13 +121,12 @@ impl<O: Object> Visit<'_, O> {
             have.iter().filter(|dot| !self.slot.seen().has(*dot)).for_each(|dot| _ = ahead.add(dot));
         }
         let may_be_old = is_in_hole || !self.is_verified(caller) && self.slot.verified.is_none();
-        let age = self.cx.settings.limits.unverified_id_life().as_millis() as u64;
         let submission = Submission {
             request,
             token: &caller.token,
             ahead: &ahead,
             lacks_object: *lacks_object && !is_in_hole,
-            old_ids_before: (self.cx.clock.wall_micros / 1000).saturating_sub(age),
+            old_ids_before: self.old_ids_before(self.cx.clock.wall_micros),
             is_unverified: may_be_old,
         };
         let mut change = std::mem::take(&mut self.cx.scratch);

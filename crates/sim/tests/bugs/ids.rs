@@ -668,3 +668,21 @@ fn so_is_the_token_of_a_lookup() {
 fn so_is_the_token_of_a_repeated_claim() {
     a_remove_half_a_minute_after(512, "ann@west again -> won 1");
 }
+
+/// West's own clock is right again, and it has yet to hear that the others' are.
+#[test]
+fn a_restarted_node_takes_a_young_edit_as_soon_as_all_clocks_are_put_right() {
+    tell(&format!(
+        "
+        ann@west add milk 1  -> ok
+        skew 172800 {EVERYONE}
+        wait 2000
+        crash west
+        drop Rejoined to west
+        mend west
+        wait 2000
+        mend {EVERYONE}
+        bob@west add eggs 1  -> ok
+    "
+    ));
+}

@@ -258,7 +258,7 @@ fn a_backup_is_not_whole_over_an_edit_in_a_hole_though_its_node_restarts_before_
     );
 }
 
-/// The eggs are salvaged from behind a first hole. Every replica gets them, but no stream ever counts them.
+/// The eggs are salvaged from behind a first hole. Every replica gets them, though their stream has ended.
 fn with_a_salvaged_edit_and_a_second_hole(second_hole: &str) {
     tell(&format!(
         "
@@ -301,8 +301,7 @@ fn a_backup_is_whole_if_a_second_hole_follows_the_checkpoint_of_a_salvaged_edit(
 }
 
 #[test]
-#[should_panic(expected = "the backup is not whole")]
-fn known_issue_a_salvaged_edit_is_called_lost_if_a_second_hole_takes_it_before_a_checkpoint() {
+fn no_salvaged_edit_is_called_lost_if_a_second_hole_takes_it_before_a_checkpoint() {
     with_a_salvaged_edit_and_a_second_hole("crash west\nerase eggs west");
 }
 
@@ -412,8 +411,7 @@ fn with_a_salvaged_edit_and_no_store(apples: &str, backup: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the backup is not whole")]
-fn known_issue_a_salvaged_edit_is_called_lost_if_its_store_is_then_removed() {
+fn no_salvaged_edit_is_called_lost_if_its_store_is_then_removed() {
     with_a_salvaged_edit_and_no_store(
         "ann@west add apples 1 -> ok\nwait 2000\ncut west",
         "ann@north read -> apples 1\nbackup",
