@@ -15,19 +15,19 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rayon::prelude::*;
 use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
+use trellis_format::{Format, Formats};
 use trellis_replica::ShardId;
 use trellis_replica::store::Row;
 
 use crate::Progress;
 use crate::stream::{self, Contents, Destination};
 
-pub const FORMAT: u32 = 4;
 /// Those that `trellis-migrate` takes.
-pub const OLDER_FORMATS: RangeInclusive<u32> = 2..=3;
+pub const OLDER_FORMATS: RangeInclusive<Format> = 2..=3;
 const MANIFEST: &str = "manifest.json";
 const SUMS: &str = "SHA256SUMS";
 const SHARDS: &str = "shards";
@@ -39,7 +39,7 @@ const ANY_REGIONS: &[String] = &[String::new()];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
-    pub format: u32,
+    pub format: Format,
     pub cluster: String,
     #[serde(default)]
     pub cluster_id: String,
@@ -71,13 +71,14 @@ impl Archive {
     pub fn open(folder: &Path) -> Result<Self> {
         let archive = Self::open_any(folder)?;
         match archive.manifest.format {
-            FORMAT => Ok(archive),
             format if OLDER_FORMATS.contains(&format) => {
                 bail!(
                     "the backup has format {format}; convert it with `trellis-migrate`, as docs/upgrading.md says"
                 )
             }
-            format => bail!("the backup has format {format}; use the build that took it"),
+            format => {
+                Formats::SUPPORTED.check(format).map(|()| archive).map_err(|it| anyhow!("the backup {it}"))
+            }
         }
     }
 

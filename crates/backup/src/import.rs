@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use trellis_api::Member;
+use trellis_format::Format;
 use trellis_lattice::Key;
 use trellis_replica::{Imported, ShardId};
 use trellis_security::{Access, Http};
@@ -55,6 +56,11 @@ impl<'a> Importer<'a> {
     pub fn continues(&self, cluster_id: &str) -> bool {
         let survey = &self.nodes[0].survey;
         survey.cluster_id == cluster_id || survey.restored_from.as_deref() == Some(cluster_id)
+    }
+
+    /// The newest that every node writes.
+    pub fn format(&self) -> Format {
+        self.nodes.iter().map(|it| it.survey.format.written).fold(Format::MAX, Format::min)
     }
 
     /// Returns the objects that were sent now, if enough have gathered.

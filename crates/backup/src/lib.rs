@@ -13,7 +13,7 @@ mod replicas;
 pub mod stream;
 mod take;
 
-pub use archive::{Archive, Draft, FORMAT, Manifest, OLDER_FORMATS};
+pub use archive::{Archive, Draft, Manifest, OLDER_FORMATS};
 pub use import::{Importer, Sent};
 pub use take::{Source, take};
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_format::{ClusterFormat, Format};
 use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
@@ -52,6 +53,9 @@ pub struct Survey {
     /// It has set aside a folder whose edits are in no reach.
     #[serde(deserialize_with = "unless_ended")]
     pub has_folder_to_import: bool,
+    /// Zeros, from a build of format 3.
+    #[serde(deserialize_with = "unless_ended")]
+    pub format: ClusterFormat,
 }
 
 fn unless_ended<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
@@ -66,6 +70,8 @@ pub struct CopyOrder {
     pub reaches: Vec<(NodeId, Reach)>,
     /// How many nodes' reaches the copy may fall short of.
     pub may_lack: usize,
+    /// What the manifest will say. A node that may have bytes of a later format makes no copy.
+    pub format: Format,
 }
 
 #[derive(Serialize, Deserialize)]

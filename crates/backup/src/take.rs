@@ -12,17 +12,18 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use rayon::prelude::*;
 use trellis_api::{Map, Member};
+use trellis_format::{Format, Formats};
 use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
 use trellis_security::{Access, Http};
 
-use crate::archive::{Draft, FORMAT};
+use crate::archive::Draft;
 use crate::protocol::{
     CATCH_UP_PATIENCE, COPY_PATH, CopyOrder, LACKS_HEADER, PATIENCE_HEADER, SURVEY_PATH, Survey,
 };
 use crate::replicas::Replicas;
 use crate::stream::Contents;
-use crate::{Manifest, Progress};
+use crate::{Manifest, OLDER_FORMATS, Progress};
 
 const SURVEYED_AT_ONCE: usize = 64;
 const SURVEY_PATIENCE: Duration = Duration::from_secs(10);
@@ -64,6 +65,7 @@ struct Copier<'a> {
     nodes: Vec<Surveyed<'a>>,
     replicas: Replicas<'a>,
     draft: Draft,
+    format: Format,
     surveyed_at: Instant,
     /// Some shard has had no whole copy, so the backup will not be whole.
     falls_short: AtomicBool,
@@ -76,10 +78,13 @@ pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manife
     let (cluster, cluster_id, founders) =
         (first.cluster.clone(), first.cluster_id.clone(), first.founders.clone());
     let (shards, regions) = (first.shards, first.regions.clone());
+    let format = nodes.iter().map(|it| it.survey.format.required).fold(*OLDER_FORMATS.end(), Format::max);
+    Formats::SUPPORTED.check(format).map_err(|it| anyhow!("the cluster {it}"))?;
     let http = Http::new(source.access, COPY_PATIENCE)?;
     let (draft, surveyed_at) = (Draft::create(folder)?, Instant::now());
     let replicas = Replicas::new(source, &Vec::from_iter(nodes.iter().map(|it| it.member)));
-    let copier = Copier { http, nodes, replicas, draft, surveyed_at, falls_short: AtomicBool::new(false) };
+    let copier =
+        Copier { http, nodes, replicas, draft, format, surveyed_at, falls_short: AtomicBool::new(false) };
     let copy = |shard| {
         let copied = copier.copy(ShardId(shard)).with_context(|| format!("cannot copy shard {shard}"));
         copied.inspect(|copied| progress(&copied.contents))
@@ -93,7 +98,7 @@ pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manife
     unheard.extend(lacking.map(|node| node.member.region.clone()));
     let contents = copies.iter().map(|copied| copied.contents).sum();
     let manifest = Manifest {
-        format: FORMAT,
+        format,
         cluster,
         cluster_id,
         founders,
@@ -207,7 +212,7 @@ impl Copier<'_> {
             let found = survey.reaches[from..].iter().take_while(move |(other, _)| *other == shard);
             found.map(|(_, reach)| (survey.node, reach.clone()))
         });
-        let mut order = CopyOrder { shard, reaches: reaches.collect(), may_lack: 0 };
+        let mut order = CopyOrder { shard, reaches: reaches.collect(), may_lack: 0, format: self.format };
         let (mut declined, mut failure) = (Vec::new(), anyhow!("none of its replicas answered the survey"));
         let seated = self.nodes.iter().filter(|node| node.survey.seated.binary_search(&shard).is_ok());
         let (surveyed, mut asked) = (Vec::from_iter(seated.map(|node| node.member)), BTreeSet::new());

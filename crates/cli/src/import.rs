@@ -73,6 +73,12 @@ pub fn run(args: ImportArgs) -> Result<ExitCode> {
         folder.cluster_id,
         admin.map.cluster
     );
+    ensure!(
+        folder.format <= importer.format(),
+        "{path} has format {}, and the cluster {}; upgrade the cluster, and run `trellis finalise` first",
+        folder.format,
+        importer.format()
+    );
     let totals = showing("importing", folder.shards.len(), |progress| {
         let mut totals = Totals::default();
         for &shard in &folder.shards {

@@ -8,6 +8,7 @@ mod admin;
 mod backup;
 mod can_stop;
 mod export;
+mod finalise;
 mod import;
 mod init;
 mod loss;
@@ -57,6 +58,9 @@ enum Command {
     /// Add a node to the cluster, remove one, or ask whether one can stop
     #[command(subcommand)]
     Node(members::NodeCommand),
+    /// End an upgrade, once every node runs the new build: the cluster takes its format, and there is no way back
+    #[command(alias = "finalize")]
+    Finalise(target::Target),
     /// Copy a running cluster into a folder
     Backup(backup::BackupArgs),
     /// Give your word for the disks of restarted nodes that cannot hear from enough regions
@@ -90,6 +94,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Receipts(args) => receipts::run(&args)?,
         Command::Status(args) => return status::run(args),
         Command::Node(command) => return members::run(command),
+        Command::Finalise(target) => finalise::run(&target)?,
         Command::Vouch(args) => return vouch::run(args),
         Command::AcceptLoss(args) => return loss::run(args).map(|()| ExitCode::SUCCESS),
         Command::Backup(args) => return backup::backup(args),

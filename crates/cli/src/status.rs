@@ -17,7 +17,8 @@ const ASKED_AT_ONCE: usize = 64;
 const STALL_WORTH_A_NOTE_S: f64 = 5.0;
 /// A node that has not rejoined by then is stuck, also if it reaches all its peers.
 const TIME_TO_REJOIN_S: f64 = 5.0;
-const HEADINGS: [&str; 9] = ["NODE", "REGION", "TAKES", "SHARDS", "LEADS", "BEHIND", "DISK", "UP", "NOTES"];
+const HEADINGS: [&str; 10] =
+    ["NODE", "REGION", "TAKES", "SHARDS", "LEADS", "BEHIND", "DISK", "UP", "BUILD", "NOTES"];
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -47,6 +48,7 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
         remark!("warning: {error}");
     }
     let cluster = admin.cluster().inspect(|cluster| admin.follow_swaps(cluster));
+    let format = cluster.as_ref().ok().map(|cluster| cluster.format);
     let (in_map, awaited) = cluster.map(|cluster| (cluster.members, cluster.awaited)).unwrap_or_default();
     let nodes = ask_all(&admin, &in_map);
     for node in &nodes {
@@ -67,7 +69,7 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
             node["in_map"] = json!(in_map);
             node
         };
-        let mut all = json!({"nodes": nodes.iter().map(node).collect::<Vec<_>>(), "awaited": awaited});
+        let mut all = json!({"nodes": nodes.iter().map(node).collect::<Vec<_>>(), "awaited": awaited, "format": format});
         verdict.iter().for_each(|verdict| all["verify"] = json!(verdict));
         writeln!(out, "{all}")?;
     } else {
@@ -96,7 +98,7 @@ fn ask_all(admin: &Admin, in_map: &[MemberStatus]) -> Vec<Asked> {
 fn write_table(out: &mut impl Write, nodes: &[Asked]) -> io::Result<()> {
     let mut rows = vec![(Style::new().dimmed(), HEADINGS.map(String::from))];
     rows.extend(nodes.iter().map(row));
-    let widths: [usize; 9] =
+    let widths: [usize; HEADINGS.len()] =
         std::array::from_fn(|column| rows.iter().map(|(_, row)| row[column].len()).max().unwrap_or(0));
     for (style, row) in &rows {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
@@ -106,10 +108,13 @@ fn write_table(out: &mut impl Write, nodes: &[Asked]) -> io::Result<()> {
         nodes.iter().flat_map(|node| &node.status).filter(|it| test(it)).count()
     };
     let (edits, claims) = (count(|node| node.takes_edits), count(|node| node.takes_claims));
-    writeln!(out, "\n{edits} of {} nodes take edits, and {claims} take claims.", nodes.len())
+    writeln!(out)?;
+    let answers = Vec::from_iter(nodes.iter().flat_map(|node| &node.status));
+    crate::finalise::summary(&answers, nodes.len()).iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    writeln!(out, "{edits} of {} nodes take edits, and {claims} take claims.", nodes.len())
 }
 
-fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
+fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; HEADINGS.len()]) {
     let progress = in_map.as_ref().and_then(members::progress);
     let (name, region, dash) = (member.name.clone(), member.region.clone(), || "-".to_owned());
     let status = match status {
@@ -117,7 +122,7 @@ fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
         Err(error) => {
             let note = progress.into_iter().chain([format!("no answer at {}: {error}", member.http)]);
             let note = note.collect::<Vec<_>>().join("; ");
-            let cells = [name, region, "down".into(), dash(), dash(), dash(), dash(), dash(), note];
+            let cells = [name, region, "down".into(), dash(), dash(), dash(), dash(), dash(), dash(), note];
             return (AnsiColor::Red.on_default(), cells);
         }
     };
@@ -135,6 +140,7 @@ fn row(Asked { member, in_map, status }: &Asked) -> (Style, [String; 9]) {
         status.edits_behind.to_string(),
         format!("{:.1} MiB", (status.log_bytes + status.store_bytes) as f64 / f64::from(1 << 20)),
         age(status.uptime_s as u64),
+        format!("{}, {}", status.version, status.formats),
         progress.into_iter().chain(notes(status)).collect::<Vec<_>>().join("; "),
     ];
     (style, cells)

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use trellis_format::Format;
 use trellis_mesh::NodeId;
 use trellis_replica::Seat;
 
@@ -41,6 +42,10 @@ pub enum Change {
     Lose(NodeId),
     /// A lost node has spoken.
     Return(NodeId),
+    /// The first step of finalising: builds without this format are shut out.
+    RequireFormat(Format),
+    /// The second, once every member has saved the first.
+    WriteFormat(Format),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -98,6 +103,8 @@ impl ClusterMap {
             Change::Supplant { node, by } => return self.supplant(node, by),
             Change::ForgetAddresses(node) => return self.forget_addresses(node),
             Change::NoteLoss(ref loss) => return Ok(self.note_loss(loss)),
+            Change::RequireFormat(format) => return Ok(self.require_format(format)),
+            Change::WriteFormat(format) => return Ok(self.write_format(format)),
             Change::Readmit(node) | Change::Leave(node) | Change::Lose(node) | Change::Return(node) => node,
             Change::Dismiss { node, .. } => node,
         };

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use trellis_format::{Formats, Unsupported};
 use trellis_mesh::NodeId;
 
 use crate::{
@@ -164,6 +165,15 @@ impl Folder {
             }
         };
         Ok(Self { disk, history })
+    }
+
+    /// Whether a build may open the log and the store.
+    pub fn admits(&self, build: Formats) -> Result<(), Unsupported> {
+        match &self.history {
+            History::Blank => Ok(()),
+            History::Restored { backup, .. } => build.check(backup.format),
+            History::Member(place) => place.map.format.admits(build),
+        }
     }
 
     pub fn role(&self, intent: &Intent) -> Role {

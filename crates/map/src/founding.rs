@@ -7,6 +7,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use trellis_format::{ClusterFormat, Format, Formats};
 
 use crate::introduction::{Introduction, Role};
 use crate::{ClusterMap, Member};
@@ -38,6 +39,7 @@ pub struct BackupId {
     pub cluster: ClusterId,
     /// Of all that is in it.
     pub digest: u128,
+    pub format: Format,
 }
 
 /// What decides which founder has which shard, so all must agree on it.
@@ -98,6 +100,10 @@ pub enum Obstacle {
         "{lacking} shards of the backup are on no restored node; stop {name}, restore it too, and start it"
     )]
     PartlyRestored { lacking: usize, name: String },
+    #[error(
+        "the cluster would have format {format}, and the build of {name} supports only {formats}; give all one build"
+    )]
+    OtherFormat { format: Format, name: String, formats: Formats },
 }
 
 impl ClusterMap {
@@ -135,6 +141,7 @@ impl ClusterMap {
             map.charter.disks.push(answer.disk);
         }
         (map.charter.id, map.charter.backup) = (id, map.common_backup(&restored)?);
+        map.format = ClusterFormat::settled(first_format(map.charter.backup, survey)?);
         // A restore is meant to replace a cluster. `init` would hide that some of it is left.
         let survivor = |it: &Introduction| {
             Some(Obstacle::Survivor { name: it.member.name.clone(), survivor: it.survivor.clone()? })
@@ -155,5 +162,18 @@ impl ClusterMap {
         let seat = self.seat_of(nodes[0]).expect("a founder has a region");
         let name = self.members[&self.tenants(shard)[seat.index()].node].name.clone();
         Err(Obstacle::PartlyRestored { lacking: lacking.len(), name })
+    }
+}
+
+/// The newest that all founders support. A restore keeps the backup's, so that it finalises nothing unasked.
+fn first_format(
+    backup: Option<BackupId>,
+    survey: &[Result<Introduction, String>],
+) -> Result<Format, Obstacle> {
+    let newest = survey.iter().flatten().map(|it| it.formats.newest).min();
+    let format = backup.map(|it| it.format).or(newest).expect("a cluster has a founder");
+    match survey.iter().flatten().find(|it| it.formats.check(format).is_err()) {
+        Some(it) => Err(Obstacle::OtherFormat { format, name: it.member.name.clone(), formats: it.formats }),
+        None => Ok(format),
     }
 }

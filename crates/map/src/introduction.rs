@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_format::Formats;
 use trellis_mesh::NodeId;
 
 use crate::{BackupId, ClusterId, ClusterMap, DiskId, Member};
@@ -20,6 +21,8 @@ pub struct Introduction {
     pub process: u64,
     pub disk: DiskId,
     pub role: Role,
+    /// Those that its build supports.
+    pub formats: Formats,
     /// The name of a running node that takes this waiting one for a member, of a cluster that its config does not lead to.
     pub survivor: Option<String>,
 }

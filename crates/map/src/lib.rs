@@ -12,6 +12,7 @@
 //! | `member` | A member, and how it stands |
 //! | `change` | Joins and removals, and why one may be refused |
 //! | `loss` | Which shards an operator has given up |
+//! | `upgrade` | When the cluster may go on to a newer format |
 //! | `plan` | Where a region's shards ought to be |
 //! | `moves` | Getting them there, a step at a time |
 //! | `silence` | When a silent node is given up |
@@ -29,6 +30,7 @@ mod moves;
 mod plan;
 mod routes;
 mod silence;
+mod upgrade;
 
 pub use change::{Change, Refusal};
 pub use displacement::Strangers;
@@ -40,3 +42,4 @@ pub use map::{ClusterMap, MalformedMap};
 pub use member::{BadName, Member, Standing, check_name};
 pub use moves::{Progress, Share};
 pub use silence::Silences;
+pub use upgrade::NotReady;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use trellis_format::{ClusterFormat, Formats};
 use trellis_mesh::NodeId;
 use trellis_replica::{Seat, Seats, ShardId, Tenant};
 
@@ -12,10 +13,12 @@ use crate::{Charter, Member, Shape, Standing};
 const MOST_BYTES: u64 = 64 << 20;
 const COMPRESSION_LEVEL: i32 = 3;
 
+/// A later format may only add fields at the end, since an old build must read `format` to learn that it has to stop.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub charter: Charter,
     pub epoch: u64,
+    pub format: ClusterFormat,
     /// In the order of the seats.
     pub regions: Vec<String>,
     pub members: BTreeMap<NodeId, Member>,
@@ -69,6 +72,7 @@ impl ClusterMap {
         Self {
             charter: Charter { shape: Shape::of(founders, shards as u32), ..Charter::default() },
             epoch: 0,
+            format: ClusterFormat::settled(Formats::SUPPORTED.newest),
             shards: (0..shards).map(tenants).collect(),
             regions: regions.into_iter().map(|(region, _)| region).collect(),
             next_id: members.len() as u16,
@@ -100,8 +104,6 @@ impl ClusterMap {
         let mut plain = Vec::new();
         let decoder = zstd::Decoder::with_buffer(bytes).map_err(|_| MalformedMap)?;
         decoder.take(MOST_BYTES).read_to_end(&mut plain).map_err(|_| MalformedMap)?;
-        // Older maps end before `given_up`, which this makes empty. In newer ones it is left unread.
-        plain.push(0);
         postcard::from_bytes(&plain).ok().filter(Self::is_consistent).ok_or(MalformedMap)
     }
 

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use serde::Deserialize;
 use trellis_backup::stream::{Contents, Reader, Writer};
-use trellis_backup::{Archive, Draft, FORMAT, Manifest};
+use trellis_backup::{Archive, Draft, Manifest};
 use trellis_lattice::migrated::{self, Past};
 use trellis_lattice::{AnyObject, Dot, Key, Object, Origin, Point, counter, list};
 use trellis_replica::backup::{Head, Item, Kept, UsedIds};
@@ -22,6 +22,9 @@ use trellis_replica::{IdTimes, ShardId};
 /// Of every migrated item. No old dot can turn up again, since a restored cluster takes no old token or folder.
 const ORIGIN: Origin = Origin(1);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
+
+/// What it converts to. `trellis finalise` goes on from there.
+const FORMAT: u8 = 4;
 
 /// An item of format 3. `Outcome`, `UsedIds` and `IdTimes` still read that format's bytes: the cases `upgrades-*` hold them to it.
 #[derive(Deserialize)]

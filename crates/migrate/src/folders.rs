@@ -126,7 +126,7 @@ impl Folder {
             let value = identity.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
             value.map(|it| it.trim_matches('"').to_owned()).context("its `identity` is damaged")
         };
-        let format: u32 = field("format")?.parse()?;
+        let format = field("format")?.parse()?;
         ensure!(OLDER_FORMATS.contains(&format), "it has format {format}, and only 2 and 3 are migrated");
         let membership = read_intact(path, ["membership.state", "membership.copy.state"])
             .context("membership.state and its copy are missing or damaged")?;

@@ -12,7 +12,7 @@ function row(node) {
   const { member, status, state } = node;
   const pill = html("span", { class: `pill ${state.tone}`, title: node.failure?.message ?? "" }, state.text);
   const names = [html("td", {}, member.name), html("td", {}, pill)];
-  if (!status) return html("tr", {}, ...names, html("td", { colspan: 6 }));
+  if (!status) return html("tr", {}, ...names, html("td", { colspan: 7 }));
   const numbers = [
     `${node.leading} of ${status.shards}`,
     count(sum(KINDS.map((kind) => node.rate(kind)))),
@@ -20,7 +20,13 @@ function row(node) {
     bytes(node.memory),
     bytes(status.store_bytes + status.log_bytes),
   ];
-  return html("tr", {}, ...names, ...numbers.map((text) => html("td", { class: "number" }, text)), backlog(node));
+  const cells = numbers.map((text) => html("td", { class: "number" }, text));
+  return html("tr", {}, ...names, ...cells, backlog(node), build(status));
+}
+
+function build({ version, formats, cluster_format: { written } }) {
+  const ahead = formats.newest > written ? `, ready for ${formats.newest}` : "";
+  return html("td", { class: "quiet build" }, `${version}, format ${written}${ahead}`);
 }
 
 function backlog({ status, worstBacklog }) {

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use tokio::sync::watch;
+use trellis_format::Formats;
 use trellis_map::Place;
 use trellis_mesh::{Clock, Condition, NodeId, Peers, Quality, Region};
 use trellis_replica::{FilesId, Limits, Settings};
@@ -122,6 +123,7 @@ impl Node {
         let listener = Arc::new(PeerListener::default());
         let transport = trellis_transport::Config {
             cluster: history(&config.cluster, &map),
+            formats: map.format.for_peers(Formats::SUPPORTED),
             node: id,
             name: config.name.clone(),
             region: Region(map.seat_named(&config.me().region).map_or(0, |seat| seat.0)),
@@ -165,6 +167,7 @@ impl Node {
     pub fn adopt(&self, map: ClusterMap) {
         self.membership.note_map(self.id, &map);
         self.transport.set_cluster(&history(&self.cluster, &map));
+        self.transport.set_formats(map.format.for_peers(Formats::SUPPORTED));
         self.transport.set_addresses(map.peer_addresses());
         self.transport.set_neighbours(&Vec::from_iter(map.neighbours(self.id)));
         self.transport.set_spare_relays(map.spare_relays(self.id));

@@ -155,7 +155,7 @@ mod tests {
     }
 
     fn seal_of(secret: u8, id: u128, restored_from: Option<u128>) -> Seal {
-        let backup = restored_from.map(|id| BackupId { cluster: ClusterId(id), digest: 0 });
+        let backup = restored_from.map(|id| BackupId { cluster: ClusterId(id), digest: 0, format: 4 });
         Seal::new(&[secret; 16], &Charter { id: ClusterId(id), backup, ..Charter::default() })
     }
 

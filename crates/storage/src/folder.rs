@@ -28,6 +28,8 @@ use crate::log::{Log, LogError, LogOptions, Reading, Recovery, TAIL};
 use crate::small_file::{self, Found};
 use crate::store::{ObjectStore, StoreError, StoreOptions, shard_of_file};
 
+/// Of the folder's layout and its small files. The format of the log and the store is in the node's saved map, so that
+/// finalising need not rewrite `identity`, which would make the folder look like a copy: see [`DataFolder::files_id`].
 const FORMAT: u32 = 4;
 /// The oldest that `trellis-migrate` takes.
 const OLDEST_MIGRATED_FORMAT: u32 = 2;

@@ -133,6 +133,7 @@ fn link(node: usize, addresses: [&str; 2], megabytes_per_s: f64) {
         name: name(node),
         region,
         regions: 2,
+        formats: trellis_format::Formats::SUPPORTED,
         secret,
         tls: None,
         proxy: None,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use trellis_format::Formats;
 use trellis_mesh::{Condition, NodeId, Peers, Quality, Region};
 
 use crate::Frame;
@@ -11,6 +12,8 @@ use crate::Frame;
 pub struct Config {
     /// Only nodes that give the same text shake hands, so it must name the cluster's id.
     pub cluster: String,
+    /// Only nodes that have one of these in common shake hands.
+    pub formats: Formats,
     pub node: NodeId,
     /// How this node names itself to the proxy.
     pub name: String,

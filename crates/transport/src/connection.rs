@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use trellis_format::Formats;
 use trellis_mesh::{Lane, NodeId, Waits};
 
 use crate::Flow;
@@ -27,6 +28,7 @@ const NEVER: Duration = Duration::from_secs(3600);
 pub(crate) struct Connection {
     pub node: NodeId,
     pub peer_life: u64,
+    pub peer_formats: Formats,
     /// The node with the lower number dialled it.
     pub dialled_by_lower: bool,
     pub opened: Instant,
@@ -53,10 +55,16 @@ impl Drop for Writes {
 }
 
 impl Connection {
-    pub fn new(session: Session, node: NodeId, peer_life: u64, dialled_by_lower: bool) -> Self {
+    pub fn new(
+        session: Session,
+        node: NodeId,
+        peer_life: u64,
+        peer_formats: Formats,
+        dialled_by_lower: bool,
+    ) -> Self {
         let opened = Instant::now();
         let state = Mutex::new(State { session, alarm: opened, ending: None });
-        Self { node, peer_life, dialled_by_lower, opened, state, changed: Notify::new() }
+        Self { node, peer_life, peer_formats, dialled_by_lower, opened, state, changed: Notify::new() }
     }
 
     /// Takes the frames that have waited for the dial. Call it before any `send`.

@@ -134,7 +134,9 @@ async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<
         };
         greet(hub, &mut stream, &binding, wanted).await
     };
-    let Some((Introduction { node, life, terms }, key)) = timeout(HANDSHAKE_WITHIN, handshake).await?? else {
+    let Some((Introduction { node, life, formats, terms }, key)) =
+        timeout(HANDSHAKE_WITHIN, handshake).await??
+    else {
         return Ok(Visitor::Inquirer);
     };
     let (peer, address) = (hub.peer(node), socket.peer_addr()?);
@@ -166,7 +168,7 @@ async fn establish(hub: &Arc<Hub>, mut socket: TcpStream, wanted: Option<Wanted<
     }
     let dialled_by_lower = side.is_client() == (hub.config.node < node);
     let session = Session::new(quic, carrier, peer.counters.clone())?;
-    let connection = Arc::new(Connection::new(session, node, life, dialled_by_lower));
+    let connection = Arc::new(Connection::new(session, node, life, formats, dialled_by_lower));
     hub.by_token.lock().insert(key.token(), connection.clone());
     peer.adopt(&connection);
     hub.with_mesh(|mesh, _| mesh.connection_opened(node, life));

@@ -14,9 +14,11 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, BufMut};
+use parking_lot::Mutex;
 use ring::rand::{SecureRandom, SystemRandom};
 use ring::{digest, hmac};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use trellis_format::Formats;
 use trellis_mesh::NodeId;
 
 use crate::Config;
@@ -27,8 +29,9 @@ use crate::tls::Binding;
 pub(crate) type Opening = [u8; 4];
 
 const MAGIC: Opening = *b"TRLS";
-/// Of the handshake, the frames and the heartbeats. A later version must keep the greeting's length.
-pub(crate) const VERSION: u8 = 8;
+/// Of the handshake and the inquiry. Changing it would end rolling upgrades; all that follows them goes by [`Formats`].
+pub(crate) const VERSION: u8 = 9;
+const CLUSTER_BYTES: usize = 6;
 const GREETING: usize = 42;
 const PROOF: usize = 32;
 const DIALLER: &[u8] = b"trellis peer dialler ";
@@ -38,6 +41,7 @@ const ACCEPTOR: &[u8] = b"trellis peer acceptor";
 pub(crate) struct Introduction {
     pub node: NodeId,
     pub life: u64,
+    pub formats: Formats,
     pub terms: Terms,
 }
 
@@ -54,6 +58,7 @@ pub(crate) struct Identity {
     pub node: NodeId,
     pub life: u64,
     cluster: AtomicU64,
+    pub formats: Mutex<Formats>,
     key: hmac::Key,
 }
 
@@ -69,14 +74,20 @@ fn random<const N: usize>() -> io::Result<[u8; N]> {
 }
 
 fn digest_of(cluster: &str) -> u64 {
-    digest::digest(&digest::SHA256, cluster.as_bytes()).as_ref().get_u64()
+    digest::digest(&digest::SHA256, cluster.as_bytes()).as_ref().get_uint(CLUSTER_BYTES)
 }
 
 impl Identity {
     pub fn new(config: &Config) -> io::Result<Self> {
         let cluster = digest_of(&config.cluster).into();
         let key = hmac::Key::new(hmac::HMAC_SHA256, &config.secret);
-        Ok(Self { node: config.node, life: u64::from_le_bytes(random()?), cluster, key })
+        Ok(Self {
+            node: config.node,
+            life: u64::from_le_bytes(random()?),
+            cluster,
+            formats: config.formats.into(),
+            key,
+        })
     }
 
     pub fn set_cluster(&self, cluster: &str) {
@@ -129,7 +140,9 @@ impl Identity {
     fn greeting(&self, to: NodeId, terms: Terms) -> Vec<u8> {
         let mut greeting = MAGIC.to_vec();
         greeting.put_u8(VERSION);
-        greeting.put_u64(self.cluster.load(Relaxed));
+        greeting.put_uint(self.cluster.load(Relaxed), CLUSTER_BYTES);
+        let Formats { oldest, newest } = *self.formats.lock();
+        greeting.put_slice(&[oldest, newest]);
         greeting.put_u16_le(self.node.0);
         greeting.put_u16_le(to.0);
         greeting.put_u64_le(self.life);
@@ -147,13 +160,20 @@ impl Identity {
         if version != VERSION {
             return Err(mismatch(format!("it speaks version {version} between nodes, not {VERSION}")));
         }
-        if rest.get_u64() != self.cluster.load(Relaxed) {
+        if rest.get_uint(CLUSTER_BYTES) != self.cluster.load(Relaxed) {
             return Err(mismatch("it is of another cluster"));
+        }
+        let (formats, ours) =
+            (Formats { oldest: rest.get_u8(), newest: rest.get_u8() }, *self.formats.lock());
+        if !formats.overlaps(ours) {
+            return Err(mismatch(format!(
+                "it takes {formats}, and this node {ours}; upgrade the older of the two"
+            )));
         }
         let (node, to, life) = (NodeId(rest.get_u16_le()), NodeId(rest.get_u16_le()), rest.get_u64_le());
         let mut terms = Terms { is_proxied: rest.get_u8() != 0, ..Terms::default() };
         rest.copy_to_slice(&mut terms.fingerprint);
-        Ok((Introduction { node, life, terms }, to))
+        Ok((Introduction { node, life, formats, terms }, to))
     }
 
     fn prove(&self, role: &[u8], transcript: &[u8]) -> hmac::Tag {
@@ -185,7 +205,8 @@ mod tests {
 
     fn identity(node: u16, cluster: u64, secret: &[u8]) -> Identity {
         let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
-        Identity { node: NodeId(node), life: node.into(), cluster: cluster.into(), key }
+        let formats = Formats { oldest: 4, newest: 5 }.into();
+        Identity { node: NodeId(node), life: node.into(), cluster: cluster.into(), formats, key }
     }
 
     async fn admit(
@@ -216,6 +237,17 @@ mod tests {
         assert_eq!(meet(identity(1, 9, b"secret"), [0; 32]).await, refused("it is of another cluster"));
         assert_eq!(meet(identity(1, 0, b"guess"), [0; 32]).await, refused("it has another secret"));
         assert_eq!(meet(identity(1, 0, b"secret"), [1; 32]).await, refused("it has another secret"));
+    }
+
+    #[tokio::test]
+    async fn two_nodes_need_a_format_in_common() {
+        for (oldest, newest, is_let_in) in [(4, 4, true), (5, 6, true), (6, 7, false), (3, 3, false)] {
+            let (acceptor, formats) = (identity(1, 0, b"secret"), Formats { oldest, newest });
+            *acceptor.formats.lock() = formats;
+            let refusal =
+                format!("it takes {formats}, and this node formats 4 to 5; upgrade the older of the two");
+            assert_eq!(meet(acceptor, [0; 32]).await, (is_let_in.then_some(1).ok_or(refusal), is_let_in));
+        }
     }
 
     #[tokio::test]

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use socket2::SockRef;
+use trellis_format::Formats;
 use trellis_mesh::{Clock, Lane, NodeId, Peers, Quality};
 
 use crate::hub::Hub;
@@ -62,6 +63,14 @@ impl Transport {
     /// Changes [`Config::cluster`] for later handshakes. Connections that are open stay so.
     pub fn set_cluster(&self, cluster: &str) {
         self.hub.identity.set_cluster(cluster);
+    }
+
+    /// Changes [`Config::formats`], and closes the connections to peers that offered none of them.
+    pub fn set_formats(&self, formats: Formats) {
+        *self.hub.identity.formats.lock() = formats;
+        for peer in self.hub.known.load().values() {
+            peer.line.abandon(|connection| !connection.peer_formats.overlaps(formats));
+        }
     }
 
     /// Names the nodes that share shards with this one. They are watched, kept connected, and relayed to.

@@ -1,5 +1,6 @@
 //! When a cluster may be founded, which folders may start, and what number an empty one gets.
 
+use trellis_format::Formats;
 use trellis_map::{
     BackupId, Change, ClusterId, ClusterMap, DiskId, Entry, Folder, History, Intent, Introduction, Member,
     Obstacle, Place, Refusal, Role, Shape, Standing, Strangers, Unfit, Way, prevailing_cluster,
@@ -25,7 +26,8 @@ fn blank(disk: usize) -> Folder {
 }
 
 fn restored(disk: usize, digest: u128) -> Folder {
-    let (backup, shape) = (BackupId { cluster: ClusterId(1), digest }, Shape::of(&founders(), SHARDS));
+    let (backup, shape) =
+        (BackupId { cluster: ClusterId(1), digest, format: 4 }, Shape::of(&founders(), SHARDS));
     Folder { history: History::Restored { backup, shape }, ..blank(disk) }
 }
 
@@ -35,6 +37,7 @@ fn introduce(folder: &Folder, intent: &Intent) -> Introduction {
         process: folder.disk.0,
         disk: folder.disk,
         role: folder.role(intent),
+        formats: Formats::SUPPORTED,
         survivor: None,
     }
 }
@@ -279,4 +282,25 @@ fn an_empty_founder_enters_beside_few_members_only_once_every_founder_has_answer
     assert_eq!(awaited(&map, "meeeeeere").as_deref(), Some("n8"));
     map.apply(&Change::Dismiss { node: NodeId(9), destroyed: true }).unwrap();
     assert_eq!(awaited(&map, "meeeeeee-"), None, "a removed founder is not waited for");
+}
+
+#[test]
+fn a_new_cluster_has_the_newest_format_in_common_and_a_restored_one_the_backups() {
+    let format = |builds: [(u8, u8); 2], is_restored: bool| {
+        let founded = found(|survey| {
+            for (at, answer) in survey.iter_mut().enumerate() {
+                let (oldest, newest) = builds[at % 2];
+                let folder = if is_restored { restored(at, 1) } else { blank(at) };
+                *answer = Ok(Introduction {
+                    formats: Formats { oldest, newest },
+                    ..introduce(&folder, &intent(at))
+                });
+            }
+        });
+        founded.map(|map| (map.format.written, map.format.required))
+    };
+    assert_eq!(format([(4, 5), (4, 6)], false), Ok((5, 5)));
+    assert_eq!(format([(4, 5), (4, 6)], true), Ok((4, 4)));
+    assert!(matches!(format([(4, 4), (5, 6)], false), Err(Obstacle::OtherFormat { format: 4, .. })));
+    assert!(restored(0, 1).admits(Formats { oldest: 3, newest: 3 }).is_err());
 }

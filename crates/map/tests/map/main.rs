@@ -6,3 +6,4 @@ mod founding;
 mod growth;
 mod routes;
 mod silence;
+mod upgrade;

@@ -15,12 +15,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use trellis_api::{Error, ErrorCode};
-use trellis_backup::protocol::{CopyOrder, Survey};
+use trellis_backup::protocol::Survey;
 use trellis_backup::stream::Writer;
+use trellis_format::Format;
 use trellis_lattice::register;
 use trellis_mesh::{Health, NodeId};
 use trellis_replica::ShardId;
-use trellis_replica::backup::{Item, export};
+use trellis_replica::backup::{Item, Reach, export};
 use trellis_storage::ObjectStore;
 
 use crate::errors;
@@ -81,6 +82,7 @@ pub async fn survey(node: &Node) -> Result<Survey, Error> {
         regions: map.regions.clone(),
         restored_from: map.charter.backup.map(|backup| backup.cluster.to_string()),
         has_folder_to_import: !node.set_aside.paths().is_empty(),
+        format: map.format,
     })
 }
 
@@ -91,9 +93,14 @@ pub struct CaughtUp {
     pub setbacks: u64,
 }
 
-/// Comes up to the order's reaches as far as it can.
-pub async fn catch_up(node: &Node, order: CopyOrder, patience: Duration) -> CaughtUp {
-    let (shard, mut reaches) = (order.shard, order.reaches.clone());
+/// Comes up to the `wanted` reaches as far as it can.
+pub async fn catch_up(
+    node: &Node,
+    shard: ShardId,
+    wanted: &[(NodeId, Reach)],
+    patience: Duration,
+) -> CaughtUp {
+    let mut reaches = wanted.to_vec();
     let began = Instant::now();
     let (worker, mut round) = (shard.host(node.inboxes.all().len()), 0);
     let mut setbacks = on_host(node, worker, move |host| host.setbacks(shard)).await;
@@ -105,7 +112,7 @@ pub async fn catch_up(node: &Node, order: CopyOrder, patience: Duration) -> Caug
         let before = setbacks;
         (reaches, setbacks) = on_host(node, worker, step).await;
         if setbacks != before {
-            reaches = order.reaches.clone();
+            reaches = wanted.to_vec();
         }
         let peers = node.transport.peers();
         let may_come = |from: NodeId| from == node.id || peers.link(from).health != Health::Down;
@@ -125,7 +132,12 @@ pub async fn copy(
     node: Arc<Node>,
     shard: ShardId,
     setbacks: u64,
+    format: Format,
 ) -> Result<impl Stream<Item = Bytes>, Error> {
+    let is_finalised = move |node: &Node| node.map.borrow().format.required > format;
+    if is_finalised(&node) {
+        return Err(errors::invalid("an upgrade was finalised during this backup; take another"));
+    }
     let worker = shard.host(node.inboxes.all().len());
     let generation = on_host(&node, worker, move |host| host.next_generation(shard)).await;
     let generation = generation
@@ -143,7 +155,7 @@ pub async fn copy(
     let (chunks, mut received) = mpsc::channel(QUEUED_CHUNKS);
     tokio::task::spawn_blocking(move || {
         let ask = move |host: &mut Host| host.setbacks(shard) != setbacks;
-        let had_setback = || Handle::current().block_on(on_host(&node, worker, ask));
+        let had_setback = || Handle::current().block_on(on_host(&node, worker, ask)) || is_finalised(&node);
         if let Err(error) = write(&node.disk.store, shard, Chunks(chunks), had_setback) {
             tracing::warn!(shard = shard.0, %error, "a backup did not get its copy");
         }
@@ -165,8 +177,9 @@ fn write(
             Item::Object(key, ..) | Item::Outcome(key, _) if key.kind() == Some(register::KIND) => {}
             // The horizon comes after the last read, and is what makes the copy pass for whole.
             Item::Horizon(_) if had_setback() => {
-                written =
-                    Err(io::Error::other("the shard was erased here, or found damaged, while it was copied"));
+                written = Err(io::Error::other(
+                    "the shard was erased here, found damaged or upgraded while it was copied",
+                ));
             }
             _ => written = writer.write(&item),
         }

@@ -60,6 +60,7 @@ impl<'a> Restore<'a> {
                     .parse()
                     .context("the backup does not say which cluster it is of")?,
                 digest: archive.digest(),
+                format: manifest.format,
             },
             shape: map.charter.shape.clone(),
             shards: map.shard_ids().filter(|shard| map.is_seated(me, *shard)).collect(),

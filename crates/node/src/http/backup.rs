@@ -36,14 +36,13 @@ async fn survey(State(node): Shared) -> Result<Vec<u8>, Failure> {
 }
 
 async fn copy(State(node): Shared, headers: HeaderMap, body: Bytes) -> Result<impl IntoResponse, Failure> {
-    let order: CopyOrder = postcard::from_bytes(&body)
+    let CopyOrder { shard, reaches, may_lack, format } = postcard::from_bytes(&body)
         .map_err(|_| invalid("the order cannot be read; run `trellis backup` from this node's build"))?;
-    let (shard, may_lack) = (order.shard, order.may_lack);
     let asked = headers.get(PATIENCE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
     let patience = asked.map_or(CATCH_UP_PATIENCE, Duration::from_millis).min(CATCH_UP_PATIENCE);
-    let copy::CaughtUp { lacks, setbacks } = copy::catch_up(&node, order, patience).await;
+    let copy::CaughtUp { lacks, setbacks } = copy::catch_up(&node, shard, &reaches, patience).await;
     let body = match lacks.len() <= may_lack {
-        true => Body::from_stream(copy::copy(node, shard, setbacks).await?.map(Ok::<_, Infallible>)),
+        true => Body::from_stream(copy::copy(node, shard, setbacks, format).await?.map(Ok::<_, Infallible>)),
         false => Body::empty(),
     };
     Ok(([(LACKS_HEADER, serde_json::json!(lacks).to_string())], body))

@@ -1,4 +1,4 @@
-//! The routes by which nodes join and leave, and by which their replicas are compared.
+//! The routes by which nodes join, leave and are upgraded, and by which their replicas are compared.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use trellis_api::{Error, ErrorCode};
 use super::Failure;
 use crate::digests::Digests;
 use crate::errors::invalid;
-use crate::membership::{self, ClusterStatus, MemberCommand};
+use crate::membership::{self, ClusterStatus, Finalised, MemberCommand};
 use crate::node::Node;
 
 type Shared = State<Arc<Node>>;
@@ -22,6 +22,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/join", post(join))
         .route("/v1/admin/init", post(init))
         .route("/v1/admin/members", post(command))
+        .route("/v1/admin/finalise", post(finalise))
         .route("/v1/admin/digests", post(digests))
 }
 
@@ -43,6 +44,10 @@ async fn command(State(node): Shared, body: Bytes) -> Result<Json<ClusterStatus>
         invalid(format!(r#"{error}; send {{"add": {{"name"}}}} or {{"remove": {{"name", "destroyed"?}}}}"#))
     })?;
     Ok(Json(command.run(&node).await?))
+}
+
+async fn finalise(State(node): Shared) -> Result<Json<Finalised>, Failure> {
+    Ok(Json(membership::finalise(&node).await?))
 }
 
 async fn digests(State(node): Shared, body: Bytes) -> Result<Json<Digests>, Failure> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tempfile::TempDir;
+use trellis_format::Format;
 use trellis_lattice::{Key, register};
 use trellis_map::{History, Place};
 use trellis_mesh::Clock;
@@ -24,6 +25,8 @@ const NEVER: Duration = Duration::from_secs(3600);
 
 pub struct StoppedFolder {
     pub cluster_id: String,
+    /// The newest that its objects may have.
+    pub format: Format,
     pub shards: Vec<ShardId>,
     has_damaged_log: bool,
     host: Host,
@@ -56,6 +59,7 @@ impl StoppedFolder {
         }
         Ok(Self {
             cluster_id: place.map.charter.id.to_string(),
+            format: place.map.format.required,
             shards,
             has_damaged_log: log.damaged,
             host,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
 use trellis_api::Error;
-use trellis_backup::protocol::{CATCH_UP_PATIENCE, CopyOrder, ImportOrder, MERGE_TIMEOUT};
+use trellis_backup::protocol::{CATCH_UP_PATIENCE, ImportOrder, MERGE_TIMEOUT};
 use trellis_lattice::{AnyObject, Key, Object};
 use trellis_replica::{Imported, Refusal, ShardId};
 
@@ -34,7 +34,7 @@ pub async fn merge(node: &Node, order: ImportOrder) -> Result<Vec<Imported>, Err
     let decoded: Option<Vec<_>> = decoded.await.expect("a panic ends the process");
     let objects = decoded.ok_or_else(|| errors::invalid("an object is malformed, or of another shard"))?;
 
-    let caught_up = copy::catch_up(node, CopyOrder { shard, reaches, may_lack: 0 }, CATCH_UP_PATIENCE).await;
+    let caught_up = copy::catch_up(node, shard, &reaches, CATCH_UP_PATIENCE).await;
     if !caught_up.lacks.is_empty() {
         return Err(errors::overloaded(
             "it lacks some of what the other replicas have; see `trellis status`",

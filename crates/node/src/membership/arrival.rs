@@ -14,6 +14,7 @@ use futures_util::StreamExt;
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 use tokio::time::timeout;
+use trellis_format::Formats;
 use trellis_map::{
     BackupId, Change, ClusterId, DiskId, Entry, Folder, History, Intent, Introduction, Member, Obstacle,
     Place, Refusal, Role, Strangers, Unfit, Way, prevailing_cluster,
@@ -29,7 +30,7 @@ use crate::map::ClusterMap;
 /// Enough for a dial, TLS and an answer across the world. A start behind a cut takes this long.
 pub const ASK_PATIENCE: Duration = Duration::from_secs(1);
 /// For those who can do nothing without an answer.
-const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
+pub const SURVEY_PATIENCE: Duration = Duration::from_secs(3);
 const JOIN_PATIENCE: Duration = Duration::from_secs(120);
 /// A steward keeps a wish for two seconds, and may take five to write the map.
 const PLEA_LIFE: Duration = Duration::from_secs(8);
@@ -131,6 +132,7 @@ impl Arrival<'_> {
         if let Some(node) = outranked {
             let known = place.clone();
             self.supplant(node, &mut place).await;
+            check_format(&place.map)?;
             self.drop_what_was_given_up(&known, &place.map)?;
             self.take(folder.disk, &mut place)?;
         }
@@ -220,6 +222,7 @@ impl Arrival<'_> {
             return Err(self.unfit(Unfit::Displaced { found: own, theirs }));
         }
         if let Some(map) = latest_map(&answers, own).filter(|map| map.succeeds(&place.map)) {
+            check_format(&map)?;
             self.drop_what_was_given_up(&place, &map)?;
             if map.member(place.node) != place.map.member(place.node) {
                 twin = find_twin(self.reception, &map, place.node).await;
@@ -236,6 +239,7 @@ impl Arrival<'_> {
         let outranks =
             twin.as_ref().is_some_and(|it| it.from.is_outranked_by(it.since_entry, &me, &place.map));
         let retired = self.retire(place.clone(), twin, outranks).await;
+        check_format(&retired.map)?;
         self.drop_what_was_given_up(&place, &retired.map)?;
         let outranked = (outranks && retired.node != node).then_some(node);
         Ok((retired, outranked))
@@ -529,6 +533,7 @@ impl Arrival<'_> {
     }
 
     async fn enter(&self, folder: &Folder, map: &ClusterMap, members: &[Contact]) -> Result<Step> {
+        check_format(map)?;
         let (entry, me) = (folder.enter(&self.intent, map), &self.intent.me);
         let namesake = match &entry {
             Ok(Entry::Take(place)) if map.regions.len() > 1 && !members.is_empty() => Some(place.node),
@@ -566,6 +571,11 @@ impl Arrival<'_> {
             Err(unfit) => Err(self.unfit(unfit)),
         }
     }
+}
+
+/// Must come before the folder is changed for `map`, or the cluster for this node.
+pub fn check_format(map: &ClusterMap) -> Result<()> {
+    map.format.admits(Formats::SUPPORTED).map_err(|it| anyhow!("the cluster {it}"))
 }
 
 /// Asks every founder. Gives the map that they could found, and the answers of those that are in a cluster already.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use trellis_api::{Error, ErrorCode, Founded};
+use trellis_format::ClusterFormat;
 use trellis_map::{Change, Obstacle, Refusal, Standing};
 
 use super::message::{Message, probe};
@@ -43,6 +44,8 @@ pub struct ClusterStatus {
     /// No other history has the same, not even one that was restored from this.
     pub id: String,
     pub epoch: u64,
+    #[serde(default)]
+    pub format: ClusterFormat,
     /// Not 0 once an accepted loss has made older copies of some shard void.
     pub last_loss: u64,
     /// The latest loss that was announced to this node, even if it was never accepted.
@@ -96,6 +99,7 @@ impl ClusterStatus {
         Self {
             id: map.charter.id.to_string(),
             epoch: map.epoch,
+            format: map.format,
             last_loss: map.last_loss,
             announced_loss: node.membership.announced_loss.load(Relaxed),
             at_rest: map.is_at_rest(),
@@ -177,7 +181,7 @@ pub fn already_founded(name: &str, map: &ClusterMap) -> Error {
 
 /// An operator may know of a change sooner than gossip brings it here. Without a majority, this node's map must do.
 /// Also says whether there was one.
-async fn latest(node: &Node) -> (Arc<ClusterMap>, bool) {
+pub(super) async fn latest(node: &Node) -> (Arc<ClusterMap>, bool) {
     let read = register::read(node).await;
     let has_majority = read.is_ok();
     if let Ok((_, bytes)) = read
@@ -209,7 +213,7 @@ fn refused(refusal: Refusal) -> Error {
 }
 
 /// Asks the stewards for a change until this node's own map shows it.
-async fn bring_about(node: &Node, change: Change) -> Result<(), Error> {
+pub(super) async fn bring_about(node: &Node, change: Change) -> Result<(), Error> {
     let (mut maps, deadline) = (node.map.subscribe(), Instant::now() + PATIENCE);
     maps.mark_changed();
     while Instant::now() < deadline {

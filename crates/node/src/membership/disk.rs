@@ -4,7 +4,8 @@
 use std::io;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
+use trellis_format::Formats;
 use trellis_map::{ClusterMap, DiskId, Folder, History, Loss};
 use trellis_replica::{FilesId, ShardId};
 use trellis_storage::{DataFolder, FolderError, LogError, StoreError, StoreOptions};
@@ -21,7 +22,11 @@ const OFFLINE_STORE: StoreOptions = StoreOptions { memory_bytes: 16 << 20 };
 /// A new folder is given its id here. Lists that cannot say which history they are from are never adopted.
 pub fn load(data: &DataFolder) -> Result<Folder> {
     match data.read_mirrored(FILE) {
-        Ok(Some(bytes)) => Ok(Folder::decode(&bytes)?),
+        Ok(Some(bytes)) => {
+            let (folder, path) = (Folder::decode(&bytes)?, data.path().display());
+            folder.admits(Formats::SUPPORTED).map_err(|it| anyhow!("the data folder {path} {it}"))?;
+            Ok(folder)
+        }
         Ok(None) | Err(FolderError::Damaged(_)) if data.has_data() => bail!(
             "cannot tell which cluster's data is in {}, since {FILE}.state and its copy are missing or damaged; \
              move the folder aside, and the node will fill an empty one from its peers",

@@ -10,6 +10,7 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep_until};
 use trellis_mesh::{Health, NodeId};
 
+use super::arrival::check_format;
 use super::message::{Echo, Message};
 use super::{Mailbox, current, lock};
 use crate::map::ClusterMap;
@@ -96,6 +97,10 @@ pub fn adopt(node: &Node, map: ClusterMap, encoded: Bytes) {
     let old = current(node);
     if !map.succeeds(&old) {
         return;
+    }
+    if let Err(error) = check_format(&map) {
+        tracing::error!("stopping, since {error}");
+        crate::logging::exit(1);
     }
     if let Err(error) = node.membership.save(node.id, &encoded) {
         return tracing::warn!(%error, "cannot save the new cluster map, so this node keeps the old one");

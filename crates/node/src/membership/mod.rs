@@ -6,7 +6,7 @@
 //! harm: one compare-and-set fails. A new map then spreads by `gossip`, and each node keeps it on `disk`.
 //!
 //! A node gets its first map on `arrival`, by asking at other nodes' `reception`, and its `scout` goes on asking there.
-//! An operator's `commands` become wishes like any other.
+//! An operator's `commands` become wishes like any other, and so does finalising an `upgrade`.
 
 mod arrival;
 mod commands;
@@ -21,6 +21,7 @@ mod report;
 mod reserve;
 mod scout;
 mod steward;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -42,6 +43,7 @@ pub use self::namesakes::split_number;
 pub use self::reception::Reception;
 pub use self::register::ANSWER_FIELD;
 use self::steward::Desk;
+pub use self::upgrade::{Finalised, finalise};
 use crate::map::ClusterMap;
 use crate::node::Node;
 

@@ -14,6 +14,7 @@ use futures_util::{Stream, StreamExt, TryFutureExt};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use trellis_format::Formats;
 use trellis_map::{BackupId, Change, ClusterId, DiskId, Introduction, Member, Role};
 use trellis_mesh::NodeId;
 use trellis_security::Http;
@@ -218,7 +219,14 @@ impl Reception {
     pub fn introduction(&self) -> Introduction {
         let (member, state) = (self.config.me().clone(), lock(&self.state));
         let survivor = state.survivor.as_ref().map(|it| it.name.clone());
-        Introduction { member, process: self.process, disk: self.disk, role: state.role, survivor }
+        Introduction {
+            member,
+            process: self.process,
+            disk: self.disk,
+            role: state.role,
+            formats: Formats::SUPPORTED,
+            survivor,
+        }
     }
 
     pub fn set_role(&self, role: Role) {

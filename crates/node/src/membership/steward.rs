@@ -206,6 +206,12 @@ fn log(map: &ClusterMap, change: &Change) {
                 "older copies of the shards that were given up are now void"
             );
         }
+        Change::RequireFormat(format) => {
+            return tracing::info!(format, epoch = map.epoch, "finalising: older builds are now refused");
+        }
+        Change::WriteFormat(format) => {
+            return tracing::info!(format, epoch = map.epoch, "finalised: nodes now write the new format");
+        }
         Change::Readmit(node) | Change::Return(node) => (name(node), "is back"),
         Change::Leave(node) => (name(node), "is leaving"),
         Change::Dismiss { node, .. } => (name(node), "is removed in its absence"),

@@ -65,6 +65,18 @@ impl Snapshot {
             self.gauge("process_resident_memory_bytes", "Resident memory.", bytes as f64);
         }
         self.gauge("trellis_uptime_seconds", "Time since the process started.", status.uptime_s);
+        let (help, version) = ("Always 1. The label says which build runs.", [(&*status.version, 1.0)]);
+        self.labelled("trellis_build_info", help, MetricType::Gauge, "version", version);
+        self.gauge(
+            "trellis_build_format",
+            "The newest format that this build supports.",
+            status.formats.newest.into(),
+        );
+        self.gauge(
+            "trellis_cluster_format",
+            "The format that this node writes.",
+            status.cluster_format.written.into(),
+        );
         self.gauge("trellis_map_epoch", "The epoch of the cluster map in use.", status.epoch as f64);
         self.gauge(
             "trellis_awaited_nodes",

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use trellis_format::{ClusterFormat, Formats};
 use trellis_mesh::Health;
 use trellis_replica::{Counters, ShardId, ShardStatus};
 
@@ -17,6 +18,12 @@ pub struct NodeStatus {
     pub region: String,
     pub cluster: String,
     pub version: String,
+    /// Those that its build supports.
+    #[serde(default)]
+    pub formats: Formats,
+    /// As its map has it.
+    #[serde(default)]
+    pub cluster_format: ClusterFormat,
     pub uptime_s: f64,
     /// Of the cluster map.
     pub epoch: u64,
@@ -158,6 +165,8 @@ impl NodeStatus {
             region: me.map(|me| me.region.clone()).unwrap_or_default(),
             cluster: node.cluster.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
+            formats: Formats::SUPPORTED,
+            cluster_format: map.format,
             uptime_s: uptime().as_secs_f64(),
             epoch: map.epoch,
             awaited_nodes: map.awaited().len(),

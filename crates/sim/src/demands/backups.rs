@@ -159,7 +159,11 @@ impl World {
         let shape = Shape { joined: Vec::new(), ..self.shape.clone() };
         let restored =
             self.dice.shuffled(0..shape.regions).split_off(self.dice.within(0..=shape.regions - 1));
-        let id = BackupId { cluster: self.map.charter.id, digest: self.dice.number().into() };
+        let id = BackupId {
+            cluster: self.map.charter.id,
+            digest: self.dice.number().into(),
+            format: self.map.format.required,
+        };
         self.trace.event(self.now(), || format!("RESTORE in regions {restored:?}"));
         let mut heir = World::restored(
             shape,

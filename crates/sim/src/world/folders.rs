@@ -5,6 +5,7 @@
 
 use std::rc::Rc;
 
+use trellis_format::Formats;
 use trellis_map::{
     Change, ClusterId, ClusterMap, DiskId, Entry, Folder, History, Intent, Introduction, Member, Place,
     Unfit, Way,
@@ -83,7 +84,14 @@ pub fn found(shape: &Shape, folders: Vec<Folder>, dice: &mut Dice) -> (Vec<Machi
     }
     let introduce = |(intent, folder): &(Intent, Folder)| {
         let (member, role) = (intent.me.clone(), folder.role(intent));
-        Ok(Introduction { member, process: folder.disk.0, disk: folder.disk, role, survivor: None })
+        Ok(Introduction {
+            member,
+            process: folder.disk.0,
+            disk: folder.disk,
+            role,
+            formats: Formats::SUPPORTED,
+            survivor: None,
+        })
     };
     let survey: Vec<_> = folders.iter().map(introduce).collect();
     let map =

@@ -110,6 +110,7 @@ impl Cluster {
             name: name(node),
             region: Region(node as u8),
             regions: self.regions,
+            formats: trellis_format::Formats { oldest: 4, newest: 4 },
             // Another test's node may come to listen on a port that this cluster has given up.
             secret: format!("the secret of {:?}", std::thread::current().id()).into(),
             tls: self.tls.clone(),
