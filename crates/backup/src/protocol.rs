@@ -53,7 +53,6 @@ pub struct Survey {
     /// It has set aside a folder whose edits are in no reach.
     #[serde(deserialize_with = "unless_ended")]
     pub has_folder_to_import: bool,
-    /// Zeros, from a build of format 3.
     #[serde(deserialize_with = "unless_ended")]
     pub format: ClusterFormat,
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use rayon::prelude::*;
 use trellis_api::{Map, Member};
-use trellis_format::{Format, Formats};
+use trellis_format::Format;
 use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
 use trellis_security::{Access, Http};
@@ -23,7 +23,7 @@ use crate::protocol::{
 };
 use crate::replicas::Replicas;
 use crate::stream::Contents;
-use crate::{Manifest, OLDER_FORMATS, Progress};
+use crate::{Manifest, Progress};
 
 const SURVEYED_AT_ONCE: usize = 64;
 const SURVEY_PATIENCE: Duration = Duration::from_secs(10);
@@ -78,8 +78,7 @@ pub fn take(source: &Source, folder: &Path, progress: Progress) -> Result<Manife
     let (cluster, cluster_id, founders) =
         (first.cluster.clone(), first.cluster_id.clone(), first.founders.clone());
     let (shards, regions) = (first.shards, first.regions.clone());
-    let format = nodes.iter().map(|it| it.survey.format.required).fold(*OLDER_FORMATS.end(), Format::max);
-    Formats::SUPPORTED.check(format).map_err(|it| anyhow!("the cluster {it}"))?;
+    let format = nodes.iter().map(|it| it.survey.format.required).fold(Format::MIN, Format::max);
     let http = Http::new(source.access, COPY_PATIENCE)?;
     let (draft, surveyed_at) = (Draft::create(folder)?, Instant::now());
     let replicas = Replicas::new(source, &Vec::from_iter(nodes.iter().map(|it| it.member)));

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trellis_client::api::{Map, Member};
+use trellis_format::Formats;
 use trellis_node::{ClusterStatus, NodeStatus};
 use trellis_security::{Access, Http, Refused};
 
@@ -88,6 +89,16 @@ impl Admin {
     /// As the first node that answers has it.
     pub fn cluster(&self) -> Result<ClusterStatus> {
         self.members().find_map(|member| self.get(member, "/v1/cluster").ok()).context("no node answers")
+    }
+
+    /// For the commands that handle the cluster's own bytes. If no node answers, their next step says so.
+    pub fn check_format(&self) -> Result<()> {
+        let Ok(ClusterStatus { format, .. }) = self.cluster() else { return Ok(()) };
+        anyhow::ensure!(
+            format != Default::default(),
+            "the cluster runs a build from before format 4; use that one"
+        );
+        format.admits(Formats::SUPPORTED).map_err(|it| anyhow!("the cluster {it}"))
     }
 
     /// While the map has no majority, it keeps the old addresses of nodes that run elsewhere.

@@ -53,6 +53,7 @@ pub fn backup(args: BackupArgs) -> Result<ExitCode> {
     } else {
         let (mut admin, access) = (Admin::connect(&args.target)?, args.target.access()?);
         admin.follow_named_nodes(&args.target)?;
+        admin.check_format()?;
         let (map, doubtful) = (&admin.map, crate::verify::doubtful_replicas(&admin));
         let source = Source {
             members: &map.members,

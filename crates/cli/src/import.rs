@@ -64,6 +64,7 @@ pub fn run(args: ImportArgs) -> Result<ExitCode> {
         say!("Dismissed {path}. Its edits are not imported.");
         return Ok(ExitCode::SUCCESS);
     }
+    admin.check_format()?;
     remark!("Reading a copy of {path}");
     let folder = StoppedFolder::open(&args.folder, &args.scratch.unwrap_or_else(std::env::temp_dir))?;
     let mut importer = Importer::connect(&admin.map.members, &access)?;
