@@ -10,7 +10,8 @@
 //!
 //! Changes add up wherever they are made and however often they are sent, since the sequence never goes below zero.
 //! But a decrease is sure to take only from what it saw, so one that may have missed an edit leaves the item to be
-//! learnt again. An edit acts as if it had seen all that its replica has, since the library refreshes a stale token.
+//! learnt again. An edit acts as if it had seen all that one replica had: the one that refreshed its stale token, or
+//! else the one that took its only copy.
 //!
 //! No rule here rests on how long something takes, so they hold through cuts and crashes, though not when a disk
 //! loses synced writes, after which only the history is judged. Where the ledger cannot know, it demands nothing: an
@@ -21,6 +22,7 @@ mod ordered;
 mod source;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod view;
 
 use std::num::NonZeroU32;
@@ -32,6 +34,7 @@ use crate::faults::LostDisks;
 use crate::names::{self, Owner};
 use crate::population::{Population, Region, Side};
 pub use source::{Heard, Node, Source};
+pub use trace::{Ending, Trace};
 pub use view::Checks;
 
 /// Each run on the same lists numbers its items from a range of its own.
@@ -70,6 +73,8 @@ pub struct Ledger {
     /// By the time of `LostDisks`, it saw no write before this.
     written_since: u32,
     order: ordered::Order,
+    /// The number of its last call in the thread's [`Trace`].
+    last_traced: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -126,14 +131,43 @@ pub enum Intent {
     RaceEdit,
 }
 
+impl Intent {
+    fn serial(self) -> Option<u32> {
+        match self {
+            Self::Edit { serial, .. } | Self::Claim { serial } | Self::Release { serial } => Some(serial),
+            Self::Read | Self::Checkout { .. } | Self::RaceClaim | Self::RaceEdit => None,
+        }
+    }
+}
+
 /// How an edit reached the replica that answered it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Manner {
-    /// An earlier attempt may have landed somewhere else, or may still. Or another replica's `stale_token` gave it
-    /// its token. Either way it need not have seen all that this replica has.
-    pub has_travelled: bool,
-    /// Unless it has travelled, this means that it has the token of a `stale_token`.
-    pub only_seen: bool,
+    /// An earlier attempt may have landed somewhere else, or may still.
+    pub repeated: bool,
+    /// The replica whose `stale_token` gave it its token. It has seen all that that one had, and no other replica
+    /// checks whether it has missed anything.
+    pub refreshed_by: Option<Source>,
+}
+
+/// The highest positions in a session's answers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Past {
+    /// Its reads must show this one.
+    shown: u64,
+    /// Its edits have seen this one. The answer to a repeated ordered operation adds nothing to that.
+    seen: u64,
+}
+
+impl Past {
+    pub const NONE: Self = Self { shown: 0, seen: 0 };
+
+    pub fn note(&mut self, position: u64, repeated: bool) {
+        self.shown = self.shown.max(position);
+        if !repeated {
+            self.seen = self.seen.max(position);
+        }
+    }
 }
 
 /// A call under way, with what was known when it left.
@@ -142,8 +176,7 @@ pub struct Ticket {
     pub intent: Intent,
     pub session: u32,
     sent: u32,
-    /// The highest position that the session had seen.
-    seen_position: u64,
+    past: Past,
     /// The highest position that any outcome had shown.
     decided_position: u64,
 }
@@ -211,6 +244,7 @@ impl Ledger {
             excused: false,
             is_written: !fresh,
             written_since: 0,
+            last_traced: 0,
             order: ordered::Order::new(fresh && population.away(side.household).is_none()),
         }
     }
@@ -280,12 +314,7 @@ impl Ledger {
     }
 
     fn item_of(&self, intent: Intent) -> Option<usize> {
-        match intent {
-            Intent::Edit { serial, .. } | Intent::Claim { serial } | Intent::Release { serial } => {
-                self.find(serial)
-            }
-            Intent::Read | Intent::Checkout { .. } | Intent::RaceClaim | Intent::RaceEdit => None,
-        }
+        self.find(intent.serial()?)
     }
 
     fn tick(&mut self) -> u32 {
@@ -293,13 +322,13 @@ impl Ledger {
         self.clock
     }
 
-    pub fn send(&mut self, intent: Intent, session: u32, seen_position: u64) -> Ticket {
+    pub fn send(&mut self, intent: Intent, session: u32, past: Past) -> Ticket {
         if let Some(at) = self.item_of(intent) {
             self.items[at].busy = true;
         }
         self.is_written |= intent != Intent::Read;
         self.checkouts_under_way += u32::from(matches!(intent, Intent::Checkout { .. }));
-        Ticket { intent, session, sent: self.tick(), seen_position, decided_position: self.order.position }
+        Ticket { intent, session, sent: self.tick(), past, decided_position: self.order.position }
     }
 
     /// Returns whether the edit's effect rests on what only its replica was bound to have seen.
@@ -311,11 +340,12 @@ impl Ledger {
         };
         self.strayed |= !source.is_within(self.side.region);
         let item = &mut self.items[at];
-        let replica_saw_all = !manner.has_travelled && item.source.is_heard(Heard::Replica(source));
+        let judge = manner.refreshed_by.or((!manner.repeated).then_some(source));
+        let replica_saw_all = judge.is_some_and(|replica| item.source.is_heard(Heard::Replica(replica)));
         let is_writer = item.writer == ticket.session;
         let session_saw_all =
-            item.quantity == 0 || is_writer && !item.has_leftovers || item.is_agreed_by(ticket.seen_position);
-        let token_saw_all = session_saw_all || replica_saw_all && manner.only_seen;
+            item.quantity == 0 || is_writer && !item.has_leftovers || item.is_agreed_by(ticket.past.seen);
+        let token_saw_all = session_saw_all || replica_saw_all && manner.refreshed_by.is_some();
         let takes_away = replaces || quantity < item.quantity;
         // An increase that misses an overdraft may be taken by it.
         let needs_past = takes_away || item.was_relearnt || item.has_leftovers;

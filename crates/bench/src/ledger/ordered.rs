@@ -5,8 +5,8 @@ use std::num::NonZeroU32;
 use compact_str::CompactString;
 use trellis_api::{self as api, Outcome, Verdict};
 
-use super::view::View;
-use super::{Certainty, Checks, Heard, Intent, Ledger, NOBODY, Ticket};
+use super::view::{Dispute, View};
+use super::{Certainty, Checks, Heard, Intent, Ledger, NO_ITEM, NOBODY, Past, Ticket};
 use crate::names;
 
 /// The outcomes that the side has had, in a few numbers.
@@ -46,7 +46,9 @@ impl Ledger {
         };
         if !is_right || list.position < outcome.position {
             let (intent, shopper) = (ticket.intent, ticket.session);
-            self.violated(checks, format_args!("{intent:?} by shopper {shopper} cannot end in {outcome:?}"));
+            let serial = intent.serial().unwrap_or(NO_ITEM);
+            let what = format_args!("cannot have {outcome:?} for {intent:?} by shopper {shopper}");
+            self.object(Dispute { serial, ticket, heard, is_firm: true }, checks, what);
         }
         self.shown(ticket, list, heard, checks);
         let own = self.item_of(ticket.intent);
@@ -59,7 +61,7 @@ impl Ledger {
 
     fn place(&mut self, ticket: &Ticket, outcome: &Outcome, checks: &mut Checks) {
         let Outcome { position, stamp, .. } = outcome;
-        let earlier = ticket.decided_position.max(ticket.seen_position);
+        let earlier = ticket.decided_position.max(ticket.past.shown);
         if *position <= earlier {
             self.violated(
                 checks,
@@ -148,7 +150,7 @@ impl Ledger {
 
     /// Checks the list that all replicas show once every call has ended.
     pub fn finally(&mut self, list: &api::List, checks: &mut Checks) {
-        let ticket = self.send(Intent::Read, NOBODY, self.order.position);
+        let ticket = self.send(Intent::Read, NOBODY, Past { shown: self.order.position, seen: 0 });
         self.shown(&ticket, list, Heard::Everything, checks);
         if list.round < self.round {
             self.violated(

@@ -51,6 +51,10 @@ impl Source {
         Self { node, regions: self.regions | other.regions }
     }
 
+    pub fn node_and_regions(self) -> (Node, u8) {
+        (self.node, self.regions)
+    }
+
     pub fn is_within(self, region: Region) -> bool {
         self.regions & !(1 << region) == 0
     }

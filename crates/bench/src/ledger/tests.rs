@@ -28,7 +28,8 @@ impl Story {
     }
 
     fn edit(&mut self, session: u32, serial: u32, quantity: i32, source: Source) -> bool {
-        let ticket = self.ledger.send(Intent::Edit { serial, quantity, replaces: quantity == 0 }, session, 0);
+        let ticket =
+            self.ledger.send(Intent::Edit { serial, quantity, replaces: quantity == 0 }, session, Past::NONE);
         self.ledger.edited(&ticket, source, Manner::default())
     }
 
@@ -58,7 +59,7 @@ impl Story {
 
     fn reads(&mut self, session: u32, source: Source, items: &[(u32, i64)], round: u64) -> bool {
         let (ticket, list) =
-            (self.ledger.send(Intent::Read, session, 0), self.list(items, &[], round, round));
+            (self.ledger.send(Intent::Read, session, Past::NONE), self.list(items, &[], round, round));
         self.accepts(|ledger, checks| ledger.shown(&ticket, &list, Heard::Replica(source), checks))
     }
 
@@ -75,7 +76,7 @@ impl Story {
     }
 
     fn claims(&mut self, session: u32, serial: u32, verdict: Verdict, holder: u32, position: u64) -> bool {
-        let ticket = self.ledger.send(Intent::Claim { serial }, session, 0);
+        let ticket = self.ledger.send(Intent::Claim { serial }, session, Past::NONE);
         let (verdict, named) = (verdict.into(), Some(names::shopper(holder)));
         let outcome = api::Outcome { verdict, holder: named, quantity: Some(2), ..Default::default() };
         self.decides(ticket, outcome, self.list(&[(serial, 2)], &[(serial, holder)], 0, position))
@@ -109,7 +110,8 @@ fn an_edit_must_show_to_its_session_and_at_its_replica_and_may_be_late_elsewhere
 fn a_read_that_overlaps_a_removal_may_show_the_item_and_a_later_one_may_not() {
     let mut story = Story::new(0);
     let milk = story.add(2);
-    let (early, list) = (story.ledger.send(Intent::Read, BOB, 0), story.list(&[(milk, 2)], &[], 0, 0));
+    let (early, list) =
+        (story.ledger.send(Intent::Read, BOB, Past::NONE), story.list(&[(milk, 2)], &[], 0, 0));
     story.edit(ANN, milk, 0, HERE);
     assert!(story.accepts(|ledger, checks| ledger.shown(&early, &list, Heard::Replica(HERE), checks)));
     assert!(!story.reads(BOB, HERE, &[(milk, 2)], 0));
@@ -120,7 +122,8 @@ fn an_add_in_doubt_may_show_and_a_refused_one_may_not() {
     for in_doubt in [true, false] {
         let mut story = Story::new(0);
         let serial = story.ledger.new_serial();
-        let ticket = story.ledger.send(Intent::Edit { serial, quantity: 1, replaces: false }, ANN, 0);
+        let ticket =
+            story.ledger.send(Intent::Edit { serial, quantity: 1, replaces: false }, ANN, Past::NONE);
         story.ledger.failed(&ticket, in_doubt);
         assert!(story.reads(ANN, HERE, &[], 0));
         assert_eq!(story.reads(ANN, HERE, &[(serial, 1)], 0), in_doubt);
@@ -152,8 +155,10 @@ fn what_a_claim_saw_must_show_wherever_its_position_does() {
         story.edit(BOB, milk, 2, THERE);
         assert!(story.claims(CAT, milk, Verdict::Won, CAT, 1));
         let claims = &[(milk, CAT)][..position as usize];
-        let (ticket, list) =
-            (story.ledger.send(Intent::Read, ANN, 0), story.list(&[(milk, quantity)], claims, 0, position));
+        let (ticket, list) = (
+            story.ledger.send(Intent::Read, ANN, Past::NONE),
+            story.list(&[(milk, quantity)], claims, 0, position),
+        );
         let heard = Heard::Replica(Source::UNKNOWN);
         assert_eq!(story.accepts(|ledger, checks| ledger.shown(&ticket, &list, heard, checks)), is_right);
     }
@@ -163,7 +168,7 @@ fn what_a_claim_saw_must_show_wherever_its_position_does() {
 fn a_receipt_has_all_earlier_items_and_nothing_bought_comes_back() {
     let mut story = Story::new(0);
     let milk = story.add(2);
-    let checkout = story.ledger.send(Intent::Checkout { round: 0 }, BOB, 0);
+    let checkout = story.ledger.send(Intent::Checkout { round: 0 }, BOB, Past::NONE);
     let eggs = story.add(6);
     assert!(story.checks_out(checkout, &[(milk, 2)], &[]));
     assert!(story.reads(ANN, HERE, &[(eggs, 6)], 1));
@@ -172,7 +177,7 @@ fn a_receipt_has_all_earlier_items_and_nothing_bought_comes_back() {
 
     let mut story = Story::new(0);
     story.add(2);
-    let checkout = story.ledger.send(Intent::Checkout { round: 0 }, BOB, 0);
+    let checkout = story.ledger.send(Intent::Checkout { round: 0 }, BOB, Past::NONE);
     assert!(!story.checks_out(checkout, &[], &[]));
 }
 
@@ -228,8 +233,8 @@ fn changes_add_up_unless_a_decrease_may_have_seen_nothing() {
 fn a_repeated_set_takes_nothing_that_came_after_it() {
     let mut story = Story::new(0);
     let serial = story.add(2);
-    let set = story.ledger.send(Intent::Edit { serial, quantity: 5, replaces: true }, ANN, 0);
-    story.ledger.edited(&set, THERE, Manner { has_travelled: true, only_seen: true });
+    let set = story.ledger.send(Intent::Edit { serial, quantity: 5, replaces: true }, ANN, Past::NONE);
+    story.ledger.edited(&set, THERE, Manner { repeated: true, refreshed_by: None });
     story.edit(BOB, serial, 7, HERE);
     assert!(story.ends_with(&[(serial, 7)], 0));
     assert!(!story.ends_with(&[(serial, 5)], 0));
@@ -241,8 +246,13 @@ fn a_smaller_set_may_stand_beneath_one_whose_token_was_not_refreshed() {
         let mut story = Story::new(0);
         let serial = story.add(2);
         for (session, quantity, only_seen) in [(ANN, 3, false), (BOB, 5, refreshed)] {
-            let set = story.ledger.send(Intent::Edit { serial, quantity, replaces: true }, session, 0);
-            story.ledger.edited(&set, HERE, Manner { has_travelled: false, only_seen });
+            let set =
+                story.ledger.send(Intent::Edit { serial, quantity, replaces: true }, session, Past::NONE);
+            story.ledger.edited(
+                &set,
+                HERE,
+                Manner { repeated: false, refreshed_by: only_seen.then_some(HERE) },
+            );
         }
         story.edit(BOB, serial, 0, THERE);
         assert_eq!(story.ends_with(&[(serial, 3)], 0), !refreshed);
@@ -254,7 +264,7 @@ fn a_decrease_counts_in_full_unless_it_may_have_missed_a_set() {
     for (session, source, may_die) in [(BOB, THERE, true), (ANN, THERE, false), (BOB, HERE, false)] {
         let mut story = Story::new(0);
         let serial = story.add(2);
-        let set = story.ledger.send(Intent::Edit { serial, quantity: 5, replaces: true }, ANN, 0);
+        let set = story.ledger.send(Intent::Edit { serial, quantity: 5, replaces: true }, ANN, Past::NONE);
         story.ledger.edited(&set, HERE, Manner::default());
         story.edit(session, serial, 4, source);
         assert_eq!(story.ends_with(&[(serial, 5)], 0), may_die);
@@ -265,7 +275,7 @@ fn a_decrease_counts_in_full_unless_it_may_have_missed_a_set() {
 fn an_item_that_a_decrease_hid_stays_hidden() {
     let mut story = Story::new(0);
     let serial = story.add(2);
-    let hide = story.ledger.send(Intent::Edit { serial, quantity: 0, replaces: false }, BOB, 0);
+    let hide = story.ledger.send(Intent::Edit { serial, quantity: 0, replaces: false }, BOB, Past::NONE);
     story.ledger.edited(&hide, HERE, Manner::default());
     assert!(story.ends_with(&[], 0));
     assert!(!story.ends_with(&[(serial, 2)], 0));
@@ -275,10 +285,10 @@ fn an_item_that_a_decrease_hid_stays_hidden() {
 fn a_repeated_add_counts_once_and_is_bought_once() {
     let mut story = Story::new(0);
     let serial = story.ledger.new_serial();
-    let add = story.ledger.send(Intent::Edit { serial, quantity: 2, replaces: false }, ANN, 0);
-    story.ledger.edited(&add, HERE, Manner { has_travelled: true, only_seen: false });
+    let add = story.ledger.send(Intent::Edit { serial, quantity: 2, replaces: false }, ANN, Past::NONE);
+    story.ledger.edited(&add, HERE, Manner { repeated: true, refreshed_by: None });
     assert!(!story.reads(ANN, HERE, &[(serial, 4)], 0));
-    let checkout = story.ledger.send(Intent::Checkout { round: 0 }, BOB, 0);
+    let checkout = story.ledger.send(Intent::Checkout { round: 0 }, BOB, Past::NONE);
     assert!(story.checks_out(checkout, &[(serial, 2)], &[]));
     assert!(!story.reads(ANN, HERE, &[(serial, 2)], 1));
 }
@@ -338,4 +348,76 @@ fn a_lost_disk_excuses_only_lists_that_were_written_before_it_was_made_up_for() 
     only_read.add(2);
     only_read.ledger.allow_for(&lost, Some(0));
     assert!(!only_read.reads(ANN, HERE, &[], 0));
+}
+
+#[test]
+fn a_removal_takes_what_the_replica_that_refreshed_its_token_had_wherever_it_lands() {
+    for (refreshed_by, taken_at, repeated, may_miss) in [
+        (Some(THERE), HERE, false, true),
+        (Some(HERE), THERE, false, false),
+        (Some(HERE), THERE, true, false),
+        (Some(HERE), HERE, true, false),
+        (Some(Source::UNKNOWN), HERE, false, true),
+        (None, HERE, false, false),
+        (None, HERE, true, true),
+    ] {
+        let mut story = Story::new(0);
+        let serial = story.add(2);
+        story.edit(CAT, serial, 5, HERE);
+        let remove = story.ledger.send(Intent::Edit { serial, quantity: 0, replaces: true }, BOB, Past::NONE);
+        story.ledger.edited(&remove, taken_at, Manner { repeated, refreshed_by });
+        assert!(story.ends_with(&[], 0));
+        assert_eq!(
+            story.ends_with(&[(serial, 3)], 0),
+            may_miss,
+            "{refreshed_by:?}, {taken_at:?}, {repeated}"
+        );
+    }
+}
+
+#[test]
+fn the_answer_to_a_repeated_claim_binds_the_sessions_reads_and_not_its_removals() {
+    for repeated in [false, true] {
+        let (mut story, mut past) = (Story::new(0), Past::NONE);
+        let serial = story.add(2);
+        assert!(story.claims(BOB, serial, Verdict::Won, BOB, 1));
+        past.note(1, repeated);
+        let remove = story.ledger.send(Intent::Edit { serial, quantity: 0, replaces: true }, BOB, past);
+        story.ledger.edited(&remove, THERE, Manner::default());
+        let (read, old) = (story.ledger.send(Intent::Read, BOB, past), story.list(&[], &[], 0, 0));
+        assert!(!story.accepts(|ledger, checks| ledger.shown(&read, &old, Heard::Replica(THERE), checks)));
+        let left = story.list(&[(serial, 2)], &[(serial, BOB)], 0, 1);
+        assert_eq!(story.accepts(|ledger, checks| ledger.finally(&left, checks)), repeated);
+    }
+}
+
+#[test]
+fn an_items_first_objection_tells_its_calls_and_no_others() {
+    let (mut story, mut neighbour) = (Story::new(0), Story::new(0));
+    story.checks.trace = Trace::new(vec!["west".into(), "east".into()]);
+    let (milk, eggs) = (story.ledger.new_serial(), story.ledger.new_serial());
+    for (serial, quantity, session, at, refreshed_by) in
+        [(milk, 2, ANN, HERE, None), (eggs, 6, CAT, HERE, None), (milk, 0, BOB, THERE, Some(HERE))]
+    {
+        let ticket =
+            story.ledger.send(Intent::Edit { serial, quantity, replaces: true }, session, Past::NONE);
+        let manner = Manner { repeated: false, refreshed_by };
+        story.checks.trace.note(&mut story.ledger, &ticket, Ending::Edited(at, manner));
+        story.checks.trace.note(&mut neighbour.ledger, &ticket, Ending::Refused);
+        story.ledger.edited(&ticket, at, manner);
+    }
+    (0..3).for_each(|_| assert!(!story.ends_with(&[(milk, 2), (eggs, 6)], 0)));
+    let violations = &story.checks.violations;
+    assert_eq!((violations.count, violations.examples.len()), (3, 1));
+    let lines = Vec::from_iter(violations.examples[0].lines().map(str::trim));
+    assert!(lines[0].starts_with(&format!(
+        "{}: {} shows as 2",
+        story.ledger.list,
+        story.ledger.item_name(milk)
+    )));
+    let calls = [
+        "0.000 s: set 2 by shopper 1, who had seen position 0: taken at west#0",
+        "0.000 s: remove by shopper 2, who had seen position 0: taken at east#2 with a fresh token from west#0",
+    ];
+    assert_eq!(lines[3..], calls);
 }

@@ -1,9 +1,11 @@
 //! Holding a list that some answer shows against the ledger.
 
+use foldhash::HashSet;
 use trellis_api as api;
 
-use super::{Certainty, Heard, Item, Ledger, NOBODY, Source, Ticket};
+use super::{Certainty, Heard, Item, Ledger, NO_ITEM, NOBODY, Source, Ticket, Trace};
 use crate::names;
+use crate::population::Side;
 use crate::report::Violations;
 
 /// What a thread's checks have found so far.
@@ -15,8 +17,20 @@ pub struct Checks {
     /// Of the ledgers' items, how many answers had to show, and how many they had to show exactly.
     pub items_due: u64,
     pub items_exact: u64,
+    pub trace: Trace,
+    /// The items that have had an objection. More of those are only counted, so that they crowd out no other item's.
+    disputed: HashSet<(Side, u32)>,
     /// The quantity and holder that the present answer shows for each item of its ledger.
     shown: Vec<(i64, u32)>,
+}
+
+/// An item, and the answer that is wrong about it.
+pub(super) struct Dispute<'a> {
+    pub serial: u32,
+    pub ticket: &'a Ticket,
+    pub heard: Heard,
+    /// No later news of a handover can excuse it.
+    pub is_firm: bool,
 }
 
 /// A list or a receipt.
@@ -46,8 +60,8 @@ impl Ledger {
     /// Checks the list in the answer to a read or an ordered operation.
     pub fn shown(&mut self, ticket: &Ticket, list: &api::List, heard: Heard, checks: &mut Checks) {
         self.is_written |= list.position > 0;
-        if list.position < ticket.seen_position {
-            let (shown, seen) = (list.position, ticket.seen_position);
+        if list.position < ticket.past.shown {
+            let (shown, seen) = (list.position, ticket.past.shown);
             self.violated(
                 checks,
                 format_args!("position {shown} was shown to a session that had seen {seen}"),
@@ -85,15 +99,18 @@ impl Ledger {
             return;
         }
         self.line_up(ticket, view, heard, checks);
-        let mut relearnt = false;
+        let (mut relearnt, position) = (false, view.position);
         for at in 0..self.items.len() {
             let (item, (quantity, holder)) = (self.items[at], checks.shown[at]);
             if item.certainty == Certainty::Unknowable || item.busy || item.settled > ticket.sent {
                 continue;
             }
+            let dispute = |is_firm| Dispute { serial: item.serial, ticket, heard, is_firm };
             if view.position >= item.held_position.into() && holder != item.holder_in(view.round) {
-                let (name, due) = (self.item_name(item.serial), item.holder_in(view.round));
-                self.violated(checks, format_args!("{name} shows as held by shopper {holder}, not {due}"));
+                let due = item.holder_in(view.round);
+                let what =
+                    format_args!("shows as held by shopper {holder}, not {due}, at position {position}");
+                self.object(dispute(true), checks, what);
             }
             let is_agreed = item.is_agreed_by(view.position);
             if !is_agreed && !item.is_seen_by(ticket, heard) {
@@ -109,8 +126,8 @@ impl Ledger {
             }
             checks.items_exact += u64::from(!self.is_excused());
             if quantity != i64::from(item.quantity) {
-                let (name, due) = (self.item_name(item.serial), item.quantity);
-                self.object(is_firm, checks, format_args!("{name} shows as {quantity}, not {due}"));
+                let what = format_args!("shows as {quantity}, not {}, at position {position}", item.quantity);
+                self.object(dispute(is_firm), checks, what);
             }
         }
         if relearnt {
@@ -138,7 +155,7 @@ impl Ledger {
     fn line_up(&self, ticket: &Ticket, view: &View<'_>, heard: Heard, checks: &mut Checks) {
         checks.shown.clear();
         checks.shown.resize(self.items.len(), (0, NOBODY));
-        let learnt = self.unlearnt_below.is_none();
+        let (learnt, position) = (self.unlearnt_below.is_none(), view.position);
         let sees_removals = learnt && self.removals.is_heard(heard) && self.dropped < ticket.sent;
         for api::Item { name, quantity } in view.items {
             let Some((owner, serial)) =
@@ -150,24 +167,24 @@ impl Ledger {
             match self.is_own(owner).then(|| self.find(serial)) {
                 Some(Some(at)) => checks.shown[at].0 = *quantity,
                 Some(None) if sees_removals || serial >= self.next_serial => {
-                    self.object(
-                        self.is_firm(heard) || serial >= self.next_serial,
-                        checks,
-                        format_args!("{name} shows, but was removed, bought or never added"),
+                    let is_firm = self.is_firm(heard) || serial >= self.next_serial;
+                    let what = format_args!(
+                        "shows as {quantity} at position {position}, but was removed, bought or never added"
                     );
+                    self.object(Dispute { serial, ticket, heard, is_firm }, checks, what);
                 }
                 _ => {}
             }
         }
         for api::Claim { item, shopper } in view.claims {
             let own = names::parse_item(self.side.household, item).filter(|(owner, _)| self.is_own(*owner));
-            match own.map(|(_, serial)| self.find(serial)) {
-                Some(Some(at)) => checks.shown[at].1 = names::parse_shopper(shopper).unwrap_or(u32::MAX),
-                Some(None) if learnt && view.position >= self.order.position => {
-                    self.violated(
-                        checks,
-                        format_args!("{item} shows as held by {shopper}, but no one holds it"),
+            match own.map(|(_, serial)| self.find(serial).ok_or(serial)) {
+                Some(Ok(at)) => checks.shown[at].1 = names::parse_shopper(shopper).unwrap_or(u32::MAX),
+                Some(Err(serial)) if learnt && position >= self.order.position => {
+                    let what = format_args!(
+                        "shows as held by {shopper} at position {position}, but no one holds it"
                     );
+                    self.object(Dispute { serial, ticket, heard, is_firm: true }, checks, what);
                 }
                 _ => {}
             }
@@ -198,11 +215,21 @@ impl Ledger {
     }
 
     #[cold]
-    fn object(&self, is_firm: bool, checks: &mut Checks, what: std::fmt::Arguments<'_>) {
+    pub(super) fn object(&self, dispute: Dispute, checks: &mut Checks, what: std::fmt::Arguments<'_>) {
+        let Dispute { serial, ticket, heard, is_firm } = dispute;
+        if self.is_excused() {
+            return;
+        }
+        if is_firm && !checks.disputed.insert((self.side, serial)) {
+            return checks.violations.count += 1;
+        }
+        let subject = if serial == NO_ITEM { "the list".into() } else { self.item_name(serial) };
+        let told =
+            format!("{}: {subject} {what}{}", self.list, checks.trace.tell(self, serial, ticket, heard));
         if is_firm {
-            self.violated(checks, what);
-        } else if !self.is_excused() {
-            checks.unless_passed_on.push(format!("{}: {what}", self.list));
+            checks.violations.note(format_args!("{told}"))
+        } else {
+            checks.unless_passed_on.push(told)
         }
     }
 

@@ -25,8 +25,8 @@ pub use tally::{Op, Second, Tally, UNKNOWN_THEN_UNREACHABLE};
 pub use text::{LIVE_HEADING, live_line};
 pub use waits::{ENDLESS_MS, Waits};
 
-const EXAMPLES: usize = 20;
-const EXAMPLE_CHARS: usize = 2000;
+const EXAMPLES: usize = 200;
+const EXAMPLE_CHARS: usize = 5000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Violations {

@@ -4,13 +4,12 @@ use std::time::Instant;
 
 use foldhash::{HashMap, HashMapExt};
 use trellis_api::ErrorCode;
-use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_client::{CallExt, Error, Finished};
 
 use super::UnderWay;
 use super::sources::{Credited, Sources};
-use crate::ledger::{Checks, Heard, Intent, Ledger, Manner, Ticket};
+use crate::ledger::{Checks, Ending, Heard, Intent, Ledger, Manner, Ticket, Trace};
 use crate::plan::Plan;
 use crate::population::{Population, Side};
 use crate::scene::Scene;
@@ -22,6 +21,7 @@ pub struct Books {
     pub checks: Checks,
     earlier_runs: u32,
     is_healthy: bool,
+    start: Instant,
     sources: Sources,
 }
 
@@ -31,7 +31,9 @@ impl Books {
         let (earlier_runs, is_healthy, sources) =
             (scene.timing.earlier_runs, scene.is_healthy(), Sources::new(scene));
         let (ledgers, by_side) = (Vec::with_capacity(expected), HashMap::with_capacity(expected));
-        Self { ledgers, by_side, checks: Checks::default(), earlier_runs, is_healthy, sources }
+        let mut checks = Checks::default();
+        checks.trace = Trace::new(scene.plan.scenario.regions.iter().map(|it| it.name.clone()).collect());
+        Self { ledgers, by_side, checks, earlier_runs, is_healthy, start: scene.timing.start, sources }
     }
 
     pub fn open(&mut self, population: &Population, side: Side) -> u32 {
@@ -66,6 +68,7 @@ impl Books {
         let Finished {
             context: UnderWay { ledger: index, ticket, .. }, call, result, repeated, node, ..
         } = finished;
+        self.checks.trace.now = now.saturating_duration_since(self.start);
         let answer = match result {
             Ok(answer) => answer,
             Err(error) => return self.failed(*index, ticket, error),
@@ -83,19 +86,22 @@ impl Books {
                 checks.unless_passed_on.drain(..).for_each(|what| self.sources.hold(seat, now, what));
             }
             Answer::Edited(edited) if call.is_edit() && echoes(&edited.id, &edited.token) => {
-                let manner = Manner {
-                    has_travelled: *repeated || finished.refreshed_elsewhere,
-                    only_seen: is_only_seen(call),
-                };
+                let refresher =
+                    finished.refreshed_by.as_ref().map(|it| self.sources.of(plan, call.list(), it, now));
+                let manner = Manner { repeated: *repeated, refreshed_by: refresher.map(|it| it.1) };
+                checks.trace.note(ledger, ticket, Ending::Edited(source, manner));
                 let relied_on_replica = ledger.edited(ticket, source, manner);
                 if let (Intent::Edit { serial, .. }, true) = (ticket.intent, self.sources.shards_can_move) {
-                    self.sources.credit(Credited {
-                        seat,
-                        at: now,
-                        ledger: *index,
-                        serial,
-                        relied_on_replica,
-                    });
+                    let relied_on = refresher.map(|it| it.0).filter(|it| relied_on_replica && *it != seat);
+                    for seat in relied_on.into_iter().chain([seat]) {
+                        self.sources.credit(Credited {
+                            seat,
+                            at: now,
+                            ledger: *index,
+                            serial,
+                            relied_on_replica,
+                        });
+                    }
                 }
             }
             Answer::Decided(decided) if echoes(&decided.id, &decided.token) => {
@@ -104,6 +110,12 @@ impl Books {
                     .iter()
                     .filter_map(|name| plan.region_named(name))
                     .fold(u8::MAX, |heard, region| heard & !(1 << region));
+                let position = decided.outcome.as_ref().map_or(0, |it| it.position as u32);
+                checks.trace.note(
+                    ledger,
+                    ticket,
+                    Ending::Decided { at: source, position, heard, repeated: *repeated },
+                );
                 ledger.decided(ticket, decided, Heard::Regions(heard), checks);
             }
             _ => {
@@ -123,15 +135,8 @@ impl Books {
         } else if self.is_healthy && error.code() == ErrorCode::NoMajority {
             ledger.violated(&mut self.checks, format_args!("a healthy cluster said {error}"));
         }
-        ledger.failed(ticket, matches!(error, Error::Unknown { .. }));
-    }
-}
-
-fn is_only_seen(call: &Call) -> bool {
-    match call {
-        Call::Change(change) => change.only_seen && change.by < 0,
-        Call::Set(set) => set.only_seen,
-        Call::Remove(remove) => remove.only_seen,
-        _ => false,
+        let in_doubt = matches!(error, Error::Unknown { .. });
+        self.checks.trace.note(ledger, ticket, if in_doubt { Ending::InDoubt } else { Ending::Refused });
+        ledger.failed(ticket, in_doubt);
     }
 }

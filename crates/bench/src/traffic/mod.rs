@@ -245,7 +245,7 @@ impl Traffic<'_> {
         }
         match (caller, result) {
             (Caller::Session { slot, sent }, Ok(answer)) => {
-                self.shoppers.answered(slot, sent, &ticket, &call, answer)
+                self.shoppers.answered(slot, sent, &ticket, &call, answer, repeated)
             }
             (Caller::Session { slot, .. }, Err(error)) if error.code() == ErrorCode::SessionLost => {
                 self.shoppers.lost(slot, &ticket);

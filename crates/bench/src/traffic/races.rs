@@ -19,7 +19,7 @@ use trellis_api::response::Answer;
 use trellis_api::{AddRequest, ClaimRequest, RemoveRequest, Verdict};
 
 use super::{Books, Caller, Draft};
-use crate::ledger::{Intent, NOBODY, SERIAL_BITS_PER_RUN};
+use crate::ledger::{Intent, NOBODY, Past, SERIAL_BITS_PER_RUN};
 use crate::names::{self, Owner};
 use crate::plan::{Part, Plan};
 use crate::population::Purpose;
@@ -173,7 +173,7 @@ impl<'a> Races<'a> {
         Some(Draft {
             call,
             ledger: index,
-            ticket: ledger.send(intent, NOBODY, 0),
+            ticket: ledger.send(intent, NOBODY, Past::NONE),
             caller: Caller::Race { number, step },
         })
     }

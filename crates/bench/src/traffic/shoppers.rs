@@ -18,7 +18,7 @@ use trellis_api::{
 use trellis_client::{CallExt, Sent, Tokens};
 
 use super::{Books, Caller, Draft, verdict_of};
-use crate::ledger::{Intent, Ledger, NO_ITEM, NOBODY, Ticket};
+use crate::ledger::{Intent, Ledger, NO_ITEM, NOBODY, Past, Ticket};
 use crate::names;
 use crate::plan::{Part, Plan};
 use crate::population::MOST_QUANTITY;
@@ -35,7 +35,7 @@ struct Session {
     ledger: u32,
     ends: Duration,
     tokens: Tokens,
-    seen_position: u64,
+    past: Past,
 }
 
 /// Something that a session did a moment ago.
@@ -77,7 +77,7 @@ impl<'a> Shoppers<'a> {
             Op::Release => self.choose_release(now, books),
             Op::Edit | Op::Read | Op::Checkout => (self.any_session(now, books), NO_ITEM),
         };
-        let Session { number, ledger: index, seen_position, .. } = self.sessions[slot as usize];
+        let Session { number, ledger: index, past, .. } = self.sessions[slot as usize];
         let ledger = books.ledger(index);
         let (list, shopper) = (ledger.list.to_string(), || names::shopper(number));
         let (intent, mut call) = match op {
@@ -108,7 +108,7 @@ impl<'a> Shoppers<'a> {
         };
         let (token, sent) = self.sessions[slot as usize].tokens.send();
         *call.token_mut() = token;
-        let ticket = ledger.send(intent, number, seen_position);
+        let ticket = ledger.send(intent, number, past);
         Draft { call, ledger: index, ticket, caller: Caller::Session { slot, sent } }
     }
 
@@ -213,7 +213,15 @@ impl<'a> Shoppers<'a> {
         (session.number == recent.session).then_some(session.ledger)
     }
 
-    pub fn answered(&mut self, slot: u32, sent: Sent, ticket: &Ticket, call: &Call, answer: Answer) {
+    pub fn answered(
+        &mut self,
+        slot: u32,
+        sent: Sent,
+        ticket: &Ticket,
+        call: &Call,
+        answer: Answer,
+        repeated: bool,
+    ) {
         let session = &mut self.sessions[slot as usize];
         if session.number != ticket.session {
             return;
@@ -238,7 +246,7 @@ impl<'a> Shoppers<'a> {
             _ => return,
         };
         session.tokens.answered(sent, token);
-        session.seen_position = session.seen_position.max(position.unwrap_or_default());
+        session.past.note(position.unwrap_or_default(), repeated);
     }
 
     /// The session's token names edits that are gone for good, so its shopper starts afresh.

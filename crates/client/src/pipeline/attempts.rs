@@ -230,7 +230,7 @@ impl<T> Pipeline<T> {
                 self.retry(key, link, error, now);
             }
             answer => {
-                let refreshed_elsewhere = pending.refreshed_at.is_some_and(|other| other != link);
+                let refreshed_by = pending.refreshed_at.map(|link| self.router.links[link].member.clone());
                 let Pending { context, submission: Submission { call, .. }, terms, .. } =
                     self.pending.remove(key);
                 self.retries.earn(call.is_ordered());
@@ -245,7 +245,7 @@ impl<T> Pipeline<T> {
                     call,
                     result: Ok(answer),
                     repeated,
-                    refreshed_elsewhere,
+                    refreshed_by,
                     node,
                     trail,
                 });
@@ -374,7 +374,7 @@ impl<T> Pipeline<T> {
             call,
             result: Err(error),
             repeated: in_doubt,
-            refreshed_elsewhere: false,
+            refreshed_by: None,
             node: None,
             trail,
         });

@@ -53,8 +53,9 @@ pub struct Finished<T> {
     pub result: Result<Answer, Error>,
     /// An attempt before the last may have taken effect.
     pub repeated: bool,
-    /// The edit took its token from another node's `stale_token`, so it leaves whatever only the answering node had.
-    pub refreshed_elsewhere: bool,
+    /// The node whose `stale_token` gave an answered edit its token. The edit has seen what that node had, which may be
+    /// less than the answering node has.
+    pub refreshed_by: Option<Arc<Member>>,
     /// The node that gave the answer, if the result is one.
     pub node: Option<Arc<Member>>,
     pub(crate) trail: Trail,

@@ -116,9 +116,11 @@ async fn an_edit_that_is_shed_after_a_stale_token_keeps_that_token_and_says_so()
         let id = client.pending[0].submission.call.id().unwrap_or_default().into();
         let edited = trellis_api::Edited { id, token: "next".into() };
         client.end_attempt(0, Answer::Edited(edited), Instant::now());
-        let [Finished { call, repeated: false, refreshed_elsewhere, .. }] = &client.finished[..] else {
+        let [Finished { call, repeated: false, refreshed_by: Some(first), node: Some(last), .. }] =
+            &client.finished[..]
+        else {
             panic!("the edit has not ended, or is in doubt")
         };
-        assert_eq!((call.token(), *refreshed_elsewhere), ("fresh", is_shed));
+        assert_eq!((call.token(), first.name != last.name), ("fresh", is_shed));
     }
 }
