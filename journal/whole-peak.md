@@ -112,7 +112,7 @@ take that token with `only_seen`, be shed there, and succeed at another. It then
 the third run took it 12,890 times, and the ledger now allows for it.
 
 **That does not prove it was the cause.** The third run's one list had two such removals, but so had over half of the lists that are as busy, and our
-trace cut off the items' names. None of the lists was in the sampled history. To settle it, overload a cluster with the hottest lists in the history, and let `trellis check` judge.
+trace cut off the items' names. None of the lists was in the sampled history. [Smaller overloads with every list in the history](the-ledgers-objections.md) have since had 29 such items, all by that path.
 
 ## The soaks
 
