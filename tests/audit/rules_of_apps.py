@@ -18,10 +18,14 @@ def load(folder: str) -> list[Json]:
     return lines
 
 
+def own(lines: list[Json]) -> list[Json]:
+    return [line for line in lines if line["list"].startswith("app-")]
+
+
 def check(lines: list[Json], findings: Any) -> None:
     """One process writes each list's lines, in the order of their answers."""
     lists, readers = collections.defaultdict(list), collections.defaultdict(list)
-    for line in lines:
+    for line in own(lines):
         (readers if line["verb"] in ("feed", "listing") else lists)[line["list"]].append(line)
 
     def demand(rule: str, holds: bool, subject: str, example: object) -> None:
@@ -32,9 +36,9 @@ def check(lines: list[Json], findings: Any) -> None:
     for name, attempts in lists.items():
         check_erasure(name, attempts, demand)
     for prefix, pages in readers.items():
-        own = {name: attempts for name, attempts in lists.items() if name.startswith(prefix)}
-        check_feed(prefix, own, [page for page in pages if page["verb"] == "feed"], demand)
-        check_listings(prefix, own, [page["answer"] for page in pages if page["verb"] == "listing"], demand)
+        read = {name: attempts for name, attempts in lists.items() if name.startswith(prefix)}
+        check_feed(prefix, read, [page for page in pages if page["verb"] == "feed"], demand)
+        check_listings(prefix, read, [page["answer"] for page in pages if page["verb"] == "listing"], demand)
 
 
 def answered(attempts: list[Json], verb: str) -> list[Json]:
@@ -86,7 +90,7 @@ def check_listings(prefix: str, lists: dict[str, list[Json]], listings: list[Jso
 
 
 def with_a_lie(rule: str, lines: list[Json]) -> list[Json]:
-    lines = json.loads(json.dumps(lines))
+    lines = json.loads(json.dumps(own(lines)))
     if rule == "erasures_hold":
         answered(lines, "read")[0]["answer"]["list"]["items"]["secret-2"] = 1
     elif rule == "feed_is_whole":

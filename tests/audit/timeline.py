@@ -20,6 +20,7 @@ CHANGES = {
     "heal",
     "reset",
     "loss",
+    "narrow",
     "starve",
     "feed",
     "disk",
@@ -57,6 +58,7 @@ class State:
     full: frozenset = frozenset()
     starved: frozenset = frozenset()
     flaky: frozenset = frozenset()
+    narrow: frozenset = frozenset()
 
     def after(self, event):
         what, nodes = event["what"], frozenset(event["nodes"])
@@ -80,13 +82,15 @@ class State:
             return {"starved": nodes if what == "starve" else frozenset()}
         if what == "loss":
             return {"flaky": frozenset(map(tuple, event["links"] if event["percent"] > BEARABLE_LOSS else []))}
+        if what == "narrow":
+            return {"narrow": frozenset(map(tuple, event["links"]))}
         if what == "clock":
             return {"wrong_clocks": self.wrong_clocks | nodes if event["wrong_s"] else self.wrong_clocks - nodes}
         return {}
 
     @functools.cached_property
     def is_healthy(self):
-        return self.members <= self.serving and not (self.paused or self.blocked or self.full or self.starved or self.flaky)
+        return self.members <= self.serving and not (self.paused or self.blocked or self.full or self.starved or self.flaky or self.narrow)
 
     @functools.cached_property
     def is_cut_by_regions(self):
@@ -108,7 +112,7 @@ class State:
         return {other for other in self.reached_from(node) if node in self.reached_from(other)}
 
     def are_linked(self, a, b):
-        is_clear = not any(link in self.blocked or link in self.flaky for link in ((a, b), (b, a)))
+        is_clear = not any(link in self.blocked or link in self.flaky or link in self.narrow for link in ((a, b), (b, a)))
         return is_clear and {a, b} <= self.serving - self.paused - self.full - self.starved
 
     @functools.cache
@@ -196,6 +200,10 @@ class Timeline:
     def is_calm(self, attempt):
         state = self.steady_in(attempt.sent, attempt.ended)
         return state and any(state.start < rest["calm_from"] < attempt.sent for rest in self.rests)
+
+    def is_awake(self, attempt):
+        states = (state for state in self.states_in(attempt.sent, attempt.ended) if state.start <= attempt.ended or self.state_at(attempt.ended).end < attempt.ended)
+        return all(attempt.node in state.serving - state.paused - state.starved for state in states)
 
     def is_refilling(self, attempt):
         """At such a node a remove or set may count as `only_seen`."""

@@ -9,6 +9,7 @@ x  ballast, which only makes a list's past large. It is left out of the record, 
 """
 
 import asyncio, os
+import erasing
 from apps import BackEnd
 from client import Client, code_of, token_of
 from record import DOUBTS
@@ -168,9 +169,10 @@ class Session:
 class Shop:
     """All the sessions of one process. The lists `hot`, `shop-N`, `ledger-N` and `counter-N` are shared with the other processes."""
 
-    def __init__(self, client, late_plain_copies=False, busy_items=False, ballast=False, rush=False):
+    def __init__(self, client, late_plain_copies=False, busy_items=False, ballast=False, rush=False, watchers=False):
         self.client, self.random, self.late_plain_copies, self.busy_items = client, client.random, late_plain_copies, busy_items
         self.ballast, self.rush = ballast, rush
+        self.watched = {f"shop-{number}": [] for number in range(2, 60)} if watchers else {}
         if rush:
             client.timeout_s = 2
         self.is_closed, self.closing, self.asides, self.tallies, self.sums = False, asyncio.Event(), set(), {}, {}
@@ -416,6 +418,11 @@ class Shop:
         pipeline.flush()
         await asyncio.sleep(0.1)
 
+    async def watch_many(self):
+        untouched = [f"untouched-{number}" for number in range(self.random.choice([0, 1000 - len(self.watched)]))]
+        await self.client.watch_many(self.client.any_node(), self.watched, untouched, self.random.uniform(6, 16))
+        await asyncio.sleep(0.2)
+
     async def intrude(self):
         """An edit or a checkout with a wrong credential. The other rules see to it that it has no effect."""
         verb, body = self.random.choice([("add", {"item": f"t{self.client.unique()}", "quantity": 1}), ("checkout", {"shopper": "thief", "round": 0})])
@@ -437,6 +444,7 @@ class Shop:
         kinds = [lambda: self.shop("hot", claims=0.55, think_s=0.1)] * 8 + [lambda: self.shop(f"shop-{self.skewed(60)}")] * 20 + [self.visit_once] * 8
         kinds += [self.follow_script] * 10 + [self.come_back_online] * 3 + [self.change_a_sum] * 5 + [self.count] * 3 + [self.race] * 3
         kinds += [self.move_on] * 3 + [self.lease] * 3 + [self.intrude] * bool(self.client.credentials)
+        kinds += [self.watch_many] * bool(self.watched)
         if self.ballast:
             kinds += [self.pour] + [lambda: self.shop("shop-heavy", claims=0.05)] * 5 + [lambda: self.follow_script(name="ledger-heavy")] * 5
         if self.rush:
@@ -456,8 +464,10 @@ class Shop:
 
 def run_shop(folder, name, began, seed, options, stop):
     async def main():
-        shop = Shop(Client(folder, name, began, seed), **{key: value for key, value in options.items() if key != "apps"})
+        shop = Shop(Client(folder, name, began, seed), **{key: value for key, value in options.items() if key not in ("apps", "erasing")})
         back_ends = [BackEnd(Client(folder, f"{name}x", began, seed, "apps"), lambda: shop.is_closed).run()] if options.get("apps") else []
+        if options.get("erasing"):
+            back_ends.append(erasing.run(Client(folder, f"{name}e", began, seed, "apps"), lambda: shop.is_closed))
         await asyncio.gather(shop.run(stop), *back_ends)
 
     asyncio.run(main())
