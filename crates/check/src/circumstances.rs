@@ -29,7 +29,7 @@ pub struct Circumstances {
 
 /// One side of a cut.
 pub struct Side {
-    regions: Vec<Text>,
+    pub regions: Vec<Text>,
     pub others: Vec<Text>,
     pub since_us: u64,
     pub until_us: u64,

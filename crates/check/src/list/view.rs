@@ -191,8 +191,10 @@ impl<'a> Judge<'a> {
             self.close_round(sight.round, false, sight.answer);
         }
         if let Contents::Erased = sight.contents {
-            self.maybe_bought.insert_range(..sent);
-            self.maybe_erased.insert_range(..sent);
+            let within_reach: Vec<_> =
+                (0..sent).filter(|&index| !self.lay_across_a_cut(sight, index)).collect();
+            self.maybe_bought.extend(within_reach.iter().copied());
+            self.maybe_erased.extend(within_reach);
         }
         let mut seen = Seen { state: self.agreed.clone(), shown: Vec::new() };
         seen.state.join(past);
@@ -211,6 +213,16 @@ impl<'a> Judge<'a> {
             }
             seen.state.arrived.extend(implied);
         }
+    }
+
+    /// Whether every copy of the edit was made in a minority that stayed cut off until the step was answered.
+    fn lay_across_a_cut(&self, step: &Sight, index: usize) -> bool {
+        let region = &self.timeline.attempts[step.answer].route.region;
+        self.edits.all[index].attempts.iter().all(|&at| {
+            let mut sides =
+                self.run.sides_of(self.timeline.attempts[at]).filter(|side| !side.regions.contains(region));
+            sides.any(|side| side.is_minority() && self.run.precedes(step.answered_us, side.until_us))
+        })
     }
 
     /// Makes what a step saw part of the agreed state.
@@ -429,6 +441,13 @@ impl<'a> Judge<'a> {
         seen.shown.extend(counting());
         seen.state.arrived.extend(counting());
         seen.state.gone.extend(replaced());
+        for index in counting().filter(|_| sight.round == self.round) {
+            // What shows after an erase has escaped it, and so must stay.
+            if self.maybe_erased[index] && self.edits.all[index].copies == 1 {
+                self.maybe_erased.remove(index);
+                self.maybe_bought.remove(index);
+            }
+        }
         if value.quantity.is_some() {
             let coverage = &mut report.coverage;
             let is_clear = |(&(_, part), &role): (&(usize, Part), &Role)| {

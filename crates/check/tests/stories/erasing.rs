@@ -30,3 +30,27 @@ fn only_an_erase_takes_an_outcome() {
         ],
     );
 }
+
+#[test]
+fn what_shows_after_an_erase_stays() {
+    judge(
+        "bob east add tea 2 -> ok
+         ann west erase -> erased unheard=east",
+        &[
+            ("bob east read -> round=1", None),
+            ("bob east read -> tea=2 round=1; bob west read -> tea=2 round=1", None),
+            ("bob east read -> tea=2 round=1; bob west read -> round=1", Some(ReadsCoverToken)),
+        ],
+    );
+}
+
+#[test]
+fn an_erase_takes_nothing_from_across_a_cut() {
+    judge(
+        "cut east
+         bob east add tea 2 -> ok
+         ann west erase -> erased unheard=east
+         wait 2",
+        &[("bob east read -> tea=2 round=1", None), ("bob east read -> round=1", Some(ReadsCoverToken))],
+    );
+}
