@@ -58,9 +58,12 @@ It is dropped only if its edits are gone, or its id may have run. A claim that m
 - A coordinator of three regions committed on its own unsynced copy, and crashed before the sync. Nothing had left it, but the simulator held
   later turns to that state. It now forgets such a state.
 
+## An edit whose `after` waited behind a hole
+
+An edit that the log has behind a hole may wait for the peers. Its node said `behind` to an edit that named it in `after`, and `unknown` to its repeat, so behind a cut that session could not go on.
+The lattice already had a way for edits that only this replica cannot take: the later row names them, and is kept until they have come. These now go that way too.
+
 ## What is left
 
-- An edit that the log has behind a hole may wait for the peers. Meanwhile its node says `behind` to an edit that names it in `after` (seed 7002082 `--with log-holes,backups`, with `5418de60` applied to `b05f936a`).
-  To take that one, the lattice would have to place it after an edit that it has not merged.
 - Seed 7006004 `--with log-holes,early-acceptance` on the same code ends in a stop. Three replicas have holes in their logs and stores, and refill from the leader, whose store is the only whole one.
   Their copies stall, two lists short, and without them the leader commits nothing. No entry is undecided. It is not traced further, and has no story.

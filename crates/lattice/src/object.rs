@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::token::Name;
-use crate::{Dot, EditRequest, Key, Purpose, RecentEdits, Seen, Token};
+use crate::{Dot, EditId, EditRequest, Key, Purpose, RecentEdits, Seen, Token};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
 ///
@@ -201,6 +201,8 @@ pub struct Submission<'a> {
     pub token: &'a Token,
     /// The dots that the edit may have seen, and that the object lacks.
     pub ahead: &'a Seen,
+    /// Edits that the replica has taken, and cannot merge until its peers have filled a hole before them.
+    pub unsalvaged: &'a [EditId],
     /// The replica has lost its disk and could not get the object, so a removal takes only what its token covers.
     pub lacks_object: bool,
     /// Ids from before this Unix millisecond are so old that a collection may have forgotten them.

@@ -139,8 +139,10 @@ impl Items {
         let EditRequest { after, writer, id: own, .. } = submission.request;
         let is_lacking = |id: &&RequestId| Some(**id) != *own && self.is_unknown(submission, (**id).into());
         let judge = |id: &RequestId| match self.judge_unknown(submission, Age::of_id(*id, *writer)) {
-            Ok(false) => Some(Err(Rejected::LacksEarlierEdit)),
-            Err(Rejected::UnverifiedId) => Some(Ok(EditId::from(*id))),
+            Ok(false) if !submission.unsalvaged.contains(&(*id).into()) => {
+                Some(Err(Rejected::LacksEarlierEdit))
+            }
+            Ok(false) | Err(Rejected::UnverifiedId) => Some(Ok(EditId::from(*id))),
             _ => None,
         };
         after.iter().filter(is_lacking).filter_map(judge).collect()

@@ -129,6 +129,7 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
             request,
             token,
             ahead: &Seen::NONE,
+            unsalvaged: &[],
             lacks_object: false,
             old_ids_before: 0,
             is_unverified: false,

@@ -156,8 +156,15 @@ impl Replica {
         let ahead = &seen.filter(|dot| !self.have.has(*dot)).collect();
         let (old_ids_before, is_unverified, mut change) =
             (self.old_ids_before, self.is_unverified, Vec::new());
-        let submission =
-            Submission { request, token, ahead, lacks_object: false, old_ids_before, is_unverified };
+        let submission = Submission {
+            request,
+            token,
+            ahead,
+            unsalvaged: &[],
+            lacks_object: false,
+            old_ids_before,
+            is_unverified,
+        };
         let accepted = self.object.prepare(&submission, &mut change)?;
         let dot = Dot { origin: self.origin, number: self.have.get(self.origin) + 2 };
         let sent = (!change.is_empty()).then(|| Sent { dot, author: self.frontier(), change });

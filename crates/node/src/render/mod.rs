@@ -326,6 +326,7 @@ mod tests {
                 request: &trellis_lattice::EditRequest { edit, id, ..Default::default() },
                 token: &Token::default(),
                 ahead: &Seen::NONE,
+                unsalvaged: &[],
                 lacks_object: false,
                 old_ids_before: 0,
                 is_unverified: false,

@@ -108,8 +108,12 @@ impl<O: Object> Visit<'_, O> {
         // They stay out of the token, which their loss would spoil.
         let seen =
             caller.token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
-        let mut ahead: Seen =
-            seen.filter(|dot| !self.can_show(*dot)).chain(self.unsalvaged().map(|(_, dot)| dot)).collect();
+        let (mut ahead, mut unsalvaged) =
+            (Seen::from_iter(seen.filter(|dot| !self.can_show(*dot))), Vec::new());
+        for (id, dot) in self.unsalvaged() {
+            ahead.add(dot);
+            unsalvaged.extend(id);
+        }
         // A hole hides what this replica has seen of the object, but the shard's version vector still covers it.
         let is_in_hole = self.replica.is_unusable(&self.slot.key);
         if is_in_hole
@@ -125,6 +129,7 @@ impl<O: Object> Visit<'_, O> {
             request,
             token: &caller.token,
             ahead: &ahead,
+            unsalvaged: &unsalvaged,
             lacks_object: *lacks_object && !is_in_hole,
             old_ids_before: self.old_ids_before(self.cx.clock.wall_micros),
             is_unverified: may_be_old,

@@ -1743,20 +1743,27 @@ fn the_only_whole_store_learns_the_fate_of_an_entry_that_its_own_leader_has_trim
 
 /// Seed 7002082 `--with log-holes,backups`. The add builds on the tea, which is in the hole, so it waits for the peers.
 #[test]
-#[should_panic(expected = "but it was: behind")]
-fn known_issue_an_edit_is_refused_while_one_in_its_after_waits_behind_a_hole() {
-    tell(
+fn an_edit_is_taken_while_one_in_its_after_waits_behind_a_hole() {
+    // Behind a cut the tea is lost, and the add is saved as a shadow.
+    for (before, list) in [("", "milk 1, tea 1"), ("cut west", "milk 1")] {
+        tell(&format!(
+            "
+            with log holes
+            {before}
+            bob@west add tea 1              -> ok
+            ann@west add milk 2 queued      -> ok
+            wait 1000
+            cut west
+            crash west
+            erase tea west
+            mend west
+            wait 2000
+            ann@west change milk -1 queued  -> ok
+            heal
+            settle
+            rest
+            cat@east read                   -> {list}
         "
-        with log holes
-        bob@west add tea 1            -> ok
-        ann@west add milk 2 queued    -> ok
-        wait 1000
-        cut west
-        crash west
-        erase tea west
-        mend west
-        wait 2000
-        ann@west change milk -1 queued  -> ok
-    ",
-    );
+        ));
+    }
 }
