@@ -25,6 +25,8 @@ Outcomes are stored apart from rows, so every seat is asked for them (`repair/lo
 Without one, a claim holds its item if that is free, and its id expires, so that nobody is told a second outcome.
 A new leader that finds an entry behind an accepted gap in the logs sends its list the same way (`order/recall.rs`).
 
+A claim with `for_s` was at first restored without its time, so it ended at once and the item was won again.
+
 ## Test
 
 `disks-15` and `disks-91` in `tests/cases`, and the stories of `crates/sim/tests/bugs/logged_turns.rs`. A unit test tries every history of five steps, with any one lost and any of the later outcomes.

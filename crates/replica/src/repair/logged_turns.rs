@@ -184,6 +184,9 @@ impl<O: Object> Visit<'_, O> {
             // A delta that builds on lost edits changes nothing. The cut and the retirement hold only with those edits.
             let has_its_edits = self.agree_on_edits_of(&entry) && entry.covers_earlier_edits;
             self.slot.head.turn = entry.turn;
+            if let Some(unix_micros) = entry.expires_at {
+                self.expire(unix_micros);
+            }
             let restoration = restoration.get_or_insert_default();
             for operation in std::mem::take(&mut entry.operations) {
                 match outcomes.get(&operation.id) {
@@ -242,6 +245,7 @@ impl<O: Object> Visit<'_, O> {
         let Some(step) = step.filter(|_| !is_in_row) else { return };
         let stored = outcome.map(|it| &it.bytes[..]);
         if stored.is_some() || !(has_its_edits && slot.object.is_futile(step)) {
+            slot.object.set_time(operation.time);
             // Bytes that are malformed changed nothing the first time either.
             _ = slot.object.restore_step(step, stored, &mut restoration.in_doubt);
         }

@@ -169,6 +169,10 @@ fn a_claim_behind_a_lost_entry_of_its_own_list_is_kept() {
 
 /// Only south has a whole row. It lacks `lost_turn`, which agrees on the milk and which no log has any more.
 fn behind_a_lost_turn(lost_turn: &str, rot: &str, after: &str) {
+    claim_behind_a_lost_turn("claim milk", lost_turn, rot, after);
+}
+
+fn claim_behind_a_lost_turn(claim: &str, lost_turn: &str, rot: &str, after: &str) {
     tell(&format!(
         "
         with log holes
@@ -183,7 +187,7 @@ fn behind_a_lost_turn(lost_turn: &str, rot: &str, after: &str) {
         dan@west:1 claim tea session     -> absent
         wait 1500
         checkpoint west central north east
-        annie@west claim milk session    -> won 2
+        annie@west {claim} session       -> won 2
         wait 1500
         checkpoint west central north
         wait 600
@@ -207,6 +211,19 @@ fn a_claim_behind_a_lost_turn_of_edits_keeps_its_stored_outcome() {
     let adds = String::from_iter((0..60).map(|n| format!("bobby@west add item-{n} 1 -> ok\n")));
     let after = format!("{ACCEPT}\n annie@south again -> won 2\n eve@east claim milk -> lost to annie");
     behind_a_lost_turn(&format!("{adds} wait 3000"), "", &after);
+}
+
+#[test]
+fn a_timed_claim_behind_a_lost_turn_lasts_as_long_as_it_was_to() {
+    let adds = String::from_iter((0..60).map(|n| format!("bobby@west add item-{n} 1 -> ok\n")));
+    let after = format!(
+        "{ACCEPT}
+         eve@east add milk 1  -> ok
+         eve@east claim milk  -> lost to annie
+         wait 60000
+         fay@east claim milk  -> won 1 | won 3"
+    );
+    claim_behind_a_lost_turn("claim milk for 100", &format!("{adds} wait 3000"), "", &after);
 }
 
 #[test]
