@@ -25,6 +25,8 @@ The coordinator at first went by the region's last progress. A story then showed
 Now a seat counts as lacking until its present incarnation says otherwise, and one that cannot say so answers no poll from a peer that knows other incarnations.
 A flag in each report would have done too, at a byte for every witness of every claim.
 
+The mark at first stayed with its node, so a move of the seat dropped it, and so did `node remove --destroyed`. An heir now takes it unless each earlier tenant has said that it lacks nothing.
+
 ## Why a snapshot without a sign is a limit
 
 West and central are cut off together. In one history west then dies. In the other it first takes an add, which central copies, and its disk is put back to that moment.

@@ -1,4 +1,4 @@
-//! Whether a replica speaks for the edits that its node acknowledged in earlier incarnations.
+//! Whether a replica speaks for the edits that its seat acknowledged in earlier incarnations, on this node or another.
 //!
 //! An edit that an empty, old or damaged disk has lost may be left at just one peer. A claim that hears this replica but not
 //! that peer lacks the edit, so it must name both regions in `unheard`. That lasts until every seat has been compared with.
@@ -13,10 +13,11 @@ use crate::spread::progress::{Progress, Source};
 use crate::{Seat, Seats};
 
 impl Replica {
-    /// Just before it rejoins, which overwrites the evidence.
+    /// Just before it rejoins or leaves its seat, which overwrites the evidence.
     pub(super) fn doubt_earlier_edits(&mut self, cx: &mut Context) {
         let disk = self.standing.disk;
-        if disk.forgot.is_some() || self.is_outrun() || !disk.founded && !self.has_all_it_showed(cx) {
+        let is_whole = || self.has_all_it_showed(cx) && self.have_predecessors_all_their_edits();
+        if disk.forgot.is_some() || self.is_outrun() || !disk.founded && !is_whole() {
             self.set_may_lack_earlier_edits(cx, true);
             self.compare_earlier_edits(cx);
         }
@@ -26,7 +27,10 @@ impl Replica {
         if !self.standing.may_lack_earlier_edits {
             return;
         }
-        let is_earlier = |origin: Origin| node_of(origin) == cx.settings.node && origin != self.origin;
+        let is_earlier = |origin: Origin| {
+            let seat = self.tenancy.seat_of(node_of(origin));
+            (seat.is_none() || seat == self.tenancy.seat) && origin != self.origin
+        };
         let lacks = |dot: Dot| is_earlier(dot.origin) && self.streams.have_of(dot.origin) < dot.number;
         let has_no_more = |Source { progress, drained, .. }: &Source| {
             // What a peer said before it knew of this incarnation may be from before the last one's edits reached it.

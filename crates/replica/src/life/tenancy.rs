@@ -231,6 +231,9 @@ impl Replica {
         if self.standing.announced && self.tenancy.seat.is_some_and(has_passed_on) {
             self.tenancy.left_promises = Some(Box::new(self.promises(self.is_rejoined().then_some(since))));
         }
+        if self.standing.announced && seat.is_none() && !self.is_rejoined() {
+            self.doubt_earlier_edits(cx);
+        }
         self.tenancy.seat = seat;
         self.group.restart(seat.unwrap_or(Seat(0)));
         self.standing.anew();
@@ -263,6 +266,12 @@ impl Replica {
     pub fn may_yet_be_handed_edits(&self, cx: &Context) -> bool {
         !self.tenancy.ahead_of_map.is_empty()
             || self.tenancy.predecessors().any(|node| !cx.destroyed.contains(&node) && !self.is_drained(node))
+    }
+
+    /// One that is silent may never hand over, as when its disk is destroyed.
+    pub(super) fn have_predecessors_all_their_edits(&self) -> bool {
+        let has_all = |node: &NodeId| self.last_word_of(*node).is_some_and(|it| !it.may_lack_earlier_edits);
+        self.tenancy.own_predecessors().iter().all(has_all)
     }
 
     fn is_drained(&self, node: NodeId) -> bool {
