@@ -1,7 +1,8 @@
-//! Going back to a node by degrees.
+//! Leaving a node, and going back to it, by degrees.
 //!
 //! A node that has just come back has nothing in memory and much to catch up on. If all its clients returned at once
 //! it would shed them, and hold up every claim that it witnesses. So its lists return to it a few at a time.
+//! Lists leave in the same way if a node is too busy while the other replicas are not.
 
 use std::time::Duration;
 
@@ -12,6 +13,8 @@ const RISES_IN: Duration = Duration::from_secs(20);
 const FALLS_IN: Duration = Duration::from_secs(5);
 /// What is left after a tick in which the node shed a call.
 const AFTER_SHEDDING: f64 = 0.95;
+/// A node that has said that it is too busy is taken to have no room for this long.
+const BUSY_FOR: Duration = Duration::from_secs(3);
 
 /// A node whose disk hangs still answers pings. So many failed edits in a row tell on it.
 const MAX_FAILED_EDITS: u32 = 3;
@@ -20,14 +23,16 @@ const SHUN_FOR: Duration = Duration::from_secs(5);
 /// The share of a node's lists that are sent to it while another replica could take them.
 pub(crate) struct Ramp {
     share: f64,
-    shed: bool,
+    is_strained: bool,
+    busy_for: Duration,
     failed_edits: u32,
     shunned_for: Duration,
 }
 
 impl Default for Ramp {
     fn default() -> Self {
-        Self { share: 1.0, shed: false, failed_edits: 0, shunned_for: Duration::ZERO }
+        let (busy_for, shunned_for) = Default::default();
+        Self { share: 1.0, is_strained: false, busy_for, failed_edits: 0, shunned_for }
     }
 }
 
@@ -36,8 +41,17 @@ impl Ramp {
         self.share = 0.0;
     }
 
-    pub fn note_shed(&mut self) {
-        self.shed = true;
+    /// A node in full service keeps its lists, unless the others have room for them.
+    pub fn note_shed(&mut self, others_have_room: bool) {
+        self.is_strained |= self.share < 1.0 || others_have_room;
+    }
+
+    pub fn note_busy(&mut self) {
+        self.busy_for = BUSY_FOR;
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.busy_for.is_zero()
     }
 
     pub fn note_edit(&mut self, has_failed: bool) {
@@ -49,8 +63,8 @@ impl Ramp {
 
     pub fn tick(&mut self, is_down: bool) {
         self.shunned_for = self.shunned_for.saturating_sub(TICK);
-        // A node in full service that sheds is overloaded, and its neighbours probably are too.
-        let is_strained = std::mem::take(&mut self.shed) && self.share < 1.0;
+        self.busy_for = self.busy_for.saturating_sub(TICK);
+        let is_strained = std::mem::take(&mut self.is_strained);
         self.share = match () {
             _ if !self.shunned_for.is_zero() => 0.0,
             _ if is_down => self.share - TICK.div_duration_f64(FALLS_IN),
@@ -91,8 +105,19 @@ mod tests {
     #[test]
     fn a_blink_costs_a_node_few_lists_and_an_overload_none() {
         let mut ramp = Ramp::default();
-        ramp.note_shed();
+        ramp.note_shed(false);
         assert_eq!(admitted_after(&mut ramp, 1, false).len(), 1000);
         assert!(admitted_after(&mut ramp, 1, true).len() > 750);
+    }
+
+    #[test]
+    fn a_node_that_alone_is_too_busy_loses_lists_until_it_stops_shedding() {
+        let mut ramp = Ramp::default();
+        for _ in 0..14 {
+            ramp.note_shed(true);
+            ramp.tick(false);
+        }
+        assert!((480..580).contains(&admitted_after(&mut ramp, 1, false).len()));
+        assert_eq!(admitted_after(&mut ramp, 10, false).len(), 1000);
     }
 }

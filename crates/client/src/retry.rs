@@ -14,7 +14,7 @@ const MOST_SAVED_RETRIES: u32 = 1000;
 const MOST_SAVED: u32 = MOST_SAVED_RETRIES * ANSWERS_PER_RETRY;
 
 /// Retries after `overloaded` must be earned by answers. So a hiccup fails no call, and a lasting overload is
-/// not tripled by the calls that it sheds.
+/// not tripled by the calls that it sheds. Going to a replica that has room is free.
 ///
 /// Ordered operations save and spend apart from the rest. Reads cannot use up their retries in a hiccup, and in
 /// an overload they cannot use the reads': each costs many reads, and more in a region that is not its own.
@@ -66,6 +66,8 @@ pub(crate) struct Standing {
     pub in_doubt: bool,
     /// The route allows another replica that has not failed this call.
     pub has_alternative: bool,
+    /// The node is too busy, and most of the other replicas are not.
+    pub is_busy_alone: bool,
     /// This attempt was already the second at its node.
     pub has_stayed: bool,
     /// Some replica is down, or has said `no_replica`.
@@ -110,6 +112,9 @@ pub(crate) fn after(code: ErrorCode, standing: &Standing, budget: &mut Budget) -
         // A session that edits on both sides of a cut can read on neither, so an edit does not leave at the first mishap.
         Unknown if standing.is_edit && !standing.has_stayed => Next::Stay,
         Unknown | NoMajority | Behind | NoReplica | DiskFull if standing.has_alternative => Next::Elsewhere,
+        Overloaded if standing.is_busy_alone && standing.has_alternative && !standing.in_doubt => {
+            Next::Elsewhere
+        }
         Overloaded if standing.attempts < ATTEMPTS_WHEN_OVERLOADED && budget.spend(standing.is_ordered) => {
             // One slow machine is commoner than five, and a refused call is free to go anywhere.
             if standing.has_alternative && !standing.in_doubt { Next::Elsewhere } else { Next::Again }
@@ -136,6 +141,7 @@ mod tests {
         attempts: 1,
         in_doubt: false,
         has_alternative: true,
+        is_busy_alone: false,
         has_stayed: false,
         misses_replica: false,
         doubts_clock: false,
@@ -155,6 +161,14 @@ mod tests {
         assert!((5000..6100).contains(&(0..100_000).filter(shed_one_and_answer_one).count()));
         let claim = Standing { is_ordered: true, ..FIRST };
         assert_eq!(super::after(ErrorCode::Overloaded, &claim, &mut budget), Next::Elsewhere);
+    }
+
+    #[test]
+    fn calls_leave_a_node_that_alone_is_too_busy_however_many_they_are() {
+        let (mut budget, alone) = (Budget::default(), Standing { is_busy_alone: true, ..FIRST });
+        assert!(
+            (0..100_000).all(|_| super::after(ErrorCode::Overloaded, &alone, &mut budget) == Next::Elsewhere)
+        );
     }
 
     #[test]

@@ -234,6 +234,14 @@ impl Router {
         links
     }
 
+    /// Whether most of the replicas that `route` allows for `list` are live, and not too busy.
+    pub fn has_room(&self, list: &str, route: &Route) -> bool {
+        let candidates = self.candidates(list, route);
+        let links = candidates.iter().map(|&link| &self.links[link]);
+        2 * links.filter(|link| link.state() == State::Live && !link.ramp.is_busy()).count()
+            > candidates.len()
+    }
+
     /// The best live link that is not in `avoid`. `None` means that the call has to wait.
     pub fn choose(&mut self, list: &str, route: &Route, avoid: &[usize]) -> Option<usize> {
         let mut warming = None;

@@ -26,6 +26,8 @@ pub struct Condition {
     pub sync_in_progress: Duration,
     /// The longest that any host thread has spent on its current turn, or any reader of the store on one read.
     pub stuck: Duration,
+    /// It has more requests than it can serve, and not from one list or household alone.
+    pub overloaded: bool,
     pub disk_full: bool,
     pub stopping: bool,
 }
@@ -52,6 +54,9 @@ impl Fitness {
         }
         let waited = condition.sync_in_progress.max(condition.stuck);
         self.stalls.note(now, waited);
+        if condition.overloaded {
+            self.stalls.note_overload(now);
+        }
         // Work that spans a pause of the whole process looks stalled, and that pause is already counted.
         let stalled = waited.min(self.stumbles.since_last(now)) >= STALL;
         if stalled {

@@ -38,6 +38,11 @@ impl Stalls {
         }
     }
 
+    /// Leading takes a good part of a node's CPU, so one that sheds its clients leaves that to those that do not.
+    pub fn note_overload(&mut self, now: Duration) {
+        self.penalised_until = now + STALLS_REMEMBERED_FOR;
+    }
+
     pub fn penalty_millis(&self, now: Duration) -> u16 {
         if now < self.penalised_until { STALL_PENALTY_MILLIS } else { 0 }
     }

@@ -283,6 +283,7 @@ impl Shell for PeerListener {
                 .iter()
                 .map(|inbox| inbox.stuck_for())
                 .fold(node.disk.jobs.longest_read(), Duration::max),
+            overloaded: node.inboxes.turns_all_away(),
             disk_full: node.disk.is_full(),
             stopping: *node.phase.borrow() >= Phase::Leaving,
         })

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use slab::Slab;
 use smallvec::SmallVec;
 use trellis_api::response::Answer;
-use trellis_api::{Access, ErrorCode};
+use trellis_api::{Access, ErrorCode, Overload};
 
 use super::{Finished, Pipeline, Submission};
 use crate::call;
@@ -255,9 +255,7 @@ impl<T> Pipeline<T> {
 
     fn retry(&mut self, key: usize, link: usize, error: trellis_api::Error, now: Instant) {
         let code = error.code();
-        if code == ErrorCode::Overloaded {
-            self.router.links[link].ramp.note_shed();
-        }
+        let is_busy_alone = code == ErrorCode::Overloaded && self.note_shed(key, link, &error);
         let pending = &mut self.pending[key];
         let (call, terms) = (&mut pending.submission.call, &mut pending.terms);
         let is_live = self.router.links[link].state() == State::Live;
@@ -284,7 +282,7 @@ impl<T> Pipeline<T> {
             self.waiting.push(key);
             return self.renew_credential(link);
         }
-        let standing = self.standing(key, link, code);
+        let standing = self.standing(key, link, code, is_busy_alone);
         if standing.doubts_clock {
             self.correct_clock();
             if self.pending[key].redrawn_at.is_none() && self.renew_id(key, now) {
@@ -310,7 +308,22 @@ impl<T> Pipeline<T> {
         }
     }
 
-    fn standing(&self, key: usize, link: usize, code: ErrorCode) -> Standing {
+    /// Says whether the whole node is too busy, and the other replicas have room. A list or a household that asks too much
+    /// would do so there too.
+    fn note_shed(&mut self, key: usize, link: usize, error: &trellis_api::Error) -> bool {
+        use Overload::*;
+        let Submission { call, route, .. } = &self.pending[key].submission;
+        let is_busy =
+            matches!(error.overload(), Some(QueueLate | QueueFull | CacheFull | StoreBehind | LogBehind));
+        if is_busy {
+            self.router.links[link].ramp.note_busy();
+        }
+        let is_alone = is_busy && self.router.has_room(call.list(), route);
+        self.router.links[link].ramp.note_shed(is_alone);
+        is_alone
+    }
+
+    fn standing(&self, key: usize, link: usize, code: ErrorCode, is_busy_alone: bool) -> Standing {
         let pending = &self.pending[key];
         let Submission { call, route, .. } = &pending.submission;
         let is_down = |link: &usize| self.router.links[*link].state() == State::Down;
@@ -320,6 +333,7 @@ impl<T> Pipeline<T> {
             attempts: pending.attempts,
             in_doubt: pending.terms.trail.doubt.is_some(),
             has_alternative: self.has_alternative(key, link),
+            is_busy_alone,
             has_stayed: pending.has_stayed,
             misses_replica: pending.met_no_replica
                 || self.router.candidates(call.list(), route).iter().any(is_down),
