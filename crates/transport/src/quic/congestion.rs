@@ -11,6 +11,9 @@
 //!
 //! Jitter lengthens the delay too, and no cut cures that. A queue keeps packets in order, so how far they overtake each
 //! other says how much of the delay to excuse.
+//!
+//! So does a machine that is short of CPU, and a cut would only leave it further behind. A queue delays the packets of one
+//! round alike, so how widely their delays spread is excused too, unless packets are being lost.
 
 use std::time::{Duration, Instant};
 
@@ -31,6 +34,9 @@ const TARGET_QUEUE: f64 = 0.008;
 const MAX_QUEUE: f64 = 0.2;
 /// The most delay that is excused for jitter, and for the time that packets take to enter a narrow link.
 const MAX_EXCUSED: f64 = 0.02;
+/// Acknowledgements wait for a beat, so their delays spread this much between idle machines.
+const USUAL_SPREAD: f64 = 0.003;
+const MAX_NOISE: f64 = 0.02;
 /// Both ends may work on a beat, so acknowledgements take this long on the shortest link.
 const MIN_BASE: f64 = 0.005;
 const MIN_ROUND: f64 = 0.02;
@@ -39,6 +45,8 @@ const LONG_LINK: f64 = 0.015;
 
 /// A queue too short to show as delay shows as this much loss, in two rounds running. One may be chance.
 const HEAVY_LOSS: f64 = 0.12;
+/// More than a sound link loses. The queue may then be a short one that overflows, and no noise excuses it.
+const TELLING_LOSS: f64 = 0.005;
 const BASE_KEPT_FOR: Duration = Duration::from_secs(10);
 /// A queue that outlasts this many cuts is somebody else's.
 const MAX_CUTS: u32 = 4;
@@ -96,6 +104,8 @@ pub(super) struct Congestion {
     last_queue: f64,
     /// By how much the last round's mean delay exceeded its least. Acknowledgements wait for a beat, or for company.
     spread: f64,
+    /// How much of that is beyond the usual. It rises at once, and falls slowly.
+    noise: f64,
     /// What the last round showed.
     has_queue: bool,
     has_heavy_loss: bool,
@@ -123,6 +133,7 @@ impl Congestion {
             round: Round::new(now),
             last_queue: 0.,
             spread: 0.,
+            noise: 0.,
             has_queue: false,
             has_heavy_loss: false,
             was_cut_for_queue: false,
@@ -159,7 +170,9 @@ impl Congestion {
         // Edits come in a clump every 10 ms, which is spread out only if it would queue.
         let burst =
             if self.is_full() { (rate * 0.004).max(2. * PACKET) } else { (rate * 0.01).max(24. * PACKET) };
-        self.credit = (self.credit + rate * (now - since).as_secs_f64()).min(burst.min(MAX_BURST));
+        // A thread that wakes late must not lose the time.
+        let burst = (burst + 2. * rate * self.noise).min(MAX_BURST);
+        self.credit = (self.credit + rate * (now - since).as_secs_f64()).min(burst);
         let room = self.credit.min(self.window - self.in_flight);
         if room < PACKET { 0 } else { room as usize }
     }
@@ -234,8 +247,13 @@ impl Congestion {
         self.rates.into_iter().fold(0., f64::max)
     }
 
-    fn tolerated_queue(&self) -> f64 {
-        TARGET_QUEUE + 2. * self.jitter() + (2. * PACKET / self.delivery_rate()).min(MAX_EXCUSED)
+    fn tolerated_queue(&self, round: &Round) -> f64 {
+        let queue = (TARGET_QUEUE + 2. * self.jitter()).max(5. * self.noise_in(round));
+        queue + (2. * PACKET / self.delivery_rate()).min(MAX_EXCUSED)
+    }
+
+    fn noise_in(&self, round: &Round) -> f64 {
+        if round.lost > TELLING_LOSS * round.acked { 0. } else { self.noise }
     }
 
     fn pacing_rate(&self) -> f64 {
@@ -257,6 +275,8 @@ impl Congestion {
         }
         let mean_delay = round.delays / round.acked;
         self.spread = mean_delay - round.min_delay;
+        let noise = (self.spread - USUAL_SPREAD).clamp(0., MAX_NOISE);
+        self.noise = noise.max((3. * self.noise + noise) / 4.);
         // Lost packets keep their room in the window for a while, and in that pause a short queue runs empty.
         let has_overflowed = self.is_full() && round.lost > 0. && round.max_in_flight > 0.75 * self.window;
         let queue = if has_overflowed { mean_delay } else { round.min_delay } - self.base();
@@ -264,7 +284,7 @@ impl Congestion {
         let is_slight = round.max_in_flight < MIN_WINDOW / 2.;
         let had_heavy_loss = self.has_heavy_loss;
         self.has_heavy_loss = round.lost > (HEAVY_LOSS * (round.lost + round.acked)).max(10. * PACKET);
-        self.has_queue = !is_slight && queue > self.tolerated_queue();
+        self.has_queue = !is_slight && queue > self.tolerated_queue(&round);
         if !is_slight && self.has_heavy_loss && (had_heavy_loss || self.has_queue) {
             self.cut(now, &round);
         } else if self.has_queue {
@@ -286,7 +306,8 @@ impl Congestion {
     }
 
     fn cut(&mut self, now: Instant, round: &Round) {
-        let delivered = self.delivery_rate() * (self.usual_round_trip() + self.spread.min(TARGET_QUEUE / 2.));
+        let spread = self.spread.min(TARGET_QUEUE / 2. + self.noise_in(round));
+        let delivered = self.delivery_rate() * (self.usual_round_trip() + spread);
         // After a quiet time, the rates say little of what the link can do.
         let window = (0.98 * delivered).max(round.max_in_flight / 4.).min(0.94 * self.window);
         (self.window, self.cut_at, self.quiet_rounds) = (window, now, 0);

@@ -19,6 +19,8 @@ struct Link {
     loses_one_in: u64,
     /// Each way.
     jitter: f64,
+    /// The longest that the machines at its ends do not run at a time. They then run for a millisecond.
+    stall: u64,
 }
 
 const WIDE: Link = Link {
@@ -28,6 +30,7 @@ const WIDE: Link = Link {
     max_queue: 100.,
     loses_one_in: u64::MAX,
     jitter: 0.,
+    stall: 0,
 };
 
 struct Model {
@@ -37,6 +40,9 @@ struct Model {
     waiting: f64,
     sent: u64,
     link_free_at: f64,
+    stalled_until: u64,
+    /// When the other end last acknowledged.
+    acked_at: f64,
     /// When each packet's fate is known, when it was sent, and whether it arrived.
     in_flight: VecDeque<(f64, Instant, bool)>,
 }
@@ -61,6 +67,8 @@ impl Model {
             waiting: 0.,
             sent: 0,
             link_free_at: 0.,
+            stalled_until: 0,
+            acked_at: 0.,
             in_flight: VecDeque::new(),
         };
         model.run(link, 5);
@@ -72,6 +80,12 @@ impl Model {
         for _ in 0..steps {
             self.now += 1;
             let (now, instant) = (self.now as f64, self.start + Duration::from_millis(self.now));
+            self.waiting += link.demand;
+            if self.now < self.stalled_until {
+                continue;
+            }
+            let stall = |end: u8| FixedState::default().hash_one((now as u64, end)) % (link.stall + 1);
+            self.stalled_until = self.now + stall(0);
             while let Some(&(_, sent, arrived)) = self.in_flight.front().filter(|(due, ..)| *due <= now) {
                 self.in_flight.pop_front();
                 let fate = if arrived {
@@ -83,7 +97,6 @@ impl Model {
                 self.congestion.note(instant, Fate::InFlight(self.in_flight.len() * BYTES));
                 seen.rate += f64::from(arrived) / steps as f64;
             }
-            self.waiting += link.demand;
             while self.waiting >= 1. && self.congestion.room(instant) > 0 {
                 self.congestion.note_sent(BYTES);
                 (self.waiting, self.sent) = (self.waiting - 1., self.sent + 1);
@@ -93,7 +106,8 @@ impl Model {
                 let jitter = |way: u8| {
                     link.jitter * (FixedState::default().hash_one((self.sent, way)) % 1000) as f64 / 1000.
                 };
-                let due = self.link_free_at + link.round_trip + jitter(0) + jitter(1);
+                self.acked_at = self.acked_at.max(self.link_free_at + (stall(1) + stall(2)) as f64);
+                let due = self.acked_at + link.round_trip + jitter(0) + jitter(1);
                 let at = self.in_flight.partition_point(|(other, ..)| *other <= due);
                 self.in_flight.insert(at, (due, instant, arrives));
             }
@@ -119,6 +133,28 @@ fn jitter_is_not_taken_for_a_queue() {
         let seen = model.run(uneven, 60);
         assert!(seen.max_wait < 10., "{demand} {round_trip} {seen:?}");
     }
+}
+
+#[test]
+fn busy_machines_are_not_taken_for_a_queue() {
+    for (stall, round_trip) in [(10, 60.), (20, 60.), (30, 60.), (20, 150.), (40, 150.)] {
+        let calm = Link { round_trip, ..WIDE };
+        let (mut model, busy) = (Model::on(calm), Link { stall, ..calm });
+        let (at_first, later) = (model.run(busy, 10), model.run(busy, 60));
+        assert!(
+            at_first.max_wait < 500. && later.max_wait < 200.,
+            "{stall} {round_trip} {at_first:?} {later:?}"
+        );
+    }
+}
+
+#[test]
+fn busy_machines_still_yield_to_a_queue() {
+    let busy = Link { stall: 20, max_queue: 5000., ..WIDE };
+    let (mut model, capped) = (Model::on(busy), Link { capacity: 1.2, ..busy });
+    model.run(capped, 5);
+    let seen = model.run(capped, 60);
+    assert!(seen.rate > 0.85 * capped.capacity && seen.mean_queue < 60., "{seen:?}");
 }
 
 #[test]
