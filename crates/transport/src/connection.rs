@@ -136,6 +136,10 @@ impl Connection {
         Waits { claims: session.wait(Lane::Order, now), edits: session.wait(Lane::Live, now) }
     }
 
+    pub fn is_flowing(&self) -> bool {
+        self.state.lock().session.is_flowing()
+    }
+
     pub fn is_tunnelled(&self) -> bool {
         self.state.lock().session.carrier().is_tunnelled()
     }

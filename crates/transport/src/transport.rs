@@ -93,8 +93,15 @@ impl Transport {
     }
 
     /// See [`Mesh::note_blocked`](trellis_mesh::Mesh::note_blocked). It takes a lock.
+    /// A direct link that is seen to carry frames both ways is not at fault, and stays in use.
     pub fn note_blocked(&self, node: NodeId) {
-        self.hub.with_mesh(|mesh, now| mesh.note_blocked(now, node));
+        let connection = self.hub.known.load().get(&node).and_then(|peer| peer.line.current());
+        let is_flowing = connection.is_some_and(|it| it.is_flowing());
+        self.hub.with_mesh(|mesh, now| {
+            if !(is_flowing && mesh.route(node).is_some_and(<[_]>::is_empty)) {
+                mesh.note_blocked(now, node);
+            }
+        });
     }
 
     /// Never blocks. `false` means that the frame was dropped: it is for a neighbour that is `Down` or for

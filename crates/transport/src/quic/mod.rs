@@ -12,6 +12,7 @@ mod key;
 mod losses;
 mod session;
 mod streams;
+mod traffic;
 
 pub(crate) use endpoint::{Quic, Token, token_of};
 pub(crate) use key::{Fingerprint, Key};

@@ -19,6 +19,7 @@ use super::datagrams::{Datagrams, Kind};
 use super::feedback::Fate;
 use super::losses::Losses;
 use super::streams::Streams;
+use super::traffic::Traffic;
 use crate::Flow;
 use crate::backlog::Backlog;
 use crate::carrier::Carrier;
@@ -67,6 +68,7 @@ pub(crate) struct Session {
     assembler: Assembler,
     congestion: Congestion,
     losses: Losses,
+    traffic: Traffic,
     counters: Arc<Counters>,
 
     flush_at: Option<Instant>,
@@ -98,6 +100,7 @@ impl Session {
             assembler: Assembler::default(),
             congestion: Congestion::new(now, quic.connection.rtt()),
             losses: Losses::default(),
+            traffic: Traffic::default(),
             quic,
             carrier,
             counters,
@@ -143,6 +146,10 @@ impl Session {
         if self.congestion.is_full() { self.backlog.wait(lane, now) } else { Duration::ZERO }
     }
 
+    pub fn is_flowing(&self) -> bool {
+        self.traffic.is_flowing()
+    }
+
     pub fn send_heartbeat(&mut self, now: Instant, heartbeat: &[u8]) {
         (self.beating_until, self.idle_sweeps) = (now + HEARTBEAT_WITHIN, 0);
         self.datagrams.push(Kind::Heartbeat, heartbeat);
@@ -167,6 +174,7 @@ impl Session {
     /// Says how many sweeps have passed since it was last used, or `None` if the peer has stopped answering.
     pub fn sweep(&mut self, now: Instant) -> Option<u8> {
         self.sweeps += 1;
+        self.traffic.sweep();
         let waiting = Lane::ALL.map(|lane| self.backlog.bytes(lane));
         let (round_trip, mtu) = (self.quic.connection.rtt(), self.quic.connection.current_mtu());
         tracing::trace!(?round_trip, mtu, ?waiting);
@@ -223,7 +231,9 @@ impl Session {
         }
         let has_lost = self.take_feedback(now);
         self.read_datagrams(now, path, arrivals)?;
+        let datagrams = arrivals.len();
         self.read_streams(now, arrivals)?;
+        self.traffic.frames_from_streams += arrivals.len() - datagrams;
 
         let heartbeats = arrivals.iter().filter(|it| matches!(it, Arrival::Heartbeat(_))).count();
         let is_quiet = heartbeats == arrivals.len() && heartbeats >= count && now < self.beating_until;
@@ -397,6 +407,8 @@ impl Session {
         let (mut acked, mut has_lost) = (0, false);
         self.quic.feedback.drain(|fate| {
             acked += u64::from(matches!(fate, Fate::Acked { .. }));
+            let is_full = matches!(fate, Fate::Acked { bytes: MIN_FULL_PACKET.., .. });
+            self.traffic.full_packets_acked += usize::from(is_full);
             has_lost |= matches!(fate, Fate::Lost { .. });
             self.congestion.note(now, fate);
             self.datagrams.note(fate);
