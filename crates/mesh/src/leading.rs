@@ -21,10 +21,14 @@ const STALL_PENALTY_MILLIS: u16 = 1000;
 const MIN_STALL: Duration = Duration::from_millis(150);
 /// Reports that come closer together are of one stall.
 const BETWEEN_STALLS: Duration = Duration::from_secs(1);
+/// A shorter overload is over before the shards have been handed on.
+const MIN_OVERLOAD: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Default)]
 pub(crate) struct Stalls {
     last: Option<Duration>,
+    /// The first and the last report of an overload. Clients that leave and return interrupt it.
+    overload: Option<(Duration, Duration)>,
     penalised_until: Duration,
 }
 
@@ -40,7 +44,12 @@ impl Stalls {
 
     /// Leading takes a good part of a node's CPU, so one that sheds its clients leaves that to those that do not.
     pub fn note_overload(&mut self, now: Duration) {
-        self.penalised_until = now + STALLS_REMEMBERED_FOR;
+        let goes_on = self.overload.filter(|(_, last)| now < *last + STALLS_REMEMBERED_FOR);
+        let began = goes_on.map_or(now, |(first, _)| first);
+        self.overload = Some((began, now));
+        if now >= began + MIN_OVERLOAD {
+            self.penalised_until = now + STALLS_REMEMBERED_FOR;
+        }
     }
 
     pub fn penalty_millis(&self, now: Duration) -> u16 {
@@ -91,6 +100,16 @@ fn the_best_leaders_commit_within_the_longest_round_trip() {
         [0, 1, 2, 3, 4].map(|leader| commit_millis(leader, &rows).unwrap()),
         [172, 157, 147, 147, 172]
     );
+}
+
+#[test]
+fn a_short_overload_costs_nothing_and_one_that_lasts_or_returns_does() {
+    let (mut stalls, at) = (Stalls::default(), Duration::from_secs);
+    let penalised = [10, 11, 17, 100, 120, 200].map(|second| {
+        stalls.note_overload(at(second));
+        stalls.penalty_millis(at(second)) > 0
+    });
+    assert_eq!(penalised, [false, false, false, false, true, false]);
 }
 
 #[test]
