@@ -40,6 +40,8 @@ pub struct Ask {
     pub(super) barrier: Option<Barrier>,
     pub(super) sync: SyncLevel,
     pub(super) brief: bool,
+    /// It has found room on its links, and is not refused if they fill while it waits for something else.
+    pub(super) has_room: bool,
     pub(super) offers: u32,
     offered: Option<Box<Offered>>,
     /// The earlier offers. The leader may yet settle the entry of any, and its reports then say who was heard.
@@ -70,6 +72,7 @@ impl Ask {
             barrier,
             sync,
             brief: true,
+            has_room: false,
             offers: 0,
             offered: None,
             given_up: Vec::new(),
@@ -107,6 +110,7 @@ impl<O: Object> Visit<'_, O> {
             barrier: None,
             sync,
             brief,
+            has_room: false,
             offers: 0,
             offered: None,
             given_up: Vec::new(),

@@ -94,12 +94,13 @@ impl<O: Object> Visit<'_, O> {
             });
         }
         // Before the session's edits are fetched, over the same full links.
-        if ask.offers == 0
+        if !ask.has_room
             && ask.barrier.is_none()
             && self.replica.sheds_claim(self.cx, ask.id, ask.caller.arrived)
         {
             return if waited < ROOM_TIMEOUT { Some(Next::Wait) } else { refuse(Refusal::LinkFull) };
         }
+        ask.has_room = true;
         if ask.barrier.is_none() && !self.covers_session(&ask.caller.token.frontier) {
             let Some(refusal) = self.seek_session(&ask.caller, Refusal::SessionUnreachable) else {
                 return Some(Next::Wait);
