@@ -4,15 +4,20 @@
 //! it would shed them, and hold up every claim that it witnesses. So its lists return to it a few at a time.
 //! Lists leave in the same way if a node is too busy while the other replicas are not.
 
+use std::mem::take;
 use std::time::Duration;
 
 use crate::health::TICK;
 
-const RISES_IN: Duration = Duration::from_secs(20);
+const RISES_IN: Duration = Duration::from_secs(8);
 /// A node that was silent for a moment has missed little, and keeps most of its lists.
 const FALLS_IN: Duration = Duration::from_secs(5);
-/// What is left after a tick in which the node shed a call.
-const AFTER_SHEDDING: f64 = 0.95;
+/// What is left after a tick in which the node was strained.
+const AFTER_STRAIN: f64 = 0.98;
+/// Beyond the round trip. Such a read has queued, or its list had to be fetched, which costs several times what a catch-up would.
+const SLOW_READ: Duration = Duration::from_millis(100);
+/// A node that is getting its lists back is strained if more than one read in so many is slow.
+const READS_PER_SLOW: u32 = 10;
 /// A node that has said that it is too busy is taken to have no room for this long.
 const BUSY_FOR: Duration = Duration::from_secs(3);
 
@@ -24,6 +29,9 @@ const SHUN_FOR: Duration = Duration::from_secs(5);
 pub(crate) struct Ramp {
     share: f64,
     is_strained: bool,
+    /// In this tick.
+    reads: u32,
+    slow_reads: u32,
     busy_for: Duration,
     failed_edits: u32,
     shunned_for: Duration,
@@ -31,8 +39,8 @@ pub(crate) struct Ramp {
 
 impl Default for Ramp {
     fn default() -> Self {
-        let (busy_for, shunned_for) = Default::default();
-        Self { share: 1.0, is_strained: false, busy_for, failed_edits: 0, shunned_for }
+        let (reads, slow_reads, busy_for, shunned_for) = Default::default();
+        Self { share: 1.0, is_strained: false, reads, slow_reads, busy_for, failed_edits: 0, shunned_for }
     }
 }
 
@@ -44,6 +52,11 @@ impl Ramp {
     /// A node in full service keeps its lists, unless the others have room for them.
     pub fn note_shed(&mut self, others_have_room: bool) {
         self.is_strained |= self.share < 1.0 || others_have_room;
+    }
+
+    pub fn note_read(&mut self, beyond_round_trip: Duration) {
+        self.reads += 1;
+        self.slow_reads += u32::from(beyond_round_trip > SLOW_READ);
     }
 
     pub fn note_busy(&mut self) {
@@ -64,11 +77,12 @@ impl Ramp {
     pub fn tick(&mut self, is_down: bool) {
         self.shunned_for = self.shunned_for.saturating_sub(TICK);
         self.busy_for = self.busy_for.saturating_sub(TICK);
-        let is_strained = std::mem::take(&mut self.is_strained);
+        let is_slow = take(&mut self.slow_reads) * READS_PER_SLOW > take(&mut self.reads);
+        let is_strained = take(&mut self.is_strained) || is_slow && self.share < 1.0;
         self.share = match () {
             _ if !self.shunned_for.is_zero() => 0.0,
             _ if is_down => self.share - TICK.div_duration_f64(FALLS_IN),
-            _ if is_strained => self.share * AFTER_SHEDDING,
+            _ if is_strained => self.share * AFTER_STRAIN,
             _ => self.share + TICK.div_duration_f64(RISES_IN),
         }
         .clamp(0.0, 1.0);
@@ -95,11 +109,25 @@ mod tests {
     fn lists_return_by_degrees_and_stay() {
         let mut ramp = Ramp::default();
         ramp.restart();
-        let early = admitted_after(&mut ramp, 5, false);
-        let later = admitted_after(&mut ramp, 5, false);
+        let early = admitted_after(&mut ramp, 2, false);
+        let later = admitted_after(&mut ramp, 2, false);
         assert!((200..300).contains(&early.len()) && (450..550).contains(&later.len()));
         assert!(early.iter().all(|list| later.contains(list)));
-        assert_eq!(admitted_after(&mut ramp, 11, false).len(), 1000);
+        assert_eq!(admitted_after(&mut ramp, 5, false).len(), 1000);
+    }
+
+    #[test]
+    fn slow_reads_keep_lists_from_returning_but_drive_none_away() {
+        let share_after = |mut ramp: Ramp, slow_of_100| {
+            for _ in 0..400 {
+                (0..100).for_each(|read| ramp.note_read(2 * SLOW_READ * u32::from(read < slow_of_100)));
+                ramp.tick(false);
+            }
+            ramp.share
+        };
+        let returning = || Ramp { share: 0.5, ..Ramp::default() };
+        assert!(share_after(returning(), 30) < 0.01);
+        assert_eq!([share_after(returning(), 5), share_after(Ramp::default(), 100)], [1.0; 2]);
     }
 
     #[test]
@@ -113,11 +141,11 @@ mod tests {
     #[test]
     fn a_node_that_alone_is_too_busy_loses_lists_until_it_stops_shedding() {
         let mut ramp = Ramp::default();
-        for _ in 0..14 {
+        for _ in 0..45 {
             ramp.note_shed(true);
             ramp.tick(false);
         }
         assert!((480..580).contains(&admitted_after(&mut ramp, 1, false).len()));
-        assert_eq!(admitted_after(&mut ramp, 10, false).len(), 1000);
+        assert_eq!(admitted_after(&mut ramp, 4, false).len(), 1000);
     }
 }

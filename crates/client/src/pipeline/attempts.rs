@@ -4,13 +4,14 @@ use std::time::{Duration, Instant};
 
 use slab::Slab;
 use smallvec::SmallVec;
+use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{Access, ErrorCode, Overload};
 
 use super::{Finished, Pipeline, Submission};
 use crate::call;
 use crate::clock::{Clock, parse_id};
-use crate::link::State;
+use crate::link::{Link, State};
 use crate::retry::{self, Next, Standing};
 use crate::terms::Terms;
 use crate::{Attempt, CallExt, Error, Route};
@@ -235,8 +236,11 @@ impl<T> Pipeline<T> {
                     self.pending.remove(key);
                 self.retries.earn(call.is_ordered());
                 self.early_moves.earn(call.is_ordered());
+                let Link { ramp, health, .. } = &mut self.router.links[link];
                 if call.is_edit() {
-                    self.router.links[link].ramp.note_edit(false);
+                    ramp.note_edit(false);
+                } else if matches!(call, Call::Read(_)) && !call.is_ordered() {
+                    ramp.note_read((now - at).saturating_sub(health.round_trip().unwrap_or_default()));
                 }
                 let (node, trail) = (Some(self.router.links[link].member.clone()), terms.trail);
                 let repeated = trail.doubt.is_some();
