@@ -15,12 +15,16 @@ use trellis_lattice::{Dot, Object, Origin, Seen, seen_of_delta};
 use trellis_mesh::{Lane, NodeId};
 
 use super::fetch::{ASK_AGAIN, PACE};
-use crate::Refusal;
 use crate::message::Message;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::order::entry::Entry;
 use crate::replica::node_of;
+use crate::{Refusal, Seats};
+
+/// Beyond the round trip and the lane's queue. The two limits together leave the others half of a request's two seconds.
+const AUTHORS_HEAD_START: Duration = Duration::from_millis(50);
+const MAX_QUEUE_FOR_AUTHORS: Duration = Duration::from_millis(900);
 
 /// One that is forgotten is found out again.
 const MOST_ENDED: usize = 16;
@@ -79,6 +83,7 @@ impl<O: Object> Visit<'_, O> {
             None if missing.iter().any(|dot| !self.cx.reaches(node_of(dot.origin))) => {
                 self.survey(in_reach, caller.arrived, &caller.token.frontier)
             }
+            None if self.awaits_authors(&missing, caller.arrived) => return None,
             None => self.hear_from(in_reach, caller.arrived),
         };
         if !self.when_all_are_heard(caller, in_reach, heard)?.covers(self.replica.tenancy.others()) {
@@ -118,6 +123,17 @@ impl<O: Object> Visit<'_, O> {
             }
         }
         Some(out_of_reach)
+    }
+
+    /// Asks the seats that took these edits, and says whether to wait for them before asking all. Sessions move when a
+    /// node is overloaded, and four answers for each of their calls would overload the others too.
+    fn awaits_authors(&mut self, missing: &[Dot], since: Duration) -> bool {
+        let authors = missing.iter().map(|dot| self.replica.tenancy.seat_of(node_of(dot.origin)));
+        let Some(authors) = authors.collect::<Option<Seats>>() else { return false };
+        let authors = authors.and(self.replica.peers_in_reach(self.cx));
+        let queue = self.replica.queueing(self.cx, authors, Lane::Order).min(MAX_QUEUE_FOR_AUTHORS);
+        let head_start = self.replica.round_trip(self.cx, authors) + queue + AUTHORS_HEAD_START;
+        self.cx.since(since) < head_start && !self.hear_from(authors, since).covers(authors)
     }
 
     /// A successor gets the live changes, so it may have an edit's last copy. Its answer brings that. One that has just
