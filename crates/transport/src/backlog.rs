@@ -23,8 +23,7 @@ impl Backlog {
     /// Takes a frame of any size while its lane has room at all, so that a huge one is not refused for ever.
     pub fn push(&mut self, flow: Flow, frame: Outgoing) -> bool {
         let lane = flow.lane() as usize;
-        let room = if flow.lane() == Lane::Bulk { 32 << 20 } else { 8 << 20 };
-        if self.bytes[lane] + self.frames[lane] * size_of::<Outgoing>() >= room {
+        if self.room(flow.lane()) == 0 {
             return false;
         }
         self.bytes[lane] += frame.remaining();
@@ -34,6 +33,11 @@ impl Backlog {
             _ => self.streams[flow.stream()].push_back(frame),
         }
         true
+    }
+
+    pub fn room(&self, lane: Lane) -> usize {
+        let max_bytes: usize = if lane == Lane::Bulk { 32 << 20 } else { 8 << 20 };
+        max_bytes.saturating_sub(self.bytes(lane) + self.frames[lane as usize] * size_of::<Outgoing>())
     }
 
     pub fn pop_urgent(&mut self) -> Option<Outgoing> {

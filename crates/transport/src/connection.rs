@@ -2,13 +2,17 @@
 //!
 //! Handing each frame to a writer thread would cost a wake-up, which is dearer than the write. So whoever has something
 //! for the session locks it and drives it. The lock is never held while the rest of the node is called.
+//!
+//! But it is held for encryption and system calls, and a worker that waited for it would hold up all its shards. So a sender
+//! that finds it taken goes on, and the holder sends its frames too.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use trellis_format::Formats;
 use trellis_mesh::{Lane, NodeId, Waits};
@@ -18,6 +22,7 @@ use crate::backlog::Backlog;
 use crate::carrier::TunnelReader;
 use crate::frame::Outgoing;
 use crate::hub::Hub;
+use crate::intake::Intake;
 use crate::quic::{Arrival, Session};
 use crate::udp::Path;
 
@@ -32,7 +37,10 @@ pub(crate) struct Connection {
     /// The node with the lower number dialled it.
     pub dialled_by_lower: bool,
     pub opened: Instant,
+    /// Whoever locks it must [`release`](Self::release) it.
     state: Mutex<State>,
+    intake: Mutex<Intake>,
+    compresses: AtomicBool,
     /// Tells the task that `alarm` is earlier, or that there is an `ending`.
     changed: Notify,
 }
@@ -42,6 +50,16 @@ struct State {
     /// When the task next looks at the session.
     alarm: Instant,
     ending: Option<io::Result<()>>,
+    /// Empty, but for its capacity.
+    taken: Vec<(Flow, Outgoing)>,
+}
+
+impl State {
+    fn take_in(&mut self, mut intake: MutexGuard<Intake>) {
+        intake.take(&mut self.taken);
+        drop(intake);
+        self.taken.drain(..).for_each(|(flow, frame)| self.session.push(flow, frame));
+    }
 }
 
 /// Frames that have been queued and leave when this is dropped, sharing packets and system calls.
@@ -50,7 +68,7 @@ pub struct Writes(Vec<Arc<Connection>>);
 
 impl Drop for Writes {
     fn drop(&mut self) {
-        self.0.iter().for_each(|connection| connection.drive(Session::flush));
+        self.0.iter().for_each(|connection| connection.flush());
     }
 }
 
@@ -63,17 +81,21 @@ impl Connection {
         dialled_by_lower: bool,
     ) -> Self {
         let opened = Instant::now();
-        let state = Mutex::new(State { session, alarm: opened, ending: None });
-        Self { node, peer_life, peer_formats, dialled_by_lower, opened, state, changed: Notify::new() }
+        let state = Mutex::new(State { session, alarm: opened, ending: None, taken: Vec::new() });
+        let (intake, compresses, changed) = Default::default();
+        Self { node, peer_life, peer_formats, dialled_by_lower, opened, state, intake, compresses, changed }
     }
 
     /// Takes the frames that have waited for the dial. Call it before any `send`.
     pub fn begin(&self, waiting: Backlog) {
-        self.state.lock().session.backlog = waiting;
+        self.drive(|session, _| session.backlog = waiting);
     }
 
-    pub fn send(self: Arc<Self>, flow: Flow, frame: Outgoing, writes: &mut Writes) -> bool {
-        let is_taken = self.state.lock().session.push(flow, frame);
+    pub fn send(self: Arc<Self>, flow: Flow, mut frame: Outgoing, writes: &mut Writes) -> bool {
+        if self.compresses.load(Relaxed) {
+            frame.compress();
+        }
+        let is_taken = self.intake.lock().push(flow, frame);
         if is_taken && !writes.0.iter().any(|other| Arc::ptr_eq(other, &self)) {
             writes.0.push(self);
         }
@@ -124,24 +146,26 @@ impl Connection {
 
     /// Drops the frames of which nothing has been sent, and says how many.
     pub fn drop_unsent(&self) -> usize {
-        self.state.lock().session.drop_unsent()
+        self.drive(|session, _| session.drop_unsent())
     }
 
     pub fn queued_bytes(&self, lane: Lane) -> usize {
-        self.state.lock().session.backlog.bytes(lane)
+        self.drive(|session, _| session.backlog.bytes(lane))
     }
 
     pub fn waits(&self) -> Waits {
-        let (session, now) = (&self.state.lock().session, Instant::now());
-        Waits { claims: session.wait(Lane::Order, now), edits: session.wait(Lane::Live, now) }
+        self.drive(|session, now| Waits {
+            claims: session.wait(Lane::Order, now),
+            edits: session.wait(Lane::Live, now),
+        })
     }
 
     pub fn is_flowing(&self) -> bool {
-        self.state.lock().session.is_flowing()
+        self.drive(|session, _| session.is_flowing())
     }
 
     pub fn is_tunnelled(&self) -> bool {
-        self.state.lock().session.carrier().is_tunnelled()
+        self.drive(|session, _| session.carrier().is_tunnelled())
     }
 
     /// Runs until it is abandoned, which is `Ok`, or fails, or the peer closes it.
@@ -174,8 +198,10 @@ impl Connection {
                 if state.session.next_wake().is_some_and(|due| due <= now) {
                     state.session.wake(now);
                 }
-                state.alarm = state.session.next_wake().unwrap_or(now + NEVER);
-                state.alarm
+                let alarm = state.session.next_wake().unwrap_or(now + NEVER);
+                state.alarm = alarm;
+                self.release(state, now);
+                alarm
             };
             sleep.as_mut().reset(alarm.into());
             tokio::select! {
@@ -187,19 +213,47 @@ impl Connection {
     }
 
     fn end(&self, ending: io::Result<()>) {
-        self.state.lock().ending.get_or_insert(ending);
+        let mut state = self.state.lock();
+        state.ending.get_or_insert(ending);
+        self.release(state, Instant::now());
         self.changed.notify_one();
+    }
+
+    fn flush(&self) {
+        self.intake.lock().wants_flush = true;
+        if let Some(state) = self.state.try_lock() {
+            self.release(state, Instant::now());
+        }
     }
 
     fn drive<T>(&self, work: impl FnOnce(&mut Session, Instant) -> T) -> T {
         let mut state = self.state.lock();
+        state.take_in(self.intake.lock());
         // Read under the lock, so that the session never sees time go back.
-        let result = work(&mut state.session, Instant::now());
-        if let Some(sooner) = state.session.next_wake().filter(|due| *due < state.alarm) {
-            state.alarm = sooner;
-            drop(state);
+        let now = Instant::now();
+        let result = work(&mut state.session, now);
+        self.release(state, now);
+        result
+    }
+
+    /// First makes the flushes that senders have asked for meanwhile.
+    fn release(&self, mut state: MutexGuard<State>, now: Instant) {
+        self.compresses.store(state.session.wants_compression(now), Relaxed);
+        let mut intake = self.intake.lock();
+        while std::mem::take(&mut intake.wants_flush) {
+            state.take_in(intake);
+            state.session.flush(Instant::now());
+            intake = self.intake.lock();
+            intake.note_room(&state.session.backlog);
+        }
+        intake.note_room(&state.session.backlog);
+        let sooner = state.session.next_wake().filter(|due| *due < state.alarm);
+        state.alarm = sooner.unwrap_or(state.alarm);
+        // In this order, so that the next sender finds the session free, or held by a thread that has yet to look.
+        drop(state);
+        drop(intake);
+        if sooner.is_some() {
             self.changed.notify_one();
         }
-        result
     }
 }

@@ -27,6 +27,7 @@ mod frame;
 mod handshake;
 mod hub;
 mod inquiry;
+mod intake;
 mod line;
 mod link_monitor;
 mod names;

@@ -124,21 +124,20 @@ impl Session {
         &self.carrier
     }
 
-    /// Says whether the frame was taken. It leaves with a later `flush`.
-    pub fn push(&mut self, flow: Flow, mut frame: Outgoing) -> bool {
+    pub fn wants_compression(&mut self, now: Instant) -> bool {
         if self.congestion.is_full() {
-            self.compress_until = frame.since + COMPRESS_FOR;
+            self.compress_until = now + COMPRESS_FOR;
         }
         // On a lossy link, that pays for the copies.
-        if self.congestion.is_long()
-            && (frame.since < self.compress_until || self.losses.copies(frame.since) > 1)
-        {
-            frame.compress();
-        }
+        self.congestion.is_long() && (now < self.compress_until || self.losses.copies(now) > 1)
+    }
+
+    /// The frame leaves with a later `flush`.
+    pub fn push(&mut self, flow: Flow, frame: Outgoing) {
         // Streams fill their packets, which saves up to a quarter of a narrow link, and they leave the edits a share.
         let is_jammed = self.is_lagging(frame.since)
             || self.congestion.is_full() && self.backlog.bytes(Lane::Order) > SHORT_ORDER_BYTES;
-        self.backlog.push(if flow == Flow::Urgent && is_jammed { Lane::Order.into() } else { flow }, frame)
+        self.backlog.push(if flow == Flow::Urgent && is_jammed { Lane::Order.into() } else { flow }, frame);
     }
 
     /// For how long frames of that lane are waiting because the link is full.
