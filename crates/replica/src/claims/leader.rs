@@ -183,8 +183,7 @@ impl<O: Object> Visit<'_, O> {
         // An entry of an earlier term may have any id, so the object must have taken them all.
         let is_free = can_commit
             && self.replica.can_propose()
-            && state.retiring.max(state.long).max(self.replica.leadership.inherited_turn(&self.slot.key))
-                <= turn
+            && state.retiring.max(self.replica.leadership.inherited_turn(&self.slot.key)) <= turn
             && !self.lacks_a_turn()
             && !self.has_unstored_lineage();
         let is_paced = state.tail > turn && now < state.last_proposed + PACE;
@@ -199,7 +198,8 @@ impl<O: Object> Visit<'_, O> {
             let awaits = if offer.leader_gathers { Seats::NONE } else { offer.witnesses };
             let withdraws = offer.withdraws.as_ref().map(|(turn, _)| *turn);
             let goes_alone = !awaits.is_empty() || withdraws.is_some();
-            let may_go = is_free && state.long <= turn && (goes_alone || !is_paced);
+            // A long entry is not taken before the one that is to be withdrawn.
+            let may_go = is_free && (state.long <= turn || withdraws.is_some()) && (goes_alone || !is_paced);
             let Some(unheard) = self.gather(tally, offer, timeouts).filter(|_| may_go) else { return true };
             let is_new = self.is_new(state, offer, &together);
             if is_new == Some(true) {
@@ -220,8 +220,10 @@ impl<O: Object> Visit<'_, O> {
         });
         state.tallies = tallies;
 
-        let is_free = is_free && !is_paced;
-        together.retires = self.advance_retiring(&mut state.before_retiring, is_free);
+        let is_free = is_free && state.long <= turn && !is_paced;
+        // A withdrawal would wait for the retirement to be taken, and that for the withdrawal.
+        let is_decided = state.in_flight.iter().all(|it| it.tentative_index.is_none());
+        together.retires = self.advance_retiring(&mut state.before_retiring, is_free && is_decided);
         together.operations.sort_by_key(|operation| operation.time);
         let is_wanted = is_free && state.wants_entry && state.tail <= turn;
         if !together.operations.is_empty() || together.retires.is_some() || is_wanted {
