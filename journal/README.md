@@ -49,6 +49,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |
 | [thousand-nodes](thousand-nodes.md) | What a thousand nodes cost, and two ways of making them cheaper that were not kept |
 | [whole-peak](whole-peak.md) | The peak on fifteen machines, a catch-up that crawled under load, and a large cluster that never finished starting |
+| [one-slow-node](one-slow-node.md) | Why one slow node overloaded its group: a controller that took it for a full link, a retry budget, and a lock |
 | [shedding-overload](shedding-overload.md) | Turning the excess away unread, and making clients earn their retries |
 | [admission](admission.md) | One account for each household, charged for memory and work, so that no client can take a node down |
 | [small-budgets](small-budgets.md) | Why a flood took more than a small budget, and what HTTP/2 kept uncharged |
