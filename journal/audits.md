@@ -1,5 +1,53 @@
 # The audits
 
+## Trying to break the fixes for disks, identity and clocks
+
+Each fix had a case that passed. So each case was varied in ways that its author had not tried, on real processes, with throwaway scripts on `tests/cases/rig.py`. The build was `84d6f52`.
+Four of the eight broke, each where the fix met a second feature.
+
+| Fix | What was tried | Result |
+|---|---|---|
+| A hole in a log is reported | 40 runs. A cut-off node's log was zeroed, overwritten, cut short, given misplaced pages or deleted, with or without its head or tail. Then came up to three restarts, with edits and other numbers of threads. A backup that exited with 0 was restored and compared | Held |
+| `accept-loss` keeps logged claims | 16 runs of `disks-91`, with several items, `for_s`, rivals, releases, checkouts and erases. The word was given twice at once, or nodes were killed during it | **A second winner**, 3 runs of 3: a claim with `for_s`, of an item from the lost turn, was dropped, while its repeat still said `won`. Fixed, and 25 runs on `ebc0723` held |
+| A client keeps to its cluster | The Python library, with a lone node of another cluster at a dead member's address: calls, watches, the feed, a fork, an outbox and a prepared edit | **Broke.** A running client with all three addresses stays. One with a single address moves. A new one takes the first that answers, though two of its own nodes run. A stored outbox names no cluster, so its edit went there, and `flush` succeeded |
+| A passing read error loses nothing | 112 starts of a cut-off node with edits that only it had, under random read errors, of which 84 struck. Five imports met them too | Held. The node stopped 11 times, and the imports exited with 1 |
+| `import` | Into a restored cluster, another with more shards, and after an accepted loss. Three at once, in a cut, of a folder in use, and of no data folder. Again 150 s after removals, an erase, a checkout and a reset, and again after a second restore | Held. A `given-up-N` was not tried |
+| A reused id is refused | Each ordered pair of 12 near bodies, in turn and racing, through crashes, an empty disk and a restore | Held, 264 of 264 |
+| An emptied region is unheard, and its session is not called lost | `order-11`, followed by restarts, a second empty disk, `vouch`, `accept-loss`, or a new node in that region | **Broke** once the seat moved: all 868 ordered reads lacked the edit, and did not name the region. Fixed, and 5 runs on `ebc0723` held. No session was called lost |
+| Stamps follow no disputed leap | Two to four clocks ahead, with restarts, empty disks and cuts, or in steps of 50 s | **Broke** when all five restarted with three clocks a day ahead: stamps stayed 86,390 s ahead. Steps left them 76 s ahead |
+
+The last stays. After all have restarted, three clocks that are a day ahead look like a day's outage in which two stood still.
+
+## Erasing, watches, full links and floods
+
+Seven profiles and six rules were added for promises that nothing outside had checked. Each rule catches its lie in the self-test.
+
+| Profile | Runs | Result |
+|---|---|---|
+| `erasing`, `erasing_moves`, `watchers` | 3 each | Clean |
+| `watchers_moves` | 3 | Two clean. In one, two nodes were silent for a moment at rest, while threads waited 61% of the time for a core. Three claims got `not_all_heard`, and five edits `unknown`, two of them only after 5 s |
+| `narrow` | 4 | In three, 9, 39 and 8 refusals for a full link took over 1.75 s, where 1 s is promised. So did 5 in `starved`. Both are clean since `2b403f9` |
+| `overload` | 3 | 151, 472 and 311 requests had no answer in time. No answer was wrong |
+| `overload_moves` | 1 | Clean, with 922 calls shed. The record does not tell whether lists were handed on |
+
+In `overload`, up to five flooded nodes share one core, and run half the time. In the first run, one of them answered hardly anything for 9 s, while its busiest thread ran 13% of the time.
+The cause was not traced. With the same flood and pauses but no shared core, one run was clean, and shed 8,210 calls. The profile keeps the shared core.
+
+In `rot` with seed 745597, north restarted on a rotten store and log. A second later it accepted a numbered remove without a token, of an item that it had just added to.
+Most likely the list lay in a hole, so that the node could not see what the remove had missed. The rule was left as it is.
+
+**Two rules were wrong.** Both records of [the run below](#all-profiles-on-1e422c1) are clean with these changes, and so was a new run of each profile.
+
+- `secured`: on real nodes, a list with one timed claim was backed up at position 1. Restored, it went to position 2 with no claim, by itself.
+  The rule now allows just that step, and counts such a backup as one position shorter.
+- `power_disks`: south's log shows that its new process served only a second after the disputed answer was read. So the old disk gave it. An answer now belongs to the disk from when its request was sent.
+
+**`trellis check` excused too much after an erase.** Any edit that had been sent by then could go missing at any later time. Now one that shows after the erase must stay, and so must one from across a cut.
+1,500 seeds with `apps` raised no objection on that account. Seed 607 failed by `behind` after a hole in a log, and passes on `ebc0723`.
+
+**The bursts in `tombstones`.** Sampling every node's counters twice a second showed two causes of about 50 KB within 2 s: a wave of 18 or 19 handovers, a minute after leaders had seemed settled, and 13 collecting entries, 20 s after the churn.
+A pulse of 80 KB on the loopback device was a wrong lead: it was the benchmark reading `/metrics`.
+
 ## All profiles on `1e422c1`
 
 `tests/audit/run --jobs 16 --seconds 45 --seed 604417` ran once, on a `quick` build: 42 profiles, 2,108,324 requests and 621 faults in six minutes, at a load average of about 200 on 32 cores.
