@@ -63,7 +63,19 @@ It is dropped only if its edits are gone, or its id may have run. A claim that m
 An edit that the log has behind a hole may wait for the peers. Its node said `behind` to an edit that named it in `after`, and `unknown` to its repeat, so behind a cut that session could not go on.
 The lattice already had a way for edits that only this replica cannot take: the later row names them, and is kept until they have come. These now go that way too.
 
+## Three refills stalled (7006004)
+
+With `--with log-holes,early-acceptance`, and `5418de60` applied to `b05f936a`. Three damaged replicas refilled from the leader, whose store was the only whole one, and stayed two lists short.
+Their repairs had fetched those lists from a fourth, which had taken a retirement that the leader's hole had undone. A provisional list merges nothing from before its retirements,
+and without those three the leader could not commit that entry again.
+
+| Option | |
+|---|---|
+| Tick such a list off | The shard's progress would count edits that only the leader has |
+| Let the leader take the fourth's commit | After an accepted loss, one index may be two entries |
+| **The source fetches the list when an asker is a retirement ahead** | Chosen, since a fetch is always safe. Switched on only after the stall had begun, it made that seed clean |
+
 ## What is left
 
-- Seed 7006004 `--with log-holes,early-acceptance` on the same code ends in a stop. Three replicas have holes in their logs and stores, and refill from the leader, whose store is the only whole one.
-  Their copies stall, two lists short, and without them the leader commits nothing. No entry is undecided. It is not traced further, and has no story.
+Seed 8113575 on `feea24e0` holds one item of a claim of three that had never been committed, and would have lost. Its leader's log had the entry, and holes had taken the ends of two more logs,
+so a majority may have had it. The lost turn before it may have been a release, and the shopper may have been told `won`. That is [a limit](../docs/faults.md#what-no-store-can-tell), for which the checker has no allowance.

@@ -258,6 +258,13 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         let has_news = is_ahead || !fetch.frontier.seen.covers(self.slot.seen());
+        // A damaged asker can merge nothing from before its retirements, and Raft may need that asker's vote to bring them here.
+        if has_news && fetch.echo.bulk && fetch.frontier.seen.retirements() > self.slot.seen().retirements() {
+            self.hear_at_leisure(
+                self.replica.peers_in_reach(self.cx),
+                self.cx.now().saturating_sub(ASK_AGAIN),
+            );
+        }
         if has_news && (self.is_answering(to) || self.is_still_sending(to, fetch.lane)) {
             return;
         }
@@ -542,5 +549,19 @@ impl<O: Object> Visit<'_, O> {
         }
         self.feed_newest(self.slot.history.recent.len() - had);
         self.note_untidiness();
+    }
+}
+
+#[test]
+fn a_source_fetches_an_object_whose_retirement_its_refilling_peer_has_first() {
+    use crate::rig::{ME, Rig, change_that_adds};
+    let new = || Rig::new(crate::Tenant::founder(ME));
+    let (mut source, mut asker) = (new(), new());
+    source.visit().issue(&change_that_adds("milk"));
+    for has_retired in [false, true] {
+        let Message::Fetch(fetch) = asker.visit().fetch(true, Lane::Bulk) else { unreachable!() };
+        source.visit().serve(NodeId(1), Box::new(fetch), None);
+        assert_eq!(source.slot.busy().fetching.is_about_to_ask(), has_retired);
+        asker.slot.object.retire(&Seen::default());
     }
 }

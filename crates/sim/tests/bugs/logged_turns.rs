@@ -167,6 +167,31 @@ fn a_claim_behind_a_lost_entry_of_its_own_list_is_kept() {
     ));
 }
 
+/// The twin of the story above: the logs are alike, but the lost claim was of the same item. See docs/faults.md.
+#[test]
+fn limit_a_claim_that_had_lost_holds_its_item_behind_a_lost_entry() {
+    tell(&format!(
+        "
+        with log holes
+        annie@west add milk 1    -> ok
+        wait 1000
+        checkpoint west central north south east
+        bobby@west claim milk    -> won 1
+        wait 1500
+        annie@west claim milk    -> lost to bobby
+        wait 1500
+        crash west central north south east
+        erase bobby west central north south east
+        heal
+        wait 20000
+        {ACCEPT}
+        eve@west claim milk      -> lost to annie
+        annie@east again         -> id_expired
+        given-up annie bobby
+    "
+    ));
+}
+
 /// Only south has a whole row. It lacks `lost_turn`, which agrees on the milk and which no log has any more.
 fn behind_a_lost_turn(lost_turn: &str, rot: &str, after: &str) {
     claim_behind_a_lost_turn("claim milk", lost_turn, rot, after);
