@@ -34,6 +34,10 @@ impl Mix {
 
 /// Each seed draws its own mix, so some histories are mostly cut, some mostly repeats, and half have bad disks.
 pub fn history(seed: u64) -> (World, Vec<Step>) {
+    draw_history(seed, true)
+}
+
+fn draw_history(seed: u64, has_erasures: bool) -> (World, Vec<Step>) {
     let r = &mut SmallRng::seed_from_u64(seed);
     let (replicas, sessions, is_long) =
         (*[3, 3, 3, 5].choose(r).unwrap(), r.random_range(1..5), r.random_ratio(1, 25));
@@ -79,7 +83,7 @@ pub fn history(seed: u64) -> (World, Vec<Step>) {
             }
             4 => Step::Learn { at },
             5 => Step::Report { at },
-            6 if r.random_ratio(1, 4) => Step::Erase { at },
+            6 if has_erasures && r.random_ratio(1, 4) => Step::Erase { at },
             6 => Step::Agree { at, checkout: r.random() },
             7 => Step::Collect { at },
             8 => Step::Heal,
@@ -172,7 +176,7 @@ fn shrink(world: &World, mut steps: Vec<Step>) -> Vec<Step> {
     steps
 }
 
-fn search(history: fn(u64) -> (World, Vec<Step>), found_bugs: &[u64]) -> Met {
+fn search(history: fn(u64) -> (World, Vec<Step>)) -> Met {
     const THREADS: u64 = 4;
     let histories = std::env::var("HISTORIES").map_or(20_000, |it| it.parse().unwrap());
     let (met, failures) = (Mutex::new(Met::new()), Mutex::new(Vec::new()));
@@ -191,7 +195,6 @@ fn search(history: fn(u64) -> (World, Vec<Step>), found_bugs: &[u64]) -> Met {
             }
         }
     };
-    found_bugs.iter().copied().for_each(try_seed);
     std::thread::scope(|scope| {
         for first in 0..THREADS {
             let seeds = (first..histories).step_by(THREADS as usize);
@@ -206,13 +209,36 @@ fn search(history: fn(u64) -> (World, Vec<Step>), found_bugs: &[u64]) -> Met {
 
 #[test]
 fn random_histories_show_what_the_oracle_says() {
-    let met = search(history, &[24_497, 25_453, 51_241, 155_028, 243_735, 265_423, 283_601]);
+    let met = search(history);
     assert!(met.len() == 13 && met.values().all(|times| *times > 200), "too tame: {met:#?}");
+}
+
+/// One more draw would give each seed another history, so each comes with the digest of the steps that found its bug.
+#[test]
+fn the_histories_that_have_found_bugs_show_what_the_oracle_says() {
+    const FOUND_BUGS: [(u64, u64); 7] = [
+        (24_497, 0xcfea_2864_42a8_a671),
+        (25_453, 0x031d_b45b_c83f_92d0),
+        (51_241, 0x9905_20f9_5a0b_5193),
+        (155_028, 0x9451_1972_4f17_9afd),
+        (243_735, 0xac99_3765_d186_395d),
+        (265_423, 0x68fd_bb24_9e41_1c85),
+        (283_601, 0x0ade_bd25_83ce_6966),
+    ];
+    for (seed, digest) in FOUND_BUGS {
+        let (world, steps) = draw_history(seed, false);
+        let drawn = xxhash_rust::xxh3::xxh3_64(format!("{} {steps:?}", world.unsummed).as_bytes());
+        assert_eq!(
+            drawn, digest,
+            "seed {seed} has another history now; leave new draws out of it, as erasures are"
+        );
+        run(&world, &steps).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    }
 }
 
 #[test]
 fn a_sessions_edits_keep_their_order_whichever_copies_a_replica_has() {
-    let met = search(script, &[]);
+    let met = search(script);
     assert!(met["a resent copy"] > 200 && met["an exact view of a long item"] > 200, "too tame: {met:#?}");
 }
 
