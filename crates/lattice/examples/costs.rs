@@ -202,12 +202,15 @@ fn long_item(edits: usize) {
     step("remove all", time(|| _ = accept(&mut all, 1, &remove)));
     let of_one_side = accept(&mut east, 2, &remove);
     step("remove one side's", time(|| of_one_side.apply(&mut half)));
-    step("agree on all", time(|| agree(&mut west, &mut Vec::new())));
-    let mut bytes = Vec::new();
-    step("encode", time(|| west.encode(&mut bytes)));
-    step("decode", time(|| all = AnyObject::decode(&key(), &bytes).unwrap()));
-    step("collect, which seals", time(|| collect(&mut west, 1)));
-    step("collect, which sums", time(|| collect(&mut west, 2)));
+    let (mut delta, mut bytes) = (Vec::new(), Vec::new());
+    step("propose all", time(|| west.unagreed(&mut delta)));
+    step("in a job: agree on all", time(|| west.agree(&delta).unwrap()));
+    step("in a job: encode", time(|| west.encode(&mut bytes)));
+    step("in a job: decode", time(|| all = AnyObject::decode(&key(), &bytes).unwrap()));
+    step("in a job: collect, which seals", time(|| collect(&mut west, 1)));
+    step("in a job: collect, which sums", time(|| collect(&mut west, 2)));
+    step("free it", time(|| drop(all)));
+    println!("{:<40}{:>8} bytes", "stored for each", bytes.len() / (2 * edits));
 }
 
 fn main() {

@@ -221,9 +221,15 @@ impl<O: Object> Shard<O> {
                     {
                         self.replica.note_lost_row(&key, older_row.as_deref());
                     }
-                    for task in self.cache.loaded(cx, self.replica.id, &key, loaded.into_row().as_deref()) {
+                    for task in self.cache.loaded(cx, self.replica.id, &key, loaded) {
                         self.run(cx, &key, task.into());
                     }
+                }
+            }
+            JobResult::Decoded(decoded) => {
+                let key = decoded.key.clone();
+                for task in self.cache.decoded(cx, self.replica.id, *decoded) {
+                    self.run(cx, &key, task.into());
                 }
             }
             JobResult::Continue(key, task) => self.run(cx, &key, task),

@@ -10,6 +10,7 @@ use trellis_mesh::NodeId;
 use crate::erasures::redact_stored;
 use crate::feed::{self, FeedScan};
 use crate::names::NameScan;
+use crate::object::decoding::Decoded;
 use crate::object::history::Kept;
 use crate::object::task::Task;
 use crate::order::collecting::TidiedCopy;
@@ -42,6 +43,8 @@ pub enum JobKind {
 
 pub enum Work {
     Load(Vec<Key>),
+    /// [Decodes](crate::object::decoding) a large object that has been loaded.
+    Decode(Box<dyn FnOnce() -> Box<Decoded> + Send>),
     /// Looks for an id among an object's outcomes up to a position. It stops short of a read beyond `max_bytes`.
     Find {
         key: Key,
@@ -98,6 +101,7 @@ pub struct Done {
 #[allow(clippy::large_enum_variant, reason = "a task is not worth an allocation")]
 pub enum JobResult {
     Loaded(Vec<(Key, Loaded)>),
+    Decoded(Box<Decoded>),
     Repair(Box<RepairResult>),
     Continue(Key, Task),
     Scanned(NodeId, Page),
@@ -247,7 +251,7 @@ impl Job {
             Work::Load(_) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
             Work::Scan(_) | Work::Names(_) | Work::Feed(_) => JobKind::Bulk,
             Work::Stage { .. } | Work::Checkpoint { .. } | Work::Erase(_) => JobKind::Write,
-            Work::Collect(..) | Work::Backlog(..) => JobKind::Compute,
+            Work::Decode(_) | Work::Collect(..) | Work::Backlog(..) => JobKind::Compute,
         }
     }
 
@@ -323,6 +327,7 @@ impl Job {
                 store.reset(base_row(shard, tombstone))?;
                 JobResult::Erased
             }
+            Work::Decode(decode) => JobResult::Decoded(decode()),
             Work::Collect(key, collect) => JobResult::Collected(key, collect()),
             Work::Backlog(key, bytes, work) => JobResult::Backlog(key, bytes, work()),
         };

@@ -73,6 +73,8 @@ pub struct Context {
     pub busy_objects: usize,
     /// Of the objects that jobs are [collecting](crate::order::collecting).
     pub copied_bytes: usize,
+    /// The stored rows that jobs are [decoding](crate::object::decoding).
+    pub decoding_bytes: usize,
     pub scratch: Vec<u8>,
     /// The same, for a change whose payload is in that.
     pub piece: Vec<u8>,
@@ -114,6 +116,7 @@ impl Context {
             open_shards: 0,
             busy_objects: 0,
             copied_bytes: 0,
+            decoding_bytes: 0,
             scratch: Vec::new(),
             piece: Vec::new(),
             long_view: LongView::default(),

@@ -494,6 +494,7 @@ impl<O: Object> Host<O> {
 
     pub fn finished(&mut self, done: Done) {
         match &done.result {
+            JobResult::Decoded(decoded) => self.cx.decoding_bytes -= decoded.row.len(),
             JobResult::Collected(_, copy) => self.cx.note_end_of_copy(copy.bytes),
             JobResult::Backlog(_, bytes, _) => self.cx.note_end_of_copy(*bytes),
             _ => {}

@@ -103,6 +103,8 @@ pub struct Limits {
     pub collects_little: bool,
     /// An object that takes this much memory is collected on another thread. A smaller one takes some milliseconds.
     pub collected_apart_bytes: usize,
+    /// A stored object of this size is decoded on another thread.
+    pub decoded_apart_bytes: usize,
     /// So many edits are written for a peer, or merged, on another thread. Fewer take some milliseconds.
     pub backlog_edits: usize,
     /// How much a node's shards remember for absent replicas on average, before those above that forget without them.
@@ -147,6 +149,7 @@ impl Default for Limits {
             max_id_lead: Duration::from_secs(90 * 60),
             collects_little: false,
             collected_apart_bytes: 256 << 10,
+            decoded_apart_bytes: 256 << 10,
             backlog_edits: 4096,
             remembered_bytes: u64::MAX,
         }

@@ -6,6 +6,7 @@ use rand::Rng;
 use trellis_lattice::{Key, Object, Seen, prefetch};
 use trellis_mesh::NodeId;
 
+use super::decoding::{Decoded, Decoding};
 use super::slot::Slot;
 use super::slots::Slots;
 use super::task::{Parked, Task};
@@ -13,7 +14,7 @@ use crate::disk::job::{Job, Loaded, Work, object_key};
 use crate::host::context::Context;
 use crate::spread::listing::Mark;
 use crate::store::{Store, Table};
-use crate::{Answer, Map, Presence, Refusal, ShardId};
+use crate::{Answer, Map, Presence, Refusal, ShardId, Ticket};
 
 const EVICTION_LOOKS: usize = 64;
 /// A job's reads follow each other, and a node takes a long job for a stalled disk. It would then ail for as long
@@ -30,6 +31,7 @@ pub struct Cache<O> {
     /// Every cached object, in the order in which eviction looks at them.
     round: VecDeque<Key>,
     parked: Map<Key, Vec<Parked>>,
+    decoding: Decoding,
 }
 
 /// Objects that need attention, so that no one has to look through them all.
@@ -77,6 +79,7 @@ impl<O: Object> Cache<O> {
             evicted: Evicted::default(),
             round: VecDeque::new(),
             parked: cx.map(),
+            decoding: Decoding::default(),
             to_load: Vec::new(),
         }
     }
@@ -154,19 +157,45 @@ impl<O: Object> Cache<O> {
         }
     }
 
-    /// Takes in an object from the store, and returns the tasks that waited for it.
-    pub fn loaded(&mut self, cx: &mut Context, shard: ShardId, key: &Key, row: Option<&[u8]>) -> Vec<Parked> {
+    /// Takes in an object from the store, and returns the tasks that waited for it. Those of a large one wait on.
+    pub fn loaded(&mut self, cx: &mut Context, shard: ShardId, key: &Key, loaded: Loaded) -> Vec<Parked> {
+        self.decoding.cancel(key);
+        if let Loaded::Sound(Some(row)) = &loaded
+            && row.len() >= cx.settings.limits.decoded_apart_bytes
+            && self.parked.get(key).is_some_and(|tasks| refused(cx, tasks, row.len()).is_none())
+            && self.decoding.start::<O>(cx, shard, key, row)
+        {
+            return Vec::new();
+        }
+        let row = loaded.into_row();
+        self.admit(cx, shard, key, row.as_ref().map_or(0, |it| it.len()), || {
+            Slot::new(key.clone(), row.as_deref()).expect("the store returns what was written to it")
+        })
+    }
+
+    pub fn decoded(&mut self, cx: &mut Context, shard: ShardId, decoded: Decoded) -> Vec<Parked> {
+        if !self.decoding.end(&decoded) {
+            return Vec::new();
+        }
+        self.admit(cx, shard, &decoded.key.clone(), decoded.row.len(), || decoded.into_slot())
+    }
+
+    fn admit(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        key: &Key,
+        stored_bytes: usize,
+        slot: impl FnOnce() -> Slot<O>,
+    ) -> Vec<Parked> {
         let Some(tasks) = self.parked.remove(key) else { return Vec::new() };
         cx.parked_tasks -= tasks.len();
-        let caller = |task: &Parked| Some(task.caller()?.ticket);
-        if !cx.long.has_room_for(row.map_or(0, <[u8]>::len))
-            && let Some(tickets) = tasks.iter().map(caller).collect::<Option<Vec<_>>>()
-        {
+        if let Some(tickets) = refused(cx, &tasks, stored_bytes) {
             tickets.into_iter().for_each(|it| cx.outbox.answer(it, Answer::Refused(Refusal::ListMemory)));
             cx.note_eviction();
             return Vec::new();
         }
-        let mut slot = Slot::new(key.clone(), row).expect("the store returns what was written to it");
+        let mut slot = slot();
         slot.recount(cx, shard);
         self.slots.insert(Box::new(slot));
         self.round.push_back(key.clone());
@@ -261,6 +290,14 @@ impl<O: Object> Cache<O> {
         cx.parked_tasks -= self.parked.values().map(Vec::len).sum::<usize>();
         *self = Self::new(cx);
     }
+}
+
+/// An object for which there is no room stays in the store, if only clients wait for it.
+fn refused(cx: &Context, tasks: &[Parked], stored_bytes: usize) -> Option<Vec<Ticket>> {
+    if cx.long.has_room_for(stored_bytes) {
+        return None;
+    }
+    tasks.iter().map(|task| Some(task.caller()?.ticket)).collect()
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! each works out afresh what it needs, so no event has to remember whom to wake.
 
 pub mod cache;
+pub mod decoding;
 pub mod fingerprint;
 pub mod grown_views;
 pub mod history;

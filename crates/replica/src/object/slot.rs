@@ -213,10 +213,18 @@ fn split_row(row: &[u8]) -> Result<RowParts<'_>, Malformed> {
 
 impl<O: Object> Slot<O> {
     pub fn new(key: Key, row: Option<&[u8]>) -> Result<Self, Malformed> {
+        Self::with(key, row, O::decode)
+    }
+
+    pub fn with(
+        key: Key,
+        row: Option<&[u8]>,
+        decode: impl FnOnce(&Key, &[u8]) -> Result<O, Malformed>,
+    ) -> Result<Self, Malformed> {
         let (head, unspoken, object) = match row {
             Some(row) => {
                 let ((head, _), unspoken, object) = split_row(row)?;
-                (head, unspoken, O::decode(&key, object)?)
+                (head, unspoken, decode(&key, object)?)
             }
             None => (Head::default(), None, O::empty(&key)),
         };
