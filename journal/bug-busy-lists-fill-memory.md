@@ -99,7 +99,7 @@ fingerprints and the index of names, and an edit that can wait for them. That wa
 
 ## On the new lattice
 
-These are all the runs of `memory-02` so far, on the store of `b098edd` in the `quick` profile. The five nodes and their load shared four cores
+These are the first runs of `memory-02`, on the store of `b098edd` in the `quick` profile. The five nodes and their load shared four cores
 of an overloaded machine with other cases, five at a time during the full run's heal and collection.
 
 | Run | Edits | Failed | Most memory |
@@ -110,3 +110,6 @@ of an overloaded machine with other cases, five at a time during the full run's 
 So the full run **missed its target**. Nothing failed in the cut or the merge, and the replicas were alike when first compared, 95 s after the heal.
 The claim failed about 110 s after the heal, during the collection, when memory also peaked and neighbours waited up to 3.1 s.
 The backlog was gone by 128 s. The failure is not traced: the collection or the lack of CPU may have caused it.
+
+The next full run with `MIX=changes`, on about `feea24e0`, **passed**: 1,472,612 edits, no failed request, and at most 630 MiB. Neighbours waited 0.7 s at most, and the backlog was gone
+112 s after the heal. It had the same four cores and the `quick` profile, but beside it ran only a build, which ended before the heal. That points to the lack of CPU, and does not prove it.

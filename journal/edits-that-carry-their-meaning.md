@@ -37,6 +37,9 @@ It cannot know that place, so it now takes one from its clock, far above all tha
 
 Forgetting ids by a majority's time was also wrong: four fast clocks moved a list's watermark 23 days ahead. It now takes all the clocks.
 
+Seven seeds that had found bugs were kept as a test. Then erasures added a draw, and gave them other histories. They are now drawn without erasures, and each has the digest of its
+steps at `317cbc5c`. On that commit, five of the seven fail once the tally's bug is put back.
+
 ## Costs
 
 On a busy machine, with `cargo run --release -p trellis-lattice --example costs`:
@@ -83,6 +86,23 @@ Timed on one core of an idle AMD EPYC with `costs 200000`, three times each and 
 | The collections that seal; that sum | 1.6 to 1.7 s; 0.6 s | 1.8 to 1.9 s; 0.7 to 0.8 s: **worse** |
 
 Neither loss was traced. The larger allocation of a decoded list, and the look at each summed row's place, are the likely causes.
+
+## What still holds up a worker
+
+A large stored list is now decoded by a job (`replica/src/object/decoding.rs`). To time that, one item took 200,000 edits during a cut, and a node with one worker was
+killed and started three times. Each time the list was read while another took adds. The two builds ran at once, in the `quick` profile, on four busy cores.
+
+| | Before | After |
+|---|---|---|
+| The other list's longest wait | 948 to 1,027 ms | 23 to 35 ms |
+| From the start until the long list is shown | 1.7 to 1.9 s | 2.0 to 2.3 s: **worse** |
+
+The job shares its threads with collections, so a cold list of over 256 KiB may wait for one. The store's readers were no place for it, since a node takes a long read for a stalled disk.
+The simulator's lists are too small to meet it. With the threshold at 150 bytes, 1,500 seeds passed.
+
+On an item with 600,000 edits these stay on the worker, by one run of `costs` in the `quick` profile: a removal that saw half, 724 ms; writing all the edits into a proposal, 55 ms;
+and freeing a replaced copy, 74 ms. Building the tally anew in bulk was not tried. It would still have to look at 37,000 repeats and 100,000 decreases, so it cannot come near 10 ms.
+That needs an edit that can wait for a job, with its list's later edits behind it.
 
 ## Two aims that the guarantees rule out
 
