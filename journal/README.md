@@ -323,6 +323,7 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [A loss goes unreported if rot takes the edit's row, the base and the log](bug-loss-without-a-trace.md)
 - [A link that had flapped gave way to a route that carried only heartbeats](bug-flapped-link-yields-to-a-blocked-way-round.md)
 - [The Rust client sent calls to another cluster at a dead member's address](bug-client-wandered-into-another-cluster.md)
+- [A stored edit was spent on another cluster](bug-stored-edit-spent-on-another-cluster.md)
 - [The first copy of a remove came last, and took later adds for good](bug-late-first-copy.md)
 - [A leader kept its shard while only its heartbeats got through](bug-leader-behind-blocked-lanes.md)
 - [One node's fast clock made a library repeat an edit for too long](bug-one-fast-node-dated-an-id.md)

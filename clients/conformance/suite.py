@@ -25,6 +25,7 @@ from demo import PATIENCE, REGIONS, Demo, direct, eventually
 from driver import HERE, Driver, Refused, Unknown, answer_of, call
 from gateway import Gateway
 from outages import Outages
+from rehearsals import Rehearsals
 from secured import SecuredNode
 
 sys.path.insert(0, str(HERE.parent / "python/src"))
@@ -63,7 +64,7 @@ def setUpModule():
     demo.mend()
 
 
-class Conformance(Apps, Outages):
+class Conformance(Apps, Outages, Rehearsals):
     language: str
 
     def setUp(self):
@@ -527,12 +528,14 @@ class Conformance(Apps, Outages):
         ann, stock = self.open("west"), self.open("west", kind="counter")
         ann.add("tea", 1), stock.read()
         title = {"op": "put", "field": "title", "text": "Pique-nique ???>>>é"}
+        with direct.open(f"http://{demo.node('west')['http']}/livez", timeout=PATIENCE) as answer:
+            cluster = answer.headers["trellis-cluster"]
         for session, kind, given, fields in [
             (ann, "list", title, {**title, "only_seen": True}),
             (ann, "list", [{"op": "add", "item": "milk"}], {"op": "batch", "edits": [{"op": "add", "item": "milk", "quantity": 1}]}),
             (stock, "counter", -3, {"op": "add", "amount": -3}),
         ]:
-            edit = {kind: self.name, "id": session.new_id(), "token": session.token(), **fields}
+            edit = {kind: self.name, "id": session.new_id(), "token": session.token(), "cluster": cluster, **fields}
             text = session.prepare(given, id=edit["id"])
             self.assertEqual(json.loads(base64.urlsafe_b64decode(text.removeprefix("edit.") + "==")), edit)
             foreign = "edit." + base64.urlsafe_b64encode(json.dumps(edit).encode()).decode().rstrip("=")

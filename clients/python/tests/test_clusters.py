@@ -23,7 +23,11 @@ class Clusters(unittest.TestCase):
             self.after_taking()
             return {"token": "token", "id": body["id"]}
 
-        with mock.patch.object(Node, "ask", ask):
+        async def ask_for_cluster(node):
+            node.cluster = self.clusters[node._host]
+            return node.cluster
+
+        with mock.patch.multiple(Node, ask=ask, ask_for_cluster=ask_for_cluster):
             self.client.session("home").add("milk")
 
     def test_a_client_passes_a_rehearsal_by_and_follows_a_restore_past_a_forgotten_node(self):

@@ -26,7 +26,7 @@ export class Editor {
 
   /** Seals an edit with what the session has seen so far. */
   prepare(unbound: Sealed): string {
-    const edit = limitedToSeen(this.#bound(unbound, this.past.token));
+    const edit = this.#withCluster(limitedToSeen(this.#bound(unbound, this.past.token)));
     this.adopt({ edit, knew: this.past.log.answers });
     return toText(edit);
   }
@@ -66,7 +66,7 @@ export class Editor {
     const knew = isSealed ? 0 : past.log.answers;
     [call.hasSeen, call.own] = [past.hasSeen && !isSealed, past.token];
     const carried = await this.tokenToSend(call).catch((failure: unknown) => {
-      call.handover = isSealed ? toText(call.edit) : "";
+      call.handover = isSealed ? toText(this.#withCluster(call.edit)) : "";
       throw failure;
     });
     call.own = carried.token;
@@ -97,6 +97,10 @@ export class Editor {
     return { ...edit, token, after: after.length > 0 ? after : undefined };
   }
 
+  #withCluster(edit: Sealed): Sealed {
+    return { ...edit, cluster: edit.cluster || this.cluster.discovery.current.id || undefined };
+  }
+
   #noteFailure(call: EditCall, knew: number, code: Code): void {
     const [{ edit, doubt, mayHaveLanded }, { firstCopies }] = [call, this.cluster];
     const isVoid = startsAfresh(code) || (!mayHaveLanded && isNeverTaken(code));
@@ -105,7 +109,7 @@ export class Editor {
     else if (startsAfresh(code) || code === "invalid") firstCopies.forget(edit);
     this.past.log.noteUnanswered({ edit, knew, doubt, isRefused: !isOpen && !mayHaveLanded });
     const first = firstCopies.get(edit);
-    if (first) call.handover = toText(first);
+    if (first) call.handover = toText(this.#withCluster(first));
   }
 
   /** Sends an edit and, if its node lacks those that it names, those first. `later` are the edits that wait for it. */

@@ -1,5 +1,6 @@
 // Edits that are stored first, and sent when a node is in reach. One task sends them in order, and then follows the list.
 
+import { canReplace } from "./discovery.js";
 import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
 import { Queue, check, type Entry, type FailedEdit } from "./queued.js";
 import { FINAL, LONGEST_PAUSE_MS } from "./retry.js";
@@ -107,7 +108,7 @@ export class Outbox {
     const { cluster, past, join } = this.#carrier;
     if (performance.now() > this.#contactUntil) await join("", performance.now() + cluster.deadlineMs);
     if (this.#closing.signal.aborted) return;
-    const state = await this.#update((state) => state.nameFirst(cluster.clock));
+    const state = await this.#update((state) => state.nameFirst(cluster.clock, cluster.discovery.current));
     const [entry] = state.pending;
     if (!entry) return;
     try {
@@ -134,9 +135,11 @@ export class Outbox {
     }
   }
 
-  async #noteFailure({ number, token, edit }: Entry, failure: Failed): Promise<void> {
+  async #noteFailure({ number, token, edit, cluster }: Entry, failure: Failed): Promise<void> {
     const { code, message } = failure;
-    if (code === "session_lost" && token && takes(edit) === "nothing") await this.#update((state) => state.dropToken(number));
+    const { current } = this.#carrier.cluster.discovery;
+    const canStartAfresh = takes(edit) === "nothing" && (current.id === cluster.id ? token !== "" : canReplace(current, cluster));
+    if (code === "session_lost" && canStartAfresh) await this.#update((state) => state.startAfresh(number, current));
     // A new credential cures the other.
     else if (FINAL.has(code) && code !== "unauthenticated") await this.#update((state) => state.noteFailure(number, code, message));
     else throw failure;
@@ -149,15 +152,28 @@ export class Outbox {
   }
 
   async #follow(latest: number, stop: AbortSignal): Promise<void> {
+    await this.#checkCluster();
+    if (stop.aborted) return;
     const watch = this.#carrier.follow<{ list: JsonList; token: string }>(stop);
     for await (const event of watch.candidates((failure) => stop.aborted || this.#noteProblem(failure))) {
       if (stop.aborted) return;
       if (watch.accepts(event)) {
         this.#resumed = event.token;
-        await this.#update((state) => state.show(event, latest));
+        const { current } = this.#carrier.cluster.discovery;
+        await this.#update((state) => state.show(event, latest, current));
       }
       this.#report(undefined);
     }
+  }
+
+  /** It takes another cluster's list only once that has replaced its own. */
+  async #checkCluster(): Promise<void> {
+    const [{ cluster, join }, own] = [this.#carrier, this.#state.cluster.id];
+    if (!own || own === cluster.discovery.current.id) return;
+    await join("", performance.now() + cluster.deadlineMs);
+    await cluster.discovery.find(performance.now() + cluster.deadlineMs, own).catch((failure: Failed) => {
+      if (failure.code !== "session_lost") throw failure;
+    });
   }
 
   /** Gives the new state. Changes are made in the order of the calls. */

@@ -4,6 +4,7 @@
 // list and applied on top of it. Each change is one atomic step of the store, so several tabs may share a queue.
 
 import { randomHex, type Clock } from "./clock.js";
+import { NO_CLUSTER, type KnownCluster } from "./discovery.js";
 import { Failed, type Code } from "./errors.js";
 import { isAbout, itemsOf, limitedToSeen, partsOf, type Change, type Part, type Sealed } from "./sealed.js";
 import { inOrder, toList, type JsonList, type List } from "./shapes.js";
@@ -19,6 +20,7 @@ export interface Entry {
   token: string;
   /** Its item's earlier edits that are neither in that list nor among the entries. */
   after: string[];
+  cluster: KnownCluster;
   /** Drawn just before it is first sent. */
   id: string;
   isAnswered: boolean;
@@ -43,11 +45,15 @@ export class Queue {
   queued = 0;
   /** A writer's ids must rise even if the clock is set back, or a node could take a new one for expired. */
   lastId = "";
+  /** Of `shown`, or else of the first edit that was sent. New entries are meant for it. */
+  cluster = NO_CLUSTER;
   entries: Entry[] = [];
   failed: FailedEdit[] = [];
 
   static parse(text: string | undefined): Queue {
-    return Object.assign(new Queue(), JSON.parse(text ?? "{}"));
+    const queue: Queue = Object.assign(new Queue(), JSON.parse(text ?? "{}"));
+    for (const entry of queue.entries) entry.cluster ??= NO_CLUSTER;
+    return queue;
   }
 
   get pending(): Entry[] {
@@ -59,21 +65,24 @@ export class Queue {
     if (this.entries.length >= MAX_ENTRIES) throw new Failed("too_large", `the outbox holds ${MAX_ENTRIES} edits; wait until it has sent them`);
     const present = new Set(this.entries.map(({ number }) => number));
     const gone = about(edit, seen.entries).filter(({ number, isAnswered }) => isAnswered && !present.has(number));
-    this.entries.push({ number: ++this.queued, edit, token: seen.token, after: gone.map(({ id }) => id), id: "", isAnswered: false });
+    const { token, cluster } = seen;
+    this.entries.push({ number: ++this.queued, edit, token, after: gone.map(({ id }) => id), cluster, id: "", isAnswered: false });
   }
 
-  nameFirst(clock: Clock): void {
+  nameFirst(clock: Clock, current: KnownCluster): void {
     const [first] = this.pending;
+    if (!this.cluster.id) this.cluster = current;
+    if (first && !first.cluster.id) first.cluster = this.cluster;
     if (first) this.lastId = first.id ||= clock.newIdAfter(this.lastId);
   }
 
   before(entry: Entry): Entry[] {
-    return about(entry.edit, this.entries).filter(({ number }) => number < entry.number);
+    return about(entry.edit, this.entries).filter(({ number, cluster }) => number < entry.number && cluster.id === entry.cluster.id);
   }
 
   sealed(list: string, entry: Entry): Sealed {
     const after = [...entry.after, ...this.before(entry).map(({ id }) => id)].slice(-MAX_ENTRIES);
-    return limitedToSeen({ list, ...entry.edit, id: entry.id, token: entry.token, after, writer: this.writer });
+    return limitedToSeen({ list, ...entry.edit, id: entry.id, token: entry.token, after, writer: this.writer, cluster: entry.cluster.id });
   }
 
   noteAnswer(number: number, session: string): void {
@@ -87,8 +96,12 @@ export class Queue {
     }
   }
 
-  dropToken(number: number): void {
-    for (const entry of this.#open(number)) entry.token = "";
+  /** Frees an entry of what this cluster does not have. */
+  startAfresh(number: number, cluster: KnownCluster): void {
+    for (const entry of this.#open(number)) {
+      entry.token = "";
+      if (entry.cluster.id !== cluster.id) [entry.cluster, entry.after] = [cluster, []];
+    }
   }
 
   dismiss(number: number): void {
@@ -96,8 +109,8 @@ export class Queue {
   }
 
   /** Takes a list that covers the first `queued` entries, unless there have been more. */
-  show({ list, token }: { list: JsonList; token: string }, queued: number): void {
-    if (this.queued === queued) [this.shown, this.token, this.session, this.entries] = [list, token, token, []];
+  show({ list, token }: { list: JsonList; token: string }, queued: number, cluster: KnownCluster): void {
+    if (this.queued === queued) [this.shown, this.token, this.session, this.entries, this.cluster] = [list, token, token, [], cluster];
   }
 
   /** The list as it will be, if nobody else edits it. */

@@ -4,6 +4,7 @@
 
 import { Moment, plainId, type Clock } from "./clock.js";
 import type { Credentials } from "./credentials.js";
+import { Discovery, replaced } from "./discovery.js";
 import { Failed, Refused, Unknown, type Code } from "./errors.js";
 import { FirstCopies } from "./first-copies.js";
 import type { Node, Terms } from "./node.js";
@@ -137,30 +138,21 @@ export class Call {
 
   /** The body for its next attempt. */
   copyOf(body: Body): Body {
-    return { ...body, ...this.edit, id: this.id, op: undefined, list: undefined, counter: undefined };
+    return { ...body, ...this.edit, id: this.id, op: undefined, list: undefined, counter: undefined, cluster: undefined };
   }
 }
 
 export class Cluster {
   readonly firstCopies = new FirstCopies();
-  #id = "";
+  readonly discovery: Discovery;
 
   constructor(
     readonly nodes: readonly Node[],
     readonly clock: Clock,
     readonly credentials: Credentials,
     readonly deadlineMs: number,
-  ) {}
-
-  /**
-   * The cluster to name in a request: the first that answered, until another does at most of the addresses.
-   * That is a restore in place. A rehearsal at a dead member's address, or a forgotten node, is only one.
-   */
-  get id(): string {
-    const told = this.nodes.map((node) => node.cluster).filter(Boolean);
-    const isAtMost = (id: string) => 2 * told.filter((other) => other === id).length > this.nodes.length;
-    this.#id = told.find((id) => id !== this.#id && isAtMost(id)) ?? (this.#id || (told[0] ?? ""));
-    return this.#id;
+  ) {
+    this.discovery = new Discovery(nodes);
   }
 
   begin(name: string, kind: Kind, id?: string): Call {
@@ -182,13 +174,12 @@ export class Cluster {
     for (;;) {
       const terms = await attempts.terms();
       const [{ cluster }, copy] = [terms.identity, body && call.hasEffect ? call.copyOf(body) : body];
-      if (call.doubt && call.doubt !== cluster) {
-        throw new Failed("session_lost", "another cluster has replaced the one that this call was sent to; read the list");
-      }
+      if (call.doubt && call.doubt !== cluster) throw replaced();
       const node = (call.node = attempts.node);
       try {
         const answer = await node.ask<A>(path, copy, expected, terms);
         if (call.kind === "edit") node.health.noteEdit(false);
+        this.discovery.hasAnswer = true;
         return answer;
       } catch (failure) {
         if (!(failure instanceof Failed)) throw failure;
@@ -223,7 +214,8 @@ export class Attempts {
   async terms(): Promise<Terms> {
     const [{ credentials, nodes }, { until }] = [this.cluster, this.call];
     if (!credentials.current && credentials.canRenew) await credentials.renew("", until);
-    const identity = { cluster: this.cluster.id, credential: (this.#credential = credentials.current) };
+    const cluster = await this.cluster.discovery.find(until, this.call.edit?.cluster);
+    const identity = { cluster, credential: (this.#credential = credentials.current) };
     const hasAlternative = nodes.some((other) => other !== this.node && !other.health.isShunned);
     // Not without end, in case it is we who are cut off.
     const mayLeave = hasAlternative && this.#count < nodes.length && !this.node.health.isSilent;

@@ -11,8 +11,11 @@ export type Part = { op: string; item?: string; quantity?: number; by?: number; 
 export type Change = Part & { edits?: readonly Part[] };
 type Terms = { id: string; token: string; after?: readonly string[]; only_seen?: boolean; writer?: string; answered?: string };
 
-/** The body of the HTTP request, with `op` and the name of the `list` or `counter`. */
-export type Sealed = Readonly<Change & Terms & { list?: string; counter?: string }>;
+/**
+ * The body of the HTTP request, with `op` and the name of the `list` or `counter`.
+ * Once it is stored, it has the id of the only `cluster` that it may go to.
+ */
+export type Sealed = Readonly<Change & Terms & { list?: string; counter?: string; cluster?: string }>;
 
 /** What an edit takes away: a decrease takes a part, and an edit that replaces what it has seen, all. */
 export type Takes = "nothing" | "part" | "all";
@@ -57,7 +60,8 @@ export function parse(text: string): Sealed | undefined {
   try {
     const binary = atob(text.slice(PREFIX.length).replaceAll("-", "+").replaceAll("_", "/"));
     const edit = JSON.parse(new TextDecoder().decode(Uint8Array.from(binary, (byte) => byte.charCodeAt(0))));
-    return OPS.includes(edit.op) && plainId(edit.id) === edit.id ? { ...edit, token: edit.token ?? "" } : undefined;
+    const fitsAHeader = edit.cluster === undefined || (typeof edit.cluster === "string" && /^[\w-]*$/.test(edit.cluster));
+    return fitsAHeader && OPS.includes(edit.op) && plainId(edit.id) === edit.id ? { ...edit, token: edit.token ?? "" } : undefined;
   } catch {
     return undefined;
   }

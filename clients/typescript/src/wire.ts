@@ -35,6 +35,8 @@ const WITHOUT_TOKEN = ["names", "receipts"];
 export class Endpoint {
   /** The id of the cluster that answers here, as far as is known. */
   cluster = "";
+  /** How many that cluster has. */
+  regions = 0;
   readonly url: string;
   readonly health = new Health();
   readonly #fetch: Fetch;
@@ -63,6 +65,7 @@ export class Endpoint {
       throw this.crossed();
     }
     if (echo) this.cluster = response.headers.get("trellis-cluster") ?? "";
+    if (echo) this.regions = Number(response.headers.get("trellis-regions")) || 0;
     if (echo && /^\d+$/.test(time)) this.#clock.heard(this.url, Number(time), asked);
     return { response, isLabelled: echo !== null };
   }
@@ -72,6 +75,12 @@ export class Endpoint {
     const asked = new Moment();
     await (await this.#fetch(`${this.url}/livez`, { method: "GET", headers: {}, signal })).text();
     this.health.heard(asked.ageMs);
+  }
+
+  /** The id of the cluster that answers here, if one does. */
+  askForCluster(signal: AbortSignal): Promise<string> {
+    const asking = this.send("/livez", undefined, { cluster: "", credential: "" }, signal);
+    return asking.then(({ response }) => response.text()).then(() => this.cluster, () => "");
   }
 
   crossed(): Failed {

@@ -12,6 +12,7 @@ function setUp(clusters, afterTaking = () => {}) {
     const own = clusters[new URL(url).hostname];
     const answer = (json) => Response.json(json, { headers: { "trellis-request": headers["trellis-request"], "trellis-cluster": own } });
     if ((headers["trellis-cluster"] ?? own) !== own) return answer({ error: { code: "no_replica", message: "another cluster" } });
+    if (url.endsWith("/livez")) return answer("ok");
     taken.push(own);
     return answer(afterTaking() ?? { token: "token", id: JSON.parse(body).id });
   };

@@ -24,6 +24,8 @@ pub const TIME_HEADER: &str = "trellis-time";
 /// The HTTP and gRPC header with a cluster's id, as [`Map::cluster`] has it. A member sets it on every answer, and
 /// refuses with `no_replica` a call or stream that names another cluster.
 pub const CLUSTER_HEADER: &str = "trellis-cluster";
+/// In an HTTP answer: how many regions that cluster has. It tells a client with one address a rehearsal from a restore.
+pub const REGIONS_HEADER: &str = "trellis-regions";
 
 /// `trellis.proto` as an encoded `FileDescriptorSet`.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

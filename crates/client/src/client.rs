@@ -5,13 +5,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Map};
 
 use crate::clock::Clock;
 use crate::dial::Channel;
+use crate::discovery::{self, KnownCluster};
 use crate::edit::first_copies::FirstCopies;
 use crate::link::Connection;
 use crate::terms::{Terms, Trail};
@@ -47,27 +48,29 @@ pub struct Client {
     pub(crate) clock: Arc<Clock>,
     pub(crate) runtime: Handle,
     first_copies: Arc<Mutex<FirstCopies>>,
+    addresses: Arc<[String]>,
+    cluster: Arc<watch::Sender<KnownCluster>>,
 }
 
 impl Client {
     /// Learns the cluster from any of these gRPC addresses, each a `host:port`.
     pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
-        let (client, inbox) = Self::unconnected(&options);
+        let (client, inbox) = Self::unconnected(addresses, &options);
         let pipeline = Pipeline::connect_with(addresses, options, client.clock.clone()).await?;
-        tokio::spawn(drive(pipeline, inbox));
+        tokio::spawn(drive(pipeline.announcing_to(&client.cluster), inbox));
         Ok(client)
     }
 
     /// The same for a device that may be offline, as one with an outbox: it goes on trying in the background.
     /// Calls wait for the try that is under way, and fail if that does.
     pub fn connect_lazily(addresses: &[impl AsRef<str>], options: Options) -> Self {
-        let (client, mut inbox) = Self::unconnected(&options);
-        let (addresses, clock): (Vec<String>, _) =
-            (addresses.iter().map(|it| it.as_ref().into()).collect(), client.clock.clone());
+        let (client, mut inbox) = Self::unconnected(addresses, &options);
+        let (addresses, clock, cluster) =
+            (client.addresses.clone(), client.clock.clone(), client.cluster.clone());
         tokio::spawn(async move {
             while !inbox.is_closed() {
                 match Pipeline::connect_with(&addresses, options.clone(), clock.clone()).await {
-                    Ok(pipeline) => return drive(pipeline, inbox).await,
+                    Ok(pipeline) => return drive(pipeline.announcing_to(&cluster), inbox).await,
                     Err(error) => refuse_all(&mut inbox, &error),
                 }
                 tokio::time::sleep(CONNECT_PAUSE).await;
@@ -76,12 +79,14 @@ impl Client {
         client
     }
 
-    fn unconnected(options: &Options) -> (Self, mpsc::Receiver<Command>) {
+    fn unconnected(addresses: &[impl AsRef<str>], options: &Options) -> (Self, mpsc::Receiver<Command>) {
         let (commands, inbox) = mpsc::channel(QUEUED_COMMANDS);
         let (deadline, renews_credential) = (options.deadline, options.credentials.is_some());
-        let (clock, first_copies) = Default::default();
+        let (clock, first_copies, cluster) = Default::default();
+        let (addresses, runtime) =
+            (addresses.iter().map(|it| it.as_ref().into()).collect(), Handle::current());
         (
-            Self { commands, deadline, renews_credential, clock, runtime: Handle::current(), first_copies },
+            Self { commands, deadline, renews_credential, clock, runtime, first_copies, addresses, cluster },
             inbox,
         )
     }
@@ -131,6 +136,25 @@ impl Client {
             let result = Err(Error::unknown(call.id().unwrap_or_default(), stopped()));
             Ended { call, result, trail }
         })
+    }
+
+    pub(crate) fn cluster(&self) -> KnownCluster {
+        self.cluster.borrow().clone()
+    }
+
+    /// Fails unless the client is in the cluster that something was stored for: with `session_lost` if another has
+    /// replaced that, and else with `no_replica`.
+    pub(crate) async fn require_cluster(&self, id: &str) -> Result<(), Error> {
+        if id.is_empty() || self.cluster.borrow().id == id {
+            return Ok(());
+        }
+        // This also waits for a lazy client to connect.
+        let access = self.inspect(|pipeline| pipeline.access()).await?;
+        if self.cluster.borrow().id == id {
+            return Ok(());
+        }
+        let (id, vote) = (id.to_owned(), Box::pin(discovery::vote(&self.addresses, &access)).await);
+        self.inspect(move |pipeline| pipeline.return_to(&id, vote.ok())).await?.map_err(Error::Refused)
     }
 
     pub(crate) fn first_copies(&self) -> MutexGuard<'_, FirstCopies> {

@@ -1,5 +1,6 @@
 //! Learning which cluster runs at some addresses.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
@@ -13,8 +14,44 @@ const MAP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the other addresses have to outvote the first that answers.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(700);
 
+/// What a client, or an edit that it has stored, remembers of its cluster. The id is empty before any has answered.
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct KnownCluster {
+    #[prost(string, tag = "1")]
+    pub id: String,
+    #[prost(uint32, tag = "2")]
+    regions: u32,
+}
+
+impl KnownCluster {
+    pub fn of(map: &Map) -> Self {
+        let regions: HashSet<_> = map.members.iter().map(|member| &member.region).collect();
+        Self { id: map.cluster.clone(), regions: regions.len() as u32 }
+    }
+
+    /// A much smaller cluster may be a rehearsal, even if it answers at a client's only address.
+    pub fn can_replace(&self, old: &Self) -> bool {
+        2 * self.regions > old.regions
+    }
+}
+
+pub(crate) struct Vote {
+    pub map: Map,
+    /// Its cluster answers at more than half of the addresses.
+    pub is_majority: bool,
+}
+
+pub(crate) fn replaced() -> trellis_api::Error {
+    let why = "another cluster has replaced the one that this call was meant for; read the list";
+    trellis_api::Error::new(ErrorCode::SessionLost, why)
+}
+
 /// The map of the cluster that answers at most of these gRPC addresses, as told by the first of them.
 pub async fn fetch_map(addresses: &[impl AsRef<str>], access: &Access) -> Result<Map, Error> {
+    Ok(vote(addresses, access).await?.map)
+}
+
+pub(crate) async fn vote(addresses: &[impl AsRef<str>], access: &Access) -> Result<Vote, Error> {
     let mut asked = JoinSet::new();
     for address in addresses {
         let (address, access) = (address.as_ref().to_owned(), access.clone());
@@ -38,19 +75,22 @@ pub async fn fetch_map(addresses: &[impl AsRef<str>], access: &Access) -> Result
     })
 }
 
-async fn most_told(first: Map, mut asked: JoinSet<Result<Map, tonic::Status>>, addresses: usize) -> Map {
+async fn most_told(first: Map, mut asked: JoinSet<Result<Map, tonic::Status>>, addresses: usize) -> Vote {
     let (mut told, until) = (vec![first], tokio::time::Instant::now() + VOTE_TIMEOUT);
     loop {
         let votes = |at: usize| {
             told.iter().filter(|it| !it.cluster.is_empty() && it.cluster == told[at].cluster).count()
         };
-        let leader = (0..told.len()).rev().max_by_key(|&at| votes(at)).unwrap_or_default();
+        let leader = (0..told.len())
+            .rev()
+            .max_by_key(|&at| (votes(at), KnownCluster::of(&told[at]).regions))
+            .unwrap_or_default();
         if 2 * votes(leader) > addresses {
-            return told.swap_remove(leader);
+            return Vote { map: told.swap_remove(leader), is_majority: true };
         }
         match tokio::time::timeout_at(until, asked.join_next()).await {
             Ok(Some(answer)) => told.extend(answer.into_iter().flatten()),
-            _ => return told.swap_remove(leader),
+            _ => return Vote { map: told.swap_remove(leader), is_majority: false },
         }
     }
 }

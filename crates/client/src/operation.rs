@@ -43,7 +43,7 @@ impl<A> Operation<A> {
 
 async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     if call.is_edit() {
-        return sending::perform(session, call, false).await;
+        return sending::perform(session, call, None).await;
     }
     let mut terms = Terms::new(&call, Instant::now() + session.client.deadline);
     let (is_new_step, answers) = (call.is_ordered() && !terms.is_given, session.past.log().answers());

@@ -48,7 +48,7 @@ pub(crate) struct Router {
     /// Nearest first.
     regions: Vec<String>,
     home: Option<String>,
-    access: Access,
+    pub access: Access,
     carrier: Option<crate::Carrier>,
     pub events: mpsc::Sender<Event>,
 }

@@ -12,7 +12,6 @@ use trellis_api::{
 };
 
 use crate::client::Ended;
-use crate::edit::log::Entry;
 use crate::edit::{self, sealed, sending};
 use crate::outbox::{Outbox, Store};
 use crate::past::Past;
@@ -54,8 +53,8 @@ impl Session {
     pub fn resume(self, token: &str) -> Self {
         let mut tokens = Vec::new();
         for part in token.split(',').filter(|part| !part.is_empty()) {
-            match sealed::parse(part).filter(|edit| edit.list() == &*self.list) {
-                Some(edit) => sending::adopt(&self, Entry { edit: edit.into(), knew: 0 }),
+            match sealed::parse(part).filter(|it| it.edit.list() == &*self.list) {
+                Some(sealed) => sending::adopt(&self, sealed, 0),
                 None => tokens.push(part),
             }
         }
@@ -121,15 +120,15 @@ impl Session {
     /// Sends what [`Operation::prepare`] gave, in any process and any library. It may have been sent before, so it
     /// fails with [`Error::Unknown`] where it would be refused.
     pub async fn send(&self, prepared: &str) -> Result<Edited, Error> {
-        let is_own = |edit: &Call| {
+        let is_own = |sealed::Sealed { edit, .. }: &sealed::Sealed| {
             edit.list() == &*self.list && matches!(edit, Call::CounterAdd(_)) == self.is_of_counter
         };
-        let Some(edit) = sealed::parse(prepared).filter(is_own) else {
+        let Some(sealed) = sealed::parse(prepared).filter(is_own) else {
             let why =
                 format!("this is no prepared edit of {}; send the whole text that `prepare` gave", self.list);
             return Err(Error::refused(ErrorCode::Invalid, why));
         };
-        match sending::perform(self.clone(), edit, true).await? {
+        match sending::perform(self.clone(), sealed.edit, Some(sealed.cluster)).await? {
             Answer::Edited(edited) => Ok(edited),
             _ => unreachable!("the pipeline gives only answers that fit their calls"),
         }

@@ -1,6 +1,6 @@
 //! The terms on which the pipeline sends a call, and sends it again.
 
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use trellis_api::ErrorCode;
@@ -23,6 +23,8 @@ pub(crate) struct Terms {
     pub yields_on: Option<ErrorCode>,
     /// Once this is gone nobody waits for the call, and it gets no further attempt.
     pub caller: Option<Weak<()>>,
+    /// Of a stored edit: the only cluster that it may go to.
+    pub cluster: Option<Arc<str>>,
     pub trail: Trail,
 }
 
@@ -47,8 +49,8 @@ impl Terms {
     }
 
     pub fn verbatim(deadline: Instant) -> Self {
-        let (yields_on, caller, trail) = Default::default();
-        Self { deadline, is_given: false, is_fixed: true, has_seen: true, yields_on, caller, trail }
+        let (yields_on, caller, cluster, trail) = Default::default();
+        Self { deadline, is_given: false, is_fixed: true, has_seen: true, yields_on, caller, cluster, trail }
     }
 
     /// For another request that is made on this call's behalf, at the same node.

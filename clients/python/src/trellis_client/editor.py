@@ -29,7 +29,7 @@ class Editor:
     def prepare(self, edit: Edit) -> str:
         """Seals an edit with what the session has seen so far."""
         knew = self._past.get().log.answers()
-        edit = limited_to_seen(self._bound(edit, self._past.get().token()))
+        edit = self._with_cluster(limited_to_seen(self._bound(edit, self._past.get().token())))
         text = to_text(edit)
         self.adopt(Entry(edit, knew))
         return text
@@ -75,7 +75,7 @@ class Editor:
         try:
             call.own, mark = await self._token_to_send(call)
         except Failed:
-            call.own, call.handover = past.token(), to_text(call.edit) if is_sealed else ""
+            call.own, call.handover = past.token(), to_text(self._with_cluster(call.edit)) if is_sealed else ""
             raise
         if not is_sealed:
             call.edit = self._bound(call.edit, call.own)
@@ -93,7 +93,7 @@ class Editor:
             raise
         except asyncio.CancelledError:
             # A copy may be on its way, so the item's later edits must come after it.
-            call.doubt = call.doubt or self._cluster.id()
+            call.doubt = call.doubt or self._cluster.discovery.current().id
             self._note_failure(call, knew, "unknown")
             raise
 
@@ -110,6 +110,9 @@ class Editor:
         after = self._past.get().log.ids_before(edit)
         return {**edit, "token": token, **({"after": after} if after else {})}
 
+    def _with_cluster(self, edit: Edit) -> Edit:
+        return {**edit, "cluster": edit.get("cluster") or self._cluster.discovery.current().id}
+
     def _note_failure(self, call: Call, knew: int, code: str) -> None:
         is_void = code in STARTS_AFRESH or (not call.in_doubt and code in NEVER_TAKEN)
         is_open = not is_void and (call.in_doubt or call.is_given)
@@ -119,7 +122,7 @@ class Editor:
             self._cluster.first_copies.forget(call.edit)
         self._past.get().log.note_unanswered(Entry(call.edit, knew, call.doubt, not (is_open or call.in_doubt)))
         if first := self._cluster.first_copies.get(call.edit):
-            call.handover = to_text(first)
+            call.handover = to_text(self._with_cluster(first))
 
     async def _deliver(self, call: Call, later: tuple[str, ...] = ()) -> Json:
         """Sends an edit and, if its node lacks those that it names, those first. `later` are the edits that wait for it."""

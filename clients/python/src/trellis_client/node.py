@@ -7,7 +7,7 @@ import weakref
 from contextlib import suppress
 
 from .clock import Clock, plain_id
-from .connection import Pool
+from .connection import BROKEN, Pool
 from .errors import Failed
 from .events import Events
 from .link import Attempt, Link
@@ -37,6 +37,13 @@ class Node(Endpoint):
 
     def events(self, path: str, timeout: float, identity: Identity, body: str = "") -> Events:
         return Events(self, self._link(), path, body, identity, timeout)
+
+    async def ask_for_cluster(self) -> str:
+        """The id of the cluster that answers here, if one does."""
+        with suppress(Failed, *BROKEN):
+            await self._link().pings.exchange()
+            return self.cluster
+        return ""
 
     def probe(self) -> None:
         self._link().pings.probe()

@@ -141,7 +141,7 @@ class AsyncOutbox:
         cluster = self._carrier.cluster
         if time.monotonic() > self._contact_until:
             await self._carrier.join("", time.monotonic() + cluster.deadline)
-        state = await self._update(lambda state: state.name_first(cluster.clock))
+        state = await self._update(partial(Queue.name_first, clock=cluster.clock, current=cluster.discovery.current()))
         if not state.pending():
             return
         entry = state.pending()[0]
@@ -170,8 +170,10 @@ class AsyncOutbox:
             await send(entry)
 
     async def _note_failure(self, entry: Entry, failure: Failed) -> None:
-        if failure.code == "session_lost" and entry.token and takes(entry.edit) == "nothing":
-            await self._update(lambda state: state.drop_token(entry.number))
+        cluster = self._carrier.cluster.discovery.current()
+        can_start_afresh = bool(entry.token) if cluster.id == entry.cluster.id else cluster.can_replace(entry.cluster)
+        if failure.code == "session_lost" and can_start_afresh and takes(entry.edit) == "nothing":
+            await self._update(lambda state: state.start_afresh(entry.number, cluster))
         elif failure.code in NEVER_TAKEN:
             await self._update(lambda state: state.note_failure(entry.number, failure.code, failure.message))
         else:
@@ -188,11 +190,24 @@ class AsyncOutbox:
                 task.cancel()
 
     async def _follow(self, latest: int) -> None:
+        await self._check_cluster()
         with closing(self._carrier.follow()) as watch:
             while True:
                 event = await watch.next()
                 self._problem, self._resumed = None, event["token"]
-                await self._update(partial(Queue.show, event=event, queued=latest))
+                await self._update(partial(Queue.show, event=event, queued=latest, cluster=self._carrier.cluster.discovery.current()))
+
+    async def _check_cluster(self) -> None:
+        """It takes another cluster's list only once that has replaced its own."""
+        cluster, own = self._carrier.cluster, self._state.cluster.id
+        if own in ("", cluster.discovery.current().id):
+            return
+        await self._carrier.join("", time.monotonic() + cluster.deadline)
+        try:
+            await cluster.discovery.find(time.monotonic() + cluster.deadline, own)
+        except Failed as failure:
+            if failure.code != "session_lost":
+                raise
 
     def _update(self, change: Callable[[Queue], None]) -> Awaitable[Queue]:
         """Gives the new state. A write cannot be called back, so its result is taken even if nobody waits for it."""

@@ -56,7 +56,7 @@ class Pings:
 
     async def _ping_once(self) -> None:
         try:
-            await asyncio.wait_for(self._exchange(), max(PING_TIMEOUT_SECONDS, self._patience))
+            await asyncio.wait_for(self.exchange(), max(PING_TIMEOUT_SECONDS, self._patience))
         except asyncio.TimeoutError:
             self._pool.close_idle()
             if self._endpoint.health.is_silent:
@@ -67,7 +67,7 @@ class Pings:
             pass
         self.restart()
 
-    async def _exchange(self) -> None:
+    async def exchange(self) -> None:
         connection = await self._pool.take()
         try:
             await self._endpoint.send(connection, "/livez", "", Identity())

@@ -10,6 +10,7 @@ import secrets
 from dataclasses import dataclass, field
 
 from .clock import Clock
+from .discovery import KnownCluster
 from .errors import Failed
 from .sealed import Edit, items_of, limited_to_seen, parts_of
 from .wire import Json
@@ -27,6 +28,7 @@ class Entry:
     """Of the list that was shown when it was queued."""
     after: list[str]
     """Its item's earlier edits that are neither in that list nor among the entries."""
+    cluster: KnownCluster
     id: str = ""
     """Drawn just before it is first sent."""
     is_answered: bool = False
@@ -44,13 +46,15 @@ class Queue:
     """The number of the latest entry ever."""
     last_id: str = ""
     """A writer's ids must rise even if the clock is set back, or a node could take a new one for expired."""
+    cluster: KnownCluster = field(default_factory=KnownCluster)
+    """Of `shown`, or else of the first edit that was sent. New entries are meant for it."""
     entries: list[Entry] = field(default_factory=list)
     failed: list[Json] = field(default_factory=list)
 
     @staticmethod
     def parse(text: str | None) -> "Queue":
         stored = json.loads(text or "{}")
-        return Queue(**{**stored, "entries": [Entry(**entry) for entry in stored.get("entries", [])]})
+        return Queue(**{**_typed(stored), "entries": [Entry(**_typed(entry)) for entry in stored.get("entries", [])]})
 
     def text(self) -> str:
         return json.dumps(self, default=vars, separators=(",", ":"))
@@ -65,18 +69,21 @@ class Queue:
         present = {entry.number for entry in self.entries}
         after = [entry.id for entry in _about(edit, seen.entries) if entry.number not in present and entry.is_answered]
         self.queued += 1
-        self.entries.append(Entry(self.queued, edit, seen.token, after))
+        self.entries.append(Entry(self.queued, edit, seen.token, after, seen.cluster))
 
-    def name_first(self, clock: Clock) -> None:
+    def name_first(self, clock: Clock, current: KnownCluster) -> None:
+        self.cluster = self.cluster if self.cluster.id else current
         for entry in self.pending()[:1]:
+            entry.cluster = entry.cluster if entry.cluster.id else self.cluster
             entry.id = self.last_id = entry.id or clock.new_id_after(self.last_id)
 
     def before(self, entry: Entry) -> list[Entry]:
-        return _about(entry.edit, [other for other in self.entries if other.number < entry.number])
+        return _about(entry.edit, [other for other in self.entries if other.number < entry.number and other.cluster.id == entry.cluster.id])
 
     def sealed(self, name: str, entry: Entry) -> Edit:
         after = (entry.after + [earlier.id for earlier in self.before(entry)])[-MAX_ENTRIES:]
-        return limited_to_seen({"list": name, **entry.edit, "id": entry.id, "token": entry.token, "after": after, "writer": self.writer})
+        terms = {"id": entry.id, "token": entry.token, "after": after, "writer": self.writer, "cluster": entry.cluster.id}
+        return limited_to_seen({"list": name, **entry.edit, **terms})
 
     def note_answer(self, number: int, session: str) -> None:
         for entry in self._open(number):
@@ -87,17 +94,21 @@ class Queue:
             self.entries.remove(entry)
             self.failed = [*self.failed, {"number": number, "edit": entry.edit, "code": code, "message": message}][-MAX_FAILURES:]
 
-    def drop_token(self, number: int) -> None:
+    def start_afresh(self, number: int, cluster: KnownCluster) -> None:
+        """Frees an entry of what this cluster does not have."""
         for entry in self._open(number):
             entry.token = ""
+            if entry.cluster.id != cluster.id:
+                entry.cluster, entry.after = cluster, []
 
     def dismiss(self, number: int) -> None:
         self.failed = [failure for failure in self.failed if failure["number"] != number]
 
-    def show(self, event: Json, queued: int) -> None:
+    def show(self, event: Json, queued: int, cluster: KnownCluster) -> None:
         """Takes a list that covers the first `queued` entries, unless there have been more."""
         if self.queued == queued:
             self.shown, self.token, self.session, self.entries = event["list"], event["token"], event["token"], []
+            self.cluster = cluster
 
     def expected(self) -> Json:
         """The list as it will be, if nobody else edits it."""
@@ -132,6 +143,10 @@ _FIELDS: dict[str, dict[str, type]] = {
     "put": {"field": str, "text": str},
     "unset": {"field": str},
 }
+
+
+def _typed(stored: Json) -> Json:
+    return {**stored, "cluster": KnownCluster(*stored.get("cluster", ()))}
 
 
 def _about(edit: Json, entries: list[Entry]) -> list[Entry]:

@@ -13,10 +13,11 @@ from typing import Literal
 
 from .clock import Clock, Moment, plain_id
 from .credentials import Credentials
+from .discovery import Discovery, replaced
 from .errors import Failed, Refused, TrellisError, Unknown
 from .first_copies import FirstCopies
 from .node import Node
-from .sealed import IN_PATH, Edit, limited_to_seen, takes, without
+from .sealed import NOT_IN_BODY, Edit, limited_to_seen, takes, without
 from .wire import Identity, Json
 
 Kind = Literal["read", "watch", "edit", "ordered"]
@@ -103,18 +104,7 @@ class Cluster:
     def __init__(self, nodes: Sequence[Node], clock: Clock, credentials: Credentials, deadline: float) -> None:
         self.nodes, self.clock, self.credentials, self.deadline = nodes, clock, credentials, deadline
         self.first_copies = FirstCopies()
-        self._id = ""
-
-    def id(self) -> str:
-        """The cluster to name in a request: the first that answered, until another does at most of the addresses.
-
-        That is a restore in place. A rehearsal at a dead member's address, or a forgotten node, is only one.
-        """
-        if others := [node.cluster for node in self.nodes if node.cluster and node.cluster != self._id]:
-            commonest = max(others, key=others.count)
-            if not self._id or 2 * others.count(commonest) > len(self.nodes):
-                self._id = commonest
-        return self._id
+        self.discovery = Discovery(nodes)
 
     def begin(self, name: str, kind: Kind, id: str | None = None) -> Call:
         call = Call(name, kind, time.monotonic() + self.deadline, id or "")
@@ -137,9 +127,9 @@ class Cluster:
             identity, node = await attempts.identity(), attempts.node
             call.node = node
             if call.doubt and call.doubt != identity.cluster:
-                raise Failed("session_lost", "another cluster has replaced the one that this call was sent to; read the list")
+                raise replaced()
             if body is not None and call.kind != "read":
-                body = {**body, **without(call.edit, IN_PATH), "id": call.id}
+                body = {**body, **without(call.edit, NOT_IN_BODY), "id": call.id}
             try:
                 answer = await node.ask(path, body, expected, attempts.timeout(), identity, attempts.stay())
             except Failed as failure:
@@ -154,9 +144,11 @@ class Cluster:
             else:
                 if call.kind == "edit":
                     node.health.note_edit(has_failed=False)
+                self.discovery.has_answer = True
                 return answer
 
     async def close(self) -> None:
+        self.discovery.close()
         for node in self.nodes:
             node.close()
 
@@ -177,8 +169,9 @@ class Attempts:
         credentials = self._cluster.credentials
         if not credentials.current and credentials.can_renew():
             await credentials.renew("", self._call.until)
+        cluster = await self._cluster.discovery.find(self._call.until, self._call.edit.get("cluster", ""))
         self._credential = credentials.current
-        return Identity(self._cluster.id(), self._credential)
+        return Identity(cluster, self._credential)
 
     def may_leave(self) -> bool:
         """Whether the next attempt ends if its node falls silent. Not without end, in case it is we who are cut off."""

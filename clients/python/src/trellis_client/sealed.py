@@ -6,6 +6,7 @@ and then JSON in URL-safe Base64. That has no comma, and no node's token has a d
 
 import base64
 import json
+import re
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import Literal
@@ -15,7 +16,9 @@ from .errors import Failed
 from .wire import Json
 
 Edit = Json
-"""The body of the HTTP request, with `op` and the name of the `list` or `counter`. It is never changed in place."""
+"""The body of the HTTP request, with `op` and the name of the `list` or `counter`. It is never changed in place.
+
+Once it is stored, it has the id of the only `cluster` that it may go to."""
 
 Takes = Literal["nothing", "part", "all"]
 """What an edit takes away: a decrease takes a part, and an edit that replaces what it has seen, all."""
@@ -24,8 +27,8 @@ PREFIX = "edit."
 OPS = ("add", "change", "set", "remove", "put", "unset", "batch")
 AMOUNTS = ("quantity", "by", "amount")
 EDIT_FIELDS = frozenset(["op", "item", "field", "text", "edits", *AMOUNTS])
-IN_PATH = ("list", "counter", "op")
-TERMS = ("id", "token", "after", "only_seen", "writer")
+NOT_IN_BODY = ("list", "counter", "op", "cluster")
+TERMS = ("id", "token", "after", "only_seen", "writer", "cluster")
 
 
 def takes(edit: Edit) -> Takes:
@@ -66,9 +69,13 @@ def parse(text: str) -> Edit | None:
         return None
     with suppress(ValueError):
         match json.loads(base64.urlsafe_b64decode(text.removeprefix(PREFIX) + "==")):
-            case {"op": op, "id": str(id)} as edit if op in OPS and plain_id(id) == id:
+            case {"op": op, "id": str(id)} as edit if op in OPS and plain_id(id) == id and _fits_a_header(edit.get("cluster", "")):
                 return {**edit, "token": edit.get("token", "")}
     return None
+
+
+def _fits_a_header(cluster: object) -> bool:
+    return isinstance(cluster, str) and bool(re.fullmatch(r"[\w-]*", cluster, re.ASCII))
 
 
 def check_amounts(fields: Json) -> None:

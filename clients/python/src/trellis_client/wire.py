@@ -47,6 +47,8 @@ class Endpoint:
         self.address, self.health = address, Health()
         self.cluster = ""
         """The id of the cluster that answers here, as far as is known."""
+        self.regions = 0
+        """How many that cluster has."""
 
     def new_pool(self) -> Pool:
         return Pool(self._host, self._port, self._tls)
@@ -67,7 +69,8 @@ class Endpoint:
         if echo not in (label, None):
             raise self.crossed()
         if echo:
-            self.cluster = connection.headers.get("trellis-cluster", "")
+            self.cluster, regions = connection.headers.get("trellis-cluster", ""), connection.headers.get("trellis-regions", "")
+            self.regions = int(regions) if regions.isdecimal() else 0
         if echo and millis.isdecimal():
             self._clock.heard(self.address, int(millis) / 1000, asked)
         return status, echo is not None

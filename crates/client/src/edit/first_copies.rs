@@ -28,23 +28,30 @@ impl Key {
     }
 }
 
+#[derive(Clone)]
+pub(crate) struct FirstCopy {
+    pub edit: Arc<Call>,
+    /// Of a stored edit: the only cluster that it may go to.
+    pub cluster: Option<Arc<str>>,
+}
+
 #[derive(Default)]
 pub(crate) struct FirstCopies {
-    newer: HashMap<Key, Arc<Call>>,
-    older: HashMap<Key, Arc<Call>>,
+    newer: HashMap<Key, FirstCopy>,
+    older: HashMap<Key, FirstCopy>,
 }
 
 impl FirstCopies {
-    pub fn get(&self, repeat: &Call) -> Option<Arc<Call>> {
+    pub fn get(&self, repeat: &Call) -> Option<FirstCopy> {
         let key = Key::of(repeat);
         self.newer.get(&key).or_else(|| self.older.get(&key)).cloned()
     }
 
-    pub fn remember(&mut self, edit: Arc<Call>) {
+    pub fn remember(&mut self, edit: Arc<Call>, cluster: Option<Arc<str>>) {
         if self.newer.len() == MIN_REMEMBERED {
             self.older = std::mem::take(&mut self.newer);
         }
-        self.newer.insert(Key::of(&edit), edit);
+        self.newer.insert(Key::of(&edit), FirstCopy { edit, cluster });
     }
 
     pub fn forget(&mut self, edit: &Call) {

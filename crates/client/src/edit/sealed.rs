@@ -1,7 +1,8 @@
 //! An edit as text, which every library writes and reads alike.
 //!
-//! It is `edit.` and then JSON in URL-safe Base64: the body of the HTTP request, with `op` and the name of the `list`
-//! or `counter`. It has no comma, and no node's token has a dot, so it can also travel as one part of a token.
+//! It is `edit.` and then JSON in URL-safe Base64: the body of the HTTP request, with `op`, the name of the `list` or
+//! `counter`, and the `cluster` if that is known. It has no comma, and no node's token has a dot, so it can also travel
+//! as one part of a token.
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -46,6 +47,14 @@ struct Json {
     only_seen: bool,
     #[serde(skip_serializing_if = "String::is_empty")]
     writer: String,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    cluster: String,
+}
+
+pub(crate) struct Sealed {
+    pub edit: Call,
+    /// The id of the only cluster that it may go to. Empty if its client had heard of none.
+    pub cluster: String,
 }
 
 impl Json {
@@ -62,7 +71,7 @@ impl Json {
     }
 }
 
-pub(crate) fn to_text(edit: &Call) -> String {
+pub(crate) fn to_text(edit: &Call, cluster: &str) -> String {
     let name = Some(edit.list().to_owned());
     let body = match edit {
         Call::CounterAdd(add) => {
@@ -80,13 +89,14 @@ pub(crate) fn to_text(edit: &Call) -> String {
         after: call::after(edit).into(),
         only_seen: call::is_only_seen(edit),
         writer: call::writer(edit).into(),
+        cluster: cluster.into(),
         ..body
     };
     let json = serde_json::to_vec(&json).expect("texts and numbers always make JSON");
     format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(json))
 }
 
-pub(crate) fn parse(text: &str) -> Option<Call> {
+pub(crate) fn parse(text: &str) -> Option<Sealed> {
     let json: Json =
         serde_json::from_slice(&URL_SAFE_NO_PAD.decode(text.strip_prefix(PREFIX)?).ok()?).ok()?;
     let mut edit = match (json.list.clone(), json.counter.clone(), json.op.as_str()) {
@@ -107,5 +117,5 @@ pub(crate) fn parse(text: &str) -> Option<Call> {
     if json.only_seen {
         call::limit_to_seen(&mut edit);
     }
-    Some(edit)
+    Some(Sealed { edit, cluster: json.cluster })
 }

@@ -7,8 +7,9 @@ use trellis_api::ErrorCode;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 
+use super::first_copies::FirstCopy;
 use super::log::{Entry, Unanswered};
-use super::sealed;
+use super::sealed::{self, Sealed};
 use crate::call::{self, Takes};
 use crate::client::{Ended, stopped};
 use crate::terms::Terms;
@@ -23,15 +24,21 @@ pub(crate) fn prepare(session: &Session, mut edit: Call) -> String {
     let knew = session.past.log().answers();
     bind(session, &mut edit, session.token());
     call::limit_to_seen(&mut edit);
-    let text = sealed::to_text(&edit);
-    adopt(session, Entry { edit: edit.into(), knew });
+    let cluster = session.client.cluster().id;
+    let text = sealed::to_text(&edit, &cluster);
+    adopt(session, Sealed { edit, cluster }, knew);
     text
 }
 
 /// Makes a sealed edit one of the session's own, which later edits of its item come after.
-pub(crate) fn adopt(session: &Session, entry: Entry) {
-    session.client.first_copies().remember(entry.edit.clone());
+pub(crate) fn adopt(session: &Session, sealed: Sealed, knew: u64) {
+    let entry = Entry { edit: sealed.edit.into(), knew };
+    session.client.first_copies().remember(entry.edit.clone(), if_known(sealed.cluster));
     session.past.log().note_unanswered(Unanswered { entry, doubt: None, is_refused: false });
+}
+
+fn if_known(cluster: String) -> Option<Arc<str>> {
+    (!cluster.is_empty()).then(|| cluster.into())
 }
 
 fn bind(session: &Session, edit: &mut Call, token: String) {
@@ -40,10 +47,16 @@ fn bind(session: &Session, edit: &mut Call, token: String) {
     call::set_after(edit, after);
 }
 
-pub(crate) async fn perform(session: Session, mut edit: Call, is_sealed: bool) -> Result<Answer, Error> {
+/// `sealed_for` is the cluster of an edit that is already sealed.
+pub(crate) async fn perform(
+    session: Session,
+    mut edit: Call,
+    sealed_for: Option<String>,
+) -> Result<Answer, Error> {
     let (client, caller) = (session.client.clone(), Arc::new(()));
     let terms = Terms::new(&edit, Instant::now() + client.deadline);
-    let terms = Terms { caller: Some(Arc::downgrade(&caller)), ..terms };
+    let (is_sealed, cluster) = (sealed_for.is_some(), sealed_for.and_then(if_known));
+    let terms = Terms { caller: Some(Arc::downgrade(&caller)), cluster, ..terms };
     terms.name(&mut edit, &client.clock);
     let (id, turn) = (edit.id().unwrap_or_default().to_owned(), session.past.join_order(&edit));
     // The session must learn what became of the edit even if the caller stops waiting for it.
@@ -62,7 +75,7 @@ async fn send(
 ) -> Result<Answer, Error> {
     if !is_sealed
         && terms.is_given
-        && let Some(first) = session.client.first_copies().get(&edit)
+        && let Some(FirstCopy { edit: first, cluster }) = session.client.first_copies().get(&edit)
     {
         if super::parts(&first) != super::parts(&edit) {
             return Err(Error::refused(
@@ -71,18 +84,26 @@ async fn send(
             ));
         }
         let only_seen = call::is_only_seen(&edit);
-        (edit, is_sealed) = (Call::clone(&first), true);
+        (edit, is_sealed, terms.cluster) = (Call::clone(&first), true, cluster);
         if only_seen {
             call::limit_to_seen(&mut edit);
         }
     }
     let knew = if is_sealed { 0 } else { session.past.log().answers() };
     terms.has_seen = !is_sealed && session.past.has_seen();
-    let (own, sent) = match session.token_to_send(terms.deadline).await {
+    let cluster = terms.cluster.clone();
+    let ready = async {
+        if let Some(id) = &cluster {
+            reach(session, id, terms.deadline).await?;
+        }
+        session.token_to_send(terms.deadline).await
+    };
+    let (own, sent) = match ready.await {
         Ok(carried) => carried,
         Err(error) if terms.is_given => {
             let error = error.under_given_id(edit.id().unwrap_or_default());
-            return Err(handing_over(error, session.token(), is_sealed.then_some(&edit)));
+            let first = is_sealed.then(|| FirstCopy { edit: edit.into(), cluster });
+            return Err(handing_over(session, error, session.token(), first));
         }
         Err(error) => return Err(error),
     };
@@ -97,7 +118,7 @@ async fn send(
             call::limit_to_seen(&mut edit);
             let (edit, token) = (Arc::new(edit), call::token_of(&answer));
             if call::takes(&edit) != Takes::Nothing {
-                session.client.first_copies().remember(edit.clone());
+                session.client.first_copies().remember(edit.clone(), cluster);
             }
             session.past.edit_answered(sent, token, Entry { edit, knew }).await;
             Ok(answer)
@@ -109,7 +130,7 @@ async fn send(
                 || trail.doubt.is_none() && retry::is_final(code) && code != ErrorCode::IdExpired;
             let is_open = !is_void && error.code() == ErrorCode::Unknown;
             if is_open {
-                session.client.first_copies().remember(edit.clone());
+                session.client.first_copies().remember(edit.clone(), cluster);
             } else if matches!(code, ErrorCode::StaleToken | ErrorCode::SessionLost | ErrorCode::Invalid) {
                 session.client.first_copies().forget(&edit);
             }
@@ -119,15 +140,26 @@ async fn send(
                 session.past.lose(sent);
             }
             let first = session.client.first_copies().get(&edit);
-            Err(handing_over(error, own, first.as_deref()))
+            Err(handing_over(session, error, own, first))
         }
     }
 }
 
+/// Fails if a stored edit's cluster is out of reach. If that has been replaced, the pipeline ends the edit, as a node would.
+async fn reach(session: &Session, cluster: &str, deadline: Instant) -> Result<(), Error> {
+    match tokio::time::timeout_at(deadline.into(), session.client.require_cluster(cluster)).await {
+        Ok(Err(error)) if error.code() == ErrorCode::SessionLost => Ok(()),
+        Ok(result) => result,
+        Err(_) => Err(Error::refused(ErrorCode::NoReplica, "no node answered in time; try again later")),
+    }
+}
+
 /// Puts into the token of an `Unknown` what another process needs to repeat the call.
-fn handing_over(mut error: Error, own: String, first: Option<&Call>) -> Error {
+fn handing_over(session: &Session, mut error: Error, own: String, first: Option<FirstCopy>) -> Error {
     if let Error::Unknown { token, .. } = &mut error {
-        let first = first.map(sealed::to_text).unwrap_or_default();
+        let current = session.client.cluster().id;
+        let to_text = |it: FirstCopy| sealed::to_text(&it.edit, it.cluster.as_deref().unwrap_or(&current));
+        let first = first.map(to_text).unwrap_or_default();
         *token = format!("{own},{first}").trim_matches(',').into();
     }
     error

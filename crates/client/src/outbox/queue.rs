@@ -11,6 +11,7 @@ use trellis_api::{BatchEdit, BatchRequest, ErrorCode, Field, Item, ItemField, Li
 
 use crate::call;
 use crate::clock::Clock;
+use crate::discovery::KnownCluster;
 
 /// As many as `after` may name.
 const MAX_ENTRIES: usize = 1000;
@@ -33,6 +34,8 @@ pub(super) struct Entry {
     id: String,
     #[prost(bool, tag = "6")]
     is_answered: bool,
+    #[prost(message, required, tag = "7")]
+    pub cluster: KnownCluster,
 }
 
 impl Entry {
@@ -71,6 +74,9 @@ pub(super) struct Queue {
     /// A writer's ids must rise even if the clock is set back, or a node could take a new one for expired.
     #[prost(string, tag = "7")]
     last_id: String,
+    /// Of `shown`, or else of the first edit that was sent. New entries are meant for it.
+    #[prost(message, required, tag = "8")]
+    pub cluster: KnownCluster,
 }
 
 impl Queue {
@@ -92,21 +98,30 @@ impl Queue {
         let after = gone.filter(|entry| entry.shares_an_item_with(edits)).map(|it| it.id.clone()).collect();
         self.queued += 1;
         let (number, edits, token) = (self.queued, edits.into(), seen.shown.token.clone());
-        self.entries.push(Entry { number, edits, token, after, ..Entry::default() });
+        let cluster = seen.cluster.clone();
+        self.entries.push(Entry { number, edits, token, after, cluster, ..Entry::default() });
         Ok(())
     }
 
-    pub fn name_first(&mut self, clock: &Clock) {
+    pub fn name_first(&mut self, clock: &Clock, current: &KnownCluster) {
+        if self.cluster.id.is_empty() {
+            self.cluster.clone_from(current);
+        }
         let first = self.entries.iter_mut().find(|entry| !entry.is_answered);
         if let Some(entry) = first.filter(|entry| entry.id.is_empty()) {
             self.last_id = clock.new_id_after(&self.last_id);
             entry.id.clone_from(&self.last_id);
+            if entry.cluster.id.is_empty() {
+                entry.cluster.clone_from(&self.cluster);
+            }
         }
     }
 
     pub fn before(&self, entry: &Entry) -> Vec<&Entry> {
         let earlier = self.entries.iter().take_while(|other| other.number < entry.number);
-        earlier.filter(|other| other.shares_an_item_with(&entry.edits)).collect()
+        earlier
+            .filter(|other| other.cluster.id == entry.cluster.id && other.shares_an_item_with(&entry.edits))
+            .collect()
     }
 
     pub fn sealed(&self, list: &str, entry: &Entry) -> Call {
@@ -137,15 +152,20 @@ impl Queue {
         }
     }
 
-    pub fn drop_token(&mut self, number: u64) {
-        if let Some(at) = self.open(number) {
-            self.entries[at].token.clear();
+    /// Frees an entry of what this cluster does not have.
+    pub fn start_afresh(&mut self, number: u64, cluster: &KnownCluster) {
+        if let Some(entry) = self.open(number).map(|at| &mut self.entries[at]) {
+            entry.token.clear();
+            if entry.cluster.id != cluster.id {
+                (entry.cluster, entry.after) = (cluster.clone(), Vec::new());
+            }
         }
     }
 
     /// Takes a list that covers the first `queued` entries, unless there have been more.
-    pub fn show(&mut self, shown: &Shown, queued: u64) {
+    pub fn show(&mut self, shown: &Shown, queued: u64, cluster: &KnownCluster) {
         if self.queued == queued {
+            self.cluster.clone_from(cluster);
             (self.shown, self.session, self.entries) = (shown.clone(), shown.token.clone(), Vec::new());
         }
     }

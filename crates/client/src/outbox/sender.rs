@@ -41,8 +41,8 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
     if !is_in_contact {
         session.join(String::new(), Instant::now() + session.client.deadline).await?;
     }
-    let clock = session.client.clock.clone();
-    let queue = shared.update(move |queue| queue.name_first(&clock)).await?;
+    let (clock, cluster) = (session.client.clock.clone(), session.client.cluster());
+    let queue = shared.update(move |queue| queue.name_first(&clock, &cluster)).await?;
     let Some(entry) = queue.pending().next() else { return Ok(()) };
     let (number, result) = (entry.number, deliver(session, &queue, entry).await);
     let Err(error) = result.map_err(|error| error.last().clone()) else {
@@ -52,9 +52,15 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
         return Ok(());
     };
     let needs_no_token = call::takes(&queue.sealed(&session.list, entry)) == Takes::Nothing;
+    let cluster = session.client.cluster();
+    let can_start_afresh = if cluster.id == entry.cluster.id {
+        !entry.token.is_empty()
+    } else {
+        cluster.can_replace(&entry.cluster)
+    };
     match error.code() {
-        ErrorCode::SessionLost if needs_no_token && !entry.token.is_empty() => {
-            shared.update(move |queue| queue.drop_token(number)).await?
+        ErrorCode::SessionLost if needs_no_token && can_start_afresh => {
+            shared.update(move |queue| queue.start_afresh(number, &cluster)).await?
         }
         // A new credential cures the other.
         code if retry::is_final(code) && code != ErrorCode::Unauthenticated => {
@@ -66,7 +72,9 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
 }
 
 async fn deliver(session: &Session, queue: &Queue, entry: &Entry) -> Result<(), Error> {
-    let send = |entry| sending::perform(session.clone(), queue.sealed(&session.list, entry), true);
+    let send = |entry: &Entry| {
+        sending::perform(session.clone(), queue.sealed(&session.list, entry), Some(entry.cluster.id.clone()))
+    };
     match send(entry).await {
         Err(error) if error.last().code() == ErrorCode::Behind => {
             // An earlier process may have sent those to a node that is now out of reach.
@@ -80,13 +88,23 @@ async fn deliver(session: &Session, queue: &Queue, entry: &Entry) -> Result<(), 
 }
 
 async fn follow_until_queued(shared: &Arc<Shared>, latest: u64) -> Result<(), Problem> {
+    tokio::select! {
+        result = follow(shared, latest) => result,
+        () = shared.until(|queue| queue.queued != latest) => Ok(()),
+    }
+}
+
+async fn follow(shared: &Arc<Shared>, latest: u64) -> Result<(), Problem> {
+    let client = &shared.session.client;
+    // It takes another cluster's list only once that has replaced its own.
+    match client.require_cluster(&shared.queue().cluster.id).await {
+        Err(error) if error.code() == ErrorCode::SessionLost => {}
+        result => result?,
+    }
     let mut watch = shared.session.watch();
     loop {
-        let shown = tokio::select! {
-            shown = watch.next() => shown?,
-            () = shared.until(|queue| queue.queued != latest) => return Ok(()),
-        };
-        shared.update(move |queue| queue.show(&shown, latest)).await?;
+        let (shown, cluster) = (watch.next().await?, client.cluster());
+        shared.update(move |queue| queue.show(&shown, latest, &cluster)).await?;
         shared.report(None);
     }
 }

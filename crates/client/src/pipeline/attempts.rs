@@ -173,9 +173,10 @@ impl<T> Pipeline<T> {
         if !(self.is_wanted)(&pending.context) || !pending.terms.is_wanted() {
             return self.fail(key);
         }
-        if pending.terms.trail.doubt.is_some_and(|generation| generation != self.generation) {
-            let why = "another cluster has replaced the one that this call was sent to; read the list";
-            return self.fail_with(key, trellis_api::Error::new(ErrorCode::SessionLost, why));
+        if pending.terms.trail.doubt.is_some_and(|generation| generation != self.generation)
+            || pending.terms.cluster.as_deref().is_some_and(|id| id != self.router.map.cluster)
+        {
+            return self.fail_with(key, crate::discovery::replaced());
         }
         let Submission { call, route, .. } = &pending.submission;
         let preferred =

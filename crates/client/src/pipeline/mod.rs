@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use slab::Slab;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Interval, MissedTickBehavior};
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
@@ -21,6 +21,7 @@ use trellis_api::{ErrorCode, Map, Member, Request, Requests};
 use crate::clock::{Clock, lead_of};
 use crate::credentials::{Renewal, fresh_access};
 use crate::dial::Channel;
+use crate::discovery::{KnownCluster, Vote, replaced};
 use crate::health::{Advice, TICK};
 use crate::link::{Connection, Event, Link, News, PING_TAG, State};
 use crate::retry::Budget;
@@ -78,6 +79,10 @@ pub struct Pipeline<T> {
     /// The keys of the calls that wait for their next attempt.
     waiting: Vec<usize>,
     generation: Generation,
+    /// Tells the sessions of a client which cluster it keeps to.
+    cluster: watch::Sender<KnownCluster>,
+    /// The id of the cluster that this one has replaced.
+    former_cluster: String,
     finished: Vec<Finished<T>>,
     pub(crate) clock: Arc<Clock>,
     /// Whether anyone still waits for a call. If not, it gets no further attempt.
@@ -130,10 +135,17 @@ impl<T> Pipeline<T> {
             renewal: Renewal::default(),
             waiting,
             generation: Generation::default(),
+            cluster: Default::default(),
+            former_cluster: String::new(),
             finished,
             clock: Arc::default(),
             is_wanted: |_| true,
         }
+    }
+
+    pub(crate) fn announcing_to(self, cluster: &watch::Sender<KnownCluster>) -> Self {
+        cluster.send_replace(KnownCluster::of(self.map()));
+        Self { cluster: cluster.clone(), ..self }
     }
 
     pub fn map(&self) -> &Map {
@@ -196,6 +208,31 @@ impl<T> Pipeline<T> {
     pub(crate) fn renew_credential(&mut self, link: usize) {
         if !self.router.links[link].is_outdated {
             self.renewal.begin(&self.options, &self.router.events);
+        }
+    }
+
+    pub(crate) fn access(&self) -> trellis_api::Access {
+        self.router.access.clone()
+    }
+
+    /// Whether an edit that was stored for this cluster may be sent, by what the client's addresses say now.
+    /// The client goes there if it had settled for another while that one was out of reach.
+    pub(crate) fn return_to(&mut self, id: &str, vote: Option<Vote>) -> Result<(), trellis_api::Error> {
+        let (own, majority) = (KnownCluster::of(self.map()), vote.filter(|vote| vote.is_majority));
+        let is_replaced =
+            self.former_cluster == id || majority.as_ref().is_some_and(|it| it.map.cluster == own.id);
+        match majority.map(|vote| vote.map) {
+            _ if own.id == id => Ok(()),
+            Some(map) if map.cluster == id && KnownCluster::of(&map).can_replace(&own) => {
+                self.adopt(map, Instant::now());
+                Ok(())
+            }
+            _ if is_replaced => Err(replaced()),
+            _ => {
+                let why =
+                    format!("cluster {id} is out of reach, and {} answers instead; try again later", own.id);
+                Err(trellis_api::Error::new(ErrorCode::NoReplica, why))
+            }
         }
     }
 
@@ -289,6 +326,10 @@ impl<T> Pipeline<T> {
     fn adopt(&mut self, map: Map, now: Instant) {
         let is_of_another_cluster =
             !self.router.map.cluster.is_empty() && map.cluster != self.router.map.cluster;
+        if is_of_another_cluster {
+            self.former_cluster.clone_from(&self.router.map.cluster);
+        }
+        self.cluster.send_replace(KnownCluster::of(&map));
         for link in self.router.adopt(map) {
             self.router.links[link].close();
             self.abandon(link, "the node left the cluster", now);

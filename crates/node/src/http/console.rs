@@ -12,7 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tower_http::cors::{AllowOrigin, CorsLayer};
-use trellis_api::{CLUSTER_HEADER, REQUEST_HEADER, TIME_HEADER};
+use trellis_api::{CLUSTER_HEADER, REGIONS_HEADER, REQUEST_HEADER, TIME_HEADER};
 
 use crate::node::Node;
 
@@ -88,7 +88,8 @@ pub fn for_pages(node: Arc<Node>) -> CorsLayer {
                 .map(HeaderName::from_static),
         )
         .expose_headers(
-            ["retry-after", CLUSTER_HEADER, REQUEST_HEADER, TIME_HEADER].map(HeaderName::from_static),
+            ["retry-after", CLUSTER_HEADER, REGIONS_HEADER, REQUEST_HEADER, TIME_HEADER]
+                .map(HeaderName::from_static),
         )
         .max_age(std::time::Duration::from_secs(600))
 }

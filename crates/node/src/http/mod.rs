@@ -41,6 +41,8 @@ const UNBUFFERED: (&str, &str) = ("x-accel-buffering", "no");
 
 struct Http {
     gate: Gate,
+    /// How many the cluster has, which never changes.
+    regions: HeaderValue,
     pages: CorsLayer,
     /// The routes that are not under one list or counter.
     others: Router,
@@ -59,7 +61,8 @@ pub fn service(node: Arc<Node>) -> Arc<dyn Service> {
         .fallback(async || Failure(no_such_path(ErrorCode::NotFound)))
         .method_not_allowed_fallback(async || Failure(wrong_method()))
         .with_state(node.clone());
-    Arc::new(Http { pages: console::for_pages(node.clone()), gate: Gate::new(node), others })
+    let regions = HeaderValue::from_static(node.map.borrow().regions.len().to_string().leak());
+    Arc::new(Http { pages: console::for_pages(node.clone()), gate: Gate::new(node), regions, others })
 }
 
 impl Service for Http {
@@ -100,6 +103,8 @@ impl Http {
             arrival.settle().await;
             let mut response = serve().await.into_response();
             self.gate.name_cluster(&mut response);
+            let name = const { header::HeaderName::from_static(trellis_api::REGIONS_HEADER) };
+            response.headers_mut().insert(name, self.regions.clone());
             label(&mut response, echo, self.gate.node.clock().wall_micros / 1000);
             response
         })
