@@ -9,7 +9,7 @@ Four of the eight broke, each where the fix met a second feature.
 |---|---|---|
 | A hole in a log is reported | 40 runs. A cut-off node's log was zeroed, overwritten, cut short, given misplaced pages or deleted, with or without its head or tail. Then came up to three restarts, with edits and other numbers of threads. A backup that exited with 0 was restored and compared | Held |
 | `accept-loss` keeps logged claims | 16 runs of `disks-91`, with several items, `for_s`, rivals, releases, checkouts and erases. The word was given twice at once, or nodes were killed during it | **A second winner**, 3 runs of 3: a claim with `for_s`, of an item from the lost turn, was dropped, while its repeat still said `won`. Fixed, and 25 runs on `ebc0723` held |
-| A client keeps to its cluster | The Python library, with a lone node of another cluster at a dead member's address: calls, watches, the feed, a fork, an outbox and a prepared edit | **Broke.** A running client with all three addresses stays. One with a single address moves. A new one takes the first that answers, though two of its own nodes run. A stored outbox names no cluster, so its edit went there, and `flush` succeeded |
+| A client keeps to its cluster | The Python library, with a lone node of another cluster at a dead member's address: calls, watches, the feed, a fork, an outbox and a prepared edit | **Broke.** A running client with all three addresses stays. One with a single address moves. A new one takes the first that answers, though two of its own nodes run. A stored outbox names no cluster, so its edit went there, and `flush` succeeded. [Fixed](bug-stored-edit-spent-on-another-cluster.md) |
 | A passing read error loses nothing | 112 starts of a cut-off node with edits that only it had, under random read errors, of which 82 struck. Five imports met them too | Held. The node stopped 10 times, and the imports exited with 1 |
 | `import` | Into a restored cluster, another with more shards, and after an accepted loss. Three at once, in a cut, of a folder in use, and of no data folder. Again 150 s after removals, an erase, a checkout and a reset, and again after a second restore | Held. A `given-up-N` was not tried |
 | A reused id is refused | Each ordered pair of 12 near bodies, in turn and racing, through crashes, an empty disk and a restore | Held, 264 of 264 |
