@@ -117,6 +117,8 @@ impl Items {
         let named = token.names().find(|it| it.id == terms.id && request.answered.is_none());
         match named {
             Some(named) if named != name => Err(Rejected::IdReused),
+            // Its only copy may be on another disk, and an answer would say that it is on this one.
+            Some(_) if judged == Err(Rejected::UnverifiedId) => Err(Rejected::UnverifiedId),
             // The token is from after the first answer. A copy that was bound to it would take later edits.
             Some(_) if judged.is_err() || parts.iter().any(Part::takes) => Ok(Some(base)),
             _ => judged.map(|has_run| has_run.then_some(base)),

@@ -145,3 +145,16 @@ fn a_list_shows_when_its_claims_end_with_or_without_fields_and_a_receipt_does_no
         assert_eq!(Outcome::decode(&outcome).unwrap().receipt.unwrap().claim_ends().len(), 0);
     }
 }
+
+#[test]
+fn an_old_add_is_not_acknowledged_by_a_replica_that_lacks_it_though_its_token_names_it() {
+    let (mut first, mut second) = (Replica::list(1), Replica::list(2));
+    let request = crate::replica::sealed(1, &[Edit::Add { item: "milk", quantity: 1 }]);
+    let (accepted, _) = first.submit(&request, &Default::default()).unwrap();
+    let token = first.token_of_edit(Default::default(), &request, accepted);
+    (second.is_unverified, second.old_ids_before) = (true, u64::MAX);
+    assert_eq!(second.submit(&request, &token).err(), Some(trellis_lattice::Rejected::UnverifiedId));
+    second.is_unverified = false;
+    second.submit(&request, &token).unwrap();
+    assert_eq!(second.shown().quantity("milk"), 1);
+}
