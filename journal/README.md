@@ -136,7 +136,6 @@ Each says what is left, and whether a fix for that has been tried.
 - [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](bug-busy-lists-fill-memory.md)
 - [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)
-- [An edit that had been salvaged passed for lost after a second hole](bug-salvaged-edit-passed-for-lost.md)
 - [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
 - [Hot lists made other lists' claims time out](bug-hot-lists-on-starved-nodes.md)
 - [One edit or claim can count a much-edited item anew](bug-one-edit-recounts-its-item.md)
@@ -351,3 +350,4 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [A sound heir refused reads after a restart beside a damaged peer](bug-restarted-heir-refused-reads.md)
 - [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
 - [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
+- [An edit that had been salvaged passed for lost after a second hole](bug-salvaged-edit-passed-for-lost.md)
