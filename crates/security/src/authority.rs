@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
 use crate::private_file;
@@ -42,7 +42,7 @@ impl Authority {
         let mut params = params(&format!("Trellis authority {:08x}", rand::random::<u32>()), &[], LIFE)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         private_file::create(&folder.join(Self::KEY), &key.serialize_pem())?;
         write(&folder.join(Self::CERTIFICATE), &params.self_signed(&key)?.pem())?;
         Ok(Self { folder: folder.into(), issuer: Issuer::new(params, key) })
@@ -77,7 +77,7 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         if !files.key.exists() {
-            private_file::create(&files.key, &KeyPair::generate()?.serialize_pem())?;
+            private_file::create(&files.key, &new_key()?.serialize_pem())?;
         }
         let context = || format!("cannot use {}", files.key.display());
         let key = KeyPair::from_pem(&fs::read_to_string(&files.key).with_context(context)?);
@@ -86,6 +86,11 @@ impl Authority {
         write(&files.certificate, &params.signed_by(&key.with_context(context)?, &self.issuer)?.pem())?;
         Ok(files)
     }
+}
+
+/// Not rcgen's default of P-384, whose handshakes took most of a waiting node's CPU: see journal/hundreds-of-nodes.md.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn params(name: &str, hosts: &[String], valid_for: Duration) -> Result<CertificateParams> {
