@@ -15,6 +15,7 @@ mod args;
 mod cast;
 mod converge;
 mod faults;
+mod feed;
 mod gauges;
 mod history;
 mod launch;

@@ -33,6 +33,11 @@ pub fn list(seed_tag: u32, household: u32) -> CompactString {
     format_compact!("{LIST_PREFIX}{seed_tag:06x}-{household:08}")
 }
 
+/// The household, if the list is one of this seed's.
+pub fn parse_list(seed_tag: u32, name: &str) -> Option<u32> {
+    name.rsplit_once('-')?.1.parse().ok().filter(|household| list(seed_tag, *household) == name)
+}
+
 fn word(household: u32, serial: u32) -> &'static str {
     WORDS[((household.rotate_left(11) ^ serial).wrapping_mul(0x9e37_79b1) >> 27) as usize]
 }

@@ -18,7 +18,7 @@ use crate::report::{Identity, LIVE_HEADING, Measured, Origin, Summary, Tally, Vi
 use crate::scenario::Scenario;
 use crate::scene::Scene;
 use crate::traffic::{self, Books};
-use crate::{cast, faults, gauges, launch, load, meter, probe, seats};
+use crate::{cast, faults, feed, gauges, launch, load, meter, probe, seats};
 
 /// Sending and checking a call takes up to 20 µs, and a thread that is nearly full sends late.
 const CALLS_PER_THREAD: f64 = 35_000.0;
@@ -95,9 +95,10 @@ fn measure(args: &Args) -> Result<Measured> {
         }
         let timing = schedule(&plan, args.start_at, &mut measured.run)?;
         let scene = Scene::new(&plan, cluster.as_ref(), &map, timing)?;
-        let books = send_traffic(&scene, threads(args, &plan), &mut measured)?;
+        let (books, readers) = send_traffic(&scene, threads(args, &plan), &mut measured)?;
         wind_down(&scene, &mut measured);
         compare_replicas(&scene, books, &mut measured)?;
+        measured.receipts.merge(block_on(feed::finish(&scene, readers, &mut measured.violations))?);
     }
     drop(cluster);
     plan.recorder.map(Recorder::finish).transpose()?;
@@ -220,12 +221,17 @@ fn schedule(plan: &Plan, start_at: Option<u64>, run: &mut Identity) -> Result<Ti
     Ok(Timing { start, warm, end: warm + Duration::from_secs(plan.scenario.duration_s.into()), earlier_runs })
 }
 
-fn send_traffic(scene: &Scene, threads: u32, measured: &mut Measured) -> Result<Vec<Books>> {
+fn send_traffic(
+    scene: &Scene,
+    threads: u32,
+    measured: &mut Measured,
+) -> Result<(Vec<Books>, Vec<feed::Reader>)> {
     let (plan, timing, mut broken) = (scene.plan, scene.timing, Violations::default());
-    let books = std::thread::scope(|scope| {
+    let kept = std::thread::scope(|scope| {
         let drive = async |thread, ()| traffic::drive(scene, thread).await;
         let senders = scope.spawn(move || on_threads(vec![(); threads as usize], drive));
         let cast = scope.spawn(|| cast::perform(scene));
+        let readers = scope.spawn(|| block_on(feed::follow(scene)));
         let probes = scope.spawn(|| block_on(probe::measure(plan, timing)));
         let faults = scope.spawn(|| faults::inflict(scene, &mut broken));
         let spent = scope.spawn(|| match scene.cluster {
@@ -251,15 +257,16 @@ fn send_traffic(scene: &Scene, threads: u32, measured: &mut Measured) -> Result<
         join(seats)?;
         let keep_books = |mut driven: traffic::Driven| {
             driven.books.close(&scene.handovers);
+            measured.receipts.won.extend(driven.books.receipts.take().unwrap_or_default());
             measured.races.extend(driven.races);
             measured.threads_busy.push(driven.busy);
             driven.books
         };
-        anyhow::Ok(driven.into_iter().map(keep_books).collect())
+        anyhow::Ok((driven.into_iter().map(keep_books).collect(), join(readers)?))
     })?;
     measured.tally.merge(Tally::take_from(&scene.fresh));
     measured.violations.merge(broken);
-    Ok(books)
+    Ok(kept)
 }
 
 /// Leaves the cluster whole and quiet, or says why it is not.

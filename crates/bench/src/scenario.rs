@@ -12,6 +12,7 @@ use trellis_demo::Impairment;
 
 use crate::cast::{Auditors, Backlog, HotList, Tombstones};
 use crate::faults::{Fault, LEADER, RandomFaults, TimedFault};
+use crate::feed::Feed;
 use crate::population::Region;
 
 /// A ledger keeps a set of regions in one byte.
@@ -42,6 +43,7 @@ pub struct Scenario {
     pub surges: Vec<Surge>,
     /// If given, a history is always recorded and checked: of the cast, and of this share of the other lists.
     pub history_sample: Option<f64>,
+    pub feed: Option<Feed>,
     pub auditors: Option<Auditors>,
     pub hot_list: Option<HotList>,
     pub backlog: Option<Backlog>,

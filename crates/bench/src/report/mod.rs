@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cast::{Findings, HotList};
 use crate::faults::TimedFault;
+use crate::feed::Receipts;
 use crate::meter::Spent;
 use crate::scenario::{Outage, Surge};
 use crate::traffic::RaceResult;
@@ -90,6 +91,8 @@ pub struct Measured {
     pub history: Option<serde_json::Value>,
     pub origin: Origin,
     pub races: Vec<RaceResult>,
+    #[serde(default)]
+    pub receipts: Receipts,
     pub violations: Violations,
     pub items_due: u64,
     pub items_exact: u64,
@@ -124,6 +127,7 @@ impl Measured {
         self.spent = self.spent.zip(other.spent).map(|(ours, theirs)| ours.plus(theirs));
         self.findings.merge(other.findings);
         self.races.extend(other.races);
+        self.receipts.merge(other.receipts);
         self.violations.merge(other.violations);
         self.items_due += other.items_due;
         self.items_exact += other.items_exact;

@@ -115,6 +115,8 @@ impl Summary {
         violations.merge(measured.findings.violations);
         let in_reach = run.outage.map_or(u8::MAX, |outage| !(1 << outage.region));
         let races = judge_races(&measured.races, &mut violations);
+        let has_all_parts = measured.share > 0.999;
+        measured.receipts.judge(has_all_parts, &mut violations);
         let (first, seconds) = (run.warm_up_s, run.duration_s);
         let total = tally.sum_from(first);
         let summarise = |op: Op| {
@@ -137,7 +139,7 @@ impl Summary {
             Some((name.clone(), Figures::of(total.claims.get(&region)?, seconds)))
         });
         let answered: u64 = total.ops.iter().map(Waits::answered).sum();
-        let spent = measured.spent.filter(|_| measured.share > 0.999 && answered > 0);
+        let spent = measured.spent.filter(|_| has_all_parts && answered > 0);
         let claims = total.op(Op::Claim).answered();
         let late_p99_ms = total.lateness.quantile_ms(0.99);
         let busiest_thread = measured.threads_busy.iter().copied().fold(0.0, f64::max);

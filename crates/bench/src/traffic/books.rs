@@ -9,6 +9,7 @@ use trellis_client::{CallExt, Error, Finished};
 
 use super::UnderWay;
 use super::sources::{Credited, Sources};
+use crate::feed::Receipt;
 use crate::ledger::{Checks, Ending, Heard, Intent, Ledger, Manner, Ticket, Trace};
 use crate::plan::Plan;
 use crate::population::{Population, Side};
@@ -19,6 +20,8 @@ pub struct Books {
     pub ledgers: Vec<Ledger>,
     pub by_side: HashMap<Side, u32>,
     pub checks: Checks,
+    /// Of the checkouts that were won, if the feed is read.
+    pub receipts: Option<Vec<Receipt>>,
     earlier_runs: u32,
     is_healthy: bool,
     start: Instant,
@@ -31,9 +34,19 @@ impl Books {
         let (earlier_runs, is_healthy, sources) =
             (scene.timing.earlier_runs, scene.is_healthy(), Sources::new(scene));
         let (ledgers, by_side) = (Vec::with_capacity(expected), HashMap::with_capacity(expected));
+        let receipts = scene.plan.scenario.feed.as_ref().map(|_| Vec::new());
         let mut checks = Checks::default();
         checks.trace = Trace::new(scene.plan.scenario.regions.iter().map(|it| it.name.clone()).collect());
-        Self { ledgers, by_side, checks, earlier_runs, is_healthy, start: scene.timing.start, sources }
+        Self {
+            ledgers,
+            by_side,
+            checks,
+            receipts,
+            earlier_runs,
+            is_healthy,
+            start: scene.timing.start,
+            sources,
+        }
     }
 
     pub fn open(&mut self, population: &Population, side: Side) -> u32 {
@@ -117,6 +130,10 @@ impl Books {
                     Ending::Decided { at: source, position, heard, repeated: *repeated },
                 );
                 ledger.decided(ticket, decided, Heard::Regions(heard), checks);
+                if let Some(receipts) = &mut self.receipts {
+                    let won = decided.outcome.iter().filter(|outcome| outcome.receipt.is_some());
+                    receipts.extend(won.map(|outcome| Receipt::new(ledger.side.household, outcome)));
+                }
             }
             _ => {
                 ledger.violated(checks, format_args!("{call:?} cannot be answered with {answer:?}"));

@@ -1,6 +1,7 @@
 //! The figures that only some scenarios have, worked out from the waits of each second.
 
 mod backlog;
+mod feed;
 mod growth;
 mod hot_list;
 mod overload;
@@ -23,6 +24,7 @@ pub type Named = BTreeMap<String, f64>;
 pub fn of(measured: &Measured) -> Named {
     let (run, mut figures) = (Run(measured), measured.findings.figures.clone());
     let found = [
+        feed::figures(&run),
         growth::figures(&run),
         hot_list::figures(&run),
         backlog::figures(&run),
