@@ -48,6 +48,8 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [cluster-identity](cluster-identity.md) | An id for each history, who may draw it, and how nodes find each other when addresses mean nothing |
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |
 | [thousand-nodes](thousand-nodes.md) | What a thousand nodes cost, and two ways of making them cheaper that were not kept |
+| [thousand-nodes-results](thousand-nodes-results.md) | The first design's figures on a thousand nodes, and from 5 to 50 machines |
+| [hundreds-of-nodes](hundreds-of-nodes.md) | Why 300 nodes do not start behind one proxy, and two changes that did not cure it |
 | [whole-peak](whole-peak.md) | The peak on fifteen machines, a catch-up that crawled under load, and a large cluster that never finished starting |
 | [one-slow-node](one-slow-node.md) | Why one slow node overloaded its group: a controller that took it for a full link, a retry budget, and a lock |
 | [shedding-overload](shedding-overload.md) | Turning the excess away unread, and making clients earn their retries |

@@ -45,7 +45,7 @@ in 250. So that is the default while edits are coming in. An idle cluster, and t
 
 `grow.toml` at scale 0.01, with a smaller stock of lists, doubled and halved in at most 266 s each. No request failed,
 nothing was violated, and the shards ended even. Its waits meant nothing on so busy a machine. On separate ones
-their ratio is 1.28 ([scaling](../docs/scaling.md)).
+their ratio is 1.28 ([results](thousand-nodes-results.md)).
 
 ## What the tests found
 

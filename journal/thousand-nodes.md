@@ -1,6 +1,6 @@
 # A thousand nodes
 
-The results and their machines are in [scaling](../docs/scaling.md). Every figure here is from a single run.
+The results and their machines are [on their own page](thousand-nodes-results.md). Every figure here is from a single run.
 
 ## A tenth first
 
