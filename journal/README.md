@@ -72,6 +72,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [feed](feed.md) | A Raft index as the cursor of all receipts, and many watches in one request |
 | [watches](watches.md) | A watch as a read that waits, and 50,000 of them on one node |
 | [migration](migration.md) | Opening what format 3 stored, by way of a backup that the old build takes |
+| [rolling-upgrades](rolling-upgrades.md) | One format for the cluster, finalised in two steps, and how that is proved |
 | [ci-in-phases](ci-in-phases.md) | Which suites may run side by side |
 | [backups](backups.md) | Copying one replica, and knowing that it is whole |
 | **Checking** | |

@@ -114,3 +114,8 @@ impl Heartbeat {
 pub(crate) fn micros(duration: Duration) -> u64 {
     u64::try_from(duration.as_micros()).unwrap_or(u64::MAX)
 }
+
+#[test]
+fn heartbeats_match_their_fixtures() {
+    trellis_fixtures::hold_postcard!("heartbeats", Heartbeat);
+}

@@ -141,3 +141,17 @@ fn deliver_calls(
     sorting.into_iter().for_each(|household: HouseholdId| offer(&mut sorter, household));
     Ok((!refusals.is_empty()).then(|| of_worker(refusals, worker)))
 }
+
+#[test]
+fn calls_and_tokens_match_their_fixtures() {
+    trellis_fixtures::hold_postcard!("calls", (u64, HouseholdId, Call));
+    trellis_fixtures::hold(
+        "tokens",
+        trellis_fixtures::random_bytes().map(|it| it[1..][..usize::from(it[0])].into()),
+        |bytes| {
+            let (token, mut encoded_again) = (trellis_lattice::Token::read(bytes).ok()?, Vec::new());
+            token.write(&mut encoded_again);
+            Some(trellis_fixtures::Sample { meaning: format!("{token:?}"), encoded_again })
+        },
+    );
+}

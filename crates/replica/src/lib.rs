@@ -19,6 +19,8 @@ mod claims;
 mod disk;
 mod erasures;
 mod feed;
+#[cfg(test)]
+mod fixtures;
 mod host;
 mod id_times;
 mod life;

@@ -156,6 +156,28 @@ fn length_of(bytes: &[u8]) -> io::Result<Option<usize>> {
     Ok(Some(SHORTEST_HEADER + 2 * hops + payload_length))
 }
 
+#[test]
+fn frames_match_their_fixtures() {
+    let write = |envelope: Envelope| {
+        let (mut outgoing, mut bytes) = (envelope.seal(), Vec::new());
+        outgoing.compress();
+        outgoing.read(usize::MAX, &mut bytes);
+        bytes
+    };
+    let frames = [(vec![], 1), (vec![NodeId(300), NodeId(4)], 64)].map(|(onward, repeats)| {
+        write(Envelope {
+            origin: NodeId(258),
+            channel: Channel(3),
+            onward,
+            payload: "milk".repeat(repeats).into(),
+        })
+    });
+    trellis_fixtures::hold("frames", frames, |bytes| {
+        let envelope = Envelope::open(Bytes::copy_from_slice(bytes)).ok()?;
+        Some(trellis_fixtures::Sample { meaning: format!("{envelope:?}"), encoded_again: write(envelope) })
+    });
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::collection::vec;

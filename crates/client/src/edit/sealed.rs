@@ -119,3 +119,32 @@ pub(crate) fn parse(text: &str) -> Option<Sealed> {
     }
     Some(Sealed { edit, cluster: json.cluster })
 }
+
+#[test]
+fn sealed_edits_match_their_fixtures() {
+    let edits = [
+        r#""list": "home", "op": "add", "item": "milk", "quantity": 2"#,
+        r#""list": "home", "op": "change", "item": "milk", "by": -1, "token": "AwQF""#,
+        r#""list": "home", "op": "set", "item": "milk", "quantity": 7, "writer": "phone""#,
+        r#""list": "home", "op": "remove", "item": "milk", "only_seen": true, "after": ["01977420-dc00-7000-8000-000000000001"]"#,
+        r#""list": "home", "op": "put", "item": "milk", "field": "note", "text": "oat""#,
+        r#""list": "home", "op": "unset", "field": "title""#,
+        r#""list": "home", "op": "batch", "edits": [{"op": "add", "item": "tea"}, {"op": "remove", "item": "jam"}]"#,
+        r#""counter": "stock", "op": "add", "amount": -3"#,
+    ];
+    let seal = |fields| {
+        URL_SAFE_NO_PAD.encode(format!(r#"{{{fields}, "id": "01977420-dc00-7000-8000-000000000002"}}"#))
+    };
+    let meanings = trellis_fixtures::hold(
+        "sealed-edits",
+        edits.map(|it| format!("{PREFIX}{}", seal(it)).into()),
+        |bytes| {
+            let edit = parse(str::from_utf8(bytes).ok()?)?;
+            Some(trellis_fixtures::Sample {
+                meaning: format!("{edit:?}"),
+                encoded_again: to_text(&edit).into(),
+            })
+        },
+    );
+    assert!(meanings.len() >= edits.len());
+}

@@ -75,3 +75,8 @@ pub async fn probe(node: &Node, nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     }
     &nodes - &silent
 }
+
+#[test]
+fn messages_match_their_fixtures() {
+    trellis_fixtures::hold_postcard!("membership-messages", Message);
+}

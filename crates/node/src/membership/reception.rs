@@ -60,7 +60,7 @@ pub enum Plea {
     LookForSettledTwin(NodeId),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Question {
     cluster_name: String,
     from: Introduction,
@@ -68,7 +68,7 @@ struct Question {
     nonce: u128,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 enum Reply {
     Answer(Answer),
     /// A restore may change the name, and the nodes that it forgot must still learn that they have been displaced.
@@ -84,7 +84,8 @@ pub fn who_answered(asked: &Result<Answer, NoAnswer>) -> Option<&Introduction> {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+/// A later format may only add fields at the end of this and of a question, since they pass between any two builds.
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Answer {
     pub from: Introduction,
     /// If the asker has none, or an older one of the same cluster.
@@ -485,4 +486,10 @@ fn silent(reason: impl ToString) -> NoAnswer {
 
 fn encode(message: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).expect("it can be written to memory")
+}
+
+#[test]
+fn inquiries_match_their_fixtures() {
+    trellis_fixtures::hold_postcard!("questions", Question);
+    trellis_fixtures::hold_postcard!("replies", Reply);
 }

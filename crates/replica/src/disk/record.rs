@@ -18,6 +18,7 @@ use crate::spread::pull::Bookmark;
 use crate::spread::stream::Change;
 
 #[derive(Debug, Serialize, Deserialize)]
+#[cfg_attr(test, derive(strum::VariantNames))]
 pub enum Record<'a> {
     Change(#[serde(borrow)] Change<'a>),
     Fetched(Box<Fetched>),
