@@ -32,8 +32,10 @@ const IN_FLIGHT_FOR: Duration = Duration::from_millis(250);
 pub struct BaselineId(#[serde(with = "postcard::fixint::le")] u64);
 
 impl BaselineId {
+    /// Rows and peers name it across an upgrade, so it must not depend on how a format encodes a version vector.
     fn of(dots: &Seen) -> Self {
-        Self(xxh3_64(&wire::encode(dots)))
+        let dots = Vec::from_iter(dots.iter().map(|dot| (dot.origin.0.to_le_bytes(), dot.number)));
+        Self(xxh3_64(&wire::encode(&dots)))
     }
 }
 
