@@ -38,6 +38,8 @@ pub(crate) enum News {
     Broken {
         status: Status,
         foreign: Option<Map>,
+        /// The node has ended the stream after answering all that it had read.
+        has_refused_the_rest: bool,
     },
 }
 
@@ -144,13 +146,16 @@ impl Link {
             tokio::time::sleep(pause).await;
             let events = &events;
             let tell = |news| async move { drop(events.send(Event::Link { link, dial, news }).await) };
+            let is_all_on_stream = carrier.is_none();
             let Err(status) = relay(&to, carrier, &tell).await;
-            let foreign = match trellis_api::Error::from(status.clone()).code() {
+            let code = trellis_api::Error::from(status.clone()).code();
+            let foreign = match code {
                 ErrorCode::NoReplica => map_at(&to.member.grpc, &to.access).await.ok(),
                 _ => None,
             };
             let foreign = foreign.filter(|map| !map.cluster.is_empty() && map.cluster != to.cluster);
-            tell(News::Broken { status, foreign }).await;
+            let has_refused_the_rest = is_all_on_stream && code == ErrorCode::NoReplica;
+            tell(News::Broken { status, foreign, has_refused_the_rest }).await;
         });
         self.task = Some(task.abort_handle());
     }

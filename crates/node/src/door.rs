@@ -91,7 +91,7 @@ impl Node {
     /// Good for one request or batch: it has read the clock. A secured node's `check` passes nothing here:
     /// for a client, use [`guard::Caller::door`].
     pub fn door(&self) -> Door<'_> {
-        let (clock, is_closed) = (self.clock(), *self.phase.borrow() == Phase::Draining);
+        let (clock, is_closed) = (self.clock(), *self.phase.borrow() >= Phase::Draining);
         let rules = Rules { seal: &self.seal, now_unix_millis: clock.wall_micros / 1000 };
         Door { node: self, rules, grant: None, is_closed }
     }

@@ -44,6 +44,8 @@ pub enum Phase {
     Leaving,
     /// Takes no new requests from clients.
     Draining,
+    /// Ends its pipelines, so that their clients need not doubt the requests that are still on their way.
+    Drained,
 }
 
 pub struct Node {

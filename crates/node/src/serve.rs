@@ -278,6 +278,7 @@ async fn face_clients(
     if timeout(LONGEST_DRAIN, drained(&node)).await.is_err() {
         tracing::warn!("some requests are left unanswered");
     }
+    node.phase.send_replace(Phase::Drained);
     sleep(LINGER).await;
     Ok(())
 }

@@ -101,7 +101,7 @@ impl Watch {
         loop {
             let read = tokio::select! {
                 read = self.read() => read,
-                _ = phase.wait_for(|phase| *phase == Phase::Draining) => return Err(errors::stopping()),
+                _ = phase.wait_for(|phase| *phase >= Phase::Draining) => return Err(errors::stopping()),
             };
             match read {
                 Ok(Some(shown)) if self.note(&shown).await? => return Ok(shown),

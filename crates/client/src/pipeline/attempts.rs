@@ -132,7 +132,7 @@ impl<T> Pipeline<T> {
     }
 
     /// Ends the attempts on a link that is down. While its connection stands, those with nowhere else to go stay.
-    pub(super) fn abandon(&mut self, index: usize, why: &str, now: Instant) {
+    pub(super) fn abandon(&mut self, index: usize, code: ErrorCode, why: &str, now: Instant) {
         let link = &self.router.links[index];
         if link.in_flight == 0 {
             return;
@@ -145,7 +145,7 @@ impl<T> Pipeline<T> {
             .filter(|(_, call)| matches!(call.place, Place::Sent { link, .. } if link == index));
         for key in on_link.map(|(key, _)| key).collect::<Vec<_>>() {
             if !may_answer || self.may_leave(key, index, quiet) {
-                self.end_attempt(key, unknown(&why), now);
+                self.end_attempt(key, Answer::Error(trellis_api::Error::new(code, &why)), now);
             }
         }
     }

@@ -291,14 +291,16 @@ impl<T> Pipeline<T> {
                 link.stream = Some(stream);
                 link.ping(now);
             }
-            News::Broken { status, foreign } => {
+            News::Broken { status, foreign, has_refused_the_rest } => {
+                let has_stopped = has_refused_the_rest && link.health.round_trip().is_some();
                 link.foreign = foreign;
                 let is_shut_out = self.router.links.iter().all(|link| link.state() != State::Live);
                 if status.code() == tonic::Code::Unauthenticated && is_shut_out {
                     self.renew_credential(index);
                 }
                 self.router.redial(index);
-                self.abandon(index, status.message(), now);
+                let code = if has_stopped { ErrorCode::NoReplica } else { ErrorCode::Unknown };
+                self.abandon(index, code, status.message(), now);
                 if let Some(map) = self.router.successor(index) {
                     self.adopt(map, now);
                 }
@@ -332,7 +334,7 @@ impl<T> Pipeline<T> {
         self.cluster.send_replace(KnownCluster::of(&map));
         for link in self.router.adopt(map) {
             self.router.links[link].close();
-            self.abandon(link, "the node left the cluster", now);
+            self.abandon(link, ErrorCode::Unknown, "the node left the cluster", now);
         }
         // No link to the new cluster is live yet, so none of the calls that were just left in doubt has gone there.
         self.generation.0 += u32::from(is_of_another_cluster);
@@ -353,10 +355,12 @@ impl<T> Pipeline<T> {
             match link.health.tick(link.in_flight > 0, self.options.patience) {
                 Advice::Wait => {}
                 Advice::Ping => link.ping(now),
-                Advice::Leave => self.abandon(index, "the node has stopped answering", now),
+                Advice::Leave => {
+                    self.abandon(index, ErrorCode::Unknown, "the node has stopped answering", now)
+                }
                 Advice::Redial => {
                     self.router.redial(index);
-                    self.abandon(index, "the node has stopped answering", now);
+                    self.abandon(index, ErrorCode::Unknown, "the node has stopped answering", now);
                 }
             }
         }

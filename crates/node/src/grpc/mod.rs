@@ -34,7 +34,7 @@ use crate::admission::{OpenCall, cost};
 use crate::gate::Gate;
 use crate::guard::Caller;
 use crate::listener::{Arrival, Service};
-use crate::node::Node;
+use crate::node::{Node, Phase};
 use crate::outlet::{Outlet, Part};
 use crate::watch::Watch;
 use crate::worker::uptime;
@@ -261,11 +261,17 @@ async fn take_requests(caller: Caller, call: Arc<OpenCall>, body: Body, outlet: 
     let (pileup, body) = Pileup::of(body, call, outlet.account().clone());
     let refuse = |reason: Overload| caller.door().refuse(reason.into());
     let mut incoming = Incoming::new(body, outlet.account(), cost::PIPELINE_BYTES / 2);
+    let mut phase = caller.node.phase.subscribe();
+    let mut drained = std::pin::pin!(phase.wait_for(|phase| *phase == Phase::Drained).map(drop));
     loop {
         // A client that hangs up has not been refused.
         let count =
             |error: Error| if error.overload().is_some() { caller.door().refuse(error) } else { error };
-        let mut batches = incoming.next().await.map_err(count)?;
+        let mut batches = tokio::select! {
+            biased;
+            () = &mut drained => return Err(errors::stopping()),
+            batches = incoming.next() => batches.map_err(count)?,
+        };
         if batches.is_empty() {
             return Ok(());
         }
