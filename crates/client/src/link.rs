@@ -154,7 +154,7 @@ impl Link {
                 _ => None,
             };
             let foreign = foreign.filter(|map| !map.cluster.is_empty() && map.cluster != to.cluster);
-            let has_refused_the_rest = is_all_on_stream && code == ErrorCode::NoReplica;
+            let has_refused_the_rest = is_all_on_stream && code == ErrorCode::NoReplica && foreign.is_none();
             tell(News::Broken { status, foreign, has_refused_the_rest }).await;
         });
         self.task = Some(task.abort_handle());

@@ -35,7 +35,10 @@ impl Pipeline<()> {
 
     fn meets(&mut self, link: usize, cluster: &str) {
         let status = trellis_api::Error::new(ErrorCode::NoReplica, "another cluster").into();
-        self.hears(link, News::Broken { status, foreign: Some(map_of(cluster)) });
+        self.hears(
+            link,
+            News::Broken { status, foreign: Some(map_of(cluster)), has_refused_the_rest: false },
+        );
     }
 
     fn claims(&mut self) {
@@ -98,6 +101,26 @@ async fn a_call_in_doubt_does_not_follow_a_restore_and_one_that_was_never_sent_d
     client.resume_waiting(Instant::now() + Duration::from_secs(1));
     assert!(matches!(&client.finished[..], [Finished { result: Err(Error::Unknown { .. }), .. }]));
     assert_eq!(client.router.links[restored_west].in_flight, 1);
+}
+
+#[tokio::test]
+async fn a_broken_stream_leaves_its_calls_in_doubt_unless_the_node_has_refused_them() {
+    for has_refused_the_rest in [false, true] {
+        let mut client = client_of("ours");
+        [WEST, NORTH].into_iter().for_each(|link| client.reaches(link));
+        let call = Call::Remove(trellis_api::RemoveRequest::default());
+        client.submit(Submission { call, route: Route::Nearest, session: 0 }, ());
+        let asked = client.router.links.iter().position(|link| link.in_flight == 1).unwrap();
+        let status = tonic::Status::unavailable("stopping");
+        client.hears(asked, News::Broken { status, foreign: None, has_refused_the_rest });
+        let id = client.pending[0].submission.call.id().unwrap_or_default().into();
+        client.end_attempt(
+            0,
+            Answer::Edited(trellis_api::Edited { id, token: "next".into() }),
+            Instant::now(),
+        );
+        assert_eq!(client.finished[0].repeated, !has_refused_the_rest);
+    }
 }
 
 #[tokio::test]
