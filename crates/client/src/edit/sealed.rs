@@ -130,7 +130,7 @@ fn sealed_edits_match_their_fixtures() {
         r#""list": "home", "op": "put", "item": "milk", "field": "note", "text": "oat""#,
         r#""list": "home", "op": "unset", "field": "title""#,
         r#""list": "home", "op": "batch", "edits": [{"op": "add", "item": "tea"}, {"op": "remove", "item": "jam"}]"#,
-        r#""counter": "stock", "op": "add", "amount": -3"#,
+        r#""counter": "stock", "op": "add", "amount": -3, "cluster": "6f1c""#,
     ];
     let seal = |fields| {
         URL_SAFE_NO_PAD.encode(format!(r#"{{{fields}, "id": "01977420-dc00-7000-8000-000000000002"}}"#))
@@ -139,10 +139,10 @@ fn sealed_edits_match_their_fixtures() {
         "sealed-edits",
         edits.map(|it| format!("{PREFIX}{}", seal(it)).into()),
         |bytes| {
-            let edit = parse(str::from_utf8(bytes).ok()?)?;
+            let Sealed { edit, cluster } = parse(str::from_utf8(bytes).ok()?)?;
             Some(trellis_fixtures::Sample {
-                meaning: format!("{edit:?}"),
-                encoded_again: to_text(&edit).into(),
+                meaning: format!("{edit:?} for {cluster:?}"),
+                encoded_again: to_text(&edit, &cluster).into(),
             })
         },
     );
