@@ -34,6 +34,17 @@ The first run failed, for two reasons:
 - **Six edits failed in 17 graceful stops,** whatever the builds. A stopping node refused calls until it exited, which left 27 to 254 calls on their way in doubt at each stop, 1,814 in all.
   A `set` or `remove` without a token that is in doubt may not take a fresh one, so it failed at the next node. The node now ends each pipeline with a refusal after its last answer, and the Rust client applies that to the rest.
 
+Three runs followed those fixes. Each had five nodes without TLS, 0.002 of the peak for 240 s, 20 restarts and about 1.5 million attempts, on four cores that compilers also used.
+
+| Run | Failed requests | Attempts left in doubt | Violations | Claim p99 |
+|---|---|---|---|---|
+| 1 | 0 | 92 | 0 | 623 ms |
+| 2 | 0 | 98 | 0 | 365 ms |
+| 3 | **11**, all `unknown` | 100 | 0 | 375 ms |
+
+So the third run failed. Its 11 came at the first stop, two seconds into the load, when every node still ran the old build. All of the first run's doubts came at that stop too, and none at its other 19.
+Why that stop still leaves doubts is not traced.
+
 ## Fixtures
 
 Recorded traffic would lack the rare messages of repair. So samples come from decoding a million random byte strings, and keeping each that shows two neighbouring words not seen before in its `Debug` text.
