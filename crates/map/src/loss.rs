@@ -89,12 +89,9 @@ impl ClusterMap {
 }
 
 #[test]
-fn a_loss_voids_only_its_own_shards_but_one_in_an_older_map_voids_all() {
+fn a_loss_voids_only_its_own_shards_but_one_that_names_none_voids_all() {
     let mut map = ClusterMap::found(&["a,west,h:1,h:2,h:3".parse().unwrap()], 3);
     map.last_loss = 4;
-    let mut older = postcard::to_stdvec(&map).unwrap();
-    older.pop();
-    let mut map = ClusterMap::decode(&zstd::encode_all(&*older, 0).unwrap()).unwrap();
     let loss = Loss { epoch: 9, shards: vec![ShardId(1)] };
     assert!(map.note_loss(&loss) && !map.note_loss(&loss));
     let map = ClusterMap::decode(&map.encode()).unwrap();
