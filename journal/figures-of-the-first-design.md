@@ -64,10 +64,10 @@ delays their traffic, and the generator. Several figures in a cell are several r
 | A node, then a region, loses power at the peak | worst ten seconds under 1 s; then p99 under 350 ms; none failed | 831 ms; 225 ms; 109 of 2.6 million [ended as `unknown`](returning-clients.md), 90 of them because their retries got `session_unreachable` | met; met; **missed** | [`1cca66e`](reports/peak-failure-full-size.json), 1, 40 machines |
 | A slow node | after 3 s, no worse for others than a dead one | 1.01×; 1.00× and 0.94× in earlier runs | a tie | the same |
 | **Many nodes** ([results](thousand-nodes-results.md)) | | | | |
-| 1,000 nodes | ready in 60 s; the peak's rates, with claim p99 within 1.1×; checked while 5% are killed | ready in 1.8 s; all rates carried; claim p99 1.7×; history clean, but [36 objections by the ledger](thousand-nodes-results.md#while-fifty-die) | **missed** | [`00c8583`](../docs/reports/thousand.json), 1 on a tenth of the lists, 91 machines |
+| 1,000 nodes | ready in 60 s; the peak's rates, with claim p99 within 1.1×; checked while 5% are killed | ready in 1.8 s; all rates carried; claim p99 1.7×; history clean, but [36 objections by the ledger](thousand-nodes-results.md#while-fifty-die) | **missed** | [`00c8583`](reports/thousand.json), 1 on a tenth of the lists, 91 machines |
 | An idle node among them | under 1% of a core and 100 MiB; connections do not grow | 0.66% at the median, but 17 took 1 to 1.5%; 24 MiB; 4 neighbours | **missed** by those 17 | the same |
-| From 5 to 50 machines | at least 8× | 4.6× | **missed** | [`6c08e97`](../docs/reports/scaling.json), machines of 4 cores |
-| Doubling and halving under load | no failure or violation; claim p99 and the fullest node within 1.25× | none; claim p99 1.28×; the fullest 1.00× | **missed** | [`6c08e97`](../docs/reports/grow.json), 0.03, 10 machines |
+| From 5 to 50 machines | at least 8× | 4.6× | **missed** | [`6c08e97`](reports/scaling.json), machines of 4 cores |
+| Doubling and halving under load | no failure or violation; claim p99 and the fullest node within 1.25× | none; claim p99 1.28×; the fullest 1.00× | **missed** | [`6c08e97`](reports/grow.json), 0.03, 10 machines |
 | The same on one machine | as above | none; 1.01× and 1.13×; 1.00× | met | [`1cca66e`](reports/grow-one-machine.json), 0.01, 8 cores |
 | **In production** | | | | |
 | The peak's CPU with TLS | under 15% more | 0.5%, 10%, 3% more | met | [`b893394`](reports/in-turn.json), 0.2 on a tenth of the lists, one machine |

@@ -11,7 +11,7 @@ time to other tenants. Unless it says otherwise, the load is `peak-few-lists`: t
 
 | What | Target | Measured | |
 |---|---|---|---|
-| **1,000 nodes on 91 machines** ([report](../docs/reports/thousand.json), `00c8583`) | | | |
+| **1,000 nodes on 91 machines** ([report](reports/thousand.json), `00c8583`) | | | |
 | Ready | within 60 s | 1.8 s | met |
 | Carry the peak's rates | 1.22 million a second | all, for 30 s, with no failure or violation | met |
 | Claim p99 at those rates | within 1.1× of a small cluster's | 270 ms against 161: 1.7×. At scale 0.3, 186 ms: 1.16× | **missed** |
@@ -20,15 +20,15 @@ time to other tenants. Unless it says otherwise, the load is `peak-few-lists`: t
 | Its memory | under 100 MiB | at most 24 MiB | met |
 | Its connections and heartbeats | do not grow | 4 neighbours, as among five nodes; 23 to 33 sockets | met |
 | Grown from five, on 10 machines, with 3,000 lists | without a rebuild | at rest 74 s after 995 nodes joined; no list differs | met |
-| **From 5 to 50 machines** ([report](../docs/reports/scaling.json), `6c08e97`) | | | |
+| **From 5 to 50 machines** ([report](reports/scaling.json), `6c08e97`) | | | |
 | The highest rate with claim p99 within 188 ms, and no failure | at least 8× | 79,000 to 366,000 a second: 4.6×. At 8.0×, p99 was 190 and 198 ms | **missed** |
 | The same, with read p99 under 5 ms too | | at no size and no rate; the best was 6.5 ms | **missed** |
-| **`grow.toml` at scale 0.03 on 10 machines** ([report](../docs/reports/grow.json), `6c08e97`) | | | |
+| **`grow.toml` at scale 0.03 on 10 machines** ([report](reports/grow.json), `6c08e97`) | | | |
 | Failed requests; violations | none | none; none | met |
 | Claim p99 during a change | within 1.25× | 233 ms against 182: 1.28× | **missed** |
 | The fullest node | within 1.25× of the mean | 1.00× | met |
 
-The small cluster is five machines of 8 cores at scale 0.1 ([report](../docs/reports/thousand-rehearsal.json)).
+The small cluster is five machines of 8 cores at scale 0.1 ([report](reports/thousand-rehearsal.json)).
 
 ## The curve
 
@@ -68,6 +68,6 @@ Fifty nodes drawn at random were killed under the peak's rates, given up after 1
 Load and run `scenarios/thousand.toml` [from several machines](../docs/benchmarking.md#from-several-machines). At the times that
 it prints, do `scripts/fleet kill MACHINES HOST NAME…`, and `start` again. For `grow.toml`, start with `--founders 1`,
 the second machine of each region only when it is due, and take those out with `trellis node remove`. For the curve,
-put `taskset -c 3` before `scripts/fleet start`. `scripts/plot machines docs/reports/scaling.json` draws it.
+put `taskset -c 3` before `scripts/fleet start`. `scripts/plot machines journal/reports/scaling.json` draws it.
 
 `visible_p99_ms` means little in a cluster of over 32 nodes, since a probe's client then dials far nodes as it needs them.

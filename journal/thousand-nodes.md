@@ -11,7 +11,7 @@ Starting and idling were no problem at either size. The load was. The same work 
 the CPU in 100 nodes as in five. The profile is flat: nearly two thirds of the time is the kernel's, and no function
 of ours has 1%. Each node synced about 570 times a second, with little in each sync.
 
-Two changes were built, and [measured](../docs/reports/thousand-rehearsal.json) for 20 s each:
+Two changes were built, and [measured](reports/thousand-rehearsal.json) for 20 s each:
 
 | | Syncs a second, each node | µs an operation | Edit p50, ms | Claim p50, ms | Claim p99, ms |
 |---|---|---|---|---|---|
