@@ -119,6 +119,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    // The first touch of one takes over 5 ms on some virtual machines. Only a large node gains, and allows them again.
+    trellis_node::allow_huge_pages(false);
     run(Cli::parse().command).unwrap_or_else(|error| {
         remark!("error: {error:#}");
         ExitCode::FAILURE

@@ -57,6 +57,7 @@ pub use digests::{DigestQuery, DigestScope, Digests};
 pub use http::batch_from_json;
 pub use import::{StoppedFolder, fingerprint_of_folder};
 pub use membership::{ClusterStatus, Finalised, MemberCommand, MemberStatus, split_number};
+pub use memory::allow_huge_pages;
 pub use observe::{NodeStatus, PeerStatus};
 pub use serve::serve;
 pub use tls::TlsFiles;

@@ -51,6 +51,13 @@ pub fn max_useful_workers(budget_mib: usize) -> usize {
     (budget_mib / (TIGHT_BYTES_PER_WORKER >> 20)).clamp(2, 4).max(budget_mib >> 10)
 }
 
+/// Sets whether memory that this process touches from now on may come in transparent huge pages.
+pub fn allow_huge_pages(_is_allowed: bool) {
+    // A sandbox may refuse, which changes only what memory costs.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(!_is_allowed);
+}
+
 impl Memory {
     pub fn new(budget_mib: usize, workers: usize) -> Self {
         let bytes = budget_mib.saturating_mul(1 << 20);

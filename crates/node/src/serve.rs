@@ -47,6 +47,8 @@ const IS_A_COPY: &str = "TRELLIS_IS_A_COPY";
 // journal/bug-old-folders-kept-starting-again.md.
 /// Set for a process that has started itself again, on hearing of a loss that was accepted in its absence.
 const HAS_MISSED_A_LOSS: &str = "TRELLIS_HAS_MISSED_A_LOSS";
+/// From this budget on, the allocator spends memory to save CPU.
+const LARGE_MIB: usize = 2048;
 
 pub fn serve(args: ServeArgs) -> Result<()> {
     uptime();
@@ -54,6 +56,9 @@ pub fn serve(args: ServeArgs) -> Result<()> {
     if let Some((setting, value)) = allocator_setting(&config) {
         set_up_allocator(setting, value)?;
     }
+    // They save about 6% of the CPU. Off for smaller budgets, since they take up to 200 MiB more. Raise the budget to
+    // turn them on. See journal/cache-misses.md.
+    crate::allow_huge_pages(config.memory_mib >= LARGE_MIB);
     logging::start(config.log_format)?;
     let ended = run(&config);
     if let (Err(error), LogFormat::Json) = (&ended, config.log_format) {
@@ -162,7 +167,6 @@ fn find_place(config: &Config, ports: &Ports, tls: Option<Tls>) -> Result<Admitt
 
 /// A variable of the environment, where the allocator's defaults do not suit the budget.
 fn allocator_setting(config: &Config) -> Option<(&'static str, &'static str)> {
-    const LARGE_MIB: usize = 2048;
     if Memory::new(config.memory_mib, config.threads).is_tight {
         // It keeps freed memory for a second, which in a flood is some 20 MiB for each worker.
         // With 8 workers and a budget of 256 MiB, this and a smaller slack of the cache took a flood's peak from 347 to
