@@ -349,7 +349,7 @@ fn unset<'a>(item: Option<&'a str>, field: &'a str) -> Result<Edit<'a>, Error> {
     Ok(Edit::Unset { item: item.map(|item| name("item", item)).transpose()?, field: name("field", field)? })
 }
 
-fn bad_token(what: &str, bad: BadToken) -> Error {
+pub fn bad_token(what: &str, bad: BadToken) -> Error {
     match bad {
         BadToken::Invalid => invalid(format!(
             "the {what} is damaged, or about another list or cluster; send one of this list's, or none"

@@ -20,7 +20,7 @@ use crate::node::{Node, Phase};
 use crate::outlet::{Outlet, Part};
 use crate::wakes::poll_relayed;
 use crate::worker::{Asker, Sorter, uptime};
-use crate::{errors, guard, render};
+use crate::{errors, guard, render, spare_requests};
 
 pub const MOST_REQUEST_BYTES: usize = 1 << 20;
 /// For the body of a single call to arrive.
@@ -118,15 +118,18 @@ impl<'a> Door<'a> {
     /// Lets a valid call in, if the node is open and the credential allows it.
     #[inline]
     pub fn admit(&self, call: Result<Call, Error>) -> Result<Call, Error> {
-        let checked = match (self.is_closed, self.node.membership.why_closed()) {
+        self.judge(call).map_err(|error| self.refuse(error))
+    }
+
+    #[inline]
+    fn judge(&self, call: Result<Call, Error>) -> Result<Call, Error> {
+        let call = match (self.is_closed, self.node.membership.why_closed()) {
             (true, _) => Err(errors::stopping()),
             (_, Some(why)) => Err(errors::closed(why)),
             _ => call,
-        };
-        let call = checked.map_err(|error| self.refuse(error))?;
+        }?;
         if self.node.signer.is_some() {
-            guard::judge(self.grant, &call, self.rules.now_unix_millis)
-                .map_err(|error| self.refuse(error))?;
+            guard::judge(self.grant, &call, self.rules.now_unix_millis)?;
         }
         Ok(call)
     }
@@ -208,8 +211,24 @@ impl<'a> Door<'a> {
         taken
     }
 
+    /// Sorts a valid read or single edit, and leaves its verified token for the worker to decode. Memory that one thread
+    /// allocates and another frees costs several cache misses.
+    fn sort_if_common(&self, bytes: &[u8], sorter: &mut Sorter) -> Option<()> {
+        spare_requests::with_decoded(bytes, |tag, request, token| {
+            let call = self.judge(self.rules.check(request)).ok()?;
+            if token.is_empty() {
+                sorter.push(tag, call, &[]);
+                return Some(());
+            }
+            self.rules.seal.verify(&call.key.clone(), token, |content| sorter.push(tag, call, content)).ok()
+        })
+    }
+
     /// Sorts one request of a stream, or answers it at once.
     fn read(&self, bytes: &[u8], sorter: &mut Sorter, at_once: &mut Vec<u8>) -> Result<(), Error> {
+        if self.sort_if_common(bytes, sorter).is_some() {
+            return Ok(());
+        }
         match decode::<Request>(bytes) {
             // A request for nothing is a ping.
             Ok(Request { tag: 0, call: None }) => render::time(at_once, self.rules.now_unix_millis),
@@ -219,7 +238,7 @@ impl<'a> Door<'a> {
             }
             Ok(Request { tag, call: Some(request) }) => match self.check(&request) {
                 Ok(call) if is_join(&request) => render::joined(at_once, tag, &self.join(&call)),
-                Ok(call) => sorter.push(tag, call),
+                Ok(call) => sorter.push(tag, call, &[]),
                 Err(error) => render::error(at_once, tag, &error),
             },
             Err(error) => {

@@ -135,7 +135,7 @@ fn deliver_calls(
         if let Some(other) = sorting.replace(household).filter(|other| *other != household) {
             offer(&mut sorter, other);
         }
-        sorter.push(ticket, call);
+        sorter.push(ticket, call, &[]);
         calls = rest;
     }
     sorting.into_iter().for_each(|household: HouseholdId| offer(&mut sorter, household));

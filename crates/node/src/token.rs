@@ -25,8 +25,8 @@ const HEAD_BYTES: usize = 1 + 2 * size_of::<Mark>();
 const CHECKSUM_BYTES: usize = 3;
 const MAC_BYTES: usize = 8;
 
-/// Enough for a frontier of five origins and a few named edits, so that no common token touches the heap.
-type Scratch = SmallVec<[u8; 256]>;
+/// Enough for a frontier of five origins and all its named edits, so that no common token touches the heap.
+type Scratch = SmallVec<[u8; 512]>;
 
 type Mark = [u8; 2];
 
@@ -94,6 +94,11 @@ impl Seal {
     }
 
     fn open_one(&self, key: &Key, token: &str) -> Result<Token, BadToken> {
+        self.verify(key, token, Token::read)?.map_err(|_| BadToken::Invalid)
+    }
+
+    /// Lends `take` the content of a single token, if it is ours and about this object.
+    pub fn verify<T>(&self, key: &Key, token: &str, take: impl FnOnce(&[u8]) -> T) -> Result<T, BadToken> {
         let mut bytes = Scratch::from_elem(0, base64::decoded_len_estimate(token.len()));
         let length = URL_SAFE_NO_PAD.decode_slice(token, &mut bytes).map_err(|_| BadToken::Invalid)?;
         let whole = bytes[..length].split_last_chunk().filter(|(rest, sum)| **sum == checksum(key, rest));
@@ -107,7 +112,7 @@ impl Seal {
         if u64::from_le_bytes(*mac) != self.mac(key, sealed) {
             return Err(BadToken::Invalid);
         }
-        Token::read(content).map_err(|_| BadToken::Invalid)
+        Ok(take(content))
     }
 
     fn mac(&self, key: &Key, sealed: &[u8]) -> u64 {

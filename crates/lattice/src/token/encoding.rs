@@ -50,6 +50,12 @@ impl Token {
     }
 
     pub fn read(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut token = Self::default();
+        token.read_over(bytes).map(|()| token)
+    }
+
+    /// Like [`Self::read`], into the memory of this token. After an error, this one must not be used.
+    pub fn read_over(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
         let mut reader = Reader(bytes);
         let flags = reader.byte()?;
         let has = |flag: u8| flags & flag != 0;
@@ -71,7 +77,9 @@ impl Token {
         };
         // With room for the edit that it may come with.
         let count = (reader.0.len() / NAME_BYTES).min(MAX_OWN + MAX_SHOWN);
-        let mut names = Vec::with_capacity(count + count.min(1));
+        let mut names = std::mem::take(&mut self.names);
+        names.clear();
+        names.reserve_exact(count + count.min(1));
         for _ in 0..count {
             let (id, item) = (EditId(reader.fixed()?), u16::from_le_bytes(reader.array()?));
             let role = [Role::Shown, Role::Own, Role::Unread, Role::Resent][usize::from(item & ROLE_BITS)];
@@ -81,7 +89,9 @@ impl Token {
             ));
         }
         reader.finish()?;
-        Ok(Self { frontier, saw, clock, names, others, has_unread_others: has(HAS_UNREAD_OTHERS), answer })
+        *self =
+            Self { frontier, saw, clock, names, others, has_unread_others: has(HAS_UNREAD_OTHERS), answer };
+        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use tokio::sync::oneshot;
 use trellis_api::Overload;
 use trellis_lattice::Key;
@@ -73,6 +73,8 @@ pub struct Tagged {
     /// The hash of the object's name.
     pub list: u64,
     pub call: Call,
+    /// The content of a verified token, which has yet to be decoded into the call's `session`.
+    pub token: Option<Bytes>,
 }
 
 pub struct Batch {
@@ -409,7 +411,10 @@ impl Inboxes {
             trellis_replica::Action::Feed(from) => from.shard,
             _ => ShardId(trellis_api::shard_of(call.key.name(), self.shards)),
         };
-        (shard.host(self.inboxes.len()), Tagged { tag, shard, list: xxh3_64(call.key.as_bytes()), call })
+        (
+            shard.host(self.inboxes.len()),
+            Tagged { tag, shard, list: xxh3_64(call.key.as_bytes()), call, token: None },
+        )
     }
 }
 
@@ -417,6 +422,8 @@ impl Inboxes {
 pub struct Sorter<'a> {
     inboxes: &'a Inboxes,
     calls: Vec<Vec<Tagged>>,
+    /// For each worker, so that no two share a count of references.
+    tokens: Vec<BytesMut>,
     expected: usize,
 }
 
@@ -424,11 +431,21 @@ impl<'a> Sorter<'a> {
     /// `bytes` is the batch's size on the wire.
     pub fn new(inboxes: &'a Inboxes, bytes: usize) -> Self {
         let expected = (bytes / REQUEST_BYTES / inboxes.all().len()).clamp(1, 256);
-        Self { inboxes, calls: inboxes.all().iter().map(|_| Vec::new()).collect(), expected }
+        let (calls, tokens) = inboxes.all().iter().map(|_| (Vec::new(), BytesMut::new())).unzip();
+        Self { inboxes, calls, tokens, expected }
     }
 
-    pub fn push(&mut self, tag: u64, call: Call) {
-        let (worker, call) = self.inboxes.route(tag, call);
+    /// Unless `token` is empty, the worker takes the call's session from it.
+    pub fn push(&mut self, tag: u64, call: Call, token: &[u8]) {
+        let (worker, mut call) = self.inboxes.route(tag, call);
+        if !token.is_empty() {
+            let tokens = &mut self.tokens[worker];
+            if tokens.capacity() < token.len() {
+                *tokens = BytesMut::with_capacity(self.expected * REQUEST_BYTES + token.len());
+            }
+            tokens.extend_from_slice(token);
+            call.token = Some(tokens.split().freeze());
+        }
         let calls = &mut self.calls[worker];
         if calls.is_empty() {
             calls.reserve_exact(self.expected);

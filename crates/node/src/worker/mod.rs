@@ -32,7 +32,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use trellis_api::Overload;
-use trellis_lattice::{AnyObject, Key, prefetch};
+use trellis_lattice::{AnyObject, Key, Token, prefetch};
 use trellis_mesh::{Lane, NodeId, Peers};
 use trellis_replica::{Output, PREFETCHED, ShardId};
 use trellis_transport::Writes;
@@ -91,6 +91,8 @@ pub struct Worker {
     deliveries: usize,
     /// Batches that are out of the inbox, and what is left of them if a turn had no time for all.
     intake: VecDeque<(ReplyId, Duration, std::vec::IntoIter<Tagged>)>,
+    /// Of the last read that was answered at once. The next one uses its memory.
+    spare_token: Token,
     shedding: ByClass<Shedding>,
     loads: Loads<(ShardId, Key), Pending>,
     tickets: Tickets,
@@ -131,6 +133,7 @@ impl Worker {
             spent: turn::Spent::default(),
             deliveries: 0,
             intake: VecDeque::new(),
+            spare_token: Token::default(),
             shedding: [Overload::ListShare, Overload::HouseholdShare]
                 .map(|unfair| Shedding::new(unfair, limits.requests)),
             loads: Loads::new(),
@@ -216,6 +219,7 @@ impl Worker {
                 return;
             }
             let upcoming = self.intake.iter().flat_map(|(.., calls)| calls.as_slice());
+            upcoming.clone().take(PREFETCHED).filter_map(|next| next.token.as_deref()).for_each(prefetch);
             self.host.prefetch(upcoming.map(|next| (next.shard, &next.call.key, &next.call.action)));
             for _ in 0..PREFETCHED {
                 let Some((reply, arrived, calls)) = self.intake.front_mut() else { break };

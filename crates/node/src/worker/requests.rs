@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use trellis_api::{Error, Overload};
+use trellis_lattice::Malformed;
 use trellis_replica::{Action, Answer, Presence, Refusal, Request, Ticket, Token};
 
 use super::Worker;
@@ -11,12 +12,13 @@ use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
 use crate::admission::{Account, Awaits, Passage, Shedding, Wait, cost};
-use crate::call::{Call, Lost};
+use crate::call::{Call, Lost, bad_token};
 use crate::errors;
 use crate::map::ClusterMap;
 use crate::node::Node;
 use crate::render::{self, Renderer};
 use crate::side_threads::LONG_BYTES;
+use crate::token::BadToken;
 
 /// With the sweep's interval and the way back, this keeps every wait under five seconds.
 const DEADLINE: Duration = Duration::from_millis(4700);
@@ -33,6 +35,9 @@ const RESERVE_FROM_BYTES: usize = 4 << 10;
 
 impl Worker {
     pub(super) fn admit(&mut self, reply: ReplyId, arrived: Duration, mut request: Tagged) {
+        if self.decode_token(&mut request).is_err() {
+            return self.write_error(reply, request.tag, &bad_token("token", BadToken::Invalid));
+        }
         if let Err(reason) = self.judge(reply, arrived, &request) {
             return self.write_error(reply, request.tag, &reason.into());
         }
@@ -44,14 +49,22 @@ impl Worker {
             Ok(wait) => wait,
             Err(reason) => return self.write_error(reply, request.tag, &reason.into()),
         };
-        let (Tagged { tag, shard, list, call }, with) = (request, Holder::Host);
+        let (Tagged { tag, shard, list, call, .. }, with) = (request, Holder::Host);
         let pending = Pending { reply, tag, shard, list, arrived, call, with, awaits, _wait, room: None };
         if self.seated[shard.0 as usize] { self.ask_host(pending) } else { self.pass_on(pending) }
     }
 
+    fn decode_token(&mut self, Tagged { call, token, .. }: &mut Tagged) -> Result<(), Malformed> {
+        let Some(content) = token.take() else { return Ok(()) };
+        if matches!(call.action, Action::Read) {
+            std::mem::swap(&mut call.session, &mut self.spare_token);
+        }
+        call.session.read_over(&content)
+    }
+
     /// Most reads wait for nothing, and so need no place, no ticket and no copy of their token.
     fn read_now(&mut self, reply: ReplyId, arrived: Duration, request: &mut Tagged) -> Option<()> {
-        let Tagged { tag, shard, list, call } = request;
+        let Tagged { tag, shard, list, call, .. } = request;
         let is_plain = matches!(call.action, Action::Read) && !call.awaits_change;
         if !is_plain || !self.seated[shard.0 as usize] || self.loads.has_queue(*list) {
             return None;
@@ -60,6 +73,9 @@ impl Worker {
         self.replies.account(reply).charge_work(cost::of_answer(bytes_of(&answer)), self.now);
         self.replies.write(reply, |out| write_answer(&self.node, &self.map, *tag, call, &answer, out));
         self.observe_wait(call, arrived);
+        if let Answer::Shown { token, .. } = answer {
+            self.spare_token = token;
+        }
         Some(())
     }
 
@@ -189,7 +205,9 @@ impl Worker {
             }
             _ => {}
         }
-        let (key, session, action) = (call.key.clone(), call.session.clone(), call.next_action());
+        let (key, copy, action) = (call.key.clone(), call.session.clone(), call.next_action());
+        // The original has room for an edit's name.
+        let session = std::mem::replace(&mut pending.call.session, copy);
         let request = Request { ticket: self.tickets.issue(pending).0, shard, key, session, action };
         if is_urgent { self.host.request_urgently(request) } else { self.host.request(request) }
     }
