@@ -14,7 +14,7 @@ pub(crate) use leaf::{Row, Rows, compare, put_row};
 
 /// A table is one leaf up to this many bytes, and again once it has shrunk to half of that.
 const FLAT_BYTES: usize = 8192;
-const LEAF_BYTES: usize = 256;
+const LEAF_BYTES: usize = 1024;
 const FANOUT: usize = 8;
 
 /// A name to keep. Most fit inline.
@@ -191,7 +191,7 @@ impl Node {
 
     fn prefetch_start(&self) {
         match self {
-            Self::Leaf(leaf) => prefetch(&leaf[..leaf.len().min(LEAF_BYTES / 4)]),
+            Self::Leaf(leaf) => prefetch(&leaf[..leaf.len().min(LEAF_BYTES)]),
             Self::Branch(children) => prefetch(&children[..]),
         }
     }
