@@ -53,10 +53,8 @@ const LARGE_MIB: usize = 2048;
 pub fn serve(args: ServeArgs) -> Result<()> {
     uptime();
     let config = Config::load(args)?;
-    if let Some((setting, value)) = allocator_setting(&config) {
-        set_up_allocator(setting, value)?;
-    }
-    // They save about 6% of the CPU. Off for smaller budgets, since they take up to 200 MiB more. Raise the budget to
+    set_up_allocator(allocator_settings(&config))?;
+    // They save about 10% of the CPU. Off for smaller budgets, since they take some 150 MiB more. Raise the budget to
     // turn them on. See journal/cache-misses.md.
     crate::allow_huge_pages(config.memory_mib >= LARGE_MIB);
     logging::start(config.log_format)?;
@@ -165,29 +163,31 @@ fn find_place(config: &Config, ports: &Ports, tls: Option<Tls>) -> Result<Admitt
     Ok(Admitted { folder: data, secret, tls, reception, place: place? })
 }
 
-/// A variable of the environment, where the allocator's defaults do not suit the budget.
-fn allocator_setting(config: &Config) -> Option<(&'static str, &'static str)> {
+/// Variables of the environment, where the allocator's defaults do not suit the budget.
+fn allocator_settings(config: &Config) -> &'static [(&'static str, &'static str)] {
     if Memory::new(config.memory_mib, config.threads).is_tight {
         // It keeps freed memory for a second, which in a flood is some 20 MiB for each worker.
         // With 8 workers and a budget of 256 MiB, this and a smaller slack of the cache took a flood's peak from 347 to
         // 233 MiB. Off once a worker has 256 MiB or more, since its CPU was not measured. Set the variable yourself if a
         // larger node overruns its budget. See journal/small-budgets.md.
-        Some(("MIMALLOC_PURGE_DELAY", "10"))
-    } else {
+        &[("MIMALLOC_PURGE_DELAY", "10")]
+    } else if config.memory_mib >= LARGE_MIB {
         // It walks a thread's pages after every 10,000 slow allocations, which took up to 2% of a large node's CPU.
         // Off for smaller budgets, where the walk is short and returns memory sooner. See journal/fast-path.md.
-        (config.memory_mib >= LARGE_MIB).then_some(("MIMALLOC_GENERIC_COLLECT", "500000"))
+        // The second has it return only whole huge pages, which the kernel would otherwise split.
+        &[("MIMALLOC_GENERIC_COLLECT", "500000"), ("MIMALLOC_ALLOW_THP", "2")]
+    } else {
+        &[]
     }
 }
 
 /// It reads its settings before `main`, so the process begins anew.
-fn set_up_allocator(setting: &str, value: &str) -> Result<()> {
-    if std::env::var_os(setting).is_some() {
-        return Ok(());
-    }
+fn set_up_allocator(settings: &[(&str, &str)]) -> Result<()> {
+    let unset = settings.iter().copied().filter(|(setting, _)| std::env::var_os(setting).is_none());
+    let Some((setting, value)) = unset.clone().next() else { return Ok(()) };
     let mut args = std::env::args_os();
     let mut command = Command::new(std::env::current_exe()?);
-    let error = command.arg0(args.next().unwrap_or_default()).args(args).env(setting, value).exec();
+    let error = command.arg0(args.next().unwrap_or_default()).args(args).envs(unset).exec();
     Err(error).context(format!("the node cannot start itself again; set {setting}={value}"))
 }
 
