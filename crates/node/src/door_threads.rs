@@ -9,6 +9,8 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Notify;
 
@@ -37,15 +39,23 @@ async fn follow_load(node: Arc<Node>, threads: Arc<Threads>) {
     let (mut demand, mut before) = (Demand::default(), (Instant::now(), Duration::ZERO));
     loop {
         tokio::time::sleep(REVIEW_EVERY).await;
-        let worked: Duration = threads.started().map(|it| it.metrics().worker_total_busy_duration(0)).sum();
+        let worked = cpu_time(&threads).await;
         let (since, earlier) = std::mem::replace(&mut before, (Instant::now(), worked));
-        let wanted = demand.review((worked - earlier).div_duration_f64(since.elapsed()), threads.in_use());
+        let wanted =
+            demand.review(worked.saturating_sub(earlier).div_duration_f64(since.elapsed()), threads.in_use());
         threads.resize(wanted, || {
             spawn(node.clone(), false)
                 .inspect_err(|error| tracing::debug!(%error, "no further door thread"))
                 .ok()
         });
     }
+}
+
+/// Time that a thread spends waiting for a core must not count. On a busy machine each new thread would add to it.
+async fn cpu_time(threads: &Threads) -> Duration {
+    let read = |thread: &Handle| thread.spawn(async { clock_gettime(ClockId::ThreadCPUTime) });
+    let times = join_all(threads.started().map(read)).await;
+    times.into_iter().flatten().flat_map(Duration::try_from).sum()
 }
 
 /// How many threads' worth of work the latest reviews found.
