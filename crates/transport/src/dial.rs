@@ -2,6 +2,8 @@
 //!
 //! The kernel repeats an unanswered dial after one second, then two, then four, so a dial begun during a cut
 //! may outlast it by far. Fresh attempts therefore race it, and one of them gets through soon after the heal.
+//!
+//! A proxy that has taken the connection is asked only once. It may be slow because it is busy, and further requests would keep it so.
 
 use std::io;
 use std::net::SocketAddr;
@@ -23,19 +25,18 @@ const LONGEST_PROXY_ANSWER: usize = 4096;
 
 pub(crate) async fn connect(name: &str, proxy: Option<&str>, address: &str) -> io::Result<TcpStream> {
     let doors = names::resolve(proxy.unwrap_or(address)).await?;
-    timeout(PATIENCE, race(name, proxy, address, doors)).await?
+    let dial = async {
+        let socket = race(doors).await?;
+        socket.set_nodelay(true)?;
+        if proxy.is_some() { ask_proxy(socket, name, address).await } else { Ok(socket) }
+    };
+    timeout(PATIENCE, dial).await?
 }
 
-async fn race(
-    name: &str,
-    proxy: Option<&str>,
-    address: &str,
-    mut doors: Vec<SocketAddr>,
-) -> io::Result<TcpStream> {
-    let request = format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\nFrom: {name}\r\n\r\n");
-    let request = proxy.is_some().then_some(request);
+async fn race(mut doors: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let attempt = |doors: Vec<SocketAddr>| async move { TcpStream::connect(&doors[..]).await };
     let mut attempts = JoinSet::new();
-    attempts.spawn(timeout(PATIENCE, attempt(doors.clone(), request.clone())));
+    attempts.spawn(timeout(PATIENCE, attempt(doors.clone())));
     let mut next = interval_at(Instant::now() + ATTEMPT_EVERY, ATTEMPT_EVERY);
     next.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
@@ -48,16 +49,14 @@ async fn race(
                 // A name may have one address that hangs and another that works.
                 let shift = doors.len().min(1);
                 doors.rotate_left(shift);
-                attempts.spawn(timeout(HASTE, attempt(doors.clone(), request.clone())));
+                attempts.spawn(timeout(HASTE, attempt(doors.clone())));
             }
         }
     }
 }
 
-async fn attempt(doors: Vec<SocketAddr>, proxy_request: Option<String>) -> io::Result<TcpStream> {
-    let mut socket = TcpStream::connect(&doors[..]).await?;
-    socket.set_nodelay(true)?;
-    let Some(request) = proxy_request else { return Ok(socket) };
+async fn ask_proxy(mut socket: TcpStream, name: &str, address: &str) -> io::Result<TcpStream> {
+    let request = format!("CONNECT {address} HTTP/1.1\r\nHost: {address}\r\nFrom: {name}\r\n\r\n");
     socket.write_all(request.as_bytes()).await?;
     // The peer says nothing until it is greeted, so all that comes is the proxy's.
     let mut answer = Vec::with_capacity(128);
