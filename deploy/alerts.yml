@@ -196,6 +196,16 @@ groups:
             {{ if $labels.via }}Traffic goes round by {{ $labels.via }}.{{ else }}It is still the best way.{{ end }}
           action: Its route has changed, or other traffic fills it. Tell whoever runs the network between them.
 
+      - alert: TrellisLinkFull
+        expr: min_over_time(trellis_link_backlog_seconds[2m]) >= 1
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            The link between {{ $labels.instance }} and {{ $labels.peer }} is full, and edits wait {{ $value | humanizeDuration }} for it.
+          action: >-
+            Give it more bandwidth, or find what else fills it. Other regions' edits show late, and claims that do not fit
+            are refused with `link_full`.
+
       - alert: TrellisClaimsSlow
         expr: >-
           histogram_quantile(0.99, sum by (instance, le) (rate(trellis_wait_seconds_bucket{kind="ordered"}[5m])))

@@ -51,6 +51,7 @@ reasons! {
     CacheFull "cache_full" "this node has no memory for another list until changed ones are written out",
     StoreBehind "store_behind" "this node's disk is not keeping up with reads",
     LogBehind "log_behind" "this node's disk is not keeping up with writes",
+    LinkFull "link_full" "a link between regions cannot carry all the claims",
     TimedOut "timed_out" "a disk, a peer or a change of leader kept this waiting too long",
     WorkerStuck "worker_stuck" "one of this node's workers does not answer",
 }

@@ -53,7 +53,8 @@ pub(crate) struct Echo {
     /// Whether heartbeats have been arriving without stumbles. Loss in one direction shows only at one end.
     pub steady: bool,
     /// As the sender alone has measured it.
-    pub quality: Quality,
+    /// None for a sound link.
+    pub quality: Option<Quality>,
 }
 
 /// The sender's own route to a node that the receiver wants.

@@ -56,6 +56,21 @@ pub(crate) fn commit_millis(leader: usize, rows: &[Option<&RoundTrips>]) -> Opti
     (0..rows.len()).filter_map(for_coordinator).max().map(|millis| u16::try_from(millis).unwrap_or(u16::MAX))
 }
 
+/// What a leader's entries wait for room on half of its links. One narrow link is no reason to lead elsewhere, since it
+/// would be as narrow from there.
+pub(crate) fn backlog_millis(waits: impl Iterator<Item = Duration>) -> u16 {
+    let mut waits = Vec::from_iter(waits);
+    waits.sort_unstable();
+    let wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    u16::try_from(wait.as_millis()).unwrap_or(u16::MAX)
+}
+
+#[test]
+fn full_links_cost_a_leader_something_only_if_its_majority_needs_one() {
+    let cost = |waits: [u64; 4]| backlog_millis(waits.map(Duration::from_millis).into_iter());
+    assert_eq!([[0, 900, 0, 900], [300, 900, 0, 900]].map(cost), [0, 300]);
+}
+
 #[test]
 fn the_best_leaders_commit_within_the_longest_round_trip() {
     let regions = [

@@ -31,5 +31,5 @@ pub use condition::Condition;
 pub use heartbeat::{LONGEST_HEARTBEAT, Malformed};
 pub use mesh::{Mesh, Settings};
 pub use peers::{Clock, Health, Lane, Link, NodeId, Peers};
-pub use quality::Quality;
+pub use quality::{Quality, Waits};
 pub use route::MOST_RELAYS;

@@ -99,7 +99,7 @@ impl DirectLink {
         let held = Duration::from_micros(echo.held_micros);
         self.peer_doubts = held >= own_interval + DOUBT;
         self.peer_stumbles = !echo.steady;
-        self.peer_quality = echo.quality;
+        self.peer_quality = echo.quality.unwrap_or_default();
         if !echo.hearing {
             if now >= self.excused_until {
                 self.lose(now);
@@ -131,7 +131,7 @@ impl DirectLink {
             held_micros: micros(now.saturating_sub(heard.at)),
             hearing: self.is_hearing(now),
             steady: self.stumbles.is_steady(now),
-            quality: self.meter.quality(),
+            quality: Some(self.meter.quality()).filter(|it| it.is_worth_telling()),
         })
     }
 

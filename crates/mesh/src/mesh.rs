@@ -7,10 +7,10 @@ use crate::blockages::{Blockage, Way};
 use crate::clocks::{Clocks, Offset};
 use crate::condition::Fitness;
 use crate::heartbeat::{Heartbeat, LONGEST_INTERVAL, MAX_BLOCKAGES, MOST_WANTED, Pulse, micros};
-use crate::leading::{RoundTrips, are_round_trips_due, commit_millis};
+use crate::leading::{RoundTrips, are_round_trips_due, backlog_millis, commit_millis};
 use crate::neighbour::Neighbour;
 use crate::{
-    Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Quality, Region, route,
+    Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Quality, Region, Waits, route,
 };
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -141,6 +141,13 @@ impl Mesh {
         }
     }
 
+    /// Of this node's frames for the direct link to `node`.
+    pub fn note_waits(&mut self, node: NodeId, waits: Waits) {
+        if let Some(neighbour) = self.neighbours.get_mut(&node) {
+            neighbour.link.meter.note_waits(waits);
+        }
+    }
+
     /// Heartbeats can now get through to `node`, so it need not wait for the next round.
     pub fn connection_opened(&mut self, node: NodeId, process: u64) {
         self.changed |= self.peers.set_process(node, process);
@@ -196,6 +203,7 @@ impl Mesh {
         let is_round = self.begin_round_if_due(uptime);
         self.judge(uptime);
         self.choose_routes(uptime);
+        self.publish_backlogs();
         if is_round {
             self.work_out_cost_of_leading(uptime);
             self.watch_relays(now);
@@ -390,6 +398,15 @@ impl Mesh {
         }
     }
 
+    fn publish_backlogs(&mut self) {
+        for (id, neighbour) in &self.neighbours {
+            let first_hop = neighbour.route.as_ref().map(|route| route.relays.first().unwrap_or(id));
+            let backlog =
+                first_hop.and_then(|it| self.neighbours.get(it)).map(|it| it.link.quality().backlog());
+            self.changed |= self.peers.set_backlog(*id, backlog.unwrap_or_default());
+        }
+    }
+
     /// A relay offers routes only to its own neighbours. One that does not know this node leaves the target no way back.
     fn watch_relays(&mut self, now: Now) {
         let routes = self.neighbours.values().filter(|it| it.chosen).filter_map(|it| it.route.as_ref());
@@ -442,6 +459,10 @@ impl Mesh {
         rows[own] = Some(&self.round_trips);
         let millis =
             commit_millis(own, &rows).unwrap_or(0).saturating_add(self.fitness.stalls.penalty_millis(now));
+        let linked =
+            self.neighbours.values().filter(|it| it.link.is_up() && it.region != Some(self.settings.region));
+        let millis =
+            millis.saturating_add(backlog_millis(linked.map(|it| it.link.meter.quality().backlog())));
         if self.peers.cost_of_leading(self.settings.node).as_millis().abs_diff(millis.into()) > WOBBLE_MILLIS
         {
             self.changed |= self.peers.set_cost_of_leading(self.settings.node, millis);

@@ -85,7 +85,7 @@ impl Neighbour {
 
     /// Whether the direct link needs no way round.
     pub fn is_clear(&self, now: Duration) -> bool {
-        self.link.is_steady(now) && !self.is_blocked() && !self.link.quality().is_bad()
+        self.link.is_steady(now) && !self.is_blocked() && !self.link.quality().needs_way_round()
     }
 
     /// Not if a relay has brought later word of it.

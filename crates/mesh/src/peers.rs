@@ -58,6 +58,7 @@ struct Peer {
     process: u64,
     /// A host may look so seldom that it finds the same process as last time.
     replacements: u32,
+    backlog: Duration,
 }
 
 impl Peers {
@@ -73,6 +74,11 @@ impl Peers {
     /// Its heartbeats were punctual, and have just stopped. That is reason enough to replace a leader, and not yet to call it down.
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.0.get(usize::from(node.0)).is_some_and(|it| it.is_silent)
+    }
+
+    /// For how long the order lane's frames to or from it are waiting because the first link on the way is full.
+    pub fn backlog(&self, node: NodeId) -> Duration {
+        self.0.get(usize::from(node.0)).map_or(Duration::ZERO, |it| it.backlog)
     }
 
     /// The nodes that are in reach now, and were not `before`.
@@ -112,6 +118,11 @@ impl Peers {
         let is_other = std::mem::replace(&mut peer.process, process) != process;
         peer.replacements = peer.replacements.wrapping_add(is_other.into());
         is_other
+    }
+
+    /// Says whether that is a change.
+    pub fn set_backlog(&mut self, node: NodeId, backlog: Duration) -> bool {
+        std::mem::replace(&mut self.entry(node).backlog, backlog) != backlog
     }
 
     fn entry(&mut self, node: NodeId) -> &mut Peer {

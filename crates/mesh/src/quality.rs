@@ -1,4 +1,4 @@
-//! How bad a link is that works: the packets that it loses, and the delay that it has gained.
+//! How bad a link is that works: the packets that it loses, the delay that it has gained, and what waits for room on it.
 
 use std::time::Duration;
 
@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 const BAD_LOSS: f64 = 0.005;
 const BAD_DELAY: Duration = Duration::from_millis(30);
+/// A burst, such as that of an election, is over sooner.
+const BAD_WAITS: Waits = Waits { claims: Duration::from_millis(600), edits: Duration::from_millis(500) };
+/// Every change of a wait wakes every host, so it is told in such steps.
+const WAIT_STEP_MILLIS: u128 = 25;
 /// Sending urgent messages twice hides this much loss. Each percent beyond it is worth a detour of `COST_PER_PERCENT`.
 const HIDDEN_LOSS: f64 = 0.01;
 const COST_PER_PERCENT: Duration = Duration::from_millis(40);
@@ -18,11 +22,20 @@ const PERIODS_KEPT: usize = 14;
 const MIN_LOSSES: u64 = 3;
 const MIN_PACKETS: u64 = 100;
 
+/// For how long frames wait at one end of a link, because that is full.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Waits {
+    pub claims: Duration,
+    pub edits: Duration,
+}
+
 /// The default is a sound link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quality {
     lost_per_10_000: u16,
     added_millis: u16,
+    claims_wait_steps: u16,
+    edits_wait_steps: u16,
 }
 
 impl Quality {
@@ -36,9 +49,33 @@ impl Quality {
         Duration::from_millis(self.added_millis.into())
     }
 
-    /// Whether to look for a way round, and to tell the operator.
+    pub fn waits(self) -> Waits {
+        let wait = |steps: u16| Duration::from_millis(u64::from(steps) * WAIT_STEP_MILLIS as u64);
+        Waits { claims: wait(self.claims_wait_steps), edits: wait(self.edits_wait_steps) }
+    }
+
+    /// What claims wait, if that is likely to last.
+    pub(crate) fn backlog(self) -> Duration {
+        if self.is_full() { self.waits().claims } else { Duration::ZERO }
+    }
+
+    /// Whether to tell the operator.
     pub fn is_bad(self) -> bool {
+        self.needs_way_round() || self.is_full()
+    }
+
+    /// A way round a full link would only fill two others.
+    pub(crate) fn needs_way_round(self) -> bool {
         self.is_lossy() || self.is_delayed()
+    }
+
+    /// The other end measures the same round trip itself.
+    pub(crate) fn is_worth_telling(self) -> bool {
+        self.is_delayed() || Self { added_millis: 0, ..self } != Self::default()
+    }
+
+    fn is_full(self) -> bool {
+        self.waits().claims >= BAD_WAITS.claims || self.waits().edits >= BAD_WAITS.edits
     }
 
     fn is_lossy(self) -> bool {
@@ -62,6 +99,8 @@ impl Quality {
         Self {
             lost_per_10_000: self.lost_per_10_000.max(other.lost_per_10_000),
             added_millis: self.added_millis.max(other.added_millis),
+            claims_wait_steps: self.claims_wait_steps.max(other.claims_wait_steps),
+            edits_wait_steps: self.edits_wait_steps.max(other.edits_wait_steps),
         }
     }
 }
@@ -71,7 +110,11 @@ impl std::fmt::Display for Quality {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let loss = self.is_lossy().then(|| format!("loses {:.1}% of its packets", self.loss() * 100.0));
         let delay = self.is_delayed().then(|| format!("takes {} ms longer than usual", self.added_millis));
-        f.write_str(&Vec::from_iter(loss.into_iter().chain(delay)).join(" and "))
+        let (edits, claims) = (self.waits().edits.as_secs_f64(), self.waits().claims.as_millis());
+        let full = self
+            .is_full()
+            .then(|| format!("is full, with waits of {edits:.1} s for edits and {claims} ms for claims"));
+        f.write_str(&Vec::from_iter(loss.into_iter().chain(delay).chain(full)).join(" and "))
     }
 }
 
@@ -95,6 +138,12 @@ impl Meter {
     pub fn count(&mut self, sent: u64, lost: u64) {
         self.periods[0].sent += sent;
         self.periods[0].lost += lost;
+    }
+
+    pub fn note_waits(&mut self, waits: Waits) {
+        let steps = |wait: Duration| u16::try_from(wait.as_millis() / WAIT_STEP_MILLIS).unwrap_or(u16::MAX);
+        (self.quality.claims_wait_steps, self.quality.edits_wait_steps) =
+            (steps(waits.claims), steps(waits.edits));
     }
 
     pub fn note_round_trip(&mut self, round_trip: Duration) {

@@ -133,6 +133,7 @@ pub fn refused(refusal: Refusal) -> Error {
         Refusal::CacheFull => return Overload::CacheFull.into(),
         Refusal::StoreBehind => return Overload::StoreBehind.into(),
         Refusal::LogBehind => return Overload::LogBehind.into(),
+        Refusal::LinkFull => return Overload::LinkFull.into(),
         Refusal::TimedOut => return Overload::TimedOut.into(),
         Refusal::NoMajority => (
             ErrorCode::NoMajority,

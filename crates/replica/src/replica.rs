@@ -219,6 +219,15 @@ impl Replica {
         seats.iter().map(|seat| cx.queueing(self.tenancy.node(seat), lane)).max().unwrap_or_default()
     }
 
+    /// The least [backlog](trellis_mesh::Peers::backlog) within which a majority is in reach.
+    pub fn backlog_to_majority(&self, cx: &Context) -> std::time::Duration {
+        let in_reach = self.peers_in_reach(cx);
+        let mut backlogs: smallvec::SmallVec<[_; Seat::MOST]> =
+            in_reach.iter().map(|seat| cx.peers.backlog(self.tenancy.node(seat))).collect();
+        backlogs.sort_unstable();
+        backlogs.into_iter().take(self.majority() - 1).max().unwrap_or_default()
+    }
+
     /// The seats whose word would come too late, since this lane to them has been jammed for a while.
     pub fn stuck_in(&self, cx: &Context, lane: Lane) -> Seats {
         let is_stuck = |node| cx.outbox.queues.stays_jammed(node, lane, cx.now());

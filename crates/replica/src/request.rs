@@ -155,6 +155,8 @@ pub enum Refusal {
     StoreBehind,
     /// Too much waits to be synced.
     LogBehind,
+    /// The way to the leader is too full for another claim.
+    LinkFull,
     /// A majority is in reach, or none is needed, but a disk, a peer or an election took too long.
     TimedOut,
     NoMajority,

@@ -116,16 +116,24 @@ pub fn message_name(piece: &[u8]) -> String {
     }
 }
 
-/// Whether a request waits for the message in a piece, and it may overtake any other. Reads only the message's tag.
+/// Whether a request waits for the message in a piece, and it may overtake any other.
 ///
 /// Probes go the same way, or a witness would be left out for a lost packet that holds up none of its reports.
 pub fn is_urgent(piece: &[u8]) -> bool {
     let name = piece.get(HEADER).and_then(|tag| Message::VARIANTS.get(usize::from(*tag)));
     /// A longer append is catching a follower up.
-    const MAX_RAFT_BYTES: usize = 4 << 10;
-    matches!(name, Some(&("Offer" | "Poll" | "Report" | "Acked" | "Confirmed" | "Survey" | "Surveyed")))
-        || matches!(name, Some(&("Probe" | "Probed")))
-        || name == Some(&"Raft") && piece.len() <= MAX_RAFT_BYTES
+    const MAX_BYTES: usize = 4 << 10;
+    match name.copied().unwrap_or_default() {
+        "Offer" | "Poll" | "Report" | "Acked" | "Confirmed" | "Survey" | "Surveyed" | "Probe" | "Probed" => {
+            true
+        }
+        "Raft" | "Fetch" | "Verdict" => piece.len() <= MAX_BYTES,
+        // One that names a baseline must stay behind it.
+        "Fetched" if piece.len() <= MAX_BYTES => {
+            matches!(decode(body(piece)), Ok(Message::Fetched { fetched, .. }) if fetched.baselines.is_empty())
+        }
+        _ => false,
+    }
 }
 
 /// Whether some message has this name. `Raft` counts too.

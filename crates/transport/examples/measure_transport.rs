@@ -1,18 +1,22 @@
 //! The figures in `journal/mesh.md`. Linux only.
 //!
 //!     cargo run --release -p trellis-transport --example measure_transport -- frames | bulk | idle | cut SECONDS
+//!
+//! For those in `journal/full-links.md`, run `link 0 ADDRESS ADDRESS MB_PER_S` and `link 1 …` at the two ends of a real link.
 
 #[path = "../tests/sockets/cluster.rs"]
 mod cluster;
 
 use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::sync::Arc;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
-use cluster::{Cluster, certificate, id, name, wait_until};
-use trellis_mesh::{Health, Lane};
-use trellis_transport::Channel;
+use cluster::{Cluster, Inbox, certificate, id, name, wait_until};
+use trellis_mesh::{Health, Lane, Region};
+use trellis_transport::{Channel, Config, Flow, Traffic, Transport, Writes};
 
 const FAR: Option<Duration> = Some(Duration::from_millis(150));
 
@@ -23,7 +27,12 @@ fn main() {
         ["bulk"] => [false, true].into_iter().for_each(bulk),
         ["idle"] => [5, 16, 30].into_iter().for_each(idle),
         ["cut", seconds] => cut(Duration::from_secs(seconds.parse().expect("a number of seconds"))),
-        _ => eprintln!("say what to measure: frames, bulk, idle, or cut SECONDS"),
+        ["link", node, first, second, rate] => {
+            link(node.parse().expect("0 or 1"), [first, second], rate.parse().expect("megabytes a second"))
+        }
+        _ => eprintln!(
+            "say what to measure: frames, bulk, idle, cut SECONDS, or link NODE ADDRESS ADDRESS MB_PER_S"
+        ),
     }
 }
 
@@ -109,5 +118,66 @@ fn cut(length: Duration) {
     let first = well + wait_until(|| !cluster.take(4, 0).is_empty());
     println!(
         "down after {down:.0?}; after the heal, all well in {well:.0?}, first frame there in {first:.0?}"
+    );
+}
+
+/// Sends on a beat of 2 ms for 30 s, a third of it urgent, and reports on the last 20 s of what the other end sends.
+/// The bytes are random, so compression does not help. Both ends need the same clock.
+fn link(node: usize, addresses: [&str; 2], megabytes_per_s: f64) {
+    const BEAT: Duration = Duration::from_millis(2);
+    let (cluster, secret, region) =
+        ("test".into(), "only for measuring".to_owned().into(), Region(node as u8));
+    let config = Config {
+        cluster,
+        node: id(node),
+        name: name(node),
+        region,
+        regions: 2,
+        secret,
+        tls: None,
+        proxy: None,
+    };
+    let inbox = Arc::<Inbox>::default();
+    let transport =
+        Transport::start(config, TcpListener::bind(addresses[node]).unwrap(), inbox.clone()).unwrap();
+    transport.set_addresses([0, 1].map(|node| (id(node), addresses[node].to_owned())));
+    transport.set_neighbours(&[id(0), id(1)]);
+    wait_until(|| transport.peers().link(id(1 - node)).health == Health::Well);
+    let mut noise = [0; 992];
+    ring::rand::SecureRandom::fill(&ring::rand::SystemRandom::new(), &mut noise).unwrap();
+    let micros = || UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    let (start, mut sent, mut ages) = (Instant::now(), 0, BTreeMap::<Lane, Vec<u64>>::new());
+    let cpu = cpu_of(|| {
+        while start.elapsed().as_secs() < 30 {
+            let mut writes = Writes::default();
+            while (sent as f64) < start.elapsed().as_secs_f64() * megabytes_per_s * 1e3 {
+                let flow = if sent % 3 == 0 { Flow::Urgent } else { Flow::Edits(sent) };
+                transport.queue(
+                    id(1 - node),
+                    flow,
+                    Channel(0),
+                    [&micros().to_le_bytes(), &noise[..]].concat(),
+                    &mut writes,
+                );
+                sent += 1;
+            }
+            drop(writes);
+            for frame in inbox.frames.lock().unwrap().drain(..).filter(|_| start.elapsed().as_secs() >= 10) {
+                let age = micros() - u64::from_le_bytes(*frame.payload.first_chunk().unwrap());
+                ages.entry(frame.lane).or_default().push(age / 1000);
+            }
+            sleep(BEAT);
+        }
+    });
+    for (lane, mut ages) in ages {
+        ages.sort_unstable();
+        let (rate, p99) = (ages.len() as f64 / 20e3, ages[ages.len() * 99 / 100]);
+        print!("{lane:?}: {rate:.2} MB/s, p50 {} ms, p99 {p99} ms; ", ages[ages.len() / 2]);
+    }
+    let Traffic { sent_bytes, sent_packets, lost_packets, .. } = transport.traffic()[0];
+    let cores = cpu.values().sum::<f64>() / 30e6;
+    println!(
+        "sent {} MB in {sent_packets} packets, of which {lost_packets} were lost; {cores:.2} cores",
+        sent_bytes / 1_000_000
     );
 }

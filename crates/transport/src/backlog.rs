@@ -1,6 +1,7 @@
 //! The frames that wait for a connection, or for room on its link.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use trellis_mesh::Lane;
 
@@ -76,6 +77,13 @@ impl Backlog {
 
     pub fn bytes(&self, lane: Lane) -> usize {
         self.bytes[lane as usize]
+    }
+
+    /// For how long the oldest frame of that lane has been waiting.
+    pub fn wait(&self, lane: Lane, now: Instant) -> Duration {
+        let streams = (0..).zip(&self.streams).map(|(at, frames)| (Flow::of_stream(at), frames));
+        let queues = streams.chain([(Flow::Urgent, &self.urgent)]).filter(|(flow, _)| flow.lane() == lane);
+        queues.filter_map(|(_, frames)| Some(now - frames.front()?.since)).max().unwrap_or_default()
     }
 
     pub fn frames(&self) -> usize {

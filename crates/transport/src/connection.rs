@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use trellis_mesh::{Lane, NodeId};
+use trellis_mesh::{Lane, NodeId, Waits};
 
 use crate::Flow;
 use crate::backlog::Backlog;
@@ -121,6 +121,11 @@ impl Connection {
 
     pub fn queued_bytes(&self, lane: Lane) -> usize {
         self.state.lock().session.backlog.bytes(lane)
+    }
+
+    pub fn waits(&self) -> Waits {
+        let (session, now) = (&self.state.lock().session, Instant::now());
+        Waits { claims: session.wait(Lane::Order, now), edits: session.wait(Lane::Live, now) }
     }
 
     pub fn is_tunnelled(&self) -> bool {

@@ -8,7 +8,7 @@ pub(crate) const STREAMS: usize = Lane::ALL.len() + EDIT_STREAMS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flow {
-    /// In the order lane, as datagrams: ahead of every stream, in no order, and twice on a link that loses packets.
+    /// In the order lane, as datagrams: ahead of every stream, in no order, and repeated on a link that loses packets.
     Urgent,
     /// The lane's own stream.
     Lane(Lane),
@@ -46,7 +46,7 @@ impl Flow {
     /// Its share of a link that cannot carry everything. None gets nothing, since claims wait for edits and pages too.
     pub(crate) fn weight(self) -> u64 {
         match self {
-            Self::Urgent | Self::Lane(Lane::Order) => 128,
+            Self::Urgent | Self::Lane(Lane::Order) => 256,
             Self::Lane(Lane::Live) => 16,
             Self::Edits(_) | Self::Lane(Lane::Bulk) => 2,
         }

@@ -4,12 +4,16 @@
 //! payload length u32 | origin u16 | channel u8 | n u8 | n hops still to go, u16 each | payload
 //! ```
 //!
-//! It needs no checksum: QUIC authenticates every packet, also in a cluster without TLS.
+//! The top bit of `n` says that the payload is [compressed](crate::compression).
+//! A frame needs no checksum: QUIC authenticates every packet, also in a cluster without TLS.
 
 use std::io;
+use std::time::Instant;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use trellis_mesh::{Lane, MOST_RELAYS, NodeId};
+
+use crate::compression::{compress, decompress};
 
 /// The longest payload. Replicas page what is long, but the answer to a call that was passed on goes whole, since its
 /// client waits only seconds. So this is the longest message that protobuf allows, and its wrapping.
@@ -17,6 +21,7 @@ pub const MAX_FRAME: usize = (2 << 30) + (64 << 10);
 
 const SHORTEST_HEADER: usize = 8;
 const LONGEST_HEADER: usize = SHORTEST_HEADER + 2 * MOST_RELAYS;
+const COMPRESSED: u8 = 0x80;
 const READ_BUFFER: usize = 16 << 10;
 
 /// Says which part of a node a frame is for. The transport gives it no meaning.
@@ -44,6 +49,7 @@ pub(crate) struct Envelope {
 
 /// An envelope ready to be written, and how much of it has been.
 pub(crate) struct Outgoing {
+    pub since: Instant,
     header: [u8; LONGEST_HEADER],
     header_left: std::ops::Range<usize>,
     payload: Bytes,
@@ -57,8 +63,10 @@ impl Envelope {
         }
         frame.advance(size_of::<u32>());
         let (origin, channel) = (NodeId(frame.get_u16_le()), Channel(frame.get_u8()));
-        let onward = (0..frame.get_u8()).map(|_| NodeId(frame.get_u16_le())).collect();
-        Ok(Self { origin, channel, onward, payload: frame })
+        let hops = frame.get_u8();
+        let onward = (0..hops & !COMPRESSED).map(|_| NodeId(frame.get_u16_le())).collect();
+        let payload = if hops & COMPRESSED == 0 { frame } else { decompress(&frame)? };
+        Ok(Self { origin, channel, onward, payload })
     }
 
     pub fn seal(self) -> Outgoing {
@@ -70,11 +78,20 @@ impl Envelope {
         cursor.put_u8(self.channel.0);
         cursor.put_u8(self.onward.len() as u8);
         self.onward.iter().for_each(|hop| cursor.put_u16_le(hop.0));
-        Outgoing { header, header_left: 0..length, payload: self.payload }
+        Outgoing { since: Instant::now(), header, header_left: 0..length, payload: self.payload }
     }
 }
 
 impl Outgoing {
+    /// Call it at most once, and before any `read`.
+    pub fn compress(&mut self) {
+        if let Some(payload) = compress(&self.payload) {
+            (&mut self.header[..]).put_u32_le(payload.len() as u32);
+            self.header[SHORTEST_HEADER - 1] |= COMPRESSED;
+            self.payload = payload;
+        }
+    }
+
     pub fn remaining(&self) -> usize {
         self.header_left.len() + self.payload.len()
     }
@@ -132,7 +149,7 @@ impl Decoder {
 /// The whole length of the frame that begins with `bytes`, if they are enough to tell.
 fn length_of(bytes: &[u8]) -> io::Result<Option<usize>> {
     let Some(&[a, b, c, d, .., hops]) = bytes.first_chunk::<SHORTEST_HEADER>() else { return Ok(None) };
-    let (payload_length, hops) = (u32::from_le_bytes([a, b, c, d]) as usize, usize::from(hops));
+    let (payload_length, hops) = (u32::from_le_bytes([a, b, c, d]) as usize, usize::from(hops & !COMPRESSED));
     if payload_length > MAX_FRAME || hops > MOST_RELAYS {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame is too long"));
     }

@@ -16,6 +16,7 @@
 mod addresses;
 mod backlog;
 mod carrier;
+mod compression;
 mod config;
 mod connection;
 mod dial;

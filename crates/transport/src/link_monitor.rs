@@ -1,4 +1,4 @@
-//! Gives the mesh the counts of lost packets, and tells the shell which links the mesh then finds bad.
+//! Gives the mesh the counts of lost packets and the waits at full links, and tells the shell which links the mesh then finds bad.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,9 +32,10 @@ impl LinkMonitor {
         for (&node, peer) in hub.known.load().iter() {
             let link = self.links.entry(node).or_default();
             let (sent, lost) =
-                (peer.counters.sent_packets.load(Relaxed), peer.counters.lost_packets.load(Relaxed));
+                (peer.counters.sent_packets.load(Relaxed), peer.counters.lost_without_queue.load(Relaxed));
             mesh.count_packets(node, sent - link.sent_packets, lost - link.lost_packets);
             (link.sent_packets, link.lost_packets) = (sent, lost);
+            mesh.note_waits(node, peer.line.current().map(|it| it.waits()).unwrap_or_default());
 
             let Some((quality, relays)) = mesh.quality(node).zip(mesh.route(node)) else { continue };
             let state = quality.is_bad().then(|| relays.to_vec());

@@ -41,6 +41,8 @@ pub(crate) struct Counters {
     pub received_bytes: AtomicU64,
     pub sent_packets: AtomicU64,
     pub lost_packets: AtomicU64,
+    /// Only these count against the link. A way round a full one would fill two others.
+    pub lost_without_queue: AtomicU64,
     pub dropped_frames: AtomicU64,
     pub relayed_frames: AtomicU64,
     pub frames_since_sweep: AtomicU64,

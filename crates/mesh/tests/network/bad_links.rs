@@ -1,6 +1,9 @@
 //! Links that work, but lose packets or have grown longer.
 
+use std::time::Duration;
+
 use trellis_mesh::Health::Ailing;
+use trellis_mesh::Waits;
 
 use crate::SEEDS;
 use crate::world::{Flaw, World, id};
@@ -86,4 +89,19 @@ fn the_packets_that_one_outage_took_leave_no_mark() {
     let mut world = World::settled(0, None);
     world.nodes[0].mesh.count_packets(id(4), 5000, 5000);
     world.throughout(10_000, is_normal);
+}
+
+#[test]
+fn both_ends_learn_that_a_link_is_full_and_neither_goes_round_it() {
+    let mut world = World::settled(1, None);
+    let waits = Waits { claims: Duration::from_millis(200), edits: Duration::from_secs(3) };
+    let backlogs =
+        |world: &World| [(0, 4), (4, 0), (4, 1)].map(|(a, b)| world.nodes[a].mesh.peers().backlog(id(b)));
+    world.nodes[0].mesh.note_waits(id(4), waits);
+    world.within(250, |world| backlogs(world) == [waits.claims, waits.claims, Duration::ZERO]);
+    world.throughout(5000, |world| goes_by(world, &[]));
+    let told = world.nodes[4].mesh.quality(id(0)).unwrap().to_string();
+    assert_eq!(told, "is full, with waits of 3.0 s for edits and 200 ms for claims");
+    world.nodes[0].mesh.note_waits(id(4), Waits::default());
+    world.within(250, |world| is_normal(world) && backlogs(world) == [Duration::ZERO; 3]);
 }

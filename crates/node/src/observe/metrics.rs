@@ -248,6 +248,8 @@ impl Snapshot {
         by_peer("trellis_link_loss_ratio", help, |peer| peer.loss);
         let help = "By how much the direct link's round trip is longer than usual.";
         by_peer("trellis_link_added_delay_seconds", help, |peer| peer.added_delay_ms / 1e3);
+        let help = "For how long frames wait because the direct link is full.";
+        by_peer("trellis_link_backlog_seconds", help, |peer| peer.backlog_ms / 1e3);
         by_peer("trellis_link_tunnelled", "1 if packets to a neighbour go over TCP.", |peer| {
             peer.tunnelled.into()
         });

@@ -111,6 +111,9 @@ pub struct PeerStatus {
     /// By how much the direct link's round trip is longer than usual.
     #[serde(default)]
     pub added_delay_ms: f64,
+    /// For how long frames wait because the direct link is full, in the worst lane and direction.
+    #[serde(default)]
+    pub backlog_ms: f64,
     /// What is bad about the direct link, in words.
     #[serde(default)]
     pub bad_link: Option<String>,
@@ -248,6 +251,7 @@ fn peers(node: &Node) -> Vec<PeerStatus> {
             via: relays.flatten().filter_map(|relay| Some(map.members.get(relay)?.name.clone())).collect(),
             loss: quality.loss(),
             added_delay_ms: quality.added_delay().as_millis() as f64,
+            backlog_ms: quality.waits().edits.max(quality.waits().claims).as_millis() as f64,
             bad_link: quality.is_bad().then(|| quality.to_string()),
             tunnelled: traffic.is_some_and(|it| it.is_tunnelled),
         })

@@ -13,7 +13,7 @@
 //!    coordinator says neither, the leader confirms it through the log. So does a new leader, in its [`takeover`].
 //!
 //! Under [`contention`] nearly every entry would be withdrawn. The witnesses then report to the leader, which waits for
-//! them and appends a final entry. [`lateness`] says how long anybody waits for a witness.
+//! them and appends a final entry. [`lateness`] says how long anybody waits for a witness. On a full link, [`shedding`] refuses some.
 
 pub mod acks;
 pub mod contention;
@@ -27,6 +27,7 @@ pub mod offer;
 #[cfg(test)]
 pub mod samples;
 mod settling;
+mod shedding;
 pub mod takeover;
 pub mod undecided;
 mod witness;

@@ -17,6 +17,8 @@ use crate::{Answer, Refusal, RequestId, Seats, SyncLevel};
 const REJOIN_TIMEOUT: Duration = Duration::from_millis(800);
 /// How long to wait for a majority to find its leader.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long to wait for a full link to clear.
+const ROOM_TIMEOUT: Duration = Duration::from_millis(700);
 /// How long `sync: all` waits for the last edits of a node that has just given up its seat.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -90,6 +92,13 @@ impl<O: Object> Visit<'_, O> {
                 _ if self.cx.is_greeting() || in_reach => REJOIN_TIMEOUT,
                 _ => Duration::ZERO,
             });
+        }
+        // Before the session's edits are fetched, over the same full links.
+        if ask.offers == 0
+            && ask.barrier.is_none()
+            && self.replica.sheds_claim(self.cx, ask.id, ask.caller.arrived)
+        {
+            return if waited < ROOM_TIMEOUT { Some(Next::Wait) } else { refuse(Refusal::LinkFull) };
         }
         if ask.barrier.is_none() && !self.covers_session(&ask.caller.token.frontier) {
             let Some(refusal) = self.seek_session(&ask.caller, Refusal::SessionUnreachable) else {

@@ -105,6 +105,8 @@ impl Queues {
             let is_jammed = gauge.wait(now, link.round_trip) > JAMMED;
             gauge.jammed_since = is_jammed.then(|| gauge.jammed_since.unwrap_or(now));
             let delay = gauge.delay(now, link.round_trip);
+            // A full link is cured by refusing claims. Elections and ways round would add to it.
+            let delay = delay.saturating_sub((2 * peers.backlog(node)).min(2 * BLOCKED));
             if lane == Lane::Order && delay > BLOCKED {
                 self.blocked.push((node, delay));
             } else {

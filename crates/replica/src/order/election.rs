@@ -189,7 +189,7 @@ impl Replica {
         } else {
             SLOW_DISK_SLACK * (1 << failed_terms.min(MAX_DOUBLINGS))
         };
-        2 * self.round_trip(cx, self.tenancy.seats()) + slack
+        2 * self.round_trip(cx, self.tenancy.seats()) + 4 * self.backlog_to_majority(cx) + slack
     }
 
     fn longest_wait(&self, cx: &Context) -> Duration {
@@ -314,6 +314,7 @@ impl Replica {
             cx.counters.campaigns += u64::from(self.group.raft().state != StateRole::PreCandidate);
             self.election.next_try = now
                 + PRE_VOTE_AGAIN
+                + 4 * self.backlog_to_majority(cx)
                 + cx.since(self.election.leaderless.map_or(now, |it| it.1)).min(step * 8) / 16;
             if self.is_leader_silent(cx) && self.election.granted.len() + 1 >= self.majority() {
                 return self.campaign_now(cx);
@@ -376,6 +377,8 @@ impl Replica {
         let mut prod = !arrived.is_empty();
         for seat in self.peers_in_reach(cx).iter() {
             let (lag, patience) = (self.lag(seat), self.round_trip(cx, Seats::NONE.with(seat)) + SLACK);
+            // On a full link the follower is only late, and prods would take the room of its entries.
+            let patience = patience + 4 * cx.peers.backlog(self.tenancy.node(seat));
             let has_entries = lag.is_some_and(|(matched, _)| matched + 1 == self.group.next_index());
             let is_confirmed = self.group.log().confirmation(self.group.log().committed()).is_some();
             let patience =

@@ -135,6 +135,7 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         | Refusal::ListMemory
         | Refusal::StoreBehind
         | Refusal::LogBehind
+        | Refusal::LinkFull
         | Refusal::TimedOut => ErrorCode::Overloaded,
         Refusal::NoMajority => ErrorCode::NoMajority,
         Refusal::NotAllHeard => ErrorCode::NotAllHeard,

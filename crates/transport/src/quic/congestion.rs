@@ -34,8 +34,10 @@ const MAX_EXCUSED: f64 = 0.02;
 /// Both ends may work on a beat, so acknowledgements take this long on the shortest link.
 const MIN_BASE: f64 = 0.005;
 const MIN_ROUND: f64 = 0.02;
+/// A link with a longer round trip is taken to leave its region.
+const LONG_LINK: f64 = 0.015;
 
-/// A queue too short to show as delay shows as this much loss.
+/// A queue too short to show as delay shows as this much loss, in two rounds running. One may be chance.
 const HEAVY_LOSS: f64 = 0.12;
 const BASE_KEPT_FOR: Duration = Duration::from_secs(10);
 /// A queue that outlasts this many cuts is somebody else's.
@@ -48,6 +50,8 @@ struct Round {
     began: Instant,
     first_sent: Option<Instant>,
     min_delay: f64,
+    /// Each packet's delay, times its bytes.
+    delays: f64,
     acked: f64,
     lost: f64,
     max_in_flight: f64,
@@ -55,7 +59,15 @@ struct Round {
 
 impl Round {
     fn new(began: Instant) -> Self {
-        Self { began, first_sent: None, min_delay: f64::MAX, acked: 0., lost: 0., max_in_flight: 0. }
+        Self {
+            began,
+            first_sent: None,
+            min_delay: f64::MAX,
+            delays: 0.,
+            acked: 0.,
+            lost: 0.,
+            max_in_flight: 0.,
+        }
     }
 }
 
@@ -77,9 +89,17 @@ pub(super) struct Congestion {
     /// Of the same two periods, the furthest that a packet was overtaken.
     jitters: [f64; 2],
     newest_acked: Instant,
+    /// Earlier packets went another way, so it says nothing if later ones overtake them.
+    path_since: Instant,
     period_began: Instant,
     round: Round,
     last_queue: f64,
+    /// By how much the last round's mean delay exceeded its least. Acknowledgements wait for a beat, or for company.
+    spread: f64,
+    /// What the last round showed.
+    has_queue: bool,
+    has_heavy_loss: bool,
+    was_cut_for_queue: bool,
     /// What the latest rounds delivered, in bytes a second.
     rates: [f64; 8],
     cut_at: Instant,
@@ -98,9 +118,14 @@ impl Congestion {
             bases: [round_trip.as_secs_f64(); 2],
             jitters: [0.; 2],
             newest_acked: now,
+            path_since: now,
             period_began: now,
             round: Round::new(now),
             last_queue: 0.,
+            spread: 0.,
+            has_queue: false,
+            has_heavy_loss: false,
+            was_cut_for_queue: false,
             rates: [0.; 8],
             cut_at: now,
             quiet_rounds: u32::MAX,
@@ -113,6 +138,15 @@ impl Congestion {
     /// Whether the link has lately had more to carry than it could.
     pub fn is_full(&self) -> bool {
         self.quiet_rounds < FULL_FOR_ROUNDS
+    }
+
+    /// Packets that are lost meanwhile have probably found the queue full, and are no fault of the link's.
+    pub fn has_queue(&self) -> bool {
+        self.has_queue || self.is_full() && self.was_cut_for_queue
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.base() >= LONG_LINK
     }
 
     pub fn awaits_acks(&self) -> bool {
@@ -145,6 +179,10 @@ impl Congestion {
         (self.window - self.in_flight >= PACKET).then(|| self.paced_at + wait)
     }
 
+    pub fn note_new_path(&mut self, now: Instant) {
+        (self.path_since, self.jitters) = (now, [0.; 2]);
+    }
+
     pub fn note_sent(&mut self, bytes: usize) {
         self.in_flight += bytes as f64;
         self.credit = (self.credit - bytes as f64).max(-self.window / 4.);
@@ -156,7 +194,10 @@ impl Congestion {
             Fate::Acked { sent, bytes } => {
                 self.round.min_delay = self.round.min_delay.min((now - sent).as_secs_f64());
                 self.newest_acked = self.newest_acked.max(sent);
-                self.jitters[0] = self.jitters[0].max((self.newest_acked - sent).as_secs_f64());
+                if sent > self.path_since {
+                    self.jitters[0] = self.jitters[0].max((self.newest_acked - sent).as_secs_f64());
+                }
+                self.round.delays += (now - sent).as_secs_f64() * bytes as f64;
                 self.round.acked += bytes as f64;
                 self.round.first_sent.get_or_insert(sent);
             }
@@ -214,14 +255,19 @@ impl Congestion {
         if round.first_sent.is_some_and(|sent| sent + Duration::from_secs_f64(MIN_ROUND) < self.cut_at) {
             return;
         }
-        let queue = round.min_delay - self.base();
+        let mean_delay = round.delays / round.acked;
+        self.spread = mean_delay - round.min_delay;
+        // Lost packets keep their room in the window for a while, and in that pause a short queue runs empty.
+        let has_overflowed = self.is_full() && round.lost > 0. && round.max_in_flight > 0.75 * self.window;
+        let queue = if has_overflowed { mean_delay } else { round.min_delay } - self.base();
         // With so little in flight, no cut could shorten a queue.
         let is_slight = round.max_in_flight < MIN_WINDOW / 2.;
-        if is_slight {
-            self.grow(&round);
-        } else if round.lost > (HEAVY_LOSS * (round.lost + round.acked)).max(10. * PACKET) {
-            self.cut(now);
-        } else if queue > self.tolerated_queue() {
+        let had_heavy_loss = self.has_heavy_loss;
+        self.has_heavy_loss = round.lost > (HEAVY_LOSS * (round.lost + round.acked)).max(10. * PACKET);
+        self.has_queue = !is_slight && queue > self.tolerated_queue();
+        if !is_slight && self.has_heavy_loss && (had_heavy_loss || self.has_queue) {
+            self.cut(now, &round);
+        } else if self.has_queue {
             self.meet_queue(now, &round, queue);
         } else {
             self.grow(&round);
@@ -239,9 +285,12 @@ impl Congestion {
         self.window = self.window.max((self.window * gain).min(3. * round.max_in_flight));
     }
 
-    fn cut(&mut self, now: Instant) {
-        let delivered = self.delivery_rate() * self.usual_round_trip();
-        (self.window, self.cut_at, self.quiet_rounds) = ((0.94 * self.window).min(0.98 * delivered), now, 0);
+    fn cut(&mut self, now: Instant, round: &Round) {
+        let delivered = self.delivery_rate() * (self.usual_round_trip() + self.spread.min(TARGET_QUEUE / 2.));
+        // After a quiet time, the rates say little of what the link can do.
+        let window = (0.98 * delivered).max(round.max_in_flight / 4.).min(0.94 * self.window);
+        (self.window, self.cut_at, self.quiet_rounds) = (window, now, 0);
+        self.was_cut_for_queue = self.has_queue;
     }
 
     fn meet_queue(&mut self, now: Instant, round: &Round, queue: f64) {
@@ -255,7 +304,7 @@ impl Congestion {
             });
             // If the window is far from used up, one slow round is likelier a busy machine than a full link.
             if round.max_in_flight > 0.75 * self.window {
-                self.cut(now);
+                self.cut(now, round);
             }
             return;
         };
@@ -267,7 +316,7 @@ impl Congestion {
             (self.bases, self.episode) = ([round.min_delay; 2], None);
         } else if queue > MAX_QUEUE || episode.cuts < MAX_CUTS {
             episode.cuts = if queue > MAX_QUEUE { 0 } else { episode.cuts + 1 };
-            self.cut(now);
+            self.cut(now, round);
         } else if episode.cuts == MAX_CUTS {
             episode.cuts += 1;
             self.window = self.window.max(0.7 * episode.window_before.min(episode.in_flight_before));

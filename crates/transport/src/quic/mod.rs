@@ -9,6 +9,7 @@ mod datagrams;
 mod endpoint;
 mod feedback;
 mod key;
+mod losses;
 mod session;
 mod streams;
 

@@ -17,6 +17,7 @@ use super::assembly::{Assembler, PART_BYTES};
 use super::congestion::Congestion;
 use super::datagrams::{Datagrams, Kind};
 use super::feedback::Fate;
+use super::losses::Losses;
 use super::streams::Streams;
 use crate::Flow;
 use crate::backlog::Backlog;
@@ -25,11 +26,11 @@ use crate::frame::{Envelope, Outgoing};
 use crate::peer::Counters;
 use crate::udp::Path;
 
-/// For how long after a loss datagrams are sent twice.
-const LOSSY_FOR: Duration = Duration::from_secs(10);
+/// For how long frames are compressed after the link was full. That may be all that keeps it from being full.
+const COMPRESS_FOR: Duration = Duration::from_secs(30);
 /// How long an acknowledgement waits for a packet that leaves anyway. A little over the node's beat.
 const ACK_DELAY: Duration = Duration::from_millis(3);
-/// A packet for an acknowledgement gets filled with whatever the library has to send again, window or not.
+/// A packet for an acknowledgement takes room too, and gets filled with whatever the library has to send again.
 const ACK_DELAY_WITHOUT_ROOM: Duration = Duration::from_millis(20);
 const FULL_SOCKET_RETRY: Duration = Duration::from_millis(1);
 /// Beyond three round trips, for how long after a frame the library's timers are kept to the millisecond.
@@ -40,8 +41,8 @@ const HEARTBEAT_WITHIN: Duration = Duration::from_millis(500);
 const RESEND_WITHIN: Duration = Duration::from_secs(2);
 /// While the order lane has no more waiting than this, its stream is as urgent as datagrams.
 const SHORT_ORDER_BYTES: usize = 16 << 10;
-/// More edits than this wait only if the link cannot keep up.
-const LAGGING_BYTES: usize = 128 << 10;
+/// Edits wait this long only if the link cannot keep up.
+const LAGGING: Duration = Duration::from_millis(200);
 const MIN_FULL_PACKET: usize = 1150;
 
 // In sweeps, which are a second apart.
@@ -65,13 +66,14 @@ pub(crate) struct Session {
     datagrams: Datagrams,
     assembler: Assembler,
     congestion: Congestion,
+    losses: Losses,
     counters: Arc<Counters>,
 
     flush_at: Option<Instant>,
     probe_at: Option<Instant>,
     sent_at: Instant,
     busy_until: Instant,
-    lossy_until: Instant,
+    compress_until: Instant,
     beating_until: Instant,
     /// The library has more to send than there was room for.
     has_leftovers: bool,
@@ -95,6 +97,7 @@ impl Session {
             datagrams: Datagrams::default(),
             assembler: Assembler::default(),
             congestion: Congestion::new(now, quic.connection.rtt()),
+            losses: Losses::default(),
             quic,
             carrier,
             counters,
@@ -102,7 +105,7 @@ impl Session {
             probe_at: Some(now),
             sent_at: now,
             busy_until: now + RESEND_WITHIN,
-            lossy_until: now,
+            compress_until: now,
             beating_until: now,
             has_leftovers: false,
             losses_seen: 0,
@@ -119,10 +122,25 @@ impl Session {
     }
 
     /// Says whether the frame was taken. It leaves with a later `flush`.
-    pub fn push(&mut self, flow: Flow, frame: Outgoing) -> bool {
-        // On a link that cannot even carry the order lane, offers would starve the entries that finish their claims.
-        let is_jammed = self.congestion.is_full() && self.backlog.bytes(Lane::Order) > SHORT_ORDER_BYTES;
+    pub fn push(&mut self, flow: Flow, mut frame: Outgoing) -> bool {
+        if self.congestion.is_full() {
+            self.compress_until = frame.since + COMPRESS_FOR;
+        }
+        // On a lossy link, that pays for the copies.
+        if self.congestion.is_long()
+            && (frame.since < self.compress_until || self.losses.copies(frame.since) > 1)
+        {
+            frame.compress();
+        }
+        // Streams fill their packets, which saves up to a quarter of a narrow link, and they leave the edits a share.
+        let is_jammed = self.is_lagging(frame.since)
+            || self.congestion.is_full() && self.backlog.bytes(Lane::Order) > SHORT_ORDER_BYTES;
         self.backlog.push(if flow == Flow::Urgent && is_jammed { Lane::Order.into() } else { flow }, frame)
+    }
+
+    /// For how long frames of that lane are waiting because the link is full.
+    pub fn wait(&self, lane: Lane, now: Instant) -> Duration {
+        if self.congestion.is_full() { self.backlog.wait(lane, now) } else { Duration::ZERO }
     }
 
     pub fn send_heartbeat(&mut self, now: Instant, heartbeat: &[u8]) {
@@ -142,7 +160,7 @@ impl Session {
     }
 
     pub fn drop_unsent(&mut self) -> usize {
-        self.datagrams.forget_before(Instant::now());
+        self.datagrams.forget();
         self.backlog.drop_unbegun()
     }
 
@@ -226,7 +244,8 @@ impl Session {
         let room = self.congestion.room(now);
         let fed = self.feed(now, room);
         self.flush_at = self.datagrams.next_wake();
-        if fed + room == 0 && self.has_leftovers && now < self.sent_at + ACK_DELAY_WITHOUT_ROOM {
+        let is_short_of_room = self.has_leftovers || self.is_lagging(now);
+        if fed + room == 0 && is_short_of_room && now < self.sent_at + ACK_DELAY_WITHOUT_ROOM {
             self.flush_by(self.sent_at + ACK_DELAY_WITHOUT_ROOM);
         } else {
             self.transmit(now, fed, room);
@@ -247,13 +266,13 @@ impl Session {
             self.datagrams.push(Kind::Frame, &frame);
         }
         // On a full link, copies would only push out what else there is.
-        let repeats = now < self.lossy_until
-            && !(self.congestion.is_full() && self.backlog.bytes(Lane::Live) > LAGGING_BYTES);
+        let is_lagging = self.is_lagging(now);
+        let copies = if is_lagging { 1 } else { self.losses.copies(now) };
         let connection = &mut self.quic.connection;
         let datagrams =
-            self.datagrams.take_due(now, repeats, |it| drop(connection.datagrams().send(it, true)));
+            self.datagrams.take_due(now, copies, room, |it| drop(connection.datagrams().send(it, true)));
         let mut fed = datagrams;
-        if (1..=SHORT_ORDER_BYTES).contains(&self.backlog.bytes(Lane::Order)) {
+        if !is_lagging && (1..=SHORT_ORDER_BYTES).contains(&self.backlog.bytes(Lane::Order)) {
             let is_order = |flow: Flow| flow.lane() == Lane::Order;
             fed +=
                 self.streams.feed(connection, &mut self.backlog, urgent_room.saturating_sub(fed), is_order);
@@ -345,6 +364,7 @@ impl Session {
                         self.carrier.move_to_udp();
                         // The tunnel took packets of any size, so the library must find this path's anew.
                         self.quic.connection.path_changed(now);
+                        self.congestion.note_new_path(now);
                     }
                 }
                 (Some(Kind::Probe), None) | (None, _) => {}
@@ -391,13 +411,13 @@ impl Session {
         if acked > 0 || has_lost {
             // Bare acknowledgements count among the lost packets, and so must count here.
             let all = self.quic.connection.stats().path.sent_packets;
-            self.counters
-                .sent_packets
-                .fetch_add(all - std::mem::replace(&mut self.packets_seen, all), Relaxed);
-        }
-        if lost > 0 {
+            let sent = all - std::mem::replace(&mut self.packets_seen, all);
+            self.losses.note(now, sent, lost);
+            self.counters.sent_packets.fetch_add(sent, Relaxed);
             self.counters.lost_packets.fetch_add(lost, Relaxed);
-            self.lossy_until = now + LOSSY_FOR;
+            self.counters
+                .lost_without_queue
+                .fetch_add(if self.congestion.has_queue() { 0 } else { lost }, Relaxed);
         }
         if acked > 0 {
             self.unanswered_sweeps = 0;
@@ -405,8 +425,12 @@ impl Session {
         has_lost
     }
 
+    fn is_lagging(&self, now: Instant) -> bool {
+        self.wait(Lane::Live, now).max(self.wait(Lane::Order, now)) > LAGGING
+    }
+
     fn is_backed_up(&self) -> bool {
-        self.has_leftovers || self.backlog.frames() > 0
+        self.has_leftovers || self.backlog.frames() > 0 || self.datagrams.awaits_room()
     }
 
     fn note_use(&mut self, now: Instant) {

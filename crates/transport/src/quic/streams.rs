@@ -13,7 +13,7 @@ use crate::frame::Decoder;
 /// How much a stream is given before the shares are compared again.
 const QUANTUM_BYTES: usize = 4 << 10;
 /// Every weight divides it.
-const COST_OF_BYTE: u64 = 128;
+const COST_OF_BYTE: u64 = 256;
 
 struct Stream {
     id: StreamId,
