@@ -73,7 +73,7 @@ In `grow.toml`, one new node then had 523 of its 580 catch-ups from its own regi
 
 ## The run at full size
 
-[Scaling](../docs/scaling.md) has the figures. The machines were far busier with other tenants than those of the smaller runs. Two that lost 35 and 63% of their
+Of its calls 16% failed, the median claim took 356 ms, and an operation 59 µs ([report](reports/first-peak-on-fifteen-nodes.json)). The machines were far busier with other tenants than those of the smaller runs. Two that lost 35 and 63% of their
 time were exchanged before the measured load, and a third then lost 60% for three minutes of it.
 
 That one showed something by itself. It went on acknowledging edits faster than it could hand them on, until about 3 million batches were on its disk alone. They
@@ -113,6 +113,22 @@ the third run took it 12,890 times, and the ledger now allows for it.
 
 **That does not prove it was the cause.** The third run's one list had two such removals, but so had over half of the lists that are as busy, and our
 trace cut off the items' names. None of the lists was in the sampled history. [Smaller overloads with every list in the history](the-ledgers-objections.md) have since had 29 such items, all by that path.
+
+## The second run at full size
+
+It followed the changes for [one slow node](one-slow-node.md), and asked the second question again. [Scaling](../docs/scaling.md) has the figures.
+
+For three minutes, a usual second's claim p99 in west was 180 to 200 ms. From the fifth minute one group of five shed calls, beginning with west-3, and that figure was 300 to 700.
+That group's CPU rose by a quarter to a half, while the other ten nodes' stayed level.
+
+West-3 was then running eight door threads at twice the CPU of its neighbour's two. Their number goes by busy time, which includes waiting for a core, so a saturated machine adds threads.
+We sized them by CPU time in `d0ef08b9`. West-3 then started five, and its doors took 0.6 to 1.0 cores where they had taken 1.1. But that run was the worst of all, so `2c319966` took the change back.
+The run differed in much else: its lists were older, every node had restarted twice, the disks were 92 to 94% full, and the build had thin LTO. The change deserves a fair trial.
+
+In that last run, an east node took 3.6 to 4.4 cores where it had taken about 2, and sent a third more bytes for each call. No function stood out. Our guess is longer version vectors, since each restart adds an origin to every list that is then edited.
+
+In the backlog's run, each region's first generator was still waiting seven minutes after the load, and we stopped them. They probably awaited marks whose edits had been refused
+during the cut, which the benchmark counts as violations.
 
 ## The soaks
 
