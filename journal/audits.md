@@ -1,5 +1,36 @@
 # The audits
 
+## All profiles on `852c9d2`
+
+`tests/audit/run --jobs 16 --seconds 45 --seed 600599` ran once, on a `quick` build: 49 profiles, 2,296,192 requests and 493 faults in seven minutes. 31 profiles were clean.
+Five losses were excused, in `snapshots` and `vouched`, and two unnamed copies. No profile was run again, and no rule was changed. Times are seconds into the profile.
+`rot`, `clocks`, `secured`, `power_disks` and `narrow`, which had failed before, were clean.
+
+**Thirteen profiles failed while their nodes had hardly any CPU.** Other tests took about seven of the 32 cores, and the load average passed 300.
+During each failed request, no thread of a node ran for over 5% of a second, and one waited at least 88% of a second for a core.
+
+| What failed | Where, and how often |
+|---|---|
+| An edit got `unknown` | `clock_moves` 24, `words_moves` 23, `moves` 21, `churn` 14, `full_moves` 4, `power_moves` 4, `mixed_moves` 2, `members` 1 |
+| `not_all_heard` at rest | `mixed` 14, `cramped` 4, `clock_disks` 2, `churn` 1, `words_moves` 1 |
+| `no_majority` from a connected majority | `starved` 6, `clock_moves` 2, `members` 2 |
+| No rest within two minutes | `stale`. At 224.7 four nodes were still called ailing. It rested at 235.0, and no replicas differed |
+
+The first row has only profiles in which nodes pass edits on. All thirteen were among the first 26 profiles to end, and `apps_moves`, `erasing_moves` and `watchers_moves` ran later and were clean.
+That points to the machine, but is no proof. The same thirteen were clean [on `1e422c1`](#all-profiles-on-1e422c1), at a load of about 200, and the transport's locking has changed since.
+This build also sized its door threads by CPU time, which was then taken back.
+
+**`last_copy`: the limit of an old disk.** West and central were cut off at 35.3. Central got its disk from 35.2 back at 45.2, and returned while west stayed away.
+From 45.5 to 53.9 came `claims_see_synced` 31, `fields_are_right` 9, `removals_hold` 5 and `counters_add_up` 2. All 47 answers name only west, and each of the 45 on lists misses an edit that central took in the cut.
+
+**`holes`: the known stop.** South's store rotted at 80.8, and from 88.9 only west, central and south were connected. Of the requests sent from 94.9 to 103.8, 20 got `unknown` and 4 a late `overloaded`.
+
+**`overload` and `overload_moves`: floods are not shed in time.** All 1,008 late requests went to flooded nodes, and 831 of them had no answer after 9 s. `overload_moves` had been clean in its one earlier run.
+
+**`heavy`: a needless `stale_token`.** In a cut, south and east each took a copy of one increase, at 117.1 and 117.2. The session had south's answer, and read the item at east.
+Seven edits and several joins later, at 126.8, south refused its remove. Sent again with `only_seen`, it was taken, and the item ended up gone everywhere.
+The token may have had no room left to name that increase. That was not traced.
+
 ## Trying to break the fixes for disks, identity and clocks
 
 Each fix had a case that passed. So each case was varied in ways that its author had not tried, on real processes, with throwaway scripts on `tests/cases/rig.py`. The build was `84d6f52`.
