@@ -1,7 +1,7 @@
 # The baseline
 
 `43361d4`, tagged `baseline`, is the first commit that ran the peak's mix from end to end. Later speed work is
-measured against it, in [performance](../docs/performance.md). It already had the claim in one round trip.
+measured against it, in [three-commits](three-commits.md). It already had the claim in one round trip.
 
 All runs had a machine of 32 cores to themselves, for five nodes, the proxy and the generator.
 They are kept in [baseline.json](reports/baseline.json).

@@ -30,7 +30,7 @@ the pacing's credit. A round that loses over 0.5% of its bytes gets no such excu
 | The same, but noise rises at once | passes | passes | 9.2 |
 | **Tolerate 8 ms or five times the noise, whichever is more** | passes | passes | passes |
 
-The rows of [bad links](full-links.md) were not measured again.
+Of the rows of [bad links](full-links.md), [two were measured again](three-commits.md#bad-links).
 
 ## Clients failed though four regions had room
 

@@ -65,7 +65,7 @@ The figures on real processes so far are single runs on a busy machine, at real-
 ## On a quiet machine
 
 `bf0c6db` and `0f019b4` took turns, three times, at scale 0.05. The later commit has much else beside these changes. The host took CPU away in four runs of the six,
-and in every run of `silent-regions` the generator was late. [Performance](../docs/performance.md) has the method, and the later commit's figures.
+and in every run of `silent-regions` the generator was late. [Another entry](three-commits.md#the-figures-that-these-replace) has the method, and the later commit's figures.
 
 | In ms | `bf0c6db` | `0f019b4` |
 |---|---|---|
