@@ -19,6 +19,7 @@ During each failed request, no thread of a node ran for over 5% of a second, and
 The first row has only profiles in which nodes pass edits on. All thirteen were among the first 26 profiles to end, and `apps_moves`, `erasing_moves` and `watchers_moves` ran later and were clean.
 That points to the machine, but is no proof. The same thirteen were clean [on `1e422c1`](#all-profiles-on-1e422c1), at a load of about 200, and the transport's locking has changed since.
 This build also sized its door threads by CPU time, which was then taken back.
+The thirteen later ran once more with the same seed, on a release build of `04c8c28a`, with `--jobs 7` and nothing beside them. The load was 55 to 75, and all were clean.
 
 **`last_copy`: the limit of an old disk.** West and central were cut off at 35.3. Central got its disk from 35.2 back at 45.2, and returned while west stayed away.
 From 45.5 to 53.9 came `claims_see_synced` 31, `fields_are_right` 9, `removals_hold` 5 and `counters_add_up` 2. All 47 answers name only west, and each of the 45 on lists misses an edit that central took in the cut.
