@@ -18,7 +18,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use trellis_api::{Error, request};
 
-use super::lists::Asked;
+use super::paths::{self, Asked};
 use super::{Failure, UNBUFFERED, answers, lists};
 use crate::admission::{Account, cost};
 use crate::errors::invalid;
@@ -82,8 +82,8 @@ fn parse(body: &[u8]) -> Result<Vec<Call>, Error> {
 
 impl Call {
     fn parse(self) -> Result<request::Call, Error> {
-        let uri = Some(self.path).filter(|path| lists::has_path(path)).and_then(|it| Uri::try_from(it).ok());
-        match lists::parse(&uri.ok_or_else(no_such_call)?, self.body.as_ref().map(|it| it.get().as_bytes()))?
+        let uri = Some(self.path).filter(|path| paths::has_path(path)).and_then(|it| Uri::try_from(it).ok());
+        match paths::parse(&uri.ok_or_else(no_such_call)?, self.body.as_ref().map(|it| it.get().as_bytes()))?
         {
             Asked::Call(call) => Ok(call),
             Asked::Watch(_) => Err(invalid("a watch needs a request of its own")),

@@ -9,6 +9,7 @@ mod import;
 mod lists;
 mod members;
 mod operator;
+mod paths;
 mod requests;
 mod transcode;
 mod watches;
@@ -29,7 +30,6 @@ use tower_http::cors::CorsLayer;
 use trellis_api::{Error, ErrorCode};
 
 pub use self::requests::batch_from_json;
-use crate::errors::invalid;
 use crate::gate::Gate;
 use crate::listener::{Arrival, Service};
 use crate::node::Node;
@@ -58,8 +58,8 @@ pub fn service(node: Arc<Node>) -> Arc<dyn Service> {
         .merge(members::routes())
         .merge(backup::routes())
         .merge(import::routes())
-        .fallback(async || Failure(no_such_path(ErrorCode::NotFound)))
-        .method_not_allowed_fallback(async || Failure(wrong_method()))
+        .fallback(async || Failure(paths::no_such_path(ErrorCode::NotFound)))
+        .method_not_allowed_fallback(async || Failure(paths::wrong_method()))
         .with_state(node.clone());
     let regions = HeaderValue::from_static(node.map.borrow().regions.len().to_string().leak());
     Arc::new(Http { pages: console::for_pages(node.clone()), gate: Gate::new(node), regions, others })
@@ -84,7 +84,7 @@ impl Http {
             Ok(Err(error)) => return self.finish(arrival, echo, || async { Failure(error) }),
             Err(error) => return self.finish(arrival, echo, || async { refuse_and_close(error) }),
         };
-        if lists::has_path(request.uri().path()) {
+        if paths::has_path(request.uri().path()) {
             let request = lists::Request::of(request);
             return self.finish(arrival, echo, || lists::answer(caller, request));
         }
@@ -141,15 +141,6 @@ fn label(response: &mut Response, echo: Option<HeaderValue>, unix_millis: u64) {
 /// An unread body may end the connection. A client that reused it could not tell whether its next request was taken.
 pub fn refuse_and_close(refusal: Error) -> Response {
     ([(header::CONNECTION, "close")], Failure(refusal)).into_response()
-}
-
-fn no_such_path(code: ErrorCode) -> Error {
-    let hint = "use /v1/lists/{list} or /v1/counters/{counter}, with the name percent-encoded and not empty";
-    Error::new(code, format!("there is no such path; {hint}"))
-}
-
-fn wrong_method() -> Error {
-    invalid("use GET to read and POST to change")
 }
 
 fn json(text: impl Into<Body>) -> Response {
