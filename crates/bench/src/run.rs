@@ -100,7 +100,9 @@ fn measure(args: &Args) -> Result<Measured> {
         compare_replicas(&scene, books, &mut measured)?;
         measured.receipts.merge(block_on(feed::finish(&scene, readers, &mut measured.violations))?);
     }
-    drop(cluster);
+    if let Some(cluster) = cluster.filter(|_| args.stop_nodes) {
+        cluster.stop_all();
+    }
     plan.recorder.map(Recorder::finish).transpose()?;
     if let Some(path) = history {
         check_history(&path, scratch.path(), &mut measured)?;
