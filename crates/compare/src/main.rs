@@ -49,8 +49,12 @@ enum Command {
     },
     /// One node on 1, 2, 4 and 8 cores
     Cores,
-    /// One node on 8 cores with TLS, through the stream, unary gRPC and HTTP/1.1
-    Interfaces,
+    /// One node with TLS, through the stream, unary gRPC and HTTP/1.1
+    Interfaces {
+        /// The node's cores. The targets are for 8
+        #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=10))]
+        cores: u8,
+    },
     /// The disk that a list takes once nobody touches it
     AtRest,
 }
@@ -66,7 +70,7 @@ fn main() -> Result<()> {
         Command::Peers => peers::compare(&setup)?,
         Command::LongList { periods } => sizes::long_list(&setup, periods)?,
         Command::Cores => sizes::cores(&setup)?,
-        Command::Interfaces => sizes::interfaces(&setup)?,
+        Command::Interfaces { cores } => sizes::interfaces(&setup, cores.into())?,
         Command::AtRest => sizes::at_rest(&setup)?,
     };
     ratio::print(&ratios, args.json);

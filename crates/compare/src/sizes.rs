@@ -73,17 +73,17 @@ pub fn cores(setup: &Setup) -> Result<Vec<Ratio>> {
 }
 
 /// The same mix and lists, with 2,000 calls under way: on 16 connections of gRPC, or on 2,000 of HTTP/1.1.
-pub fn interfaces(setup: &Setup) -> Result<Vec<Ratio>> {
-    const THREADS: [usize; 16] = [0; 16];
-    ensure!(setup.server_cores.len() >= 8, "this needs 16 cores: half for the node, half for its load");
+pub fn interfaces(setup: &Setup, cores: usize) -> Result<Vec<Ratio>> {
+    ensure!(setup.server_cores.len() >= cores, "the load needs as many cores as the node; try fewer --cores");
+    let threads = vec![0; 2 * cores];
     let thousands_per_s = |protocol: Protocol| {
-        let mut trellis = Trellis::alone(setup, 8, true)?;
+        let mut trellis = Trellis::alone(setup, cores, true)?;
         let lists =
             Lists { set: 0, connection: 0, count: (6000.0 * setup.scale).ceil() as u64, items: SHORT };
-        trellis.fill(&THREADS, lists)?;
+        trellis.fill(&threads, lists)?;
         trellis.wires.protocol = protocol;
-        let pace = Pace::Closed { window: 2000 / THREADS.len(), seconds: 10.0 };
-        let run = trellis.metered(|| trellis.send(&THREADS, Kind::ReadsAndAdds, lists, pace))?;
+        let pace = Pace::Closed { window: 2000 / threads.len(), seconds: 10.0 };
+        let run = trellis.metered(|| trellis.send(&threads, Kind::ReadsAndAdds, lists, pace))?;
         anyhow::Ok(run.told(&format!("{protocol:?}").to_lowercase()).per_s() / 1000.0)
     };
     let round =
