@@ -98,6 +98,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [fast-path](fast-path.md) | Reads and edits in healthy shards, cold lists without a job, and why the hosts alone cannot halve the CPU |
 | [turns-in-two-halves](turns-in-two-halves.md) | What a turn does before the sync and during it; reads at the door, and why they were removed |
 | [cache-misses](cache-misses.md) | Huge pages, fewer allocations and larger leaves, why none was kept, and a way of measuring that misled |
+| [pgo](pgo.md) | A profile-guided build, what it gains, and what fat LTO and newer instructions do not |
 | [three-commits](three-commits.md) | The present design in turn with 0.1.0 and the baseline, and two rows of bad links again |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |
 

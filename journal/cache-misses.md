@@ -71,4 +71,4 @@ Trial 4 needed unsafe code, and 5 was one condition. Neither was committed.
 
 The wrong guess was that the allocator's share would go with the allocations. It is probably the first touch of cold memory, which then falls to the next function.
 
-Since sharing code is worth 5%, cold code is a real cost. A build guided by a profile would pack the hot code together. That was not tried, nor was one flush to each peer for all workers that turn at once.
+Since sharing code is worth 5%, cold code is a real cost. A build guided by a profile would pack the hot code together. [It did](pgo.md). One flush to each peer for all workers that turn at once was not tried.
