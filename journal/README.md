@@ -205,6 +205,7 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [Damage to the log's last write passed for a torn write](bug-last-write-damaged.md)
 - [A session was called lost while its edit waited inside a claim](bug-session-lost-while-its-edit-was-in-a-claim.md)
 - [The simulator missed a turn, and blamed a sound token](bug-simulator-missed-a-turn.md)
+- [A repeated removal was acknowledged by a replica that did not store it](bug-repeated-removal-was-not-stored.md)
 - [An accepted loss gave up claims that the logs still had](bug-accepted-loss-gave-up-logged-claims.md)
 - [Accepting a loss voided disks whose shards had lost nothing](bug-a-loss-voided-sound-disks.md)
 - [A backup passed for whole over a known loss](bug-backup-hides-a-known-loss.md)
@@ -316,6 +317,7 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [A lost turn without a claim makes `accept-loss` give up logged claims](bug-lost-turn-takes-logged-claims.md)
 - [A claim under another's id was told `won`](bug-reused-id-was-told-won.md)
 - [A list's stamps stayed in the future after the clocks were put right](bug-stamps-stay-in-the-future.md)
+- [A list refused right ids for weeks after all clocks had been ahead](bug-watermark-stayed-in-the-future.md)
 - [Right ids are refused as too far ahead](bug-right-ids-refused-as-ahead.md)
 - [A repair never ended, since it took an edit that it lacked for retired](bug-repair-took-a-lost-edit-for-retired.md)
 - [A restart undid `accept-loss`](bug-accepted-loss-came-back.md)

@@ -15,6 +15,8 @@ This node woke from a pause, and in one step took turn 7, which agreed on the ed
 
 A node alone agrees on all that it has merged at each turn. So if it has taken two turns in one life since the last look, what it had merged at that look counts as agreed. Nothing changes for several nodes.
 
+Seed 8344819 slipped past that with a restart between the two turns. So the simulator now reads what was agreed from the entry that retires it, as that goes to the node's log.
+
 ## Test
 
 The seed is clean with this change alone. Some 270 written stories did not hit that step, so there is none.

@@ -30,7 +30,7 @@ An heir that had rejoined twice without its log used to forget that it did so on
 
 **Still open.** These heirs count as empty, though no disk has lost anything:
 
-- One that rejoins before it gets the log of a last tenant that has restarted, for the reason above.
+- One that rejoins before it gets the log of a last tenant that restarted before it first answered, for the reason above. After a later restart the heir has the credit, since it stores the first answer's bar (`inherited_bar`).
 - One whose last tenant was itself a founder or an heir that had not been a full member. This is by reading, and has no story.
 
 The simulator's seed 31034 `--with operator,moves` on `e58ce6f` is of the first kind, but for a restart of the heir too. The heir rejoined before it had the snapshot that its last tenant's log needed, and both were killed within a tenth of a second.

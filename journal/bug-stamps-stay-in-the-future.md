@@ -19,6 +19,9 @@ An attempt let a stamp go back to the asker's time if the list's last was over a
 We then held that the stamp cannot be prevented, since most clocks being ahead looks like the others being behind. That was wrong: a running node knows which of them leapt.
 And a stamp that is too low does no lasting harm. So a stamp follows no leap that some region disputes (`Expiry::stamp`). A leap of under a minute still shows, for as long.
 
+That failed if all nodes restarted under the wrong clocks, since none had then seen the leap. They now follow the slowest clock, unless it is behind the time on their disks.
+If that one is slow by less than the outage lasted, stamps lag by as much until it is put right.
+
 ## Test
 
 `most_clocks_that_leap_ahead_leave_no_trace_in_the_stamps` in `crates/sim/tests/bugs/ids.rs`.

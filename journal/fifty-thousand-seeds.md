@@ -1,7 +1,7 @@
 # Fifty thousand seeds
 
 `trellis-sim --from 8300000 --seeds 50000` on `125bd2e8` failed 22. Any change to the store shifts the seeds, so replay them on that commit.
-None has been traced, so each may be a fault of the store or of the simulator's demands.
+The 15,000 from 8400000 failed 7 more there.
 
 | Failure | Seeds | What the first lines of the trace show |
 |---|---|---|
@@ -10,13 +10,24 @@ None has been traced, so each may be a fault of the store or of the simulator's 
 | A damaged shard gave a wrong answer | 8301525 | Holes in logs and failed syncs. A read showed position 2, where 3 was due |
 | A replica lacks an outcome | 8321788 | Holes in logs and stores |
 | Replicas did not converge | 8343962 | A total loss |
-| A token went back | 8344819 | One node and four restarts. The answer's turn is later, but the session's origins are gone from it |
-| `id_expired` for a young edit | 8316048, 8324463, 8330530, 8344161, 8348572, 8349789 | All have clocks that leap |
-| A needless `stale_token` | 8304885, 8316257 | |
-| A healthy cluster did not settle | 8307510, 8308077, 8335680, 8344148 | |
+| A healthy cluster did not settle | 8308077 | |
 | A majority did not order, or a node did not rejoin, in time | 8335633, 8308806 | |
 | A healed cluster did not say what became of an id | 8335693 | |
-| A healthy cluster left a region unheard | 8341332 | |
+
+## Those that need no accepted loss
+
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 8411684 | **A claim for 3 s ended after 0.35 s, under right clocks.** A link that lagged by 2.6 s made one clock look behind, so the others passed for a leap, and stamps kept to the slowest. The tolerance is a minute by default, but shrank with an outcome's life | It is always a minute | `links_that_lag_hold_back_no_stamp_…` |
+| 8324463, 8330530, 8344161, 8348572, 8349789, 8412321 | [One id from clocks that were all ahead](bug-watermark-stayed-in-the-future.md) made its list refuse right ones | Two gaps below the watermark | `a_list_takes_right_ids_after_…` |
+| 8335680, 8344148, 8412676 | An heir rejoined on its last tenant's promises, and both restarted before it had the log. It then [counted as an empty disk](bug-sound-newcomers-counted-as-harmed.md) | It stores how far that log must reach | `nor_does_it_if_the_last_tenant_restarts_too` |
+| 8307510 | An heir could take its last tenant's log only after a copy of the shard that no store had, since that tenant's had rotted. It voted for no log without those entries | Without a leader, it pools them as fragments | `entries_that_the_heir_cannot_take_yet_…` |
+| 8304885, 8316257 | A brief claim was offered twice, and the leader answered the second offer from the record. The first answer so got a repeat's token, which had not seen the item | An outcome that may be the request's own gives a first answer | `a_brief_claim_that_was_offered_twice_…` |
+| 8341332 | A repeat reached the leader before the confirmation of a claim that was already answered. The leader settled it, with three regions unheard | Only the first coordinator's silence or its next offer settles it. A quick repeat after its crash waits up to 0.5 s longer | `a_repeat_that_overtakes_the_confirmation_…` |
+| 8316048, 8410424, 8412274 | The simulator. All clocks were ahead, and the id was old by them | It takes that for the time | |
+| 8344819 | The simulator [missed a turn](bug-simulator-missed-a-turn.md) of a node alone, which replayed it from its log and evicted the list in one step | It reads the log | |
+
+Each test but the two unit tests was seen to fail without its fix. 8307510, 8316048 and 8344819 are clean on the old commit with their fixes alone.
 
 ## What two earlier runs found
 
@@ -25,4 +36,4 @@ Two runs of 20,000 on earlier commits failed 3 and 8. Two of those were fixed, a
 - **8118194.** The withdrawal of a tentative entry waited for a later retirement to be taken, and that waited for the withdrawal, until a timeout named a healthy region unheard.
   A leader now retires nothing behind an undecided entry. The seed passes, but no story pins it.
 - **8208800.** An add was repeated after its id had grown old, under a token that named it, at a restarted replica that lacked it. That replica acknowledged it and stored nothing, and the
-  only copy's disk was then lost. Such an add now gets `behind`. A repeated *removal* that its token names is still acknowledged on the strength of its first answer.
+  only copy's disk was then lost. Such an add now gets `behind`. A repeated removal [had the same fault](bug-repeated-removal-was-not-stored.md).

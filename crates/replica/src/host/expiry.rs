@@ -23,6 +23,8 @@ use crate::object::history::EXPIRY_SLACK_MILLIS;
 const MAX_STEP: Duration = Duration::from_secs(2);
 /// Clocks agree while they are within this fraction of an outcome's life: a minute, by default.
 const TOLERANCE_DIVISOR: u32 = 60;
+/// A stamp follows any smaller leap. A link that lags makes a right clock look seconds behind, and a low stamp ends a claim early.
+const MIN_LEAP: Duration = Duration::from_secs(60);
 /// A time that came by a leap, or that some region disputes, is believed after this many lives: a day.
 const LIVES_TO_OVERRULE: u32 = 24;
 /// As long as a list remembers a writer: 31 days.
@@ -202,8 +204,9 @@ impl Expiry {
     pub fn stamp(&self, clock: &Clock) -> u64 {
         let [wall, slowest] = [clock.wall_micros, clock.passed_everywhere_micros].map(Duration::from_micros);
         let undisputed = self.reference.max(slowest);
-        let has_leapt =
-            self.vouches() && !slowest.is_zero() && wall > undisputed && !self.agree(wall, undisputed);
+        // After a start of all nodes, any clock may be right that is not behind the time on their disks.
+        let has_belief = self.vouches() || !self.reference.is_zero() && slowest + MIN_LEAP >= self.reference;
+        let has_leapt = has_belief && !slowest.is_zero() && wall > undisputed + MIN_LEAP;
         if has_leapt { undisputed.as_micros() as u64 } else { clock.wall_micros }
     }
 
@@ -522,4 +525,14 @@ mod tests {
         node.run(2, MONTH, MONTH);
         assert_eq!(node.lags(), [0, 0]);
     }
+}
+
+/// Seed 8411684 in journal/fifty-thousand-seeds.md.
+#[test]
+fn links_that_lag_hold_back_no_stamp_however_short_an_outcomes_life() {
+    let (mut expiry, now) = (Expiry::new(Duration::from_secs(12), Duration::ZERO), 1 << 50);
+    let heard = now - 2_600_000;
+    expiry.corroborate(heard / 1000, true);
+    let clock = Clock { wall_micros: now, passed_everywhere_micros: heard, ..Clock::default() };
+    assert_eq!(expiry.stamp(&clock), now);
 }
