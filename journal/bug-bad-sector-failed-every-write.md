@@ -1,6 +1,6 @@
 # One bad sector in the log stopped a node at every start
 
-Status: fixed for a node that starts. A running node can still stop once, and is mended by its restart.
+Status: fixed.
 
 ## How it showed
 
@@ -27,10 +27,11 @@ A review of that change found two such pages that no start mended, so that the n
 
 The second test also found that a bad sector in the store's catalog stopped a running node at its next checkpoint. The catalog is all in memory, and is now written to a new file when that happens.
 
-## What is open
+## A running node
 
-A running node still stops if the page at the log's end goes bad and has left the kernel's cache (`known_issue_a_running_log_goes_on_though_the_page_at_its_end_goes_bad`).
-A restart mends it, and nothing is lost. Writing that page from memory was not tried: it would write confirmed bytes again, on a disk that has just failed.
+It still stopped if the page at the log's end went bad and had left the kernel's cache. It now writes that frame to a new segment, and leaves the page to the parity.
+Writing the page from memory was not tried: it would write confirmed bytes again, on a disk that has just failed.
+`a_log_that_has_left_a_bad_page_at_its_end_loses_nothing` tries every page.
 
 ## Test
 

@@ -619,8 +619,7 @@ fn the_log_goes_on_though_it_ends_inside_a_bad_page_that_it_does_not_need() {
 }
 
 #[test]
-#[should_panic(expected = "Input/output error")]
-fn known_issue_a_running_log_goes_on_though_the_page_at_its_end_goes_bad() {
+fn a_running_log_goes_on_though_the_page_at_its_end_goes_bad() {
     let mut disk = SimulatedDisk::new(1);
     let (mut log, _) = recover_with_parity(Borrowed(&mut disk));
     for number in 1..10 {
@@ -628,6 +627,27 @@ fn known_issue_a_running_log_goes_on_though_the_page_at_its_end_goes_bad() {
         pages(disk).iter().filter(|it| it.0.ends_with(".log")).for_each(|it| make_unreadable(disk, it));
         commit(&mut log, 0, [number]);
     }
+}
+
+#[test]
+fn a_log_that_has_left_a_bad_page_at_its_end_loses_nothing() {
+    let mut times_left = 0;
+    for last in 1..30 {
+        let all = pages(&mut just_synced(last).0);
+        for page in all.iter().filter(|it| it.0.ends_with(".log")) {
+            let (mut log, _) = recover_with_parity(just_synced(last).0);
+            let segments = |log: &mut Log<SimulatedDisk>| {
+                log.disk_mut().list().unwrap().iter().filter(|it| it.0.ends_with(".log")).count()
+            };
+            let before = segments(&mut log);
+            make_unreadable(log.disk_mut(), page);
+            commit(&mut log, 0, [100]);
+            times_left += segments(&mut log) - before;
+            log.disk_mut().lose_power();
+            assert_eq!(recover_with_parity(log.into_disk()).1, replayed((1..=last).chain([100])));
+        }
+    }
+    assert!(times_left > 0);
 }
 
 #[test]

@@ -5,7 +5,8 @@
 //!
 //! [`Log`] has no thread and no clock: it does one bounded piece of I/O when told to. [`LogWriter`] drives
 //! it from a thread, and the simulator drives it by hand. Any error is final, since after a failed sync
-//! nobody knows what the disk holds. Lack of room is no error: batches simply stay queued.
+//! nobody knows what the disk holds. Lack of room is no error: batches simply stay queued. Nor is a bad page
+//! at the log's end, if a new segment takes the write.
 
 mod frame;
 mod head;
@@ -26,6 +27,7 @@ pub use stripe::Stripes;
 pub(crate) use stripe::TAIL;
 pub use writer::{LogEvent, LogStats, LogWriter};
 
+use crate::disk::doubt::is_doubtful;
 use crate::disk::{Disk, is_out_of_room};
 use frame::Group;
 use head::Head;
@@ -317,7 +319,15 @@ impl<D: Disk> Log<D> {
         let segment = self.segments.written.back_mut().expect("a segment has begun");
         let (offset, mut open) = (stripes.offset_of(position - segment.start), self.open.clone());
         let bytes = self.queued.with_frame(position, salt, |frame| open.extend(frame, salt));
-        let written = unless_out_of_room(self.disk.write(&segment.name, offset, &bytes))?.is_some();
+        let written = match self.disk.write(&segment.name, offset, &bytes) {
+            // The kernel must read a page to change a part of it. What that page had is left to the parity.
+            Err(error) if is_doubtful(&error) && position > segment.start => {
+                tracing::warn!(file = segment.name, offset, %error, "the log goes on in a new file");
+                self.resumable = false;
+                return self.write_frame();
+            }
+            result => unless_out_of_room(result)?.is_some(),
+        };
         if written {
             segment.length = segment.length.max(offset + bytes.len() as u64);
             self.open = open;
