@@ -1,6 +1,7 @@
 //! One type for the protocol to hold, whichever type a key names.
 
 use crate::counter::{self, Counter};
+use crate::list::InDoubt;
 use crate::list::{self, List};
 use crate::register::{self, Register};
 use crate::{
@@ -206,7 +207,7 @@ impl Object for AnyObject {
         &mut self,
         operation: &[u8],
         outcome: Option<&[u8]>,
-        in_doubt: &mut Vec<Vec<u8>>,
+        in_doubt: &mut InDoubt,
     ) -> Result<(), Malformed> {
         dispatch!(self, it => it.restore_step(operation, outcome, in_doubt), Self::Unknown(_) => Err(Malformed))
     }

@@ -40,6 +40,13 @@ impl<K: Ord + Clone> Deadlines<K> {
         self.0.take_if(|it| it.by_name.is_empty());
     }
 
+    pub fn get<Q: Ord + ?Sized>(&self, name: &Q) -> Option<u64>
+    where
+        K: Borrow<Q>,
+    {
+        self.0.as_ref()?.by_name.get(name).copied()
+    }
+
     /// The earliest first.
     pub fn iter(&self) -> impl Iterator<Item = &(u64, K)> {
         self.0.iter().flat_map(|it| &it.by_time)

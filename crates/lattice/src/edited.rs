@@ -1,6 +1,7 @@
 //! An object whose edits are [`Items`], and whose type adds what only ordered operations change.
 
 use crate::items::{Items, Parts};
+use crate::list::InDoubt;
 use crate::wire::Reader;
 use crate::{
     Accepted, Cut, Dot, Garbage, Key, Lacked, Malformed, Object, Point, Purpose, RecentEdits, Rejected, Seen,
@@ -21,7 +22,7 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
         items: &mut Items,
         operation: &[u8],
         _outcome: Option<&[u8]>,
-        _in_doubt: &mut Vec<Vec<u8>>,
+        _in_doubt: &mut InDoubt,
     ) -> Result<(), Malformed> {
         self.step(items, operation, &mut Vec::new())
     }
@@ -231,7 +232,7 @@ impl<T: Ordered> Object for Edited<T> {
         &mut self,
         operation: &[u8],
         outcome: Option<&[u8]>,
-        in_doubt: &mut Vec<Vec<u8>>,
+        in_doubt: &mut InDoubt,
     ) -> Result<(), Malformed> {
         self.ordered.restore_step(&mut self.items, operation, outcome, in_doubt)
     }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::list::InDoubt;
 use crate::token::Name;
 use crate::{Dot, EditId, EditRequest, Key, Purpose, RecentEdits, Seen, Token};
 
@@ -154,7 +155,7 @@ pub trait Object: Clone + Send + 'static {
         &mut self,
         operation: &[u8],
         _outcome: Option<&[u8]>,
-        _in_doubt: &mut Vec<Vec<u8>>,
+        _in_doubt: &mut InDoubt,
     ) -> Result<(), Malformed> {
         self.step(operation, &mut Vec::new())
     }

@@ -14,6 +14,7 @@ use std::num::NonZeroU32;
 pub use edit::Edit;
 use operation::tag;
 pub use operation::{Names, Operation, Outcome, Quantities, Verdict};
+pub use restore::InDoubt;
 pub use view::{Claims, Fields, Items, View};
 
 use crate::edited::{Edited, Ordered};
@@ -142,8 +143,11 @@ impl Round {
 
     fn grant(&mut self, item: &[u8], shopper: &[u8], for_s: Option<NonZeroU32>) {
         self.set_holder(item, Some(shopper));
-        self.deadlines
-            .set(item, for_s.map(|it| self.unix_micros.saturating_add(u64::from(it.get()) * 1_000_000)));
+        self.deadlines.set(item, self.deadline_after(for_s));
+    }
+
+    fn deadline_after(&self, for_s: Option<NonZeroU32>) -> Option<u64> {
+        for_s.map(|it| self.unix_micros.saturating_add(u64::from(it.get()) * 1_000_000))
     }
 
     /// A deadline that outlived its claim would end the next holder's, so this drops it.
@@ -243,7 +247,7 @@ impl Ordered for Round {
         items: &mut items::Items,
         operation: &[u8],
         outcome: Option<&[u8]>,
-        in_doubt: &mut Vec<Vec<u8>>,
+        in_doubt: &mut InDoubt,
     ) -> Result<(), Malformed> {
         self.restore(items, operation, outcome, in_doubt)
     }

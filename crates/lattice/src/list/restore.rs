@@ -1,27 +1,55 @@
 //! Taking a step again on a list that lacks an earlier one, after an accepted loss.
 //!
 //! To run it as usual could give a second winner: a claim of an item whose add is lost would come out `absent`, though its
-//! shopper was told `won`. So a known outcome overrules the list. Without one, the list holds every item that may be held.
+//! shopper was told `won`. So a known outcome overrules the list.
+//!
+//! A claim without one is *in doubt*. It holds all its items, for as long as it asked, unless another shopper holds one. Then it
+//! holds none, and leaves that shopper's claim as it is. A later outcome can change that, so all that such claims hold is
+//! taken back before each step, and granted afresh after it.
 
 use super::{Operation, Outcome, Round, Verdict};
 use crate::Malformed;
 use crate::items::Items;
-use crate::table::Table;
+
+/// The claims that may have won and may still stand, oldest first.
+#[derive(Default)]
+pub struct InDoubt(Vec<Claim>);
+
+struct Claim {
+    shopper: String,
+    /// Without those that it has released since.
+    items: Vec<String>,
+    unix_micros: u64,
+    deadline: Option<u64>,
+    /// What it has replaced on each item. Empty while it holds none.
+    replaced: Vec<Hold>,
+}
+
+struct Hold {
+    holder: Option<Vec<u8>>,
+    deadline: Option<u64>,
+}
+
+impl Claim {
+    fn names(&self, item: &str) -> bool {
+        self.items.iter().any(|it| it == item)
+    }
+}
 
 impl Round {
-    /// `in_doubt` has the claims that may have won and may still stand, oldest first. Each of their items is held.
     pub(super) fn restore(
         &mut self,
         items: &mut Items,
         operation: &[u8],
         outcome: Option<&[u8]>,
-        in_doubt: &mut Vec<Vec<u8>>,
+        InDoubt(in_doubt): &mut InDoubt,
     ) -> Result<(), Malformed> {
         let outcome = outcome.filter(|it| !Outcome::is_redacted(it));
         let (decoded, outcome) = (Operation::decode(operation)?, outcome.map(Outcome::decode).transpose()?);
+        self.take_back(in_doubt);
         if let Some(round) = outcome.map(|it| it.round) {
             if round > self.round {
-                self.open_round(round, in_doubt);
+                self.open_round(round);
             }
             self.round = round;
         }
@@ -42,34 +70,35 @@ impl Round {
                     self.settle(item, outcome.holder, in_doubt);
                 }
             }
-            // The lost step may have freed any item that is held here, so one that is held excuses none of the others.
-            (Operation::Claim { shopper, .. } | Operation::ClaimAll { shopper, .. }, None) => {
-                for item in decoded.claimed() {
-                    // Nor may the deadline of an earlier holder free what this one may have won.
-                    self.deadlines.set(item.as_bytes(), None);
-                    let claim = Operation::Claim { item, shopper, for_s: None }.encode();
-                    self.hold_if_free(&claim);
-                    in_doubt.push(claim);
-                }
+            (Operation::Claim { shopper, for_s, .. } | Operation::ClaimAll { shopper, for_s, .. }, None) => {
+                in_doubt.push(Claim {
+                    shopper: shopper.into(),
+                    items: decoded.claimed().map(String::from).collect(),
+                    unix_micros: self.unix_micros,
+                    deadline: self.deadline_after(for_s),
+                    replaced: Vec::new(),
+                })
             }
             // Whatever its outcome, this shopper does not hold the item afterwards.
             (Operation::Release { item, shopper }, outcome) => {
-                let was_holder = outcome.is_some_and(|it| it.verdict == Verdict::Released);
-                in_doubt.retain(|it| claim_of(it).0 != item || !was_holder && claim_of(it).1 != shopper);
-                if was_holder || self.claims.get(item.as_bytes()) == Some(shopper.as_bytes()) {
-                    let next = in_doubt.iter().map(|it| claim_of(it)).find(|(claimed, _)| *claimed == item);
-                    self.set_holder(item.as_bytes(), next.map(|(_, shopper)| shopper.as_bytes()));
+                if outcome.is_some_and(|it| it.verdict == Verdict::Released) {
+                    self.settle(item, Some(shopper), in_doubt);
+                }
+                let own = in_doubt.iter_mut().filter(|it| it.shopper == shopper);
+                own.for_each(|claim| claim.items.retain(|it| it != item));
+                if self.claims.get(item.as_bytes()) == Some(shopper.as_bytes()) {
+                    self.set_holder(item.as_bytes(), None);
                 }
             }
             (Operation::Checkout { round, .. }, Some(outcome)) if outcome.verdict == Verdict::Won => {
                 in_doubt.clear();
                 items.check_out();
-                self.open_round(round.wrapping_add(1), in_doubt);
+                self.open_round(round.wrapping_add(1));
             }
             // Either this checkout has ended the round, or a lost one had. The claims in doubt may follow that one.
             (Operation::Checkout { round, .. }, None) if round == self.round => {
                 items.check_out();
-                self.open_round(round.wrapping_add(1), in_doubt);
+                self.open_round(round.wrapping_add(1));
             }
             // It may have won, so its round must not come again. It may have lost, so it ends no claim.
             (Operation::Checkout { round, .. }, None) => self.round = self.round.max(round.wrapping_add(1)),
@@ -79,32 +108,60 @@ impl Round {
                 self.erase(items);
             }
         }
+        in_doubt.iter_mut().for_each(|claim| self.grant_all_or_none(claim));
         Ok(())
     }
 
-    fn settle(&mut self, item: &str, holder: Option<&str>, in_doubt: &mut Vec<Vec<u8>>) {
-        in_doubt.retain(|it| claim_of(it).0 != item);
-        self.set_holder(item.as_bytes(), holder.map(str::as_bytes));
-    }
-
-    fn open_round(&mut self, round: u64, in_doubt: &[Vec<u8>]) {
-        (self.round, self.claims) = (round, Table::default());
-        in_doubt.iter().for_each(|claim| self.hold_if_free(claim));
-    }
-
-    fn hold_if_free(&mut self, claim: &[u8]) {
-        let (item, shopper) = claim_of(claim);
-        if self.claims.get(item.as_bytes()).is_none() {
-            self.set_holder(item.as_bytes(), Some(shopper.as_bytes()));
+    /// A recorded outcome shows who held the item.
+    fn settle(&mut self, item: &str, holder: Option<&str>, in_doubt: &mut Vec<Claim>) {
+        in_doubt.retain(|it| !it.names(item) || Some(&*it.shopper) == holder);
+        let holder = holder.map(str::as_bytes);
+        if self.claims.get(item.as_bytes()) != holder {
+            self.hold(item, holder, in_doubt.iter().find(|it| it.names(item)).and_then(|it| it.deadline));
         }
     }
-}
 
-/// Its item and its shopper.
-fn claim_of(claim: &[u8]) -> (&str, &str) {
-    match Operation::decode(claim) {
-        Ok(Operation::Claim { item, shopper, .. }) => (item, shopper),
-        _ => unreachable!("only claims are kept in doubt"),
+    fn open_round(&mut self, round: u64) {
+        *self = Self { unix_micros: self.unix_micros, ..Self::new(round) };
+    }
+
+    /// A lost step may have ended a claim that was due, or one of this shopper's own.
+    fn grant_all_or_none(&mut self, claim: &mut Claim) {
+        let holds = Vec::from_iter(claim.items.iter().map(String::as_bytes).map(|item| Hold {
+            holder: self.claims.get(item).map(Vec::from),
+            deadline: self.deadlines.get(item),
+        }));
+        let shopper = Some(claim.shopper.as_bytes());
+        let is_free =
+            |it: &Hold| it.holder.is_none() || it.deadline.is_some_and(|it| it <= claim.unix_micros);
+        if holds.iter().any(is_free) && holds.iter().all(|it| is_free(it) || it.holder.as_deref() == shopper)
+        {
+            for (item, hold) in claim.items.iter().zip(&holds) {
+                let later = claim.deadline.zip(hold.deadline).map(|(new, old)| new.max(old));
+                self.hold(item, shopper, if is_free(hold) { claim.deadline } else { later });
+            }
+            claim.replaced = holds;
+        }
+    }
+
+    fn take_back(&mut self, in_doubt: &mut Vec<Claim>) {
+        for claim in in_doubt.iter_mut().rev().filter(|it| !it.replaced.is_empty()) {
+            let mut replaced = std::mem::take(&mut claim.replaced).into_iter();
+            claim.items.retain(|item| {
+                let Hold { holder, deadline } = replaced.next().expect("it has one for each item");
+                let has_expired = self.claims.get(item.as_bytes()).is_none();
+                if !has_expired {
+                    self.hold(item, holder.as_deref(), deadline);
+                }
+                !has_expired
+            });
+        }
+        in_doubt.retain(|it| !it.items.is_empty());
+    }
+
+    fn hold(&mut self, item: &str, holder: Option<&[u8]>, deadline: Option<u64>) {
+        self.set_holder(item.as_bytes(), holder);
+        self.deadlines.set(item.as_bytes(), deadline);
     }
 }
 
@@ -170,7 +227,7 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
         }
         let holder = truth.ordered.claims.get(b"milk");
         for (gap, known) in (0..steps.len()).flat_map(|gap| (0..16 >> gap).map(move |known| (gap, known))) {
-            let (mut list, mut in_doubt) = (steps[gap].0.clone(), Vec::new());
+            let (mut list, mut in_doubt) = (steps[gap].0.clone(), InDoubt::default());
             let is_known = |at: usize| known >> (at - gap - 1) & 1 == 1;
             for (at, (_, operation, outcome)) in steps.iter().enumerate().skip(gap + 1) {
                 let stored = is_known(at).then_some(&outcome[..]);
@@ -190,17 +247,87 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
     }
 }
 
-#[test]
-fn a_restored_claim_expires_only_if_no_claim_in_doubt_may_have_followed_it() {
-    let claim = |item, shopper, for_s| {
-        Operation::Claim { item, shopper, for_s: std::num::NonZero::new(for_s) }.encode()
-    };
-    let won_by_ann = [super::tag::CLAIM_WON, 0, 3, b'a', b'n', b'n', 2];
-    let (mut round, items, in_doubt) = (Round::default(), &mut Items::default(), &mut Vec::new());
-    for item in ["milk", "tea"] {
-        round.restore(items, &claim(item, "ann", 1), Some(&won_by_ann), in_doubt).unwrap();
+#[cfg(test)]
+mod tests {
+    use super::super::{Names, tag};
+    use super::*;
+    use crate::edited::Ordered;
+
+    const WON_BY_ANN: Option<&[u8]> = Some(&[tag::CLAIM_WON, 0, 3, b'a', b'n', b'n', 2]);
+    const LOST_TO_ANN: Option<&[u8]> = Some(&[tag::CLAIM_LOST, 0, 3, b'a', b'n', b'n']);
+    const SECOND: u64 = 1_000_000;
+
+    #[derive(Default)]
+    struct Restored(Round, InDoubt);
+
+    impl Restored {
+        fn step(mut self, operation: Operation, outcome: Option<&[u8]>) -> Self {
+            self.0.restore(&mut Items::default(), &operation.encode(), outcome, &mut self.1).unwrap();
+            self
+        }
+
+        fn claim(self, shopper: &str, items: &[&str], for_s: u32, outcome: Option<&[u8]>) -> Self {
+            let (for_s, buffer) = (for_s.try_into().ok(), &mut Vec::new());
+            let operation = match items {
+                [item] => Operation::Claim { item, shopper, for_s },
+                _ => Operation::ClaimAll { items: Names::pack(items, buffer), shopper, for_s },
+            };
+            self.step(operation, outcome)
+        }
+
+        /// The holders of the milk and the tea, each with the second at which that ends.
+        fn holders(&self) -> [String; 2] {
+            [&b"milk"[..], b"tea"].map(|item| {
+                let holder = String::from_utf8_lossy(self.0.claims.get(item).unwrap_or_default());
+                let end = self.0.deadlines.get(item).map(|it| format!(" {}", it / SECOND));
+                format!("{holder}{}", end.unwrap_or_default())
+            })
+        }
     }
-    round.restore(items, &claim("tea", "bob", 0), None, in_doubt).unwrap();
-    crate::edited::Ordered::expire(&mut round, 1_000_000);
-    assert!(round.claims.get(b"milk").is_none() && round.claims.get(b"tea").is_some());
+
+    fn after_anns_tea() -> Restored {
+        Restored::default().claim("ann", &["tea"], 5, WON_BY_ANN)
+    }
+
+    #[test]
+    fn a_claim_in_doubt_holds_all_its_items_for_its_own_time_or_none() {
+        let both = |list: Restored, shopper| list.claim(shopper, &["milk", "tea"], 3, None);
+        assert_eq!(both(Restored::default(), "bob").holders(), ["bob 3", "bob 3"]);
+        assert_eq!(both(after_anns_tea(), "bob").holders(), ["", "ann 5"]);
+        assert_eq!(both(after_anns_tea(), "ann").holders(), ["ann 3", "ann 5"]);
+        let mut overdue = after_anns_tea();
+        overdue.0.set_time(5 * SECOND);
+        assert_eq!(both(overdue, "bob").holders(), ["bob 8", "bob 8"]);
+    }
+
+    #[test]
+    fn a_later_outcome_refutes_or_confirms_a_claim_in_doubt_as_a_whole() {
+        let both = |shopper| Restored::default().claim(shopper, &["milk", "tea"], 3, None);
+        assert_eq!(both("bob").claim("ann", &["tea"], 0, WON_BY_ANN).holders(), ["", "ann"]);
+        assert_eq!(both("bob").claim("cy", &["tea"], 0, LOST_TO_ANN).holders(), ["", "ann"]);
+        assert_eq!(both("ann").claim("cy", &["tea"], 0, LOST_TO_ANN).holders(), ["ann 3", "ann 3"]);
+        let release = Operation::Release { item: "tea", shopper: "bob" };
+        assert_eq!(both("bob").step(release, None).holders(), ["bob 3", ""]);
+    }
+
+    #[test]
+    fn a_rival_makes_no_timed_claim_last_for_ever() {
+        for outcome in [None, LOST_TO_ANN] {
+            assert_eq!(after_anns_tea().claim("bob", &["tea"], 0, outcome).holders(), ["", "ann 5"]);
+        }
+    }
+
+    #[test]
+    fn a_claim_in_doubt_that_has_expired_is_not_granted_again() {
+        let mut list = Restored::default().claim("bob", &["milk"], 3, None);
+        list.0.expire(3 * SECOND);
+        assert_eq!(list.claim("cy", &["tea"], 0, None).holders(), ["", "cy"]);
+    }
+
+    /// A list with a deadline of no claim cannot be decoded.
+    #[test]
+    fn a_restored_checkout_ends_the_deadlines_with_their_claims() {
+        let checkout = Operation::Checkout { shopper: "cy", round: 0 };
+        assert_eq!(after_anns_tea().step(checkout, None).holders(), ["", ""]);
+    }
 }

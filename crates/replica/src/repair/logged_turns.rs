@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use trellis_lattice::list::InDoubt;
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Lane, NodeId};
 
@@ -146,7 +147,7 @@ impl Replica {
 /// What an object keeps from one restored turn to the next.
 #[derive(Default)]
 struct Restoration {
-    in_doubt: Vec<Vec<u8>>,
+    in_doubt: InDoubt,
     /// The times of the ids that have run, and whose outcomes cannot be shown.
     unanswerable: Vec<u64>,
     /// With only those of their operations.
