@@ -1,6 +1,6 @@
 //! When harmed disks stop a shard. Follows `replica/src/life/{doubt,rejoin,succession,vouch}.rs`.
 //!
-//! The other two models have messages, terms and rivals. This one has a single entry, of which seat 0 is the leader, and every kind of disk, move
+//! `rejoin` and `tentative` have messages, terms and rivals. This one has a single entry, of which seat 0 is the leader, and every kind of disk, move
 //! and word. A seat reads its peers' answers in one step, and an heir gets its log in one.
 //! It is held to two opposite promises:
 //!
