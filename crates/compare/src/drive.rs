@@ -8,7 +8,7 @@ use hdrhistogram::Histogram;
 use serde_json::json;
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::machine::cpu_seconds;
+use crate::machine::{cpu_seconds, device_bytes};
 use crate::ratio::rounded;
 
 const TURN: Duration = Duration::from_millis(1);
@@ -41,6 +41,10 @@ pub struct Run {
     pub failed: u64,
     /// To the logs and stores of all nodes, if the system tells.
     pub written_bytes: Option<f64>,
+    /// Between regions, likewise.
+    pub wan_bytes: Option<f64>,
+    /// To the disk, by anyone on this machine.
+    device_bytes: Option<f64>,
     cpu_seconds: f64,
     elapsed: Duration,
     waits_us: Histogram<u64>,
@@ -54,6 +58,8 @@ impl Run {
             sent: Vec::new(),
             failed: 0,
             written_bytes: None,
+            wan_bytes: None,
+            device_bytes: None,
             cpu_seconds: 0.0,
             elapsed: Duration::ZERO,
             waits_us: Histogram::new(3).expect("three digits are within the histogram's range"),
@@ -94,12 +100,16 @@ impl Run {
     }
 
     pub fn told(self, name: &str) -> Self {
+        let each =
+            |bytes: Option<f64>| bytes.map(|bytes| (bytes / self.waits_us.len() as f64).round() as u64);
         let figures = json!({
             "per_s": self.per_s().round() as u64,
             "failed": self.failed,
             "p50_p99_max_ms": ([0.5, 0.99, 1.0].map(|quantile| self.wait_ms(quantile).round() as u64)),
             "cpu_us": rounded(self.cpu_us(), 1),
-            "disk_bytes": self.written_bytes.map(|_| self.disk_bytes().round() as u64),
+            "disk_bytes": each(self.written_bytes),
+            "device_bytes": each(self.device_bytes),
+            "wan_bytes": each(self.wan_bytes),
         });
         eprintln!("{}", json!({ name: figures }));
         self
@@ -112,9 +122,10 @@ pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// Runs `work`, and charges its run with all the CPU that these processes spent meanwhile.
 pub fn metered(pids: &[u32], work: impl FnOnce() -> Result<Run>) -> Result<Run> {
-    let before = cpu_seconds(pids)?;
+    let (before, device_before) = (cpu_seconds(pids)?, device_bytes());
     let run = work()?;
-    Ok(Run { cpu_seconds: cpu_seconds(pids)? - before, ..run })
+    let device_bytes = device_bytes().zip(device_before).map(|(after, before)| after - before);
+    Ok(Run { cpu_seconds: cpu_seconds(pids)? - before, device_bytes, ..run })
 }
 
 pub fn drive<C: Connection>(

@@ -63,6 +63,16 @@ pub fn cpu_seconds(pids: &[u32]) -> Result<f64> {
     Ok(ticks / rustix::param::clock_ticks_per_second() as f64)
 }
 
+/// All that has been written to the disk of the temporary folders. `None` if they are on no block device.
+pub fn device_bytes() -> Option<f64> {
+    const SECTOR_BYTES: f64 = 512.0;
+    let folder = File::open(std::env::temp_dir()).ok()?;
+    rustix::fs::syncfs(&folder).ok()?;
+    let device = rustix::fs::fstat(&folder).ok()?.st_dev;
+    let path = format!("/sys/dev/block/{}:{}/stat", rustix::fs::major(device), rustix::fs::minor(device));
+    Some(SECTOR_BYTES * fs::read_to_string(path).ok()?.split_whitespace().nth(6)?.parse::<f64>().ok()?)
+}
+
 /// Another system's process. Dropping it is `kill -9`.
 pub struct Server(Child);
 

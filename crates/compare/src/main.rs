@@ -39,8 +39,12 @@ struct Args {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Edits against Redis, claims and failover against etcd
-    Peers,
+    /// Edits and reads against Redis, claims and failover against etcd
+    Peers {
+        /// Leave the other out
+        #[arg(long, value_enum)]
+        only: Option<peers::Peer>,
+    },
     /// A list of 25,000 items against one of 12
     LongList {
         /// How many periods of checkpoints to measure for. The store's rewrites take about ten to show in full
@@ -67,7 +71,7 @@ fn main() -> Result<()> {
     };
     let setup = machine::Setup::new(binary, args.rounds, args.scale)?;
     let ratios = match args.command {
-        Command::Peers => peers::compare(&setup)?,
+        Command::Peers { only } => peers::compare(&setup, only)?,
         Command::LongList { periods } => sizes::long_list(&setup, periods)?,
         Command::Cores => sizes::cores(&setup)?,
         Command::Interfaces { cores } => sizes::interfaces(&setup, cores.into())?,

@@ -12,7 +12,7 @@ use crate::machine::Setup;
 use crate::ratio::Ratio;
 use crate::ratio::Target::{AtLeast, AtMost};
 use crate::redis::Redis;
-use crate::trellis::{EVERY_REGION, Trellis};
+use crate::trellis::{EVERY_REGION, Kind, Trellis};
 use crate::work::Lists;
 
 pub const CENTRAL: usize = 1;
@@ -21,6 +21,8 @@ const ITEMS: u64 = 12;
 
 const EDITED_LISTS: f64 = 250_000.0;
 const EDITS_PER_S: f64 = 200_000.0;
+/// A twentieth of the peak's edits and reads.
+const MIXED_PER_S: f64 = 60_000.0;
 /// A whole period of Trellis's checkpoints.
 const EDIT_SECONDS: f64 = 30.0;
 const REDIS_WINDOW: usize = 1024;
@@ -47,8 +49,13 @@ pub trait Claims {
     fn gap_ms(&self, regions: &[usize], lists: Lists, pace: Pace) -> Result<(f64, Run)>;
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Peer {
+    Redis,
+    Etcd,
+}
+
 struct Round {
-    edit_cpu: f64,
     claim_cpu: f64,
     claim_cpu_each_at_its_most: f64,
     claim_rate: f64,
@@ -56,14 +63,60 @@ struct Round {
     failover_gap: f64,
 }
 
-pub fn compare(setup: &Setup) -> Result<Vec<Ratio>> {
-    let rounds = (0..setup.rounds).map(|_| round(setup)).collect::<Result<Vec<_>>>()?;
+pub fn compare(setup: &Setup, only: Option<Peer>) -> Result<Vec<Ratio>> {
+    let mut ratios = Vec::new();
+    if only != Some(Peer::Etcd) {
+        ratios.extend(against_redis(setup)?);
+    }
+    if only != Some(Peer::Redis) {
+        ratios.extend(against_etcd(setup)?);
+    }
     println!("{CAVEATS}");
+    Ok(ratios)
+}
+
+fn against_redis(setup: &Setup) -> Result<Vec<Ratio>> {
+    let (lists, connections) = (edited_lists(setup), EVERY_REGION.len());
+    // The same for both, since either is far cheaper flat out, with deep pipelines.
+    let [edits, mixed] = [EDITS_PER_S, MIXED_PER_S]
+        .map(|per_s| Pace::Open { per_s: per_s * setup.scale, seconds: EDIT_SECONDS });
+    let filled_redis = || {
+        let redis = Redis::start(setup)?;
+        redis.edit(
+            lists,
+            0,
+            connections,
+            Pace::Counted { window: REDIS_WINDOW, count: lists.count * ITEMS },
+        )?;
+        anyhow::Ok(redis)
+    };
+    let filled_trellis = || {
+        let trellis = Trellis::start(setup)?;
+        trellis.fill(&EVERY_REGION, lists)?;
+        anyhow::Ok(trellis)
+    };
+    let round = |_| {
+        let redis = filled_redis()?.edit(lists, 1, connections, edits)?.told("redis edits");
+        let trellis = filled_trellis()?.edit(&EVERY_REGION, lists, edits)?.told("trellis edits");
+        let edit_cpu = trellis.cpu_us() / redis.cpu_us();
+        let redis = filled_redis()?.read_and_edit(lists, connections, mixed)?.told("redis mix");
+        let trellis = filled_trellis()?;
+        let run = trellis.metered(|| trellis.send(&EVERY_REGION, Kind::ReadsAndAdds, lists, mixed))?;
+        Ok([edit_cpu, run.without_failures()?.told("trellis mix").cpu_us() / redis.cpu_us()])
+    };
+    let rounds = (0..setup.rounds).map(round).collect::<Result<Vec<_>>>()?;
+    Ok(vec![
+        Ratio::new("edit_cpu_vs_redis", AtMost(1.0), rounds.iter().map(|round| round[0])),
+        Ratio::new("mix_cpu_vs_redis", AtMost(1.2), rounds.iter().map(|round| round[1])),
+    ])
+}
+
+fn against_etcd(setup: &Setup) -> Result<Vec<Ratio>> {
+    let rounds = (0..setup.rounds).map(|_| round(setup)).collect::<Result<Vec<_>>>()?;
     let ratio = |name, target, of: fn(&Round) -> f64| Ratio::new(name, target, rounds.iter().map(of));
     Ok(vec![
-        ratio("edit_cpu_vs_redis", AtMost(1.0), |round| round.edit_cpu),
         ratio("claim_cpu_vs_etcd", AtMost(0.2), |round| round.claim_cpu),
-        ratio("  each at the most it holds", AtMost(0.2), |round| round.claim_cpu_each_at_its_most).aside(),
+        ratio("  each at the most it holds", AtMost(0.15), |round| round.claim_cpu_each_at_its_most).aside(),
         ratio("claim_rate_vs_etcd", AtLeast(10.0), |round| round.claim_rate),
         ratio("claim_p99_vs_etcd", AtMost(1.0), |round| round.claim_p99),
         ratio("failover_gap_vs_etcd", AtMost(1.0), |round| round.failover_gap),
@@ -80,12 +133,7 @@ fn round(setup: &Setup) -> Result<Round> {
     // etcd's claims are cheapest at the most it holds, and Trellis's are dearer there than at any higher rate.
     let same_rate = claim_at(&trellis, 0, etcd_most.per_s())?.without_failures()?;
     let trellis_most = climb(&trellis, 6.4 * etcd_most.per_s())?;
-    drop(trellis);
-
-    let redis_cpu = redis_edit_cpu_us(setup)?;
-    let edit_cpu = trellis_edit_cpu_us(setup)? / redis_cpu;
     Ok(Round {
-        edit_cpu,
         claim_cpu: same_rate.cpu_us() / etcd_most.cpu_us(),
         claim_cpu_each_at_its_most: trellis_most.cpu_us() / etcd_most.cpu_us(),
         claim_rate: trellis_most.per_s() / etcd_most.per_s(),
@@ -97,23 +145,6 @@ fn round(setup: &Setup) -> Result<Round> {
 fn edited_lists(setup: &Setup) -> Lists {
     let count = (EDITED_LISTS * setup.scale / EVERY_REGION.len() as f64).ceil() as u64;
     Lists { set: 0, connection: 0, count, items: ITEMS }
-}
-
-/// The same for both, since either is far cheaper flat out, with deep pipelines.
-fn edit_pace(setup: &Setup) -> Pace {
-    Pace::Open { per_s: EDITS_PER_S * setup.scale, seconds: EDIT_SECONDS }
-}
-
-fn redis_edit_cpu_us(setup: &Setup) -> Result<f64> {
-    let (redis, lists, connections) = (Redis::start(setup)?, edited_lists(setup), EVERY_REGION.len());
-    redis.edit(lists, 0, connections, Pace::Counted { window: REDIS_WINDOW, count: lists.count * ITEMS })?;
-    Ok(redis.edit(lists, 1, connections, edit_pace(setup))?.told("redis edits").cpu_us())
-}
-
-fn trellis_edit_cpu_us(setup: &Setup) -> Result<f64> {
-    let (trellis, lists) = (Trellis::start(setup)?, edited_lists(setup));
-    trellis.fill(&EVERY_REGION, lists)?;
-    Ok(trellis.edit(&EVERY_REGION, lists, edit_pace(setup))?.told("trellis edits").cpu_us())
 }
 
 /// The p99 of claims at a rate that is easy for both, and then the gap when `central` is killed.

@@ -1,7 +1,7 @@
 //! Redis with five durable copies: a primary and four replicas, each syncing every write to its append-only file.
 //!
-//! A list is a hash, and an edit is `HINCRBY`. Snapshots and rewrites of the file are off, so Redis is charged
-//! for no compaction, and nothing delays its replication.
+//! A list is a hash, an edit is `HINCRBY`, and a read `HGETALL`. Snapshots and rewrites of the file are off, so Redis
+//! is charged for no compaction, and nothing delays its replication.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -54,13 +54,8 @@ impl Redis {
 
     /// Adds 1 to items, after `earlier` passes over all of them, and ends when every copy shows it.
     pub fn edit(&self, lists: Lists, earlier: i64, connections: usize, pace: Pace) -> Result<Run> {
-        let pids: Vec<u32> = self.servers.iter().map(Server::pid).collect();
-        let primary = self.addresses[0];
-        metered(&pids, || {
-            let connect = async |index| {
-                Ok(Edits { link: Link::open(primary).await?, lists: lists.of(index), earlier, answered: 0 })
-            };
-            let run = drive(connections, pace, connect)?.without_failures()?;
+        metered(&self.pids(), || {
+            let run = self.send(lists, earlier, false, connections, pace)?;
             for (index, sent) in run.sent.iter().enumerate() {
                 let audit: Vec<_> = lists.of(index).audit(*sent).collect();
                 for address in &self.addresses {
@@ -69,6 +64,36 @@ impl Redis {
             }
             Ok(run)
         })
+    }
+
+    /// Three reads to each add, after one pass over all items.
+    pub fn read_and_edit(&self, lists: Lists, connections: usize, pace: Pace) -> Result<Run> {
+        metered(&self.pids(), || self.send(lists, 1, true, connections, pace))
+    }
+
+    fn send(
+        &self,
+        lists: Lists,
+        earlier: i64,
+        has_reads: bool,
+        connections: usize,
+        pace: Pace,
+    ) -> Result<Run> {
+        let primary = self.addresses[0];
+        let connect = async |index| {
+            Ok(Calls {
+                link: Link::open(primary).await?,
+                lists: lists.of(index),
+                earlier,
+                has_reads,
+                answered: 0,
+            })
+        };
+        drive(connections, pace, connect)?.without_failures()
+    }
+
+    fn pids(&self) -> Vec<u32> {
+        self.servers.iter().map(Server::pid).collect()
     }
 }
 
@@ -95,18 +120,20 @@ async fn shows(copy: SocketAddr, audit: &[(String, HashMap<String, i64>)], earli
     Ok(())
 }
 
-/// Just enough of the protocol for commands that answer with a number.
+/// Just enough of the protocol for commands that answer with a number. A hash stands for the number of its fields.
 struct Link {
     socket: TcpStream,
     unsent: Vec<u8>,
     unread: Vec<u8>,
+    /// What is left of a hash.
+    lines_to_skip: i64,
 }
 
 impl Link {
     async fn open(address: SocketAddr) -> Result<Self> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        Ok(Self { socket, unsent: Vec::new(), unread: Vec::with_capacity(1 << 16) })
+        Ok(Self { socket, unsent: Vec::new(), unread: Vec::with_capacity(1 << 16), lines_to_skip: 0 })
     }
 
     fn queue(&mut self, words: &[&str]) {
@@ -128,10 +155,15 @@ impl Link {
             ensure!(self.socket.read_buf(&mut self.unread).await? > 0, "Redis hung up");
             let whole = self.unread.iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1);
             for line in str::from_utf8(&self.unread[..whole])?.lines() {
-                match line.strip_prefix('$') {
-                    Some("-1") => bail!("Redis lacks an item"),
-                    Some(_length) => {}
-                    None => numbers.push(line.trim_start_matches(':').parse().context(line.to_owned())?),
+                match line.split_at_checked(1) {
+                    _ if self.lines_to_skip > 0 => self.lines_to_skip -= 1,
+                    Some(("$", "-1")) => bail!("Redis lacks an item"),
+                    Some(("$", _length)) => {}
+                    Some(("*", strings)) => {
+                        self.lines_to_skip = 2 * strings.parse::<i64>()?;
+                        numbers.push(self.lines_to_skip / 4);
+                    }
+                    _ => numbers.push(line.trim_start_matches(':').parse().context(line.to_owned())?),
                 }
             }
             self.unread.drain(..whole);
@@ -140,22 +172,29 @@ impl Link {
     }
 }
 
-struct Edits {
+struct Calls {
     link: Link,
     lists: Lists,
     earlier: i64,
+    has_reads: bool,
     answered: u64,
 }
 
-impl Connection for Edits {
+impl Connection for Calls {
     fn send(&mut self, number: u64) {
         let (list, item) = self.lists.place(number);
+        if self.has_reads && self.lists.is_read(number) {
+            return self.link.queue(&["HGETALL", &self.lists.name(list)]);
+        }
         self.link.queue(&["HINCRBY", &self.lists.name(list), &item_name(item), "1"]);
     }
 
     async fn receive(&mut self, answers: &mut Vec<(u64, bool)>) -> Result<()> {
         for quantity in self.link.numbers().await? {
-            let due = self.earlier + 1 + (self.answered / (self.lists.count * self.lists.items)) as i64;
+            let due = match self.has_reads && self.lists.is_read(self.answered) {
+                true => self.lists.items as i64,
+                false => self.earlier + 1 + (self.answered / (self.lists.count * self.lists.items)) as i64,
+            };
             ensure!(quantity == due, "Redis answered {quantity} where {due} was due");
             answers.push((self.answered, true));
             self.answered += 1;

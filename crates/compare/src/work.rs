@@ -35,6 +35,11 @@ impl Lists {
         (list, number / self.count % self.items * STRIDE % self.items)
     }
 
+    /// In a mix of three reads to each add. An item's turns are all reads or all adds, if `items` is a multiple of 4.
+    pub fn is_read(&self, number: u64) -> bool {
+        !(number + number / self.count).is_multiple_of(4)
+    }
+
     /// A sample of the lists, each with what `sent` operations added to its items.
     pub fn audit(&self, sent: u64) -> impl Iterator<Item = (String, HashMap<String, i64>)> {
         (0..self.count).step_by(self.count.div_ceil(AUDITED_LISTS) as usize).map(move |first| {

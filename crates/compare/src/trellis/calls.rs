@@ -94,7 +94,7 @@ impl Connection for Calls {
         let (session, item) = self.lists.place(wanted);
         let (list, token) = (self.lists.name(session), self.tokens[session as usize].clone());
         let call = match self.kind {
-            Kind::ReadsAndAdds if !(number + pass).is_multiple_of(4) => {
+            Kind::ReadsAndAdds if self.lists.is_read(number) => {
                 Call::Read(ReadRequest { list, token, ordered: false })
             }
             Kind::Add | Kind::ReadsAndAdds => {

@@ -1,5 +1,5 @@
 //! Trellis as the demo runs it: a node in each region, behind the same delays as etcd, with its default settings
-//! but for its threads and memory.
+//! but for its threads and memory. Unlike its peers, it speaks TLS and its links lose packets.
 
 mod calls;
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use trellis_bench::Wires;
 use trellis_client::{Client, Options, Route};
-use trellis_demo::{ClusterConfig, LocalCluster, REGIONS};
+use trellis_demo::{ClusterConfig, Impairment, LocalCluster, REGIONS};
 use trellis_security::Http;
 
 use crate::drive::{Pace, Run, block_on, drive, metered};
@@ -20,6 +20,7 @@ use calls::Calls;
 pub use calls::Kind;
 
 pub const EVERY_REGION: [usize; 5] = [0, 1, 2, 3, 4];
+const LOSS_PERCENT: f64 = 0.01;
 const FILL_WINDOW: usize = 1024;
 
 pub struct Trellis {
@@ -31,7 +32,14 @@ pub struct Trellis {
 
 impl Trellis {
     pub fn start(setup: &Setup) -> Result<Self> {
-        Self::launch(setup, ClusterConfig::new(&setup.binary).with("memory_mib", 4096), None)
+        let mut config = ClusterConfig::new(&setup.binary).with("memory_mib", 4096);
+        config.secured = true;
+        let trellis = Self::launch(setup, config, None)?;
+        trellis
+            .cluster
+            .network()
+            .impair(Impairment { loss_percent: LOSS_PERCENT, ..Impairment::default() })?;
+        Ok(trellis)
     }
 
     /// One node, which chooses its own threads for this many cores.
@@ -62,8 +70,9 @@ impl Trellis {
 
     /// Runs `work`, and charges it with all that the nodes spent meanwhile.
     pub fn metered(&self, work: impl FnOnce() -> Result<Run>) -> Result<Run> {
-        let before = self.written_bytes()?;
+        let (before, wan_before) = (self.written_bytes()?, self.cluster.network().wan_bytes());
         let mut run = metered(&self.pids, work)?;
+        run.wan_bytes = Some((self.cluster.network().wan_bytes() - wan_before) as f64);
         run.written_bytes = Some(self.written_bytes()? - before);
         Ok(run)
     }
