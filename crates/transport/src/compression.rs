@@ -1,4 +1,4 @@
-//! Shortens frames for links on which bytes are dear. It saves a third, for about 5 µs a kilobyte.
+//! Shortens frames on a lossy link, which pays for the copies of datagrams. It saves a quarter, for about 5 µs a kilobyte.
 //!
 //! Each frame stands alone, since datagrams keep no order.
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};
 
 /// Higher levels save 2% more, and take twice as long.
-const LEVEL: i32 = -1;
+pub(crate) const LEVEL: i32 = -1;
 /// Shorter payloads gain nothing, and longer ones would hold up their thread.
 const LENGTHS: RangeInclusive<usize> = 256..=256 << 10;
 

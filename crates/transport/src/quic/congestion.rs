@@ -14,6 +14,8 @@
 //!
 //! So does a machine that is short of CPU, and a cut would only leave it further behind. A queue delays the packets of one
 //! round alike, so how widely their delays spread is excused too, unless packets are being lost.
+//!
+//! The peer's own queue is taken out, as its timestamps show that. Otherwise the busier way would starve the other.
 
 use std::time::{Duration, Instant};
 
@@ -32,6 +34,8 @@ const MAX_BURST: f64 = 100. * PACKET;
 const TARGET_QUEUE: f64 = 0.008;
 /// Beyond this, heartbeats are late. No flow is competed with for such a queue.
 const MAX_QUEUE: f64 = 0.2;
+/// So much more than is tolerated stops the flight from growing, without waiting for the round to end.
+const SUDDEN_QUEUE: f64 = 0.03;
 /// The most delay that is excused for jitter, and for the time that packets take to enter a narrow link.
 const MAX_EXCUSED: f64 = 0.02;
 /// Acknowledgements wait for a beat, so their delays spread this much between idle machines.
@@ -52,6 +56,8 @@ const BASE_KEPT_FOR: Duration = Duration::from_secs(10);
 const MAX_CUTS: u32 = 4;
 /// For so many rounds after a cut, the link counts as full.
 const FULL_FOR_ROUNDS: u32 = 30;
+/// And for so many, as one that a burst would fill again.
+const NARROW_FOR_ROUNDS: u32 = 1000;
 
 #[derive(Clone, Copy)]
 struct Round {
@@ -60,6 +66,7 @@ struct Round {
     min_delay: f64,
     /// Each packet's delay, times its bytes.
     delays: f64,
+    min_way_back: Option<f64>,
     acked: f64,
     lost: f64,
     max_in_flight: f64,
@@ -72,6 +79,7 @@ impl Round {
             first_sent: None,
             min_delay: f64::MAX,
             delays: 0.,
+            min_way_back: None,
             acked: 0.,
             lost: 0.,
             max_in_flight: 0.,
@@ -92,8 +100,12 @@ struct Episode {
 pub(super) struct Congestion {
     window: f64,
     in_flight: f64,
+    /// Bounds the window while acknowledgements show a sudden queue.
+    ceiling: Option<f64>,
     /// The least delay of this period and of the last.
     bases: [f64; 2],
+    /// The same for the way from the peer, plus the difference between the clocks.
+    bases_back: [f64; 2],
     /// Of the same two periods, the furthest that a packet was overtaken.
     jitters: [f64; 2],
     newest_acked: Instant,
@@ -102,6 +114,8 @@ pub(super) struct Congestion {
     period_began: Instant,
     round: Round,
     last_queue: f64,
+    /// The part of that which only noise excused.
+    excused_queue: f64,
     /// By how much the last round's mean delay exceeded its least. Acknowledgements wait for a beat, or for company.
     spread: f64,
     /// How much of that is beyond the usual. It rises at once, and falls slowly.
@@ -125,13 +139,16 @@ impl Congestion {
         Self {
             window: INITIAL_WINDOW,
             in_flight: 0.,
+            ceiling: None,
             bases: [round_trip.as_secs_f64(); 2],
+            bases_back: [f64::MAX; 2],
             jitters: [0.; 2],
             newest_acked: now,
             path_since: now,
             period_began: now,
             round: Round::new(now),
             last_queue: 0.,
+            excused_queue: 0.,
             spread: 0.,
             noise: 0.,
             has_queue: false,
@@ -173,7 +190,7 @@ impl Congestion {
         // A thread that wakes late must not lose the time.
         let burst = (burst + 2. * rate * self.noise).min(MAX_BURST);
         self.credit = (self.credit + rate * (now - since).as_secs_f64()).min(burst);
-        let room = self.credit.min(self.window - self.in_flight);
+        let room = self.credit.min(self.limit() - self.in_flight);
         if room < PACKET { 0 } else { room as usize }
     }
 
@@ -181,19 +198,24 @@ impl Congestion {
     ///
     /// On a full link that is little, or they would keep a queue that no cut shortens, and so pass for another flow.
     pub fn urgent_room(&self) -> usize {
-        let reserve =
-            if self.is_full() { self.window / 16. + 2. * PACKET } else { self.window / 2. + URGENT_RESERVE };
-        (self.window + reserve - self.in_flight).min(MAX_BURST) as usize
+        let limit = self.limit();
+        let reserve = if self.is_full() { limit / 16. + 2. * PACKET } else { limit / 2. + URGENT_RESERVE };
+        (limit + reserve - self.in_flight).min(MAX_BURST) as usize
     }
 
     /// When there will be `room`, unless that takes an acknowledgement.
     pub fn next_room(&self) -> Option<Instant> {
         let wait = Duration::from_secs_f64((PACKET - self.credit).max(0.) / self.pacing_rate());
-        (self.window - self.in_flight >= PACKET).then(|| self.paced_at + wait)
+        (self.limit() - self.in_flight >= PACKET).then(|| self.paced_at + wait)
     }
 
     pub fn note_new_path(&mut self, now: Instant) {
         (self.path_since, self.jitters) = (now, [0.; 2]);
+    }
+
+    /// A packet has taken so many seconds from the peer, by the two clocks.
+    pub fn note_way_back(&mut self, delay: f64) {
+        self.round.min_way_back = Some(self.round.min_way_back.map_or(delay, |least| least.min(delay)));
     }
 
     pub fn note_sent(&mut self, bytes: usize) {
@@ -216,6 +238,9 @@ impl Congestion {
             }
             Fate::InFlight(bytes) => {
                 self.in_flight = bytes as f64;
+                let queue = (now - self.newest_acked).as_secs_f64() - self.base();
+                self.ceiling = (queue > self.tolerated_queue(&self.round) + SUDDEN_QUEUE)
+                    .then(|| self.ceiling.unwrap_or(self.round.max_in_flight.max(INITIAL_WINDOW)));
                 // A lone packet's acknowledgement is put off, so a few small ones say nothing about the link.
                 let is_telling = self.round.acked >= MIN_WINDOW / 2.;
                 if is_telling && (now - self.round.began).as_secs_f64() > self.round.min_delay.max(MIN_ROUND)
@@ -230,8 +255,16 @@ impl Congestion {
         }
     }
 
+    fn limit(&self) -> f64 {
+        self.ceiling.map_or(self.window, |ceiling| ceiling.min(self.window))
+    }
+
     fn base(&self) -> f64 {
         self.bases[0].min(self.bases[1]).max(MIN_BASE)
+    }
+
+    fn queue_back(&self, round: &Round) -> f64 {
+        round.min_way_back.map_or(0., |delay| delay - self.bases_back[0].min(self.bases_back[1]))
     }
 
     fn jitter(&self) -> f64 {
@@ -257,16 +290,20 @@ impl Congestion {
     }
 
     fn pacing_rate(&self) -> f64 {
-        self.window / self.usual_round_trip() * if self.is_full() { 1. } else { 1.25 }
+        // Any faster, and the window would leave in bursts. Those pass for noise, which excuses a longer queue.
+        let when_full = self.window / (self.usual_round_trip() + self.excused_queue);
+        if self.is_full() { when_full } else { 1.25 * self.window / self.usual_round_trip() }
     }
 
     fn end_round(&mut self, now: Instant) {
-        let round = std::mem::replace(&mut self.round, Round::new(now));
+        let next = Round { max_in_flight: self.in_flight, ..Round::new(now) };
+        let round = std::mem::replace(&mut self.round, next);
         if now - self.period_began > BASE_KEPT_FOR {
             (self.bases, self.period_began) = ([f64::MAX, self.bases[0]], now);
-            self.jitters = [0., self.jitters[0]];
+            (self.bases_back, self.jitters) = ([f64::MAX, self.bases_back[0]], [0., self.jitters[0]]);
         }
         self.bases[0] = self.bases[0].min(round.min_delay);
+        self.bases_back[0] = self.bases_back[0].min(round.min_way_back.unwrap_or(f64::MAX));
         self.rates.rotate_right(1);
         self.rates[0] = round.acked / (now - round.began).as_secs_f64();
         // What was sent before the last cut says nothing about the window that there is now.
@@ -279,12 +316,15 @@ impl Congestion {
         self.noise = noise.max((3. * self.noise + noise) / 4.);
         // Lost packets keep their room in the window for a while, and in that pause a short queue runs empty.
         let has_overflowed = self.is_full() && round.lost > 0. && round.max_in_flight > 0.75 * self.window;
-        let queue = if has_overflowed { mean_delay } else { round.min_delay } - self.base();
+        let queue =
+            if has_overflowed { mean_delay } else { round.min_delay } - self.base() - self.queue_back(&round);
         // With so little in flight, no cut could shorten a queue.
         let is_slight = round.max_in_flight < MIN_WINDOW / 2.;
         let had_heavy_loss = self.has_heavy_loss;
         self.has_heavy_loss = round.lost > (HEAVY_LOSS * (round.lost + round.acked)).max(10. * PACKET);
-        self.has_queue = !is_slight && queue > self.tolerated_queue(&round);
+        // Such a queue spreads the delays as it grows, and would excuse itself.
+        let is_swelling = self.last_queue > 2. * TARGET_QUEUE && queue > self.last_queue + 2. * SUDDEN_QUEUE;
+        self.has_queue = !is_slight && (is_swelling || queue > self.tolerated_queue(&round));
         if !is_slight && self.has_heavy_loss && (had_heavy_loss || self.has_queue) {
             self.cut(now, &round);
         } else if self.has_queue {
@@ -293,6 +333,7 @@ impl Congestion {
             self.grow(&round);
         }
         self.last_queue = queue;
+        self.excused_queue = if self.has_queue { 0. } else { (queue - TARGET_QUEUE - self.jitter()).max(0.) };
         self.window = self.window.clamp(MIN_WINDOW, MAX_WINDOW as f64);
         tracing::trace!(self.window, base = self.base(), queue, round.acked, round.lost, round.max_in_flight);
     }
@@ -302,7 +343,8 @@ impl Congestion {
         (self.episode, self.quiet_rounds) = (None, self.quiet_rounds.saturating_add(1));
         let rounds = f64::from(self.quiet_rounds);
         let gain = (1. + 0.003 * rounds + 0.05 * (rounds - 20.).max(0.)).min(2.);
-        self.window = self.window.max((self.window * gain).min(3. * round.max_in_flight));
+        let slack = if self.is_long() && self.quiet_rounds < NARROW_FOR_ROUNDS { 1.3 } else { 3. };
+        self.window = self.window.max((self.window * gain).min(slack * round.max_in_flight));
     }
 
     fn cut(&mut self, now: Instant, round: &Round) {
@@ -324,19 +366,24 @@ impl Congestion {
                 cuts: 0,
             });
             // If the window is far from used up, one slow round is likelier a busy machine than a full link.
-            if round.max_in_flight > 0.75 * self.window {
+            if round.max_in_flight > 0.75 * self.window || self.last_queue > 2. * TARGET_QUEUE {
                 self.cut(now, round);
             }
             return;
         };
         let has_cut = self.quiet_rounds == 0 && self.window < episode.window_before;
+        // A queue that grows and then drains passes its first length again.
+        episode.step.take_if(|step| round.min_delay > *step + queue / 2.);
         let is_level =
             episode.step.is_some_and(|step| (round.min_delay - step).abs() < (queue / 10.).min(0.004));
         if has_cut && is_level {
             (self.window, self.quiet_rounds) = (episode.window_before, episode.quiet_rounds_before);
             (self.bases, self.episode) = ([round.min_delay; 2], None);
+            self.bases_back = [round.min_way_back.unwrap_or(f64::MAX); 2];
         } else if queue > MAX_QUEUE || episode.cuts < MAX_CUTS {
             episode.cuts = if queue > MAX_QUEUE { 0 } else { episode.cuts + 1 };
+            // The link has been busy throughout, so what it delivered before is more than it now can.
+            self.rates[2..].fill(0.);
             self.cut(now, round);
         } else if episode.cuts == MAX_CUTS {
             episode.cuts += 1;

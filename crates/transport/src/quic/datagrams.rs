@@ -28,11 +28,14 @@ pub(super) enum Kind {
     /// Sent over UDP while other packets take the tunnel.
     Probe,
     ProbeArrived,
+    /// The sender's clock, by which the receiver tells a queue on the way to it from one on the way back.
+    Timestamp,
 }
 
 impl Kind {
     pub fn of(byte: u8) -> Option<Self> {
-        let all = [Self::Frame, Self::Heartbeat, Self::Retired, Self::Probe, Self::ProbeArrived];
+        let all =
+            [Self::Frame, Self::Heartbeat, Self::Retired, Self::Probe, Self::ProbeArrived, Self::Timestamp];
         all.into_iter().find(|kind| *kind as u8 == byte)
     }
 }

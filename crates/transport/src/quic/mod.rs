@@ -10,6 +10,7 @@ mod endpoint;
 mod feedback;
 mod key;
 mod losses;
+mod packing;
 mod session;
 mod streams;
 mod traffic;

@@ -18,6 +18,7 @@ use super::congestion::Congestion;
 use super::datagrams::{Datagrams, Kind};
 use super::feedback::Fate;
 use super::losses::Losses;
+use super::packing::Schedule;
 use super::streams::Streams;
 use super::traffic::Traffic;
 use crate::Flow;
@@ -27,8 +28,10 @@ use crate::frame::{Envelope, Outgoing};
 use crate::peer::Counters;
 use crate::udp::Path;
 
-/// For how long frames are compressed after the link was full. That may be all that keeps it from being full.
-const COMPRESS_FOR: Duration = Duration::from_secs(30);
+/// A timestamp rides on a packet that leaves anyway, at most this often.
+const TIMESTAMP_EVERY: Duration = Duration::from_millis(8);
+/// Streams are packed once frames wait this long. After a needless cut they wait less.
+const PACK_AFTER: Duration = Duration::from_millis(80);
 /// How long an acknowledgement waits for a packet that leaves anyway. A little over the node's beat.
 const ACK_DELAY: Duration = Duration::from_millis(3);
 /// A packet for an acknowledgement takes room too, and gets filled with whatever the library has to send again.
@@ -68,6 +71,7 @@ pub(crate) struct Session {
     assembler: Assembler,
     congestion: Congestion,
     losses: Losses,
+    packing: Schedule,
     traffic: Traffic,
     counters: Arc<Counters>,
 
@@ -75,7 +79,8 @@ pub(crate) struct Session {
     probe_at: Option<Instant>,
     sent_at: Instant,
     busy_until: Instant,
-    compress_until: Instant,
+    opened: Instant,
+    next_timestamp: Instant,
     beating_until: Instant,
     /// The library has more to send than there was room for.
     has_leftovers: bool,
@@ -100,6 +105,7 @@ impl Session {
             assembler: Assembler::default(),
             congestion: Congestion::new(now, quic.connection.rtt()),
             losses: Losses::default(),
+            packing: Schedule::NEVER,
             traffic: Traffic::default(),
             quic,
             carrier,
@@ -108,7 +114,8 @@ impl Session {
             probe_at: Some(now),
             sent_at: now,
             busy_until: now + RESEND_WITHIN,
-            compress_until: now,
+            opened: now,
+            next_timestamp: now,
             beating_until: now,
             has_leftovers: false,
             losses_seen: 0,
@@ -124,25 +131,23 @@ impl Session {
         &self.carrier
     }
 
-    pub fn wants_compression(&mut self, now: Instant) -> bool {
-        if self.congestion.is_full() {
-            self.compress_until = now + COMPRESS_FOR;
-        }
-        // On a lossy link, that pays for the copies.
-        self.congestion.is_long() && (now < self.compress_until || self.losses.copies(now) > 1)
+    pub fn wants_compression(&self, now: Instant) -> bool {
+        self.congestion.is_long() && self.losses.copies(now) > 1 && !self.packing.is_on(now)
     }
 
     /// The frame leaves with a later `flush`.
     pub fn push(&mut self, flow: Flow, frame: Outgoing) {
         // Streams fill their packets, which saves up to a quarter of a narrow link, and they leave the edits a share.
-        let is_jammed = self.is_lagging(frame.since)
+        let is_jammed = self.packing.is_on(frame.since)
+            || self.is_lagging(frame.since)
             || self.congestion.is_full() && self.backlog.bytes(Lane::Order) > SHORT_ORDER_BYTES;
         self.backlog.push(if flow == Flow::Urgent && is_jammed { Lane::Order.into() } else { flow }, frame);
     }
 
     /// For how long frames of that lane are waiting because the link is full.
     pub fn wait(&self, lane: Lane, now: Instant) -> Duration {
-        if self.congestion.is_full() { self.backlog.wait(lane, now) } else { Duration::ZERO }
+        let is_full = self.congestion.is_full() || self.packing.is_recent(now);
+        if is_full { self.backlog.wait(lane, now) } else { Duration::ZERO }
     }
 
     pub fn is_flowing(&self) -> bool {
@@ -277,22 +282,42 @@ impl Session {
         // On a full link, copies would only push out what else there is.
         let is_lagging = self.is_lagging(now);
         let copies = if is_lagging { 1 } else { self.losses.copies(now) };
-        let connection = &mut self.quic.connection;
+        if self.congestion.is_long() && self.longest_wait(now) > PACK_AFTER {
+            self.packing.note_backlog(now);
+        }
+        let (connection, packs) = (&mut self.quic.connection, self.packing.is_on(now));
         let datagrams =
             self.datagrams.take_due(now, copies, room, |it| drop(connection.datagrams().send(it, true)));
         let mut fed = datagrams;
         if !is_lagging && (1..=SHORT_ORDER_BYTES).contains(&self.backlog.bytes(Lane::Order)) {
             let is_order = |flow: Flow| flow.lane() == Lane::Order;
-            fed +=
-                self.streams.feed(connection, &mut self.backlog, urgent_room.saturating_sub(fed), is_order);
+            fed += self.streams.feed(
+                connection,
+                &mut self.backlog,
+                urgent_room.saturating_sub(fed),
+                packs,
+                is_order,
+            );
         }
         if !self.has_leftovers {
-            fed += self.streams.feed(connection, &mut self.backlog, room.saturating_sub(fed), |_| true);
+            fed +=
+                self.streams.feed(connection, &mut self.backlog, room.saturating_sub(fed), packs, |_| true);
         }
         if urgent > 0 || fed > datagrams {
             self.note_use(now);
+            self.add_timestamp(now);
         }
         fed
+    }
+
+    fn add_timestamp(&mut self, now: Instant) {
+        if now >= self.next_timestamp {
+            self.next_timestamp = now + TIMESTAMP_EVERY;
+            let micros = (now - self.opened).as_micros() as u64;
+            for datagram in self.datagrams.cut(Kind::Timestamp, &micros.to_le_bytes()) {
+                let _ = self.quic.connection.datagrams().send(datagram, true);
+            }
+        }
     }
 
     /// Sends what was `fed`, and of what the library sends again, as much as there is `room` for.
@@ -376,6 +401,11 @@ impl Session {
                         self.congestion.note_new_path(now);
                     }
                 }
+                (Some(Kind::Timestamp), _) => {
+                    let micros = message.first_chunk().ok_or(io::ErrorKind::InvalidData)?;
+                    let sent = Duration::from_micros(u64::from_le_bytes(*micros));
+                    self.congestion.note_way_back((now - self.opened).as_secs_f64() - sent.as_secs_f64());
+                }
                 (Some(Kind::Probe), None) | (None, _) => {}
             }
         }
@@ -437,7 +467,11 @@ impl Session {
     }
 
     fn is_lagging(&self, now: Instant) -> bool {
-        self.wait(Lane::Live, now).max(self.wait(Lane::Order, now)) > LAGGING
+        self.longest_wait(now) > LAGGING
+    }
+
+    fn longest_wait(&self, now: Instant) -> Duration {
+        self.wait(Lane::Live, now).max(self.wait(Lane::Order, now))
     }
 
     fn is_backed_up(&self) -> bool {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use quinn_proto::{Connection, Dir, StreamId};
 
 use super::Arrival;
+use super::packing::{Packer, Unpacker};
 use crate::backlog::Backlog;
 use crate::flow::{Flow, STREAMS};
 use crate::frame::Decoder;
@@ -21,6 +22,8 @@ struct Stream {
     cost: u64,
     /// Taken from the backlog, and not yet by the library.
     taken: Vec<u8>,
+    packer: Packer,
+    unpacker: Unpacker,
     decoder: Decoder,
 }
 
@@ -28,6 +31,7 @@ pub(super) struct Streams {
     streams: [Stream; STREAMS],
     /// The cost of the stream that went last. An idle stream saves up no share beyond it.
     cost: u64,
+    chunk: Vec<u8>,
 }
 
 impl Streams {
@@ -37,9 +41,10 @@ impl Streams {
         for flow in (0..STREAMS).map(Flow::of_stream) {
             let id = connection.streams().open(Dir::Uni)?;
             connection.send_stream(id).set_priority(flow.weight() as i32).ok()?;
-            streams.push(Stream { id, cost: 0, taken: Vec::new(), decoder: Decoder::default() });
+            let (taken, packer, unpacker, decoder) = Default::default();
+            streams.push(Stream { id, cost: 0, taken, packer, unpacker, decoder });
         }
-        Some(Self { streams: streams.try_into().ok()?, cost: 0 })
+        Some(Self { streams: streams.try_into().ok()?, cost: 0, chunk: Vec::new() })
     }
 
     /// Hands the library up to `room` bytes of the streams that `may_send`, and says how many.
@@ -48,6 +53,7 @@ impl Streams {
         connection: &mut Connection,
         backlog: &mut Backlog,
         room: usize,
+        packs: bool,
         may_send: impl Fn(Flow) -> bool,
     ) -> usize {
         // What the peer's flow control has refused must not pile up outside the backlog's bounds.
@@ -58,10 +64,14 @@ impl Streams {
             let waiting = (0..STREAMS).filter(|at| is_open[*at] && backlog.is_waiting(*at));
             let Some(at) = waiting.min_by_key(|at| self.streams[*at].cost.max(self.cost)) else { break };
             let stream = &mut self.streams[at];
-            let count = backlog.read(at, left.min(QUANTUM_BYTES), &mut stream.taken);
+            let before = stream.taken.len();
+            self.chunk.clear();
+            backlog.read(at, if packs { QUANTUM_BYTES } else { left.min(QUANTUM_BYTES) }, &mut self.chunk);
+            stream.packer.write(&self.chunk, packs, &mut stream.taken);
+            let count = stream.taken.len() - before;
             self.cost = self.cost.max(stream.cost);
             stream.cost = self.cost + count as u64 * COST_OF_BYTE / Flow::of_stream(at).weight();
-            left -= count;
+            left = left.saturating_sub(count);
         }
         let mut fed = 0;
         for stream in self.streams.iter_mut().filter(|stream| !stream.taken.is_empty()) {
@@ -80,10 +90,11 @@ impl Streams {
     ) -> io::Result<()> {
         // The library lets the peer open no more than these.
         let at = id.index() as usize;
-        let (decoder, mut stream) = (&mut self.streams[at].decoder, connection.recv_stream(id));
+        let (Stream { unpacker, decoder, .. }, mut stream) =
+            (&mut self.streams[at], connection.recv_stream(id));
         let mut chunks = stream.read(true).map_err(io::Error::other)?;
         while let Ok(Some(chunk)) = chunks.next(usize::MAX) {
-            decoder.push(&chunk.bytes);
+            unpacker.read(&chunk.bytes, |bytes| decoder.push(bytes))?;
         }
         // The new credit leaves with the acknowledgement.
         let _ = chunks.finalize();

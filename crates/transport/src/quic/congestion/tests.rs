@@ -21,6 +21,8 @@ struct Link {
     jitter: f64,
     /// The longest that the machines at its ends do not run at a time. They then run for a millisecond.
     stall: u64,
+    /// The peer's own traffic fills a queue on the way back, to this length every three seconds.
+    queue_back: f64,
 }
 
 const WIDE: Link = Link {
@@ -31,6 +33,7 @@ const WIDE: Link = Link {
     loses_one_in: u64::MAX,
     jitter: 0.,
     stall: 0,
+    queue_back: 0.,
 };
 
 struct Model {
@@ -43,8 +46,8 @@ struct Model {
     stalled_until: u64,
     /// When the other end last acknowledged.
     acked_at: f64,
-    /// When each packet's fate is known, when it was sent, and whether it arrived.
-    in_flight: VecDeque<(f64, Instant, bool)>,
+    /// When each packet's fate is known, when it was sent, whether it arrived, and what its acknowledgement queued.
+    in_flight: VecDeque<(f64, Instant, bool, f64)>,
 }
 
 #[derive(Debug, Default)]
@@ -86,13 +89,15 @@ impl Model {
             }
             let stall = |end: u8| FixedState::default().hash_one((now as u64, end)) % (link.stall + 1);
             self.stalled_until = self.now + stall(0);
-            while let Some(&(_, sent, arrived)) = self.in_flight.front().filter(|(due, ..)| *due <= now) {
+            while let Some(&(_, sent, arrived, back)) = self.in_flight.front().filter(|(due, ..)| *due <= now)
+            {
                 self.in_flight.pop_front();
                 let fate = if arrived {
                     Fate::Acked { sent, bytes: BYTES }
                 } else {
                     Fate::Lost { sent, bytes: BYTES }
                 };
+                self.congestion.note_way_back(back / 1e3);
                 self.congestion.note(instant, fate);
                 self.congestion.note(instant, Fate::InFlight(self.in_flight.len() * BYTES));
                 seen.rate += f64::from(arrived) / steps as f64;
@@ -107,9 +112,10 @@ impl Model {
                     link.jitter * (FixedState::default().hash_one((self.sent, way)) % 1000) as f64 / 1000.
                 };
                 self.acked_at = self.acked_at.max(self.link_free_at + (stall(1) + stall(2)) as f64);
-                let due = self.acked_at + link.round_trip + jitter(0) + jitter(1);
+                let back = link.queue_back * (now / 3000.).fract();
+                let due = self.acked_at + link.round_trip + back + jitter(0) + jitter(1);
                 let at = self.in_flight.partition_point(|(other, ..)| *other <= due);
-                self.in_flight.insert(at, (due, instant, arrives));
+                self.in_flight.insert(at, (due, instant, arrives, back));
             }
             seen.mean_queue += (self.link_free_at - now).max(0.) / steps as f64;
             seen.max_wait = seen.max_wait.max(self.waiting / link.demand);
@@ -155,6 +161,27 @@ fn busy_machines_still_yield_to_a_queue() {
     model.run(capped, 5);
     let seen = model.run(capped, 60);
     assert!(seen.rate > 0.85 * capped.capacity && seen.mean_queue < 60., "{seen:?}");
+}
+
+#[test]
+fn busy_machines_use_the_link_again_once_a_cap_lifts() {
+    for (stall, round_trip) in [(10, 60.), (20, 60.), (30, 60.), (20, 150.), (40, 150.)] {
+        let busy = Link { stall, round_trip, max_queue: 5000., ..WIDE };
+        let mut model = Model::on(Link { stall: 0, ..busy });
+        model.run(Link { capacity: 1.2, ..busy }, 10);
+        model.run(busy, 15);
+        let seen = model.run(busy, 30);
+        assert!(seen.max_wait < 200., "{stall} {round_trip} {seen:?}");
+    }
+}
+
+#[test]
+fn a_queue_on_the_way_back_holds_nothing_back() {
+    for round_trip in [60., 150.] {
+        let calm = Link { round_trip, ..WIDE };
+        let seen = Model::on(calm).run(Link { queue_back: 40., ..calm }, 60);
+        assert!(seen.max_wait < 20., "{round_trip} {seen:?}");
+    }
 }
 
 #[test]
