@@ -401,9 +401,9 @@ impl Mesh {
     fn publish_backlogs(&mut self) {
         for (id, neighbour) in &self.neighbours {
             let first_hop = neighbour.route.as_ref().map(|route| route.relays.first().unwrap_or(id));
-            let backlog =
-                first_hop.and_then(|it| self.neighbours.get(it)).map(|it| it.link.quality().backlog());
-            self.changed |= self.peers.set_backlog(*id, backlog.unwrap_or_default());
+            let quality = first_hop.and_then(|it| self.neighbours.get(it)).map(|it| it.link.quality());
+            self.changed |= self.peers.set_backlog(*id, quality.unwrap_or_default().backlog());
+            self.changed |= self.peers.set_lag(*id, quality.unwrap_or_default().waits().edits);
         }
     }
 

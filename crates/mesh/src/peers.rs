@@ -59,6 +59,7 @@ struct Peer {
     /// A host may look so seldom that it finds the same process as last time.
     replacements: u32,
     backlog: Duration,
+    lag: Duration,
 }
 
 impl Peers {
@@ -79,6 +80,11 @@ impl Peers {
     /// For how long the order lane's frames to or from it are waiting because the first link on the way is full.
     pub fn backlog(&self, node: NodeId) -> Duration {
         self.0.get(usize::from(node.0)).map_or(Duration::ZERO, |it| it.backlog)
+    }
+
+    /// The same for edits.
+    pub fn lag(&self, node: NodeId) -> Duration {
+        self.0.get(usize::from(node.0)).map_or(Duration::ZERO, |it| it.lag)
     }
 
     /// The nodes that are in reach now, and were not `before`.
@@ -123,6 +129,11 @@ impl Peers {
     /// Says whether that is a change.
     pub fn set_backlog(&mut self, node: NodeId, backlog: Duration) -> bool {
         std::mem::replace(&mut self.entry(node).backlog, backlog) != backlog
+    }
+
+    /// Says whether that is a change.
+    pub fn set_lag(&mut self, node: NodeId, lag: Duration) -> bool {
+        std::mem::replace(&mut self.entry(node).lag, lag) != lag
     }
 
     fn entry(&mut self, node: NodeId) -> &mut Peer {

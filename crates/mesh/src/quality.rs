@@ -66,7 +66,7 @@ impl Quality {
 
     /// A way round a full link would only fill two others.
     pub(crate) fn needs_way_round(self) -> bool {
-        self.is_lossy() || self.is_delayed()
+        self.is_lossy() || self.is_delayed() && !self.is_full()
     }
 
     /// The other end measures the same round trip itself.
@@ -74,11 +74,11 @@ impl Quality {
         self.is_delayed() || Self { added_millis: 0, ..self } != Self::default()
     }
 
-    fn is_full(self) -> bool {
+    pub(crate) fn is_full(self) -> bool {
         self.waits().claims >= BAD_WAITS.claims || self.waits().edits >= BAD_WAITS.edits
     }
 
-    fn is_lossy(self) -> bool {
+    pub(crate) fn is_lossy(self) -> bool {
         self.loss() >= BAD_LOSS
     }
 

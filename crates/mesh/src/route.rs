@@ -58,7 +58,15 @@ pub(crate) fn choose(
         steady: target.link.is_steady(now),
         is_blocked: target.is_blocked(),
     });
-    if target.is_clear(now) || now >= target.alive_until {
+    // Queues make heartbeats late too. A way round one of several full links would only fill two others.
+    let is_crowded = || {
+        let mut full = neighbours.values().filter(|it| it.link.is_up() && it.link.quality().is_full());
+        target.link.is_up()
+            && !target.is_blocked()
+            && !target.link.quality().is_lossy()
+            && full.nth(1).is_some()
+    };
+    if target.is_clear(now) || now >= target.alive_until || is_crowded() {
         return direct;
     }
     // A path through a node that we can ask ourselves is needlessly long, or older than that node's own word.

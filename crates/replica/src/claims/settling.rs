@@ -88,7 +88,8 @@ impl Replica {
     /// Sees to it that no entry waits for ever for a coordinator that has died, or for a confirmation that was lost.
     pub fn tick_undecided(&mut self, cx: &mut Context) {
         let Some(leader) = self.group.leader().filter(|_| self.undecided.len() > 0) else { return };
-        let timeout = 2 * self.round_trip(cx, self.tenancy.seats()) + MAX_GRACE;
+        let timeout =
+            2 * self.round_trip(cx, self.tenancy.seats()) + 4 * self.backlog_to_majority(cx) + MAX_GRACE;
         let is_overdue = |(_, entry, since): &(u64, &Entry, Duration)| {
             cx.since(*since) > timeout || entry.operations.iter().any(|it| !self.reaches_seat(cx, it.asker))
         };

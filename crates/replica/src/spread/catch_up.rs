@@ -319,13 +319,13 @@ impl Replica {
         let arriving = self.tenancy.is_successor(cx.settings.node) && !self.sources.has_copy;
         let wants_edits = self.tenancy.seat.is_some() || self.tenancy.is_successor(cx.settings.node);
         let (mut useful, mut damaged) = (Vec::new(), Vec::new());
+        let lagging = self.lagging_streams(cx);
+        let is_coming = |dot: Dot| self.streams.is_coming(dot, now) || lagging.contains(&dot.origin);
         for source in self.sources.known.iter_mut().filter(|source| wants_edits && cx.reaches(source.node)) {
-            source.ahead.take_if(|(had, _)| had.iter().all(|dot| self.streams.is_coming(dot, now)));
+            source.ahead.take_if(|(had, _)| had.iter().all(is_coming));
             let is_ahead = source.ahead.as_ref().filter(|(_, at)| now > *at + GRACE);
             if source.progress.damaged {
-                let is_here = |dot| {
-                    self.streams.is_coming(dot, now) || source.drained.as_ref().is_some_and(|it| it.has(dot))
-                };
+                let is_here = |dot| is_coming(dot) || source.drained.as_ref().is_some_and(|it| it.has(dot));
                 damaged.extend(is_ahead.filter(|(had, _)| !had.iter().all(is_here)).map(|_| source.node));
             } else if is_ahead.is_some()
                 || snapshot.is_some_and(|index| source.progress.copied >= index)

@@ -15,6 +15,7 @@ pub mod early;
 pub mod edit;
 pub mod fetch;
 pub mod history;
+mod lag;
 pub mod listing;
 pub mod lost;
 pub mod progress;

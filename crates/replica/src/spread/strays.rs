@@ -57,8 +57,11 @@ impl Replica {
         if self.strays.0.is_empty() || self.is_catching_up() {
             return;
         }
-        let have = self.streams.have();
+        let (have, lagging) = (self.streams.have(), self.lagging_streams(cx));
         self.strays.0.retain(|key, stray| {
+            if stray.seen.iter().all(|dot| have.has(dot) || lagging.contains(&dot.origin)) {
+                stray.since = cx.now();
+            }
             let due = cx.since(stray.since) > TOUCH_AFTER && cx.can_write();
             let strayed = !have.covers(&stray.seen);
             if strayed && due && !std::mem::replace(&mut stray.touching, true) {

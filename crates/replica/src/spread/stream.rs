@@ -374,9 +374,10 @@ impl<O: Object> Visit<'_, O> {
             });
         }
         let excess = delayed.len().saturating_sub(self.cx.settings.limits.waiters);
+        let timeout = GIVE_UP_AFTER + self.replica.longest_lag(self.cx);
         // The copy that is on its way may be older than these, however long it takes.
         let is_stale = |change: &Delayed| {
-            self.cx.since(change.since) > GIVE_UP_AFTER
+            self.cx.since(change.since) > timeout
                 && !self.is_being_pulled()
                 && !self.is_being_collected()
                 && !self.is_merging_backlog()
