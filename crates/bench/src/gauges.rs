@@ -20,14 +20,16 @@ pub fn watch(scene: &Scene) {
 }
 
 fn follow(scene: &Scene, member: &Member) {
-    let (mut due, mut last_heard, mut last_cpu) = (scene.timing.start, None, None);
+    let (mut due, mut last_heard, mut last_cpu, mut last_sent) = (scene.timing.start, None, None, None);
     while due < scene.timing.end {
         sleep_until(due);
         if let Ok(metrics) = Metrics::of(&scene.http, member) {
             let value = |name| metrics.value(name).unwrap_or_default();
             let cpu = value("process_cpu_seconds_total");
+            let sent = metrics.bytes_abroad("trellis_peer_sent_bytes_total", &member.region);
             scene.tally(due, |second| {
                 second.cpu_seconds += (cpu - last_cpu.replace(cpu).unwrap_or(cpu)).max(0.0);
+                second.wan_bytes += (sent - last_sent.replace(sent).unwrap_or(sent)).max(0.0);
                 second.most_memory = second.most_memory.max(value("process_resident_memory_bytes") as u64);
                 second.edits_behind += value("trellis_edits_behind") as u64;
             });

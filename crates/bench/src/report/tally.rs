@@ -55,6 +55,8 @@ pub struct Second {
     pub edits_behind: u64,
     /// What the nodes spent in the second before.
     pub cpu_seconds: f64,
+    #[serde(default)]
+    pub wan_bytes: f64,
     /// How long after its planned time each call left the generator.
     pub lateness: Waits,
     /// Until an edit shows in every region.
@@ -102,6 +104,7 @@ impl Second {
         self.most_memory = self.most_memory.max(other.most_memory);
         self.edits_behind += other.edits_behind;
         self.cpu_seconds += other.cpu_seconds;
+        self.wan_bytes += other.wan_bytes;
         self.lateness.merge(&other.lateness);
         self.claims_won += other.claims_won;
         self.visible.merge(&other.visible);

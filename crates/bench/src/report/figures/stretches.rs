@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use super::{Found, Run, STRUCK_AHEAD_S, ratio};
 use crate::faults::Fault;
-use crate::report::{Measured, Second, UNKNOWN_THEN_UNREACHABLE};
+use crate::report::{Measured, Op, Second, UNKNOWN_THEN_UNREACHABLE};
 
 /// What the cluster gets to notice a fault and to work around it.
 const SETTLING_S: f64 = 3.0;
@@ -22,6 +22,12 @@ pub struct Stretch {
     pub others_p99_ms: f64,
     /// Until an edit shows everywhere, after the first three seconds too.
     pub visible_p99_ms: f64,
+    pub edit_p99_ms: f64,
+    pub read_p99_ms: f64,
+    pub server_cores: f64,
+    pub wan_bytes_per_s: f64,
+    pub failed_edits_and_reads: u64,
+    pub claims: u64,
     pub unheard: u64,
     pub failed: u64,
     /// Of `failed`: an attempt was in doubt, and the session's edits were then out of reach.
@@ -34,6 +40,10 @@ pub fn stretches(measured: &Measured) -> Vec<Stretch> {
     let stretch = |(fault, span): (&Fault, std::ops::Range<f64>)| {
         let (all, struck) = (|second: &Second| second.claims_in(u8::MAX), run.regions_of(fault.names()));
         let settled = span.start + SETTLING_S..span.end - STRUCK_AHEAD_S;
+        let mean = |part: fn(&Second) -> f64| {
+            ratio(run.seconds(settled.clone()).map(part).sum(), run.seconds(settled.clone()).count() as f64)
+        };
+        let local_failures = |second: &Second| second.op(Op::Edit).failed + second.op(Op::Read).failed;
         Stretch {
             fault: fault.describe(),
             from_s: span.start,
@@ -41,6 +51,12 @@ pub fn stretches(measured: &Measured) -> Vec<Stretch> {
             worst_10s_p99_ms: run.worst_10s_p99(span.clone(), all),
             settled_p99_ms: run.p99(settled.clone(), all),
             visible_p99_ms: run.p99(settled.clone(), |second| second.visible.clone()),
+            edit_p99_ms: run.p99(settled.clone(), |second| second.op(Op::Edit).clone()),
+            read_p99_ms: run.p99(settled.clone(), |second| second.op(Op::Read).clone()),
+            server_cores: mean(|second| second.cpu_seconds),
+            wan_bytes_per_s: mean(|second| second.wan_bytes),
+            failed_edits_and_reads: run.seconds(span.clone()).map(local_failures).sum(),
+            claims: run.waits(span.clone(), all).answered(),
             unheard: run.seconds(span.clone()).map(|second| second.claims_with_unheard).sum(),
             others_p99_ms: run.p99(settled, |second| second.claims_in(!struck)),
             failed: run.waits(span.clone(), all).failed,
