@@ -99,6 +99,7 @@ fn both_ends_learn_that_a_link_is_full_and_neither_goes_round_it() {
         |world: &World| [(0, 4), (4, 0), (4, 1)].map(|(a, b)| world.nodes[a].mesh.peers().backlog(id(b)));
     world.nodes[0].mesh.note_waits(id(4), waits);
     world.within(250, |world| backlogs(world) == [waits.claims, waits.claims, Duration::ZERO]);
+    assert_eq!(world.nodes[4].mesh.peers().lag(id(0)), waits.edits);
     world.throughout(5000, |world| goes_by(world, &[]));
     let told = world.nodes[4].mesh.quality(id(0)).unwrap().to_string();
     assert_eq!(told, "is full, with waits of 3.0 s for edits and 200 ms for claims");

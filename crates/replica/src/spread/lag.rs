@@ -35,3 +35,28 @@ impl Replica {
         lags.max().unwrap_or_default().min(MAX_LAG)
     }
 }
+
+#[test]
+fn a_lagging_stream_is_waited_for_unless_it_has_a_gap_or_lags_too_long() {
+    use trellis_mesh::NodeId;
+
+    use crate::life::lives::Life;
+    use crate::rig::{ME, Rig, edits};
+
+    let catches_up = |lags_s: [u64; 2], has_gap: bool| {
+        let (mut rig, made) = (Rig::new(crate::Tenant::founder(ME)), edits(NodeId(1), 5));
+        let origin = made.iter().next().unwrap().origin;
+        rig.replica().lives.set(crate::Seat(1), Life::first(0, 1, origin));
+        rig.hear(NodeId(1), |it| it.have = if has_gap { made.clone() } else { Default::default() });
+        rig.hear(NodeId(2), |it| it.have = made.clone());
+        for (node, seconds) in (1..).map(NodeId).zip(lags_s) {
+            rig.cx.peers.set_lag(node, Duration::from_secs(seconds));
+        }
+        rig.wait(1);
+        rig.shard.replica.tick_catch_up(&mut rig.cx, true);
+        rig.replica().is_catching_up()
+    };
+    let lags = [[0, 0], [2, 0], [4, 0], [20, 20], [40, 20], [0, 20]];
+    assert_eq!(lags.map(|it| catches_up(it, false)), [true, false, true, false, true, true]);
+    assert!(catches_up([20, 20], true));
+}
