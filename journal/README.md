@@ -139,7 +139,7 @@ above says otherwise, these are the later word. [The known issues](../docs/known
 
 Each says what is left, and whether a fix for that has been tried.
 
-- [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)
+- [Wrong answers after holes in logs and an accepted loss](bug-five-seeds-with-holes.md)
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](bug-busy-lists-fill-memory.md)
 - [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)
 - [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
@@ -181,6 +181,7 @@ Each says what is left, and whether a fix for that has been tried.
 
 Many were bugs of [the designs that are gone](#designs-that-are-gone), and name code and tests that went with those.
 
+- [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)
 - [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
 - [The first copy of a decrease came last, and took a later add](bug-late-first-copy-of-a-decrease.md)
 - [A writer that counted from 1 again beside new ids lost an add](bug-numbers-outlived-their-ids.md)

@@ -81,4 +81,4 @@ Seed 8113575 on `feea24e0` holds one item of a claim of three that had never bee
 so a majority may have had it. The lost turn before it may have been a release, and the shopper may have been told `won`. That is [a limit](../docs/faults.md#what-no-store-can-tell), for which the checker has no allowance.
 
 Seed 8219973 ends alike, with two items of three held. The doubt is a limit, but that answer is a choice: a winner is owed all three items, and a loser none.
-To hold none could give a free item a second winner, and to hold all could take one from its true holder. For the same reason, `lattice/src/list/restore.rs` drops the deadlines of all those items.
+To hold none could give a free item a second winner, and to hold all could take one from its true holder. For the same reason it dropped the deadlines of all those items. [That choice was later reversed](bug-five-seeds-with-holes.md).

@@ -65,6 +65,11 @@ pub struct EditRequest {
 }
 
 impl EditRequest {
+    /// Whether it is refused if edits that its token lacks change its result.
+    pub fn must_be_fresh(&self) -> bool {
+        !(self.only_seen || self.is_first_copy || self.answered.is_some())
+    }
+
     pub fn edit_id(&self) -> EditId {
         let by_number = || xxh3_64_with_seed(&self.number.to_le_bytes(), self.writer.unwrap_or_default().0);
         self.id.map_or_else(|| EditId::hashed(by_number()), EditId::from)

@@ -313,6 +313,7 @@ impl Teller {
     fn id_of_claim(&self, session: &str) -> Checked<String> {
         match self.sessions.get(session) {
             Some((_, Some(Call::Claim(claim)))) => Ok(claim.id.clone()),
+            Some((_, Some(Call::Checkout(checkout)))) => Ok(checkout.id.clone()),
             _ => Err(nonsense(session)),
         }
     }

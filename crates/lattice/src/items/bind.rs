@@ -172,8 +172,7 @@ impl Terms<'_> {
 
     /// Whether a result that the caller would not expect is to be refused.
     pub fn must_be_fresh(&self) -> bool {
-        let request = self.submission.request;
-        !(request.only_seen || request.is_first_copy || request.answered.is_some() || self.was_answered())
+        self.submission.request.must_be_fresh() && !self.was_answered()
     }
 
     /// Whether its token is from after an answer to it.

@@ -12,7 +12,7 @@ use super::settled::Settled;
 use super::{Context, Items, OWN_FIELDS, check_item};
 use crate::points::Points;
 use crate::wire::{Few, Origins, Put, Reader};
-use crate::{Dot, EditId, Malformed, Origin, Point, Seen};
+use crate::{Dot, Malformed, Origin, Point, Seen};
 
 /// Each part's item and row, and the bytes of that row's content.
 type Change<'a> = SmallVec<[(&'a [u8], Row<'a>, &'a [u8]); 1]>;
@@ -49,13 +49,6 @@ pub(super) fn check_row(item: &[u8], row: &Row) -> Result<(), Malformed> {
     } else {
         row.check_as_edit()
     }
-}
-
-/// None if it is empty.
-pub fn id_of_change(change: &[u8]) -> Option<EditId> {
-    let mut reader = Reader(change);
-    let content = reader.sized().and_then(|_item| reader.sized()).ok()?;
-    Some(Row::read_content(Row::NEXT_DOT, content, Origins::default()).ok()?.id)
 }
 
 /// All that an object has seen once it has joined the delta. Empty if that is malformed.

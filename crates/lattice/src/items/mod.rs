@@ -38,17 +38,20 @@ mod settled;
 mod shadow;
 mod sum;
 mod tree;
+mod unmerged;
 mod unreplicated;
 
 pub(crate) use accept::{Part, Parts};
 use count::Context;
-pub use delta::{id_of_change, seen_of_delta};
+pub use delta::seen_of_delta;
 use index::Index;
 use piles::Piles;
 use retired::Retired;
 pub(crate) use row::{Kind, MAX_PLACE};
 use settled::Settled;
 pub use shadow::{changes_of_delta, shadow_of_change};
+pub use unmerged::id_of_change;
+pub(crate) use unmerged::name_of_change;
 use unreplicated::Unreplicated;
 
 use crate::points::Points;

@@ -9,7 +9,7 @@ mod encoding;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::items::MAX_PLACE;
+use crate::items::{MAX_PLACE, name_of_change};
 use crate::{Accepted, Dot, EditId, Frontier, Seen};
 
 const MAX_OWN: usize = 8;
@@ -144,6 +144,16 @@ impl Token {
         self.saw.join(&frontier.seen);
         self.undisturbed = 0;
         self.name_shown(recent);
+    }
+
+    /// The same for a change that the object has yet to get back. The frontier leaves it out, since it may turn out to be lost.
+    pub fn refresh_by_unmerged(&mut self, dot: Dot, change: &[u8]) {
+        if let Some(name) = name_of_change(change).filter(|_| !self.saw.has(dot)) {
+            self.saw.add(dot);
+            if self.names().all(|it| it.id != name.id) && self.count(Role::Shown) < MAX_SHOWN {
+                self.add_name(name, Role::Shown);
+            }
+        }
     }
 
     /// For the answer to an edit, from an object that has come so far with it. `recent` is seldom called.

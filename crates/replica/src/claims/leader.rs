@@ -263,6 +263,7 @@ impl<O: Object> Visit<'_, O> {
                 self.send_verdict(&operation, Some(outcome), false);
                 Some(false)
             }
+            Recorded::No if self.may_have_given_up(id) => Some(false),
             Recorded::No => Some(!self.slot.head.may_have_forgotten(id, self.cx.expiry.forgotten())),
         }
     }

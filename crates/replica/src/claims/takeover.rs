@@ -192,6 +192,9 @@ impl<O: Object> Visit<'_, O> {
             return None;
         }
         turns.retain(|&turn| turn <= taken && lineage_of(turn) == lineage_of(taken));
+        // A new lineage has taken these, perhaps as withdrawn by a stranded entry, which is not proposed again.
+        let own = self.replica.undecided.tentative().filter(|(_, it, _)| it.key == self.slot.key);
+        turns.extend(own.map(|(_, it, _)| it.turn).filter(|&turn| lineage_of(turn) < lineage_of(taken)));
         Some(turns)
     }
 

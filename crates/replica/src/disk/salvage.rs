@@ -19,9 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::Storage;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{
-    Dot, EditId, Key, Malformed, Object, Point, Seen, changes_of_delta, id_of_change, shadow_of_change,
-};
+use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen, changes_of_delta, shadow_of_change};
 
 use super::acknowledged::NotesAfterHoles;
 use super::record::Record;
@@ -268,6 +266,11 @@ impl Replica {
             || self.sources.has_heard_of_damage && !(disk.founded && self.has_applied_its_bar())
     }
 
+    /// Whether to be level with its peers proves nothing of its objects.
+    pub fn may_lack_lost_turns(&self) -> bool {
+        self.may_be_set_back() || self.sources.has_heard_of_damage && !self.has_applied_what_peers_lost()
+    }
+
     /// Whether several damaged logs had entries that no replica in reach has now. Every copy of an object may then be
     /// old, so that no peer can check another's. With one such log, the entries are in some other.
     pub fn have_all_forgotten(&self, cx: &Context) -> bool {
@@ -297,6 +300,8 @@ impl Replica {
             }
             Record::History(key, run) => self.checkpoints.logged_runs.add(key, run),
             Record::Baseline(dots) => self.baselines.restore(dots),
+            // Without it, only a row that has taken the entry could tell whether it ran.
+            Record::Confirmed(at, late) => _ = self.note_confirmed(at, late),
             Record::Lives(lives) => self.checkpoints.salvage.lives = lives,
             Record::Fetched(mut fetched) => {
                 self.checkpoints.logged_runs.complete(&mut fetched);
@@ -522,9 +527,8 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// The edits that were acknowledged here, and that the object has yet to get back.
-    pub fn unsalvaged(&self) -> impl Iterator<Item = (Option<EditId>, Dot)> {
-        let own = self.unmerged().filter(|change| node_of(change.dot.origin) == self.cx.settings.node);
-        own.map(|change| (id_of_change(change.payload), change.dot))
+    pub fn unsalvaged(&self) -> impl Iterator<Item = Change<'_>> {
+        self.unmerged().filter(|change| node_of(change.dot.origin) == self.cx.settings.node)
     }
 
     pub fn awaits_salvage(&self) -> bool {

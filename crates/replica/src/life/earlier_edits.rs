@@ -16,7 +16,7 @@ impl Replica {
     /// Just before it rejoins or leaves its seat, which overwrites the evidence.
     pub(super) fn doubt_earlier_edits(&mut self, cx: &mut Context) {
         let disk = self.standing.disk;
-        let is_whole = || self.has_all_it_showed(cx) && self.have_predecessors_all_their_edits();
+        let is_whole = || self.has_all_it_showed(cx) && self.has_all_edits_of_predecessors();
         if disk.forgot.is_some() || self.is_outrun() || !disk.founded && !is_whole() {
             self.set_may_lack_earlier_edits(cx, true);
             self.compare_earlier_edits(cx);
@@ -27,14 +27,19 @@ impl Replica {
         if !self.standing.may_lack_earlier_edits {
             return;
         }
+        // The last tenant may yet send an edit to some other peer, and then lose it.
+        if self.awaits_own_handover(cx) {
+            return self.standing.awaited_handover_at = Some(cx.now());
+        }
         let is_earlier = |origin: Origin| {
             let seat = self.tenancy.seat_of(node_of(origin));
             (seat.is_none() || seat == self.tenancy.seat) && origin != self.origin
         };
         let lacks = |dot: Dot| is_earlier(dot.origin) && self.streams.have_of(dot.origin) < dot.number;
-        let has_no_more = |Source { progress, drained, .. }: &Source| {
+        let has_no_more = |Source { progress, drained, heard, .. }: &Source| {
             // What a peer said before it knew of this incarnation may be from before the last one's edits reached it.
-            let is_current = progress.lives == self.lives.digest();
+            let is_current =
+                progress.lives == self.lives.digest() && Some(*heard) > self.standing.awaited_handover_at;
             // Nobody will ever get the rest of what a damaged peer once had.
             drained.is_some() || is_current && progress.accounted_for && !progress.have.iter().any(lacks)
         };
@@ -49,6 +54,12 @@ impl Replica {
             self.write(cx, &Record::MayLackEarlierEdits(may_lack));
             self.sources.speak_soon();
         }
+    }
+
+    /// A node that has left its seat never rejoins, so its heir must hear of the signs themselves.
+    pub fn doubts_earlier_edits(&self) -> bool {
+        self.standing.may_lack_earlier_edits
+            || self.tenancy.seat.is_none() && self.standing.disk.tenancy_of_log().is_none()
     }
 
     /// `progress` is from the seat's present incarnation.

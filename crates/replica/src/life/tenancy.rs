@@ -268,10 +268,17 @@ impl Replica {
             || self.tenancy.predecessors().any(|node| !cx.destroyed.contains(&node) && !self.is_drained(node))
     }
 
-    /// One that is silent may never hand over, as when its disk is destroyed.
-    pub(super) fn have_predecessors_all_their_edits(&self) -> bool {
-        let has_all = |node: &NodeId| self.last_word_of(*node).is_some_and(|it| !it.may_lack_earlier_edits);
-        self.tenancy.own_predecessors().iter().all(has_all)
+    /// One that has yet to hand over may never do so, as when its disk is destroyed.
+    pub(super) fn has_all_edits_of_predecessors(&self) -> bool {
+        let has_all = |node: NodeId| self.last_word_of(node).is_some_and(|it| !it.may_lack_earlier_edits);
+        self.tenancy.own_predecessors().iter().all(|&node| has_all(node) && self.is_drained(node))
+    }
+
+    pub(super) fn awaits_own_handover(&self, cx: &Context) -> bool {
+        self.tenancy
+            .own_predecessors()
+            .iter()
+            .any(|node| !cx.destroyed.contains(node) && !self.is_drained(*node))
     }
 
     fn is_drained(&self, node: NodeId) -> bool {

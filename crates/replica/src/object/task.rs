@@ -25,6 +25,8 @@ pub enum Task {
     /// An encoded change from a peer's stream.
     Change(Bytes),
     Touch,
+    /// See [`uncounted`](crate::repair::uncounted).
+    Recount,
     Survey(NodeId, Question),
     Serve(NodeId, Box<Fetch>),
     /// The store has given these outcomes for this peer's fetch.

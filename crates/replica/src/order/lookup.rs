@@ -107,7 +107,8 @@ impl<O: Object> Visit<'_, O> {
         let (expiry, head, millis) = (&self.cx.expiry, &self.slot.head, id.unix_millis());
         let is_old = millis < expiry.expired_before()
             || expiry.forgotten().contains(millis) && head.may_have_run(id)
-            || head.is_too_old(id);
+            || head.is_too_old(id)
+            || self.may_have_given_up(id);
         // It is in doubt until it has heard a majority's clocks. A clock that is fast costs only a barrier.
         let age = Duration::from_millis(self.latest_unix_millis().saturating_sub(millis));
         let may_be_withheld = is_old || self.cx.clock.unpassed_micros == 0 || age > expiry.life();

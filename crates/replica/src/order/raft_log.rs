@@ -78,6 +78,12 @@ impl RaftLog {
 
     /// Says whether it is new, and kept.
     pub fn confirm(&mut self, at: LogEnd, late: Seats) -> bool {
+        // After an accepted loss, an index may have a second entry.
+        if let Ok(place) = self.confirmed.binary_search_by_key(&at.index, |it| it.0.index)
+            && self.confirmed[place].0 < at
+        {
+            self.confirmed.remove(place);
+        }
         let place = self.confirmed.binary_search_by_key(&at.index, |it| it.0.index).err();
         let place = place.filter(|_| at.index <= self.end().index + MAX_CONFIRMED_AHEAD);
         place.inspect(|place| self.confirmed.insert(*place, (at, late))).is_some()

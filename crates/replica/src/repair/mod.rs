@@ -31,6 +31,7 @@ pub mod object;
 pub mod outcomes;
 mod remains;
 pub mod scrub;
+pub mod uncounted;
 pub mod unspread;
 pub mod unspread_edits;
 
@@ -40,7 +41,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Malformed, Object, Seen};
+use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Seen};
 use trellis_mesh::{Lane, NodeId};
 
 use self::acceptance::StoredAcceptance;
@@ -143,6 +144,7 @@ pub enum RepairWork {
     FindMissing(outcomes::FindMissing),
     Supply(outcomes::Supply),
     FindLogged(FindLogged),
+    FindUncounted(uncounted::FindUncounted),
     StoreOutcomes(outcomes::Restore),
     Summarize(compare::Summarize),
     Compare(NodeId, Page),
@@ -156,6 +158,7 @@ pub enum RepairResult {
     Supplied(NodeId, Case, Supplied),
     OutcomesStored(Case, u64),
     LoggedOutcomes(NodeId, Case, Vec<(Key, Outcome)>),
+    Uncounted(Origin, Vec<Key>),
     Summarized(Page),
     Compared(NodeId, Differences),
 }
@@ -190,6 +193,7 @@ impl RepairWork {
             Self::FindMissing(search) => search.run(remains)?,
             Self::Supply(supply) => supply.run(remains)?,
             Self::FindLogged(search) => search.run(store, shard)?,
+            Self::FindUncounted(search) => search.run(remains)?,
             Self::StoreOutcomes(restore) => restore.run(remains)?,
             Self::Summarize(summarize) => RepairResult::Summarized(summarize.run(remains)?),
             Self::Compare(from, page) => RepairResult::Compared(from, page.compare(remains)?),
@@ -494,7 +498,7 @@ impl Replica {
     /// would report as lost, or even give up, what this replica's whole rows are about to have.
     fn merely_lags(&mut self, cx: &Context, wanted: &Mark) -> bool {
         let (copied, is_owed) = (self.copied(), self.is_owed_entries(cx, wanted));
-        if self.group.awaits_opening() && self.undecided.first_index() == Some(copied + 1) {
+        if self.group.awaits_opening() && self.undecided.first_index().is_some_and(|it| it <= copied + 1) {
             return false;
         }
         let lag = &mut self.damage.lag;
@@ -640,6 +644,7 @@ impl<O: Object> Shard<O> {
 
     pub fn tick_repair(&mut self, cx: &mut Context) {
         self.replica.tick_acceptance(cx);
+        self.tick_recount(cx);
         // Until then a crash would lose the copies in memory, and the edits in the log that build on them.
         if self.replica.checkpoints.stored < self.replica.checkpoints.repaired_by {
             self.checkpoint(cx);
@@ -798,6 +803,7 @@ impl<O: Object> Shard<O> {
                 self.replica.damage.is_narrowing &= !self.replica.damage.is_current(case);
                 self.set_holes(cx, holes, began);
             }
+            RepairResult::Uncounted(origin, keys) => self.replica.on_uncounted(origin, keys),
             RepairResult::Missing(case, missing) => self.replica.on_missing(case, missing),
             RepairResult::Supplied(to, case, supplied) => {
                 self.replica.send_repair(cx, to, Lane::Bulk, RepairMessage::Outcomes(case, supplied));

@@ -247,6 +247,7 @@ impl<O: Object> Visit<'_, O> {
             // These only merge, or say how little the object has.
             Task::Change(_)
             | Task::Touch
+            | Task::Recount
             | Task::Serve(..)
             | Task::HistoryRead(..)
             | Task::Staged(..)

@@ -19,10 +19,11 @@ use super::{ASK_AGAIN, Case, RepairMessage, RepairResult, RepairWork, Retry, nex
 use crate::disk::job::{decode_outcome, outcome_key, outcome_owner, outcome_rows};
 use crate::host::context::Context;
 use crate::object::history::{EXPIRY_SLACK_MILLIS, Kept};
+use crate::object::visit::Visit;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::store::{Hole, Store, Table};
-use crate::{IdTimes, Limits, Seat, Seats, ShardId};
+use crate::{IdTimes, Limits, RequestId, Seat, Seats, ShardId};
 
 /// A longer stretch without rows is not tried against a hole's fingerprints position by position.
 const MAX_TRIED_POSITIONS: u64 = 1 << 22;
@@ -378,6 +379,15 @@ impl Replica {
     }
 }
 
+impl<O: Object> Visit<'_, O> {
+    /// Whether an id that has no outcome here may have lost it by an operator's word, and so must not run again.
+    /// It makes no allowance for a device's clock, or a busy list would refuse new ids for that long.
+    pub fn may_have_given_up(&self, id: RequestId) -> bool {
+        id.unix_millis() + EXPIRY_SLACK_MILLIS < self.replica.losses.outcomes_given_up_before()
+            && self.slot.head.may_have_run(id)
+    }
+}
+
 impl<O: Object> Shard<O> {
     pub(super) fn on_outcomes_stored(&mut self, cx: &mut Context, case: Case, unexplained: u64) {
         cx.counters.differences_repaired += unexplained;
@@ -487,8 +497,8 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
+    use crate::Outcome;
     use crate::store::{Row, Scrubbed, Visitor};
-    use crate::{Outcome, RequestId};
 
     /// Finds every row, and keeps what is written.
     #[derive(Default)]

@@ -20,7 +20,7 @@ impl Replica {
     pub(super) fn is_healthy(&self) -> bool {
         self.is_open()
             && self.is_settled()
-            && !self.may_be_set_back()
+            && !self.may_lack_lost_turns()
             && !self.damage.exists()
             && self.losses.is_empty()
             && !self.is_storing_a_lineage()

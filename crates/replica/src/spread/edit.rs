@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{Accepted, Dot, Object, Origin, Rejected, Seen, Submission};
+use trellis_lattice::{Accepted, Dot, Object, Origin, Rejected, Seen, Submission, id_of_change};
 use trellis_mesh::Lane;
 
 use super::stream::Change;
@@ -30,12 +30,22 @@ impl<O: Object> Visit<'_, O> {
             && edit.request.is_first_copy
             && !edit.request.only_seen
             && self.slot.object.takes_away(&edit.request.edit);
-        let must_wait = is_blind || !self.is_verified(&caller) && self.is_old_only_by_the_vote(&edit.request);
+        let must_wait = is_blind
+            || self.needs_what_damage_hides(&caller, &edit.request)
+            || !self.is_verified(&caller) && self.is_old_only_by_the_vote(&edit.request);
         if must_wait && self.slot.busy().edits.len() < self.cx.settings.limits.waiters {
             self.slot.busy().edits.push((caller, edit));
         } else {
             self.edit(caller, &edit);
         }
+    }
+
+    /// Whether its token must be checked against edits that this replica has lost, and may be about to get back.
+    fn needs_what_damage_hides(&self, caller: &Caller, request: &EditRequest) -> bool {
+        let has_lost_records = self.replica.standing.disk.forgot.is_some() && !self.is_verified(caller);
+        (has_lost_records || self.replica.is_unusable(&self.slot.key))
+            && request.must_be_fresh()
+            && self.slot.object.takes_away(&request.edit)
     }
 
     /// The vote lags when all clocks are put right. A disk that may be old takes no old id, but one that has the peers' copy does.
@@ -63,7 +73,7 @@ impl<O: Object> Visit<'_, O> {
 
     fn awaits_object(&mut self, caller: &Caller) -> bool {
         match self.replica.is_unusable(&self.slot.key) {
-            true => !self.replica.peers_in_reach(self.cx).is_empty(),
+            true => !self.replica.peers_in_reach(self.cx).is_empty() || self.cx.is_greeting(),
             false => self.bring_up_to_date(caller).is_none(),
         }
     }
@@ -72,7 +82,7 @@ impl<O: Object> Visit<'_, O> {
         if self.cx.now() >= caller.deadline() {
             return self.refuse(&caller, Refusal::TimedOut);
         }
-        if self.unsalvaged().any(|(id, _)| id == Some(edit.request.edit_id())) {
+        if self.unsalvaged().any(|it| id_of_change(it.payload) == Some(edit.request.edit_id())) {
             // The first copy may yet be saved, or turn out to be lost.
             return self.answer(&caller, Answer::Unknown);
         }
@@ -110,9 +120,9 @@ impl<O: Object> Visit<'_, O> {
             caller.token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
         let (mut ahead, mut unsalvaged) =
             (Seen::from_iter(seen.filter(|dot| !self.can_show(*dot))), Vec::new());
-        for (id, dot) in self.unsalvaged() {
-            ahead.add(dot);
-            unsalvaged.extend(id);
+        for change in self.unsalvaged() {
+            ahead.add(change.dot);
+            unsalvaged.extend(id_of_change(change.payload));
         }
         // A hole hides what this replica has seen of the object, but the shard's version vector still covers it.
         let is_in_hole = self.replica.is_unusable(&self.slot.key);
@@ -138,7 +148,12 @@ impl<O: Object> Visit<'_, O> {
         };
         let mut change = std::mem::take(&mut self.cx.scratch);
         change.clear();
-        let accepted = self.slot.object.prepare(&submission, &mut change);
+        let mut accepted = self.slot.object.prepare(&submission, &mut change);
+        if !unsalvaged.is_empty()
+            && self.unsalvaged().any(|it| submission.overlooks(&change, it.dot, it.payload))
+        {
+            accepted = accepted.and(Err(Rejected::StaleToken));
+        }
         if accepted.is_ok() && change.is_empty() {
             self.cx.counters.repeated_edits += 1;
             self.stand_for_repeat();

@@ -321,7 +321,7 @@ impl<O: Object> Visit<'_, O> {
         });
         let salvaging = self.unmerged_for_peer(&fetch.frontier.seen);
         let is_unverified = !self.replica.standing.verified || self.replica.is_refilling();
-        let (is_set_back, waiting_origins) = (self.replica.may_be_set_back(), self.waiting_origins());
+        let (is_set_back, waiting_origins) = (self.replica.may_lack_lost_turns(), self.waiting_origins());
         let has_pending = self.may_have_edits_in_a_job();
         let caveats = Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending };
         if is_backlog && fetched.body.object_bytes().is_some() {

@@ -130,7 +130,7 @@ impl Replica {
             },
             rejoined: self.is_rejoined(),
             refilling: self.is_refilling(),
-            may_lack_earlier_edits: self.standing.may_lack_earlier_edits,
+            may_lack_earlier_edits: self.doubts_earlier_edits(),
             damaged: self.damage.withholds_progress(self.id),
             accounted_for: self.is_accounted_for() && !has_unstored_loss,
             passed_edits: self.stability.passed_edits(),

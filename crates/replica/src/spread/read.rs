@@ -119,7 +119,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn is_verified(&self, caller: &Caller) -> bool {
         match self.replica.is_refilling() {
             true => self.slot.verified.is_some_and(|at| caller.arrived < at.uptime() + FRESH_FOR),
-            false if self.replica.may_be_set_back() => self.slot.verified.is_some(),
+            false if self.replica.may_lack_lost_turns() => self.slot.verified.is_some(),
             false => self.replica.standing.verified || self.slot.verified.is_some(),
         }
     }
@@ -167,9 +167,8 @@ impl<O: Object> Visit<'_, O> {
         let peers = in_reach.minus(stuck.collect());
         let heard = self.hear_nearest_first(peers, caller.arrived);
         let is_over = heard.covers(peers) && !self.may_yet_meet_peers() || self.has_waited_for_peers(caller);
-        // Logs with holes may all have lost the same claim for now, so two of them cannot check each other.
-        let no_check =
-            if self.replica.may_be_set_back() { self.slot.busy().fetching.set_back } else { Seats::NONE };
+        // A log with a hole may have lost the same claim as this disk, so it is no check.
+        let no_check = self.slot.busy().fetching.set_back;
         is_over.then_some(!heard.minus(no_check).is_empty() && self.includes_a_sound_disk(heard))
     }
 

@@ -50,6 +50,7 @@ impl<O: Object> Visit<'_, O> {
 
     pub(super) fn fresh_token(&mut self, mut token: Token) -> Token {
         token.refresh(&self.lasting_frontier(), self.slot.object.clock(), &self.unreplicated_edits());
+        self.unsalvaged().for_each(|it| token.refresh_by_unmerged(it.dot, it.payload));
         token
     }
 

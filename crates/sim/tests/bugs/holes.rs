@@ -1280,3 +1280,68 @@ fn a_remove_in_an_old_shard(mishap: &str) {
     "
     ));
 }
+
+/// The others repair the list from west, and learn nothing of its progress before it is emptied.
+#[test]
+fn an_empty_disk_gets_a_list_that_has_outlived_every_base() {
+    tell(
+        "
+        with checkpoints every 150
+        ann@west checkout 0  -> won
+        wait 3000
+        crash central north south east
+        rot-bases central north south east
+        drop Listed
+        drop Rejoined from west to north
+        mend central south east north
+        wait 8000
+        crash west
+        wipe west
+        heal
+        wait 10000
+        accept-loss west central north south east
+        settle
+        wait 2000
+        position west 1
+        given-up
+    ",
+    );
+}
+
+#[test]
+fn a_removal_with_an_id_waits_for_the_repair_that_shows_its_token_stale() {
+    tell(
+        "
+        ann@west add milk 1        -> ok
+        wait 2000
+        checkpoint south
+        crash south
+        rot-rows milk south
+        mend south
+        wait 100
+        bob@south remove milk own  -> stale_token
+    ",
+    );
+}
+
+/// It would be told that it has lost the round which it has won.
+#[test]
+fn a_checkout_does_not_run_again_once_its_outcome_is_given_up() {
+    tell(
+        "
+        with checkpoints every 150
+        annie@west add milk 1  -> ok
+        annie@west checkout 0  -> won, milk 1
+        wait 3000
+        crash west central north south east
+        rot-rows annie west central north south east
+        heal
+        wait 20000
+        accept-loss west central north south east
+        wait 30000
+        annie@south again      -> id_expired
+        bobby@east checkout 1  -> won
+        given-up annie
+    ",
+    );
+}

@@ -613,3 +613,124 @@ fn a_new_leader_whose_row_has_rotted_heeds_a_lost_withdrawal_too() {
     );
     with_a_lost_withdrawal(160, &after);
 }
+
+/// The list has annie's timed claim in every store. The turn after it is in no log, and neither is any later outcome.
+fn after_a_timed_claim_and_a_lost_turn(stranded: &str, after: &str) {
+    tell(&format!(
+        "
+        with log holes
+        annie@west add milk 1 and add eggs 1  -> ok
+        annie@west claim milk for 70          -> won 1
+        wait 1000
+        checkpoint west central north south east
+        bobby@west claim eggs                 -> won 1
+        wait 1500
+        {stranded}
+        wait 1500
+        crash west central north south east
+        erase bobby west central north south east
+        heal
+        wait 20000
+        {ACCEPT}
+        {after}
+    "
+    ));
+}
+
+#[test]
+fn a_timed_claim_ends_though_a_rival_behind_a_lost_turn_has_lost_its_outcome() {
+    after_a_timed_claim_and_a_lost_turn(
+        "cathy@west claim milk -> lost to annie",
+        "eve@east claim milk   -> lost to annie
+         wait 30000
+         fay@east claim milk   -> won 1
+         given-up bobby cathy",
+    );
+}
+
+/// A row with a deadline and without its claim could be neither fetched nor read from the store.
+#[test]
+fn a_checkout_behind_a_lost_turn_ends_a_timed_claim_with_its_deadline() {
+    after_a_timed_claim_and_a_lost_turn(
+        "cathy@west checkout 0",
+        "eve@east add milk 3   -> ok
+         eve@east claim milk   -> won 3
+         given-up bobby cathy",
+    );
+}
+
+/// Only north has stored annie's checkout, and the outcome rots there. The others have its confirmation behind a hole.
+#[test]
+fn a_confirmation_from_behind_a_hole_brings_back_an_outcome_that_has_rotted() {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        annie@west add milk 1   -> ok
+        wait 1000
+        checkpoint west central north south east
+        hold Confirmed Undecided
+        annie@north checkout 0  -> won, milk 1
+        eve@west:1 add eggs 1   -> ok
+        wait 100
+        pass Confirmed
+        wait 100
+        drop Raft.Append
+        checkpoint north
+        cathy@west:1 claim tea session
+        wait 20
+        danny@west:1 claim rice session
+        wait 300
+        crash west central north south east
+        erase cathy west
+        erase eggs west central south east
+        rot-rows annie north
+        heal
+        drop Raft.RequestPreVote Raft.RequestVote from north
+        wait 8000
+        {ACCEPT}
+        annie@south again       -> won, milk 1
+    "
+    ));
+}
+
+/// Only west has cathy's entry and the withdrawal behind it. The others hear of the new term before they have the new lineage.
+#[test]
+fn no_replica_runs_a_claim_that_a_new_lineage_has_taken_as_withdrawn() {
+    let again =
+        ["west", "central", "north", "south", "east"].map(|it| format!("annie@{it} again -> id_expired"));
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        annie@east add milk 1     -> ok
+        wait 1000
+        drop Confirmed Undecided
+        hold Change Report from north
+        bobby@north add milk 5    -> ok
+        annie@east claim milk
+        await Raft.AppendResponse from north to west
+        drop Raft.Append
+        cathy@west claim tea session
+        await Report from north to east
+        pass Change Report from north
+        await Offer from east to west
+        eve@central:1 add eggs 1  -> ok
+        wait 20
+        eve@central:1 add ham 1   -> ok
+        wait 100
+        crash west central north south east
+        erase cathy west
+        erase eggs central
+        heal
+        wait 8000
+        drop Fetched
+        {ACCEPT}
+        pass Any
+        settle
+        {}
+        given-up annie
+    ",
+        again.join("\n")
+    ));
+}

@@ -1767,3 +1767,60 @@ fn an_edit_is_taken_while_one_in_its_after_waits_behind_a_hole() {
         ));
     }
 }
+
+#[test]
+fn a_removal_is_stale_if_it_has_not_seen_an_add_that_waits_behind_a_hole() {
+    tell(
+        "
+        with log holes
+        cut south
+        wait 3000
+        ann@south add zebra 1      -> ok
+        wait 100
+        ann@south add milk 1       -> ok
+        ann@south add jam 1        -> ok
+        wait 1000
+        crash south
+        erase zebra south
+        mend south
+        wait 3000
+        bob@south remove milk own  -> stale_token
+        cat@south remove tea own   -> ok
+        dan@south remove milk      -> ok
+        heal
+        wait 10000
+        eve@west read              -> jam 1
+    ",
+    );
+}
+
+/// West has shown the claim, and its disk is put back to before it knew of the commit. Its peers' holes are before the claim.
+#[test]
+fn peers_whose_logs_have_lost_a_commit_verify_no_read() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        annie@west add milk 1    -> ok
+        wait 1000
+        checkpoint west central north south east
+        bobby@west:1 add eggs 1  -> ok
+        wait 1000
+        copy west
+        annie@west claim milk    -> won 1
+        wait 1500
+        crash west central north south east
+        rollback west
+        erase eggs central north south east
+        heal
+        drop Links Raft
+        wait 300
+        cathy@west read          -> milk 1, unverified
+        wait 4000
+        danny@west read          -> milk 1, unverified
+        pass Any
+        settle
+        eve@west read            -> milk 1, annie has milk
+    ",
+    );
+}
