@@ -16,6 +16,13 @@ use trellis_replica::backup::{Item, export};
 use trellis_replica::store::{Store, Table};
 use trellis_replica::{Action, Answer};
 
+const PATHS: &str = r#"/v1/lists/h%C3%B6me/add {"item":"milk"}
+/v1/counters/stock/take {"amount":1}
+/v1/lists/home?ordered=true&token=
+/v1/lists/home/receipts/0
+/v1/lists/home/watch
+/v1/counters/stock/outcomes/01a3185c-5000-7000-8000-000000000000"#;
+
 fn keep(target: &str, input: impl AsRef<[u8]>) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
     fs::create_dir_all(&folder).unwrap();
@@ -26,7 +33,15 @@ fn main() {
     let requests = story::requests().into_iter().map(|call| Request { tag: 1, call: Some(call) }).collect();
     keep("grpc_request", Requests { requests }.encode_to_vec());
     keep("json_request", story::json());
+    keep("http_path", PATHS);
     keep("credential", "{\"alg\":\"HS256\"}\n{\"rights\":\"read\",\"prefix\":\"a\",\"exp\":1,\"iat\":0}");
+    for (algorithm, key) in [
+        ("RS256", r#""kty":"RSA","n":"AQAB","e":"AQAB""#),
+        ("ES256", r#""kty":"EC","crv":"P-256","x":"AQAB","y":"AQAB""#),
+        ("EdDSA", r#""kty":"OKP","crv":"Ed25519","x":"AQAB""#),
+    ] {
+        keep("provider_keys", format!("{{\"keys\":[{{{key}}}]}}\n{{\"alg\":\"{algorithm}\"}}\n{{}}\nsigned"));
+    }
     keep("transport_frame", [&[7][..], &[2, 0, 0, 0, 1, 0, 0, 1, 3, 0], b"hi"].concat());
     let calls = story::calls();
     keep(
@@ -55,6 +70,23 @@ fn main() {
             keep("token", content);
         }
     }
+    disk(&alone.machines[0]);
+    // Before the story's checkout and erase, its list has more kinds of rows.
+    for end in [9, 16] {
+        let mut alone = Cluster::new(1);
+        story::tell(&mut alone, &calls[..end]);
+        alone.run(20);
+        disk(&alone.machines[0]);
+    }
+    long_list();
+}
+
+/// One of more than 32 rows is stored as a table.
+fn long_list() {
+    let add = |n| door::check(&story::parse(format!("add {{\"item\":\"{n}\"}}").as_bytes())?);
+    let mut alone = Cluster::new(1);
+    story::tell(&mut alone, &Vec::from_iter((0..40).map(|n| add(n).unwrap())));
+    alone.run(20);
     disk(&alone.machines[0]);
 }
 
@@ -99,6 +131,10 @@ fn frames() {
     }
 }
 
+fn piece(kind: u8, bytes: &[u8]) -> Vec<u8> {
+    [&[kind][..], &(bytes.len() as u16).to_le_bytes(), bytes].concat()
+}
+
 fn disk(Machine { store, log, .. }: &Machine) {
     let Ok(Some(base)) = store.get(Table::Bases, &SHARD.0.to_be_bytes()) else { panic!("no checkpoint") };
     keep("log_record", [&[0], &base[..]].concat());
@@ -110,15 +146,12 @@ fn disk(Machine { store, log, .. }: &Machine) {
     let mut stream = Vec::new();
     let Ok(()) = export(store, SHARD, |item| {
         if let Item::Object(key, _, object) = &item {
-            let mut input = [&[key.as_bytes()[0], 0, object.len() as u8], *object].concat();
+            keep("imported_object", object);
+            let mut input = [vec![key.as_bytes()[0]], piece(0, object)].concat();
             for call in story::calls().iter().filter(|call| call.key == *key) {
                 match &call.action {
-                    Action::Edit(EditRequest { edit, .. }) => {
-                        input.extend([&[6, edit.len() as u8], &edit[..]].concat())
-                    }
-                    Action::Order { operation, .. } => {
-                        input.extend([&[3, operation.len() as u8], &operation[..]].concat())
-                    }
+                    Action::Edit(EditRequest { edit, .. }) => input.extend(piece(6, edit)),
+                    Action::Order { operation, .. } => input.extend(piece(3, operation)),
                     _ => {}
                 }
             }

@@ -6,6 +6,8 @@ pub mod answers;
 pub mod call;
 #[path = "../../crates/node/src/errors.rs"]
 pub mod errors;
+#[path = "../../crates/node/src/http/paths.rs"]
+pub mod paths;
 #[path = "../../crates/node/src/render/mod.rs"]
 pub mod render;
 #[path = "../../crates/node/src/http/requests.rs"]

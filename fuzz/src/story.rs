@@ -1,15 +1,17 @@
 //! Some shopping, which leaves real bytes of every kind for the fuzzer to start from.
 
 use trellis_api::request;
-use trellis_api::{CounterReadRequest, OutcomeRequest, ReadRequest};
+use trellis_api::{CounterReadRequest, OutcomeRequest, ReadRequest, ReceiptRequest};
+use trellis_lattice::{Key, Token};
+use trellis_replica::{Action, FeedCursor, FeedFrom, NamesFrom};
 use uuid::Builder;
 
 use crate::call::Call;
-use crate::cluster::{Cluster, UNIX_MILLIS};
+use crate::cluster::{Cluster, SHARD, UNIX_MILLIS};
 use crate::{door, requests};
 
 /// A verb and the fields of its body. A verb in capitals is the counter's.
-const LINES: [(&str, &str); 14] = [
+const LINES: [(&str, &str); 21] = [
     ("add", r#""item":"milk","quantity":2"#),
     ("add", r#""item":"eggs""#),
     ("ADD", r#""amount":7"#),
@@ -24,6 +26,13 @@ const LINES: [(&str, &str); 14] = [
     ("put", r#""item":"tea","field":"note","text":"green""#),
     ("batch", r#""edits":[{"op":"add","item":"jam"},{"op":"put","field":"title","text":"Home"}]"#),
     ("unset", r#""field":"title""#),
+    ("add", r#""item":"rye","writer":"phone","number":1"#),
+    ("claim", r#""items":["jam","rye"],"shopper":"ann","for_s":1"#),
+    ("ADD", r#""amount":2,"writer":"till","number":3"#),
+    ("RESET", r#""sync":"session""#),
+    ("erase", r#""brief":true"#),
+    ("batch", r#""edits":[{"op":"add","item":"jam"},{"op":"put","item":"jam","field":"note","text":"red"}]"#),
+    ("claim", r#""item":"jam","shopper":"bob","for_s":600"#),
 ];
 
 fn id(number: usize) -> String {
@@ -57,13 +66,20 @@ pub fn requests() -> Vec<request::Call> {
         read(false),
         read(true),
         request::Call::Outcome(OutcomeRequest { list: "home".into(), id: id(3), token: String::new() }),
+        request::Call::Receipt(ReceiptRequest { list: "home".into(), ..Default::default() }),
         request::Call::CounterRead(CounterReadRequest { counter: "stock".into(), ..Default::default() }),
     ];
     json().lines().map(|line| parse(line.as_bytes()).expect(line)).chain(reads).collect()
 }
 
 pub fn calls() -> Vec<Call> {
-    requests().iter().map(|request| door::check(request).expect("the story is valid")).collect()
+    let (all, after) = (Key::new('l', ""), FeedCursor::at_oldest(UNIX_MILLIS));
+    let scans = [
+        Action::Names(NamesFrom { shard: SHARD, key: all.clone() }),
+        Action::Feed(Box::new(FeedFrom { shard: SHARD, after, prefixes: vec![all.clone()] })),
+    ];
+    let scans = scans.map(|action| Call::new(all.clone(), Token::default(), action));
+    requests().iter().map(|request| door::check(request).expect("the story is valid")).chain(scans).collect()
 }
 
 /// Sends these of the story's calls to each node in turn, two at a time so that they race.

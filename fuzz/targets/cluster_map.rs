@@ -2,11 +2,11 @@
 
 #![no_main]
 
-use trellis_map::ClusterMap;
+use trellis_map::{ClusterMap, Folder};
 use trellis_mesh::{Link, NodeId};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let _ = ClusterMap::decode(input);
+    let _ = (ClusterMap::decode(input), Folder::decode(input));
     let Ok(map) = ClusterMap::decode(&zstd::bulk::compress(input, 1).unwrap()) else { return };
     for node in (0..4).map(NodeId) {
         let _ = (map.neighbours(node), map.kin(node), map.seat_of(node), map.progress_of(node, &[]));

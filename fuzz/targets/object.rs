@@ -11,8 +11,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let key = Key::new(kind.into(), "home");
     let (mut object, mut out) = (AnyObject::empty(&key), Vec::new());
     let mut retired = Seen::default();
-    while let [what, length, after @ ..] = rest
-        && let Some((bytes, after)) = after.split_at_checked(usize::from(*length))
+    while let [what, length, high, after @ ..] = rest
+        && let Some((bytes, after)) = after.split_at_checked(u16::from_le_bytes([*length, *high]).into())
     {
         let (seen, origin) = (object.seen(Point::Merged).clone(), Origin(u64::from(what / 8)));
         let dot = Dot { origin, number: seen.get(origin).saturating_add(1) };
@@ -46,7 +46,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                     ahead: &Seen::default(),
                     unsalvaged: &[],
                     lacks_object: false,
-                    old_ids_before: 0, is_unverified: false,
+                    old_ids_before: 0,
+                    is_unverified: false,
                 };
                 if object.prepare(&submission, &mut change).is_ok() {
                     let _ = object.apply(dot, &seen, &change);
