@@ -258,8 +258,8 @@ impl Group {
         } else {
             raft.state == StateRole::Follower
         };
-        self.leader()
-            .or_else(|| seat_of(raft.vote).filter(|_| is_standing && raft.raft_log.last_term() < raft.term))
+        let candidate = || seat_of(raft.vote).filter(|_| raft.prs().get(raft.vote).is_some());
+        self.leader().or_else(|| candidate().filter(|_| is_standing && raft.raft_log.last_term() < raft.term))
     }
 
     pub fn leading_term(&self) -> Option<u64> {
@@ -758,4 +758,15 @@ fn nothing_counts_as_applied_from_the_first_entry_on_whose_object_is_still_being
 fn a_snapshot_is_put_where_the_follower_is_or_will_be_and_within_the_log() {
     let index = |(done, under_way)| Copying { done, under_way }.snapshot_index(10, 20);
     assert_eq!([(0, 0), (0, 5), (0, 15), (12, 15), (25, 0)].map(index), [10, 10, 15, 12, 20]);
+}
+
+#[test]
+fn a_vote_for_no_seat_names_no_leader() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    let group = &mut rig.replica().group;
+    group.raft_mut().become_follower(1, raft::INVALID_ID);
+    for (seat, is_named) in [(Seat(4), true), (Seat(5), false)] {
+        group.raft_mut().vote = raft_id(seat);
+        assert_eq!(group.likely_leader(), is_named.then_some(seat));
+    }
 }
