@@ -122,8 +122,7 @@ fn a_claim_whose_id_grows_too_old_after_it_was_offered_is_not_called_expired() {
 /// `count-answers-from-before-a-move`: bob is told `absent` under `sync: all`.
 #[test]
 fn sync_all_asks_the_seats_again_once_an_old_tenant_has_been_let_go() {
-    tell(
-        "
+    let story = "
         with two nodes a region
         cut west-1
         ann@west-1 add milk 2  -> ok             # only west-1 has it
@@ -140,13 +139,16 @@ fn sync_all_asks_the_seats_again_once_an_old_tenant_has_been_let_go() {
         bob@east claim milk all
         await Fetched from west-2 central north south to east
         pass Change Fetched from west-1 to west-2 central north south
+        drop Raft                                # or another would lead before the pause ends
         pause east                               # so it hears of the last map as soon as of the crash
         destroy west-1                           # which ends east's wait for it
         wait 250
+        pass Raft
         mend east
         bob -> won 2 | not_all_heard
-    ",
-    );
+    ";
+    tell(story);
+    tell(&story.replace("drop Raft", ""));
 }
 
 /// `rerun-a-forgotten-id`: ann's claim takes effect twice.
