@@ -19,6 +19,7 @@ fn an_edit_that_only_a_fetch_saved_from_its_dead_origin_reaches_everyone() {
     );
 }
 
+/// Catches `vote-in-the-adopted-term`.
 #[test]
 fn a_voter_that_lost_its_disk_does_not_vote_twice_in_one_term() {
     tell(

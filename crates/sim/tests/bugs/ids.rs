@@ -70,6 +70,7 @@ fn a_slow_store_is_not_blamed_on_the_majority() {
     );
 }
 
+/// Catches `run-an-expired-id`.
 #[test]
 fn a_claim_never_runs_after_its_id_was_called_expired() {
     tell(

@@ -177,6 +177,7 @@ fn a_claim_that_is_taken_by_way_of_the_next_one_names_no_region_unheard() {
     );
 }
 
+/// Catches `believe-a-crawling-relay`.
 #[test]
 fn a_minority_does_not_believe_a_relay_whose_word_is_seconds_old() {
     tell(

@@ -122,6 +122,7 @@ fn a_catch_up_that_was_abandoned_does_not_tick_off_a_list_for_the_next() {
     );
 }
 
+/// Catches `fetch-for-the-stranded`.
 #[test]
 fn a_stranded_session_makes_nobody_send_the_list() {
     tell(
