@@ -392,7 +392,7 @@ fn nor_does_one_word_and_a_snapshot_of_a_life_that_never_rejoined() {
     a_life_that_only_the_leader_knows("crash central\n mend central\n wait 1000", "");
 }
 
-/// `take-one-word-for-two-disks`: bob wins too. The word is true of north-2's disk, and nobody gives one for north-1's.
+/// The word is true of north-2's disk, and nobody gives one for north-1's.
 #[test]
 fn a_word_for_an_heir_is_none_for_the_old_disk_of_the_last_tenant() {
     tell(
