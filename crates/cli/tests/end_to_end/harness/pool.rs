@@ -6,7 +6,7 @@ use std::sync::{Condvar, Mutex};
 
 use trellis_demo::LocalCluster;
 
-const CORES_PER_CLUSTER: usize = 5;
+const CORES_PER_TWO_CLUSTERS: usize = 9;
 
 struct Pool {
     seated: usize,
@@ -33,7 +33,7 @@ impl Seat {
 
     pub(super) fn take() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let seats = (cores / CORES_PER_CLUSTER).max(1);
+        let seats = (2 * cores / CORES_PER_TWO_CLUSTERS).max(1);
         let mut pool = POOL.lock().unwrap();
         pool.waiting += 1;
         pool = SEAT_FREED.wait_while(pool, |pool| pool.seated == seats).unwrap();
