@@ -562,6 +562,7 @@ fn a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long() {
 }
 
 /// The first copy is read back from pages that never reached the disk, so the repeat finds it there.
+/// Catches `trust-a-failed-sync`.
 #[test]
 fn a_repeat_that_is_acknowledged_after_a_failed_sync_survives_a_loss_of_power() {
     tell(

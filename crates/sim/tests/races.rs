@@ -3,6 +3,7 @@
 
 use trellis_sim::tell;
 
+/// Catches `never-touch-strays`.
 #[test]
 fn an_edit_that_only_a_fetch_saved_from_its_dead_origin_reaches_everyone() {
     tell(

@@ -171,6 +171,7 @@ fn numbers_may_begin_anywhere_and_have_any_gaps() {
     assert_eq!(send(&mut list, &numbered(1000)).err(), Some(Rejected::IdExpired(0)));
 }
 
+/// Catches `escape-a-removal-as-a-shadow`.
 #[test]
 fn a_shadow_counts_once_beside_its_edit_and_goes_with_whatever_saw_that() {
     let [mut west, mut east] = [1, 2].map(Replica::list);

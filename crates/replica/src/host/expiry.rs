@@ -413,6 +413,7 @@ mod tests {
         }
     }
 
+    /// Catches `believe-any-clock`.
     #[test]
     fn a_leap_of_any_clocks_expires_nothing_early() {
         for slowest_ahead in [0, MONTH] {

@@ -387,6 +387,7 @@ mod tests {
         }
     }
 
+    /// Catches `store-before-the-sync`.
     #[test]
     fn a_write_to_the_store_waits_for_the_log_and_a_read_does_not() {
         let kinds = |out: Output| out.jobs.iter().map(Job::kind).collect::<Vec<_>>();

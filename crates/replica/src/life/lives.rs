@@ -205,6 +205,7 @@ mod tests {
         }
     }
 
+    /// Catches `forget-a-rival-life`.
     #[test]
     fn no_number_of_restarts_hides_a_life_that_ran_on_another_disk() {
         let elsewhere = life(5, 1);

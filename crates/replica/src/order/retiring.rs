@@ -92,6 +92,7 @@ mod tests {
         assert_eq!(retiring.agreed_by_all(others), Some(&edits(4)));
     }
 
+    /// Catches `retire-what-not-all-have`.
     #[test]
     fn a_seat_that_has_the_edits_and_lacks_the_turn_is_asked_again() {
         let (mut retiring, others) = (Retiring::new(at(100), TURN, edits(5)), Seats::first(1));

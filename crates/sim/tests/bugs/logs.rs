@@ -524,6 +524,8 @@ fn a_last_claim_that_is_in_a_hole_in_every_log_is_not_lost_without_a_word() {
     }
 }
 
+/// Catches `go-on-without-a-trace`.
+/// Catches `trust-a-log-with-a-hole`.
 #[test]
 fn a_majority_with_holes_goes_on_unasked_only_if_it_knows_how_far_it_had_come() {
     for (pause, answer) in [(60, "no_majority"), (600, "won 1")] {
@@ -681,7 +683,6 @@ fn a_founder_that_has_lost_its_log_refutes_no_claim() {
     );
 }
 
-/// `found-with-a-hole`: they go on from the other two, which might have missed a claim.
 #[test]
 fn three_founders_that_have_lost_their_logs_wait_for_the_operator() {
     tell(
@@ -1402,6 +1403,7 @@ fn so_does_a_word_for_the_disks_that_have_only_restarted() {
 }
 
 /// North's disk is the old one, and the words for the others are true.
+/// Catches `vouch-for-a-new-seat`.
 #[test]
 fn no_true_word_ends_the_wait_for_an_entry_that_was_committed() {
     an_entry_is_lost_beside_an_old_disk(

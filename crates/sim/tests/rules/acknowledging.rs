@@ -22,6 +22,8 @@ fn two_logs_commit_nothing() {
 }
 
 /// `count-an-unsynced-copy`, `acknowledge-before-the-sync`: ann is answered while only two disks have her claim.
+/// Catches `answer-before-the-sync`.
+/// Catches `send-before-the-sync`.
 #[test]
 fn a_copy_that_is_not_on_disk_does_not_count() {
     for (node, sync) in [("east", ""), ("east", "session"), ("south", "session")] {
@@ -46,6 +48,7 @@ fn a_copy_that_is_not_on_disk_does_not_count() {
 }
 
 /// `count-acks-of-other-lives`, `keep-acks-of-an-earlier-life`: ann is answered while only two disks have her claim.
+/// Catches `ignore-the-digest-of-lives`.
 #[test]
 fn an_acknowledgement_does_not_count_once_its_sender_is_known_to_have_restarted() {
     for late in ["Acked", "Raft.Append"] {

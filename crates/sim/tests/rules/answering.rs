@@ -3,6 +3,8 @@
 use trellis_sim::tell;
 
 /// `repeat-as-if-all-were-heard`: the claim lacks cat's edit, and the repeat names no region unheard.
+/// Catches `forget-an-id`.
+/// Catches `step-on-merged`.
 #[test]
 fn a_repeat_that_the_leader_answers_still_names_the_region_that_the_claim_did_not_hear() {
     tell(
@@ -25,6 +27,7 @@ fn a_repeat_that_the_leader_answers_still_names_the_region_that_the_claim_did_no
     );
 }
 
+/// Catches `ignore-a-token`.
 #[test]
 fn a_turn_that_was_stored_before_raft_recorded_it_reaches_a_replica_that_was_away() {
     tell(
@@ -57,6 +60,7 @@ fn a_turn_that_was_stored_before_raft_recorded_it_reaches_a_replica_that_was_awa
 }
 
 /// `trust-a-witness-of-other-lives`: north leaves the edit to south, which has lost it.
+/// Catches `keep-the-origin`.
 #[test]
 fn a_witness_that_has_not_heard_of_a_restart_reports_the_edits_of_the_life_that_ended() {
     tell(
@@ -81,6 +85,8 @@ fn a_witness_that_has_not_heard_of_a_restart_reports_the_edits_of_the_life_that_
 }
 
 /// `report-no-unsalvaged-edit`: bob is told that every region was heard, though ann's eggs are missing.
+/// Catches `drop-changes-without-catching-up`.
+/// Catches `skip-the-gather`.
 #[test]
 fn a_witness_reports_an_edit_that_is_in_its_log_and_not_yet_back_in_its_list() {
     tell(

@@ -60,7 +60,6 @@ fn an_edit_is_not_forgotten_while_a_second_copy_of_it_is_on_its_way() {
     );
 }
 
-/// `retire-what-not-all-have`: east acknowledges the removal, and goes on showing the eggs.
 #[test]
 fn an_origin_is_not_retired_until_every_replica_has_agreed_on_its_edits() {
     tell(

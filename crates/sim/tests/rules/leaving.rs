@@ -3,6 +3,7 @@
 use trellis_sim::tell;
 
 /// `drain-by-an-earlier-word`: bob is told that every region was heard, though ann's milk is missing.
+/// Catches `let-an-absent-node-go`.
 #[test]
 fn what_a_node_said_before_it_had_the_seat_does_not_show_that_it_has_handed_over() {
     tell(
