@@ -75,6 +75,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [migration](migration.md) | Opening what format 3 stored, by way of a backup that the old build takes |
 | [rolling-upgrades](rolling-upgrades.md) | One format for the cluster, finalised in two steps, and how that is proved |
 | [ci-in-phases](ci-in-phases.md) | Which suites may run side by side |
+| [counting-a-claims-bytes](counting-a-claims-bytes.md) | Seeing an excess on one list through the noise of the network |
 | [backups](backups.md) | Copying one replica, and knowing that it is whole |
 | **Checking** | |
 | [checking-histories](checking-histories.md) | Judging requests and answers from outside, without false alarms |

@@ -78,7 +78,7 @@ and in every run of `silent-regions` the generator was late. [Another entry](thr
 The takeover's gains hold. **The gain after a heal does not show here**, where the returning nodes have six times the edits to catch up on. That was not traced.
 Slower handovers also spoilt the count of a claim's bytes in `tombstones`, which now waits for them to end.
 It then failed once more, by a burst of about 50 KB that was not traced. The median of three groups of two lists was noisier still, and failed three runs of six.
-So the test takes the mean of twelve lists, where it took four. A burst counts a third as much, and so would an excess on only one list.
+So the test takes the mean of twelve lists, where it took four. A burst counts a third as much, and so would an excess on only one list. [A count for each shard](counting-a-claims-bytes.md) now catches that.
 
 ## A wait that outlasted its reason
 

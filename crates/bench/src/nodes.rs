@@ -41,6 +41,9 @@ pub struct ListStatus {
     /// These two are absent unless the list is in memory.
     pub stored_bytes: Option<u64>,
     pub origins: Option<u64>,
+    /// A node of 0.1.0 lacks these two.
+    pub shard_applied: Option<u64>,
+    pub shard_received_bytes: Option<u64>,
 }
 
 /// The text of `/metrics`.

@@ -98,6 +98,9 @@ fn a_long_past_adds_nothing_to_a_claim_or_to_the_disk() {
     for figure in ["claim_bytes", "away_claim_bytes"] {
         expect(&report, figure, ..4096.0);
     }
+    for claims in ["first", "later", "away_first", "away_later"] {
+        expect(&report, &format!("{claims}_claim_bytes_in_a_shard"), 1.0..8192.0);
+    }
     expect(&report, "stored_vs_fresh", ..2.0);
     expect(&report, "stored_bytes_of_changes", ..=16_384.0);
 }

@@ -3,6 +3,9 @@
 //! Nodes never fall silent, so the bytes of an idle stretch are taken off those of the stretch with the claims.
 //! That works only for steady traffic. The comparing of replicas comes in bursts, which would pass for a claim's bytes
 //! or, in the idle stretch, hide them. So the nodes count it, and it is left out of both stretches.
+//!
+//! Other bursts remain, so that figure is a mean of many lists, which would hide an excess on one. So the messages of
+//! each list's shard are counted too.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -12,7 +15,7 @@ use futures_util::future::try_join_all;
 use trellis_client::Session;
 
 use super::is_won;
-use crate::nodes::Metrics;
+use crate::nodes::{self, Metrics};
 use crate::scene::Scene;
 
 /// Long enough for all that follows a claim, such as word of how far each replica has come.
@@ -30,6 +33,41 @@ pub struct Cost {
     /// To the region that receives the most.
     pub most_to_one: f64,
     pub in_all: f64,
+    /// The most that one replica received for one shard, for a claim on each of its lists. None if every shard had other entries too.
+    pub most_in_a_shard: Option<f64>,
+}
+
+#[derive(Default)]
+struct ShardReading {
+    lists: u64,
+    applied: u64,
+    /// By node.
+    bytes: BTreeMap<String, u64>,
+}
+
+impl ShardReading {
+    fn take_all(scene: &Scene, lists: &[(String, Session)]) -> Result<BTreeMap<u32, Self>> {
+        let mut shards = BTreeMap::<u32, Self>::new();
+        for (list, _) in lists {
+            let shard = shards.entry(trellis_api::shard_of(list, scene.map.shards.len() as u32)).or_default();
+            shard.lists += 1;
+            for member in nodes::replicas(scene.map, list) {
+                let status = match nodes::list_status(&scene.http, member, list) {
+                    Err(_) if scene.cluster.is_none() => continue,
+                    status => status?,
+                };
+                shard.applied = shard.applied.max(status.shard_applied.unwrap_or(0));
+                shard.bytes.extend(status.shard_received_bytes.map(|bytes| (member.name.clone(), bytes)));
+            }
+        }
+        Ok(shards)
+    }
+
+    /// None if the log has more new entries than claims, since a collection carries the edits of another list.
+    fn most_bytes_since(&self, before: &Self, claims_per_list: u64) -> Option<u64> {
+        let new = before.bytes.iter().filter_map(|(node, then)| self.bytes.get(node)?.checked_sub(*then));
+        new.max().filter(|_| self.applied <= before.applied + self.lists * claims_per_list)
+    }
 }
 
 /// Bytes that each region has received from the others, except to compare replicas.
@@ -101,10 +139,16 @@ pub async fn idle_rates(scene: &Scene<'_>) -> Result<Vec<f64>> {
 }
 
 /// Claims these items, one after another on each list.
-pub async fn of_claims(scene: &Scene<'_>, idle: &[f64], lists: &[Session], items: &[String]) -> Result<Cost> {
+pub async fn of_claims(
+    scene: &Scene<'_>,
+    idle: &[f64],
+    lists: &[(String, Session)],
+    items: &[String],
+) -> Result<Cost> {
+    let shards_before = ShardReading::take_all(scene, lists)?;
     let before = Reading::take(scene)?;
     for item in items {
-        let claims = lists.iter().map(|list| list.claim(item, "measured").brief().into_future());
+        let claims = lists.iter().map(|(_, list)| list.claim(item, "measured").brief().into_future());
         for decided in try_join_all(claims).await? {
             ensure!(is_won(&decided), "the claim of {item}, which was free, ended in {decided:?}");
         }
@@ -114,5 +158,8 @@ pub async fn of_claims(scene: &Scene<'_>, idle: &[f64], lists: &[Session], items
     let seconds_each = (after.at - before.at).as_secs_f64() / (lists.len() * items.len()) as f64;
     let rates = after.per_second_since(&before);
     let each = rates.iter().zip(idle).map(|(rate, idle)| (rate - idle) * seconds_each);
-    Ok(Cost { most_to_one: each.clone().fold(0.0, f64::max), in_all: each.sum() })
+    let shards = ShardReading::take_all(scene, lists)?.into_values().zip(shards_before.values());
+    let most = shards.filter_map(|(after, before)| after.most_bytes_since(before, items.len() as u64)).max();
+    let most_in_a_shard = most.map(|bytes| bytes as f64 / items.len() as f64);
+    Ok(Cost { most_to_one: each.clone().fold(0.0, f64::max), in_all: each.sum(), most_in_a_shard })
 }

@@ -230,7 +230,8 @@ impl<'a> Lists<'a> {
             let idle = claim_bytes::idle_rates(self.scene).await?;
             let mut fresh = 0.0;
             for past in [Past::Fresh, Past::Removed, Past::Changed] {
-                let lists: Vec<_> = self.names(set, past).iter().map(|list| self.session(list, 0)).collect();
+                let lists: Vec<_> =
+                    self.names(set, past).iter().map(|list| (list.clone(), self.session(list, 0))).collect();
                 let cost = claim_bytes::of_claims(self.scene, &idle, &lists, items).await?;
                 let name = format!("{prefix}{which}_claim_bytes_in_all_{past:?}").to_lowercase();
                 findings.worst(&name, cost.in_all);
@@ -238,6 +239,9 @@ impl<'a> Lists<'a> {
                     fresh = cost.in_all;
                 } else {
                     findings.worst(&format!("{prefix}claim_bytes"), cost.most_to_one);
+                    if let Some(bytes) = cost.most_in_a_shard {
+                        findings.worst(&format!("{prefix}{which}_claim_bytes_in_a_shard"), bytes);
+                    }
                     findings.worst(&format!("{prefix}claim_bytes_vs_fresh"), cost.in_all / fresh.max(1.0));
                 }
             }
@@ -343,9 +347,11 @@ impl<'a> Lists<'a> {
             .flat_map(|set| [Past::Removed, Past::Changed].map(|past| self.names(set, past)));
         findings.lists = sets.flatten().collect();
         let sessions = findings.lists.iter().map(|list| self.client.session(list.as_str()));
-        for session in sessions.chain([old_session.clone()]) {
-            for route in self.scene.plan.routes(Route::Region) {
-                let shown = session.via(route.clone()).read_ordered().await?.list.unwrap_or_default();
+        let sessions = Vec::from_iter(sessions.chain([old_session.clone()]));
+        for route in self.scene.plan.routes(Route::Region) {
+            let reads = sessions.iter().map(|it| it.via(route.clone()).read_ordered().into_future());
+            for shown in try_join_all(reads).await? {
+                let shown = shown.list.unwrap_or_default();
                 if !shown.items.iter().map(|item| (item.name.clone(), item.quantity)).eq(due.iter().cloned())
                 {
                     findings.violations.note(format_args!("a churned list shows {shown:?} by {route:?}"));

@@ -72,6 +72,8 @@ pub struct Host<O> {
     released: Option<BatchId>,
     /// The senders of paged messages that could not be read, until the caller next hands in frames.
     malformed: Vec<NodeId>,
+    /// For [`ObjectStatus::shard_received_bytes`], in the order of `shards`.
+    received_bytes: Vec<u64>,
     /// The batch by which every shard had been founded.
     founded_by: Option<BatchId>,
     scrubber: Scrubber,
@@ -105,6 +107,7 @@ impl<O: Object> Host<O> {
             next_release: Duration::ZERO,
             released: None,
             malformed: Vec::new(),
+            received_bytes: Vec::new(),
             founded_by: None,
             scrubber: Scrubber::default(),
             log_so_far: LogSoFar::Nothing,
@@ -427,8 +430,13 @@ impl<O: Object> Host<O> {
         for (from, frame) in frames {
             let read = wire::split(frame).try_for_each(|piece| {
                 let (id, piece) = piece?;
-                if self.index_of(id).is_some() {
+                if let Some(at) = self.index_of(id) {
                     messages.push((from, id, wire::decode(wire::body(piece))?));
+                    if let Some(bytes) = self.received_bytes.get_mut(at)
+                        && !matches!(messages.last(), Some((.., Message::Repair(it))) if it.is_for_comparing())
+                    {
+                        *bytes += piece.len() as u64;
+                    }
                 }
                 if messages.len() == PREFETCHED {
                     self.take_messages(&mut messages);
@@ -685,7 +693,13 @@ impl<O: Object> Host<O> {
             row.len()
         });
         let leader = shard.and_then(|shard| shard.replica.group.leader());
-        ObjectStatus { leader, stored_bytes, origins: slot.map(|slot| slot.seen().iter().len()) }
+        ObjectStatus {
+            leader,
+            stored_bytes,
+            origins: slot.map(|slot| slot.seen().iter().len()),
+            shard_applied: shard.map_or(0, |shard| shard.replica.group.applied()),
+            shard_received_bytes: *self.index_of(id).and_then(|at| self.received_bytes.get(at)).unwrap_or(&0),
+        }
     }
 
     fn shard(&self, id: ShardId) -> Option<&Shard<O>> {
@@ -707,6 +721,7 @@ impl<O: Object> Host<O> {
         if self.shards.len() <= at {
             self.shards.resize_with(at + 1, || None);
             self.schedules.resize(at + 1, Schedule::default());
+            self.received_bytes.resize(at + 1, 0);
         }
         self.shards[at].get_or_insert_with(|| Box::new(Shard::new(&mut self.cx, id)));
         true

@@ -248,4 +248,7 @@ pub struct ObjectStatus {
     /// The size of its row and of its version vector, if it is in memory.
     pub stored_bytes: Option<usize>,
     pub origins: Option<usize>,
+    pub shard_applied: u64,
+    /// Of the peers' messages since the start, except those that compare stores.
+    pub shard_received_bytes: u64,
 }

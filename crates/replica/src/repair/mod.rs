@@ -121,7 +121,7 @@ pub enum RepairMessage {
 }
 
 impl RepairMessage {
-    fn is_for_comparing(&self) -> bool {
+    pub fn is_for_comparing(&self) -> bool {
         matches!(self, Self::Compare(_) | Self::Testimony(None, ..) | Self::OutcomesDiffer(_))
     }
 }

@@ -1,0 +1,22 @@
+# Counting a claim's bytes
+
+`tombstones` counts what crosses the network during some claims, less the rate of an idle stretch, and allows 4,096 bytes a claim.
+With four lists, bursts of other traffic failed it by chance. With twelve it was steady, but an excess on one list had to be three times as large to fail it:
+25 to 41 KB, where it had been 8 to 14.
+
+All figures are of a list's first claim, on a busy machine.
+
+| Option | Result |
+|---|---|
+| The median of three groups of two | Failed three runs of six |
+| Three groups of four. The first counts in whose window no leader moved and nothing was collected | In five runs, undisturbed windows gave 669 to 4,081 bytes. Once all three were disturbed, and the calmest gave 4,525. Both high figures were of fresh lists, which have no limit, but churned ones get the same noise |
+| A story in the simulator | Not tried. It would be exact, but would not see what only real processes do |
+| **The mean of twelve, and also the bytes of each shard's messages** | At most 2,043 bytes for churned lists in three runs, of 8,192 allowed. A shard with one list has about 750 |
+
+The guess that handovers and collections explain all bursts was wrong: the 4,081 had neither. That burst was not traced.
+
+A shard's count has no heartbeats or acknowledgements, and only a 32nd of the bursts, so nothing is subtracted. It leaves out the comparing of stores.
+A shard whose log got other entries than the claims is left out too, since a collection carries the edits of some other list. That choice never looks at bytes.
+An excess of 8 KB on any list that is counted now fails the test, and 342 of 348 shards' windows were counted.
+
+The price is one addition for each message that a node receives, which was not timed.
