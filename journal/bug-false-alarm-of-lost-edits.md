@@ -1,6 +1,6 @@
 # Lost edits were reported where none was lost
 
-Status: fixed in part, for as many lists as the log can name.
+Status: fixed, but for what [a census](#a-census) cannot find.
 
 ## How it showed
 
@@ -53,11 +53,19 @@ It also ends the doubt about that origin's edits which the log had as fetched di
 The dots are in memory. A restart gets back those that still wait, so one between the repairs of the two lists can still raise the alarm.
 `no_edit_is_called_lost_if_a_checkpoint_passes_an_edit_that_waits_for_its_rotten_row` in `crates/sim/tests/bugs/holes.rs` is the test.
 
+## A census
+
+Where the names do not reach, a repair now looks for every dot in doubt in the rows that are left (`repair/census.rs`). A dot is of one list, so one that is found hides no loss.
+It scans the shard once, and reads in the lists that have such edits. The repaired list serves meanwhile. Nothing is stored or logged, and a healthy shard pays nothing.
+
+A list shows all its unagreed edits, and its last dot of each origin. So an earlier edit that a claim has agreed, an earlier empty change, or an edit in a very long list still raises the alarm.
+So does a log that is lost to its end, since that may have had more edits.
+
 ## Test
 
 In `crates/sim/tests/bugs/holes.rs`: `a_backup_is_whole_if_rot_in_two_cut_off_stores_has_spared_every_edit` and
 `a_backup_is_whole_if_rot_in_four_stores_has_spared_an_edit_that_the_fifth_lacks`. The three that begin with `a_backup_is_not_whole_if_rot_takes` show that true losses are still told.
-`known_issue_edits_may_be_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_name` and `known_issue_edits_may_be_called_lost_if_rot_takes_the_log_and_another_row` show the limits.
+`edits_that_no_log_names_are_called_lost_only_if_no_row_has_them` shows both sides of the census.
 
 ## Cost
 

@@ -73,6 +73,11 @@ The second rule held. Restating the first showed three gaps, each now a planted 
 - The last tenant's disk was emptied, and it came back only after its seat had passed on.
 - The heir compared with its peers before the last tenant had sent the edit to one of them.
 
-## Not a bug of the store
+## Not mended
+
+8335633 and 8308806 stall on routes, not on disks. In the first, two nodes get about 15% of each other's frames for over ten seconds, as by two lossy links, beside a clean way.
+In the second, one node's urgent frames do not arrive for four seconds after its direct link has healed. By reading, `mesh/src/route.rs` ranks a way that failed in the last 30 s below any bad one that did not. That was not confirmed.
+
+8426046 on `dd8b511f` ends as the fork above does, and was not replayed with its fix.
 
 In 8335693 a counter's unanswered `take` lies behind a lost turn, and may have been committed. Its id gets `id_expired`, which is [the limit](../docs/faults.md#what-no-store-can-tell). The simulator has no allowance for that.

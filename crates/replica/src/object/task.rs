@@ -27,6 +27,8 @@ pub enum Task {
     Touch,
     /// See [`uncounted`](crate::repair::uncounted).
     Recount,
+    /// Note its dots, which no lost row can have had.
+    Census,
     Survey(NodeId, Question),
     Serve(NodeId, Box<Fetch>),
     /// The store has given these outcomes for this peer's fetch.

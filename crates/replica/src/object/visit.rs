@@ -43,6 +43,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Change(encoded) => self.on_parked_change(&encoded),
             Task::Touch => self.touch(),
             Task::Recount => self.recount(),
+            Task::Census => self.take_census(),
             Task::Survey(from, question) => self.on_survey(from, question),
             Task::Serve(to, fetch) => self.serve(to, fetch, None),
             Task::HistoryRead(to, run) => self.on_history_read(to, run),

@@ -20,6 +20,7 @@
 //! ([`Replica::accept_loss`]). The object then takes its [`logged_turns`], and begins a new [`lineage`].
 
 pub mod acceptance;
+mod census;
 pub mod compare;
 pub mod lineage;
 mod log_copy;
@@ -31,6 +32,7 @@ pub mod object;
 pub mod outcomes;
 mod remains;
 pub mod scrub;
+mod sweep;
 pub mod uncounted;
 pub mod unspread;
 pub mod unspread_edits;
@@ -41,7 +43,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Seen};
+use trellis_lattice::{Dot, Key, Malformed, Object, Seen};
 use trellis_mesh::{Lane, NodeId};
 
 use self::acceptance::StoredAcceptance;
@@ -144,7 +146,7 @@ pub enum RepairWork {
     FindMissing(outcomes::FindMissing),
     Supply(outcomes::Supply),
     FindLogged(FindLogged),
-    FindUncounted(uncounted::FindUncounted),
+    Sweep(sweep::Scan),
     StoreOutcomes(outcomes::Restore),
     Summarize(compare::Summarize),
     Compare(NodeId, Page),
@@ -158,7 +160,7 @@ pub enum RepairResult {
     Supplied(NodeId, Case, Supplied),
     OutcomesStored(Case, u64),
     LoggedOutcomes(NodeId, Case, Vec<(Key, Outcome)>),
-    Uncounted(Origin, Vec<Key>),
+    Swept(u64, Vec<Key>),
     Summarized(Page),
     Compared(NodeId, Differences),
 }
@@ -193,7 +195,7 @@ impl RepairWork {
             Self::FindMissing(search) => search.run(remains)?,
             Self::Supply(supply) => supply.run(remains)?,
             Self::FindLogged(search) => search.run(store, shard)?,
-            Self::FindUncounted(search) => search.run(remains)?,
+            Self::Sweep(scan) => scan.run(remains)?,
             Self::StoreOutcomes(restore) => restore.run(remains)?,
             Self::Summarize(summarize) => RepairResult::Summarized(summarize.run(remains)?),
             Self::Compare(from, page) => RepairResult::Compared(from, page.compare(remains)?),
@@ -283,6 +285,7 @@ pub struct Damage {
     name_search: Option<NameSearch>,
     outcome_search: OutcomeSearch,
     logged_turns: LoggedTurns,
+    census: census::Census,
     /// The generation of a checkpoint that replaces the lost base.
     base_rewritten_by: Option<u64>,
     is_narrowing: bool,
@@ -567,7 +570,7 @@ impl Replica {
             self.damage.objects.values_mut().for_each(Provisional::forget_answers);
             self.damage.name_search = None;
             self.damage.outcome_search.restart();
-            self.damage.logged_turns = LoggedTurns::default();
+            (self.damage.logged_turns, self.damage.census) = Default::default();
             self.damage.is_narrowing = false;
         }
     }
@@ -670,6 +673,7 @@ impl<O: Object> Shard<O> {
         self.replica.open_case(cx);
         self.replica.prolong_wait_for_logs(cx);
         self.replica.tick_provisional_objects(cx);
+        self.tick_census(cx);
         let Some((case, mark)) = self.replica.damage.case.clone() else { return };
         if cx.can_write() && !self.replica.damage.is_narrowing && !self.replica.awaits_peers_logs(cx) {
             self.replica.gather_logged_turns(cx, case);
@@ -803,7 +807,11 @@ impl<O: Object> Shard<O> {
                 self.replica.damage.is_narrowing &= !self.replica.damage.is_current(case);
                 self.set_holes(cx, holes, began);
             }
-            RepairResult::Uncounted(origin, keys) => self.replica.on_uncounted(origin, keys),
+            RepairResult::Swept(scan, keys) => {
+                let sweeps =
+                    [&mut self.replica.standing.recount.sweep, &mut self.replica.damage.census.sweep];
+                sweeps.into_iter().flatten().for_each(|sweep| sweep.on_scanned(scan, &keys));
+            }
             RepairResult::Missing(case, missing) => self.replica.on_missing(case, missing),
             RepairResult::Supplied(to, case, supplied) => {
                 self.replica.send_repair(cx, to, Lane::Bulk, RepairMessage::Outcomes(case, supplied));

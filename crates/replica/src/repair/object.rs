@@ -248,6 +248,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Change(_)
             | Task::Touch
             | Task::Recount
+            | Task::Census
             | Task::Serve(..)
             | Task::HistoryRead(..)
             | Task::Staged(..)
@@ -365,6 +366,7 @@ impl<O: Object> Visit<'_, O> {
             self.merge_waiting_changes(true);
             match self.weigh_testimonies() {
                 Finding::Pending => self.ask_for_testimonies(),
+                Finding::Whole if self.awaits_census() => {}
                 Finding::Whole => return self.finish_repair(),
                 Finding::GivenUp
                     if self.replica.awaits_peers_logs(self.cx)
@@ -546,19 +548,31 @@ impl<O: Object> Visit<'_, O> {
         named.filter(move |dot| !self.has_merged(*dot) && !is_retired(*dot))
     }
 
-    /// Says which of those edits were this object's, so that no backup passes for whole without them.
-    fn note_missing_edits(&mut self) {
-        let Some((_, mark)) = &self.replica.damage.case else { return };
-        let (key, unspread) = (&self.slot.key, &self.replica.unspread_edits);
+    /// The mark's last dot of each origin of which the lost row may have had edits that are nowhere else, and that the log does not name.
+    fn origins_in_doubt(&self) -> Vec<Dot> {
+        let (damage, unspread) = (&self.replica.damage, &self.replica.unspread_edits);
+        let is_in_hand = |dot: Dot| damage.logged_edits.contains(&dot) || damage.census.has_found(dot);
         let may_be_missing = |&Dot { origin, number }: &Dot| {
             let mut in_doubt = self.saved_through(origin) + 1..=number.min(unspread.unnamed_through(origin));
-            in_doubt.any(|number| !self.replica.damage.logged_edits.contains(&Dot { origin, number }))
+            in_doubt.any(|number| !is_in_hand(Dot { origin, number }))
         };
-        let is_intact = self.replica.damage.objects[key].is_intact;
-        let unnamed: Vec<Dot> = mark.have.iter().filter(|it| !is_intact && may_be_missing(it)).collect();
-        let named: Vec<Dot> = self.lacked_stored_edits().collect();
+        let case = damage.case.iter().filter(|_| !damage.objects[&self.slot.key].is_intact);
+        case.flat_map(|(_, mark)| mark.have.iter()).filter(may_be_missing).collect()
+    }
+
+    fn awaits_census(&mut self) -> bool {
+        let in_doubt = if self.replica.damage.is_accepted { Vec::new() } else { self.origins_in_doubt() };
+        in_doubt.into_iter().fold(false, |awaits, last| {
+            let saved = Dot { number: self.saved_through(last.origin), ..last };
+            !self.replica.damage.census.has_looked_after(saved) || awaits
+        })
+    }
+
+    /// Says which of those edits were this object's, so that no backup passes for whole without them.
+    fn note_missing_edits(&mut self) {
+        let (unnamed, named) = (self.origins_in_doubt(), self.lacked_stored_edits().collect());
         self.replica.losses.note_missing(None, unnamed);
-        self.replica.losses.note_missing(Some(key), named);
+        self.replica.losses.note_missing(Some(&self.slot.key), named);
     }
 
     /// Goes on from the best that any replica has left.

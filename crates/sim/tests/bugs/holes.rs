@@ -963,8 +963,8 @@ fn a_backup_is_not_whole_if_rot_takes_an_edit_that_was_stored_ahead_of_its_strea
 
 /// Only the first list rots, and all its edits had spread.
 #[test]
-#[should_panic(expected = "the backup is not whole")]
-fn known_issue_edits_may_be_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_name() {
+#[ignore = "takes six minutes"]
+fn no_edit_is_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_name() {
     let others = (1000..2400).map(|n| format!("n{n}@south:{n} add tea 1 -> ok\n")).collect::<String>();
     tell(&format!(
         "
@@ -1077,11 +1077,39 @@ fn no_edit_is_called_lost_if_a_checkpoint_passes_an_edit_that_waits_for_its_rott
     );
 }
 
-/// The base counts an edit that no peer has, and only the log knew its list.
+/// Nothing tells whether the log's end had more edits. See docs/faults.md.
 #[test]
 #[should_panic(expected = "the backup is not whole")]
-fn known_issue_edits_may_be_called_lost_if_rot_takes_the_log_and_another_row() {
+fn limit_edits_may_be_called_lost_if_rot_takes_the_whole_log_and_another_row() {
     with_a_lost_row_and_no_log("rot-rows milk south", "cat@west:1 read -> tea 1, zebra 1\nbackup");
+}
+
+/// South and east have the same edits, and so name only the last 128 lists. Both lose one row.
+#[test]
+fn edits_that_no_log_names_are_called_lost_only_if_no_row_has_them() {
+    let others = String::from_iter((1..140).map(|n| format!("n{n}@south:{n} add tea 1 -> ok\n")));
+    for (unspread, backup) in [("", "backup"), ("ann@south add jam 1 -> ok", "backup falls short\ngiven-up")]
+    {
+        tell(&format!(
+            "
+            with 140 lists
+            with checkpoints every 150
+            ann@west add milk 1  -> ok
+            wait 2000
+            cut south east
+            wait 3000
+            {unspread}
+            wait 1000
+            {others}
+            wait 3000
+            crash south east
+            rot-rows milk south east
+            heal
+            wait 20000
+            {backup}
+        "
+        ));
+    }
 }
 
 /// No disk records whether an answer has left, so south must take the edit for acknowledged.
