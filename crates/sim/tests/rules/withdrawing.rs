@@ -57,6 +57,48 @@ fn a_rival_behind_a_withdrawn_entry_waits_for_that_and_wins() {
     }
 }
 
+/// `retire-behind-an-undecided-entry`: each waits for the other, until the leader settles ann's entry without north.
+#[test]
+fn a_retirement_that_falls_due_holds_up_no_withdrawal() {
+    about_to_withdraw(
+        "
+        with tiny limits
+        dan@south add tea 1  -> ok
+        dan@south claim tea  -> won 1
+        crash south
+        mend south
+        settle
+        dan@south add tea 1  -> ok
+        hold Fetched from south to west
+        await Fetched from south to west
+    ",
+        "
+        pass Fetched
+        wait 30
+        pass Offer
+        ann -> won 6
+    ",
+    );
+}
+
+/// `withdraw-only-after-a-long-entry`: likewise.
+#[test]
+fn an_entry_with_a_long_delta_holds_up_no_withdrawal() {
+    let adds = String::from_iter((0..5).map(|item| format!("bob@west add {item:0250} 1 \n")));
+    about_to_withdraw(
+        "with tiny limits",
+        &format!(
+            "
+            {adds}
+            bob@west claim tea session
+            wait 30
+            pass Offer
+            ann -> won 6
+        "
+        ),
+    );
+}
+
 /// `withdraw-a-settled-entry`: the claim takes effect twice.
 #[test]
 fn a_retry_at_another_node_waits_until_the_entry_is_settled_and_the_withdrawal_is_then_refused() {
