@@ -192,7 +192,7 @@ impl<'a> Door<'a> {
             count += 1;
             if share < 1.0
                 && !rand::random_bool(share)
-                && let Some(tag) = render::leading_tag(bytes)
+                && let Some(tag) = tag_of_call(bytes)
             {
                 refused.push((Overload::QueueLate, tag));
                 return Ok(());
@@ -240,6 +240,14 @@ pub async fn until<T>(
 ) -> Result<T, Error> {
     let Some(deadline) = deadline else { return work.await };
     timeout_at(deadline, work).await.unwrap_or_else(|_| Err(errors::unknown()))
+}
+
+/// Reads nothing of the call. None for a ping, and for what is malformed.
+fn tag_of_call(request: &[u8]) -> Option<u64> {
+    /// Its only field may be a tag of zero.
+    const MAX_PING_BYTES: usize = 2;
+    let anywhere = || Tag::decode(request).ok().filter(|_| request.len() > MAX_PING_BYTES).map(|it| it.tag);
+    render::leading_tag(request).or_else(anywhere)
 }
 
 fn is_join(request: &request::Call) -> bool {

@@ -284,7 +284,12 @@ async fn take_requests(caller: Caller, call: Arc<OpenCall>, body: Body, outlet: 
                 pileup.during(sleep(pause)).await.map_err(refuse)?;
             }
             caller.door().submit_slice(&mut batches, &outlet)?;
-            tokio::task::coop::consume_budget().await;
+            // The runtime's budget alone would let a flooded stream take its whole window before any other gets a turn.
+            if batches.iter().all(|batch| batch.is_empty()) {
+                tokio::task::coop::consume_budget().await;
+            } else {
+                tokio::task::yield_now().await;
+            }
         }
     }
 }
