@@ -28,6 +28,7 @@ mod pool;
 mod shedding;
 mod strangers;
 mod turnstile;
+mod under_way;
 
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

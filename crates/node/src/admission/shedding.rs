@@ -5,13 +5,13 @@
 //! neighbours notice. Only if the queue is still late does everybody's excess go. A flow is a household or a list
 //! ([`Account::flow`](super::Account::flow)).
 
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use trellis_api::Overload;
 
 use super::turnstile::{Review, Turnstile};
+use super::under_way::UnderWay;
 use crate::memory::QueueLimits;
 
 /// A request that has queued for this long is late.
@@ -90,12 +90,6 @@ pub enum Awaits {
     Change,
 }
 
-#[derive(Default)]
-struct UnderWay {
-    count: usize,
-    by_flow: HashMap<u64, u32>,
-}
-
 impl Shedding {
     pub fn new(unfair: Overload, max_under_way: usize) -> Self {
         let (review, late_since, wary_until, shares, local, with_peers) = Default::default();
@@ -130,47 +124,38 @@ impl Shedding {
                 return Ok(());
             }
         };
-        if under_way.count >= self.max_under_way {
+        if under_way.count() >= self.max_under_way {
             return Err(Overload::QueueFull);
         }
-        let of_flow = under_way.by_flow.entry(flow).or_default();
-        if under_way.count >= self.max_under_way / 2 && *of_flow as usize >= self.max_under_way / FAIR_PART {
-            return Err(self.unfair);
-        }
-        *of_flow += 1;
-        under_way.count += 1;
-        Ok(())
+        let is_crowded = under_way.count() >= self.max_under_way / 2;
+        let max_of_flow = if is_crowded { self.max_under_way / FAIR_PART } else { usize::MAX };
+        if under_way.enter(flow, max_of_flow) { Ok(()) } else { Err(self.unfair) }
     }
 
-    pub fn leave(&mut self, flow: u64, awaits: Awaits) {
-        let under_way = match awaits {
-            Awaits::Disk => &mut self.local,
-            Awaits::Peers => &mut self.with_peers,
-            Awaits::Change => return self.watching -= 1,
-        };
-        under_way.count -= 1;
-        if let Entry::Occupied(mut of_flow) = under_way.by_flow.entry(flow) {
-            *of_flow.get_mut() -= 1;
-            if *of_flow.get() == 0 {
-                of_flow.remove();
+    /// `now` is an uptime.
+    pub fn leave(&mut self, flow: u64, awaits: Awaits, waited: Duration, now: Duration) {
+        match awaits {
+            Awaits::Disk => self.local.leave(flow),
+            Awaits::Peers => {
+                self.with_peers.note_wait(flow, waited, now);
+                self.with_peers.leave(flow);
             }
+            Awaits::Change => self.watching -= 1,
         }
     }
 
     /// Until then it does no harm to take a request for local that is not.
     pub fn is_filling(&self) -> bool {
-        self.local.count >= self.max_under_way / 4
+        self.local.count() >= self.max_under_way / 4
     }
 
-    /// After a burst, each request would look in another cold corner of the table.
     pub fn shrink(&mut self) {
-        for UnderWay { by_flow, .. } in [&mut self.local, &mut self.with_peers] {
-            by_flow.shrink_to(roomy(by_flow.len()));
-        }
+        self.local.shrink();
+        self.with_peers.shrink();
     }
 
     pub fn under_way(&self) -> usize {
-        self.local.count + self.with_peers.count
+        self.local.count() + self.with_peers.count()
     }
 
     pub fn queue_ran_empty(&mut self) {
@@ -241,7 +226,7 @@ mod tests {
             now = now.max(arrived);
             let served = shedding
                 .admit(list, Awaits::Disk, arrived, now)
-                .map(|()| shedding.leave(list, Awaits::Disk))
+                .map(|()| shedding.leave(list, Awaits::Disk, now - arrived, now))
                 .is_ok();
             now += Duration::from_micros(if served { 10 } else { 1 });
             (list, served.then_some(now - arrived))
@@ -272,7 +257,7 @@ mod tests {
             for _ in 0..3500 {
                 now += Duration::from_micros(50);
                 assert_eq!(shedding.admit(1, Awaits::Disk, arrived, now), Ok(()));
-                shedding.leave(1, Awaits::Disk);
+                shedding.leave(1, Awaits::Disk, now - arrived, now);
             }
         }
     }
@@ -287,21 +272,20 @@ mod tests {
     /// Ten hot lists ask for 1,500 claims a second and the others for 100. A starved leader decides 1,000, in order.
     /// This worker takes each in at once, so its queue is never late. See journal/bug-hot-lists-on-starved-nodes.md.
     #[test]
-    #[should_panic(expected = "an ordinary list's claim times out")]
-    fn known_issue_hot_lists_are_shed_before_their_claims_make_those_of_others_time_out() {
+    fn hot_lists_are_shed_before_their_claims_make_those_of_others_time_out() {
         const HOT_LISTS: u64 = 10;
         let mut shedding = Shedding::new(Overload::ListShare, QueueLimits::MAX.requests);
         let (mut under_way, mut decided) = (std::collections::VecDeque::new(), Duration::ZERO);
         for number in 1..32_000 {
             let now = Duration::from_micros(number * 625);
-            while let Some((list, _)) = under_way.pop_front_if(|(_, decided)| *decided <= now) {
-                shedding.leave(list, Awaits::Peers);
+            while let Some((list, arrived, _)) = under_way.pop_front_if(|(_, _, decided)| *decided <= now) {
+                shedding.leave(list, Awaits::Peers, now - arrived, now);
             }
             let list = if number % 16 == 0 { number } else { number % HOT_LISTS };
             let is_taken = shedding.admit(list, Awaits::Peers, now, now).is_ok();
             if is_taken {
                 decided = decided.max(now) + Duration::from_millis(1);
-                under_way.push_back((list, decided));
+                under_way.push_back((list, now, decided));
             }
             if list >= HOT_LISTS {
                 assert!(is_taken, "an ordinary list's claim is refused");

@@ -348,7 +348,8 @@ impl Worker {
 
     pub(super) fn finish(&mut self, pending: &Pending) {
         let account = self.replies.account(pending.reply);
-        self.shedding[class_of(account)].leave(account.flow(pending.list), pending.awaits);
+        let (flow, waited) = (account.flow(pending.list), self.now.saturating_sub(pending.arrived));
+        self.shedding[class_of(account)].leave(flow, pending.awaits, waited, self.now);
         self.observe_wait(&pending.call, pending.arrived);
     }
 
