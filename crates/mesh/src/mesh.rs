@@ -186,7 +186,7 @@ impl Mesh {
         sender.has_news |= before != (true, sender.link.is_up());
         sender.region = Some(heartbeat.region);
         sender.feel(heartbeat.pulse, heartbeat.ailing, now + sender.link.timeout());
-        (sender.ailing, sender.is_felt_through_a_relay) = (heartbeat.ailing, false);
+        (sender.ailing, sender.direct_pulse) = (heartbeat.ailing, Some(heartbeat.pulse));
         if !heartbeat.round_trips.is_empty() {
             sender.round_trips.clone_from(&heartbeat.round_trips);
         }
@@ -345,8 +345,7 @@ impl Mesh {
             if let Some(target) = self.neighbours.get_mut(&offer.to) {
                 // Each relay may sit on a pulse until its own next round.
                 let waits = INTERVAL * (offer.relays.len() as u32 + 1);
-                target.is_felt_through_a_relay |=
-                    target.feel(offer.pulse, offer.ailing, now + offer.pulse.interval() + waits + slack);
+                target.feel(offer.pulse, offer.ailing, now + offer.pulse.interval() + waits + slack);
             }
         }
         let sender = self.admit(from);

@@ -34,7 +34,8 @@ pub(crate) struct Neighbour {
     pub pulse: Option<Pulse>,
     /// Relays are believed until then: one timeout after `pulse` last advanced.
     pub alive_until: Duration,
-    pub is_felt_through_a_relay: bool,
+    /// The last that came over the direct link.
+    pub direct_pulse: Option<Pulse>,
     pub ailing: bool,
     /// This node asks for routes to it until then.
     pub wanted_until: Duration,
@@ -62,7 +63,7 @@ impl Neighbour {
             reports: Vec::new(),
             pulse: None,
             alive_until: Duration::ZERO,
-            is_felt_through_a_relay: false,
+            direct_pulse: None,
             ailing: false,
             wanted_until: Duration::ZERO,
             wants: Vec::new(),
@@ -88,9 +89,14 @@ impl Neighbour {
         self.link.is_steady(now) && !self.is_blocked() && !self.link.quality().needs_way_round()
     }
 
-    /// Not if a relay has brought later word of it.
+    /// Not if a relay has brought later word of it. One more beat says nothing: a node's last seldom reaches everybody.
     pub fn is_silent(&self, now: Duration) -> bool {
-        self.link.is_up() && now >= self.link.silent_from() && !self.is_felt_through_a_relay
+        let has_stopped = |(latest, direct): (Pulse, Pulse)| {
+            !latest.follows(Pulse { beat: direct.beat.saturating_add(1), ..direct })
+        };
+        (self.link.is_up() || self.route.is_some())
+            && now >= self.link.silent_from()
+            && self.pulse.zip(self.direct_pulse).is_some_and(has_stopped)
     }
 
     pub fn measure(&mut self, now: Duration) {
