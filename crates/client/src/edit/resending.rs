@@ -3,6 +3,9 @@
 //! It sends each again with `answered`, and so gets tokens in which the new copies stand for the old. Those still cover
 //! what it has read, so it stays stranded if it has seen another's edit that is out of reach.
 
+use std::collections::HashSet;
+
+use futures_util::future::join_all;
 use trellis_api::request::Call;
 use trellis_api::{BatchEdit, ErrorCode, Op};
 
@@ -16,30 +19,51 @@ pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
     let Ok((latest, sent)) = session.token_to_send(terms.deadline).await else { return false };
     let Some((answered, mut tokens)) = session.past.log().to_resend() else { return false };
     let mut resent: Vec<&Answered> = Vec::new();
-    for old in answered.iter().filter(|old| !is_replaced(old, &answered)) {
-        let (mut copy, items) = (Call::clone(&old.entry.edit), super::items(&old.entry.edit));
-        let unanswered =
-            call::after(&copy).iter().filter(|id| answered.iter().all(|it| it.entry.id() != *id));
-        let earlier = resent.iter().filter(|it| has_seen(old, it) && it.entry.is_about(&items));
-        let after = unanswered.cloned().chain(earlier.map(|it| it.entry.id().into())).collect();
-        call::set_after(&mut copy, after);
-        call::set_answered(&mut copy, format!("{},{latest}", old.token));
-        match deliver(session, copy, terms.aside(None), &[]).await.result {
-            Ok(answer) => {
-                tokens.push(call::token_of(&answer).into());
-                resent.push(old);
+    let mut left = Vec::from_iter(answered.iter().filter(|old| !is_replaced(old, &answered)));
+    while !left.is_empty() {
+        let together = take_independent(&mut left);
+        let copies = together.iter().map(|old| copy_of(old, &answered, &resent, &latest));
+        let ends = join_all(copies.map(|copy| deliver(session, copy, terms.aside(None), &[]))).await;
+        for (old, ended) in together.into_iter().zip(ends) {
+            match ended.result {
+                Ok(answer) => {
+                    tokens.push(call::token_of(&answer).into());
+                    resent.push(old);
+                }
+                // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
+                Err(error) if error.code() == ErrorCode::IdExpired || error.last().unix_millis > 0 => {
+                    tokens.push(old.token.clone());
+                }
+                Err(_) => return false,
             }
-            // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-            Err(error) if error.code() == ErrorCode::IdExpired || error.last().unix_millis > 0 => {
-                tokens.push(old.token.clone());
-            }
-            Err(_) => return false,
         }
     }
     if !resent.is_empty() {
         session.past.answered(sent, &tokens.join(","), false).await;
     }
     !resent.is_empty()
+}
+
+/// Takes those that share no item with an earlier one, and so can share a round trip.
+fn take_independent<'a>(edits: &mut Vec<&'a Answered>) -> Vec<&'a Answered> {
+    let mut earlier = HashSet::new();
+    let is_independent = |edit: &mut &Answered| {
+        let items = super::items(&edit.entry.edit);
+        let is_first = items.iter().all(|item| !earlier.contains(item));
+        earlier.extend(items);
+        is_first
+    };
+    edits.extract_if(.., is_independent).collect()
+}
+
+fn copy_of(old: &Answered, answered: &[Answered], resent: &[&Answered], latest_token: &str) -> Call {
+    let (mut copy, items) = (Call::clone(&old.entry.edit), super::items(&old.entry.edit));
+    let unanswered = call::after(&copy).iter().filter(|id| answered.iter().all(|it| it.entry.id() != *id));
+    let earlier = resent.iter().filter(|it| has_seen(old, it) && it.entry.is_about(&items));
+    let after = unanswered.cloned().chain(earlier.map(|it| it.entry.id().into())).collect();
+    call::set_after(&mut copy, after);
+    call::set_answered(&mut copy, format!("{},{latest_token}", old.token));
+    copy
 }
 
 fn has_seen(later: &Answered, earlier: &Answered) -> bool {
