@@ -32,6 +32,9 @@ pub(super) fn figures(run: &Run) -> Found {
     }
     let apart = ratio(apart.quantile_ms(0.99), usual_p99);
     let fastest = run.waits(last.from_s..last.until_s, hot);
+    // With `--duration`, the phase may cover its first and last second only in part.
+    let whole = last.from_s.ceil()..last.until_s.floor();
+    let per_s = run.waits(whole.clone(), hot).answered() as f64 / (whole.end - whole.start).max(1.0);
     let flood = hot_list.flood.from_s..hot_list.flood.until_s;
     Some(vec![
         ("hot_p99_ms", run.p99(calm, hot)),
@@ -42,7 +45,7 @@ pub(super) fn figures(run: &Run) -> Found {
             "hot_session_unreachable",
             run.count(0.0..run.end_s(), &format!("{HOT_CLAIMS}_session_unreachable")),
         ),
-        ("hottest_per_s", fastest.answered() as f64 / (last.until_s.round() - last.from_s.round()).max(1.0)),
+        ("hottest_per_s", per_s),
         ("hottest_p99_ms", fastest.quantile_ms(0.99)),
         ("bystander_p99_ratio", same_shard.max(apart)),
         ("others_p99_ratio", ratio(run.p99(first.from_s..last.until_s, others), usual_p99)),
