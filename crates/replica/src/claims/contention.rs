@@ -12,7 +12,7 @@ const MAX_MILLIS: u64 = 2000;
 pub struct Contention(u64);
 
 impl Contention {
-    /// Another region's edit or operation has come.
+    /// Another region's edit, poll or offer has come.
     pub fn note(&mut self, now: Duration) {
         let now = now.as_millis() as u64;
         self.0 = (self.0.max(now) + MILLIS_PER_USE).min(now + MAX_MILLIS);

@@ -201,6 +201,8 @@ impl<O: Object> Visit<'_, O> {
         let witnesses = if_gathering(speakers.without(me).without(leader));
         // A replica whose log lags would not see its tentative entry in time.
         let leader_gathers = !witnesses.is_empty() && (is_contended || !self.replica.keeps_up_with_log());
+        // The leader then waits for edits that have further to come than these. Each offer would repeat hundreds of them.
+        let leaves_edits_out = leader == me || leader_gathers && is_contended;
         let offer = Offer {
             key: self.slot.key.clone(),
             operation: Operation {
@@ -217,7 +219,7 @@ impl<O: Object> Visit<'_, O> {
             },
             term: self.replica.group.term(),
             frontier: self.slot.frontier(Point::Merged),
-            edits: if leader == me { None } else { self.edits_for(leader) },
+            edits: if leaves_edits_out { None } else { self.edits_for(leader) },
             witnesses,
             hears_leader: gathers,
             leader_gathers,
@@ -299,6 +301,9 @@ impl<O: Object> Visit<'_, O> {
 
     fn decide(&mut self, offered: &mut Offered) {
         let (now, agreed) = (self.cx.now(), self.slot.object.seen(Point::Agreed));
+        if self.slot.contention.exists(now) {
+            offered.gather.note_contention();
+        }
         match offered.gather.decide(now, |dot| self.includes(agreed, dot)) {
             Some(Decision::Confirm { at, late }) => {
                 self.cx.counters.gathers_cut_short += u64::from(!late.is_empty());
