@@ -136,6 +136,7 @@ impl Replica {
         self.learn_lives(cx, lives);
         if lives.len() == self.lives.all.len() && lives != self.lives.all {
             self.send(cx, from, Lane::Order, &Message::Lives(self.lives.all.clone()));
+            self.group.resend_unacknowledged(self.tenancy.seat_of(from).into_iter().collect());
         }
     }
 
@@ -182,6 +183,7 @@ impl Replica {
                 follower.become_probe();
                 (follower.matched, follower.committed_index, follower.next_idx) = (0, 0, next);
             }
+            self.group.resend_unacknowledged(self.tenancy.others());
         } else if self.group.leader().is_none_or(|leader| leader == seat) {
             self.forget_leader();
         }

@@ -33,6 +33,8 @@ const MAX_DOUBLINGS: u64 = 3;
 const SLOW_DISK_FACTOR: u32 = 3;
 /// A pre-vote changes nothing, so it is simply asked again until the voters have lost the leader too.
 const PRE_VOTE_AGAIN: Duration = Duration::from_millis(70);
+/// Replicas find a leader silent at most so far apart, since each allows for its own link's jitter.
+const EARLY_GRANT_LASTS: Duration = Duration::from_millis(250);
 /// An ailing leader gets this long to hand over by itself.
 const AILING_GRACE: Duration = Duration::from_millis(250);
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
@@ -63,6 +65,8 @@ pub struct Election {
     granted: Seats,
     /// Who would have, but has a longer log. And the longest of those.
     longer: (Seats, Option<(LogEnd, Seat)>),
+    /// Grants that came before this replica had lost the leader too: whose, for which term, with which log, and when.
+    early_grants: Vec<(Seat, u64, LogEnd, Duration)>,
     /// The terms that it has stood in since there was last a leader.
     candidacies: u32,
     /// The last term in which a candidate with a worse log asked for its vote.
@@ -84,6 +88,29 @@ impl Election {
 
     pub fn note_proposal(&mut self, now: Duration) {
         self.last_proposal = now;
+    }
+
+    pub fn note_grant(&mut self, voter: Seat, for_term: u64, log: LogEnd, now: Duration) {
+        if self.leaderless.is_none() {
+            self.early_grants.retain(|(seat, ..)| *seat != voter);
+            self.early_grants.push((voter, for_term, log, now));
+        }
+    }
+
+    /// Begins a tally of pre-votes.
+    fn count_early_grants(&mut self, for_term: u64, own_log: LogEnd, now: Duration) {
+        (self.granted, self.longer) = Default::default();
+        for (voter, term, log, came) in std::mem::take(&mut self.early_grants) {
+            match term == for_term && now < came + EARLY_GRANT_LASTS {
+                true if log > own_log => self.note_longer(voter, log),
+                true => self.granted = self.granted.with(voter),
+                false => {}
+            }
+        }
+    }
+
+    fn note_longer(&mut self, voter: Seat, log: LogEnd) {
+        self.longer = (self.longer.0.with(voter), self.longer.1.max(Some((log, voter))));
     }
 }
 
@@ -290,6 +317,8 @@ impl Replica {
             return self.election.leaderless = None;
         }
         let (now, term, step) = (cx.now(), self.group.term(), self.step(cx));
+        let is_leader_gone =
+            self.is_leader_silent(cx) || leader.is_some_and(|it| !cx.reaches(self.tenancy.node(it)));
         // A wait that was reckoned while most replicas ailed would outlast their recovery by seconds.
         if self.election.leaderless.is_none_or(|(since_term, _)| since_term != term)
             || step < self.election.step / 4
@@ -297,7 +326,7 @@ impl Replica {
             self.election.step = step;
             let candidates = self.candidates(cx);
             let rank = candidates.iter().position(|seat| *seat == me).unwrap_or(0) as u32;
-            if rank > 0 && self.is_leader_silent(cx) && self.may_promise() && self.may_lead() {
+            if rank > 0 && is_leader_gone && self.may_promise() && self.may_lead() {
                 self.grant_pre_vote(cx, candidates[0]);
             }
             let grace = match leader {
@@ -321,7 +350,7 @@ impl Replica {
             self.election.candidacies += u32::from(voting && self.group.raft().vote == raft_id(me));
             let jitter = if voting { spread.mul_f32(cx.rng.random()) } else { Duration::ZERO };
             (self.election.leaderless, self.election.next_try) = (Some((term, now)), now + wait + jitter);
-            (self.election.granted, self.election.longer) = Default::default();
+            self.election.count_early_grants(term + 1, self.group.log().end(), now);
         }
         // The wait may have been reckoned while links crawled.
         self.election.next_try = self.election.next_try.min(now + self.longest_wait(cx));
@@ -331,7 +360,7 @@ impl Replica {
                 + PRE_VOTE_AGAIN
                 + 4 * self.backlog_to_majority(cx)
                 + cx.since(self.election.leaderless.map_or(now, |it| it.1)).min(step * 8) / 16;
-            if self.is_leader_silent(cx) && self.election.granted.len() + 1 >= self.majority() {
+            if is_leader_gone && self.election.granted.len() + 1 >= self.majority() {
                 return self.campaign_now(cx);
             }
             if !self.nominate_longest_log(cx) {
@@ -384,8 +413,7 @@ impl Replica {
         let term = self.group.term();
         if for_term == term + 1 && self.election.leaderless.is_some_and(|(since_term, _)| since_term == term)
         {
-            let (voters, longest) = self.election.longer;
-            self.election.longer = (voters.with(voter), longest.max(Some((log, voter))));
+            self.election.note_longer(voter, log);
             if self.group.leader().is_none() {
                 self.nominate_longest_log(cx);
             }

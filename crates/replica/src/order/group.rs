@@ -50,7 +50,7 @@ const KEPT_FOR_CATCH_UP: u64 = 8;
 pub struct RaftMessage {
     kind: u8,
     term: u64,
-    /// The entry before `entries`, a snapshot's, or the last entry of a candidate or of one who grants a pre-vote unasked.
+    /// The entry before `entries`, a snapshot's, or the last entry of a candidate, a voter or one who grants a pre-vote unasked.
     at: LogEnd,
     commit: u64,
     reject: Option<u64>,
@@ -143,10 +143,12 @@ pub struct Group {
     append_bytes: u64,
     early: EarlyAppends<(NodeId, Digest, RaftMessage, Duration)>,
     pub(super) silent_leader: SilentLeader,
-    /// Entries have been proposed that Raft holds back, since the followers have yet to answer in this term.
+    /// Raft holds entries back that are due, as when the followers have yet to answer in this term.
     has_unsent_entries: bool,
     allowances: [LogAllowance; Seat::MOST],
     copies: [Copying; Seat::MOST],
+    /// Where the logs of those who have voted for this candidate end.
+    voters: Vec<(Seat, LogEnd)>,
 }
 
 impl Group {
@@ -174,6 +176,7 @@ impl Group {
             has_unsent_entries: false,
             allowances: Default::default(),
             copies: Default::default(),
+            voters: Vec::new(),
         }
     }
 
@@ -208,6 +211,43 @@ impl Group {
     /// Called on learning of an incarnation.
     pub fn forget_acks(&mut self) {
         self.acks.forget();
+    }
+
+    /// For a leader that knows of an incarnation of which these followers did not, or which its appends in flight leave out.
+    /// Those appends are dropped, or else the answers. Raft would need several round trips to find that out.
+    pub fn resend_unacknowledged(&mut self, followers: Seats) {
+        if self.leading_term().is_none() {
+            return;
+        }
+        for seat in followers.iter() {
+            if let Some(follower) = self.node.raft.mut_prs().get_mut(raft_id(seat))
+                && follower.state == ProgressState::Replicate
+                && follower.next_idx > follower.matched + 1
+            {
+                follower.become_replicate();
+                self.has_unsent_entries = true;
+            }
+        }
+    }
+
+    /// A new leader takes all logs to be as long as its own. Those of a busy shard seldom are, and their rejections would cost
+    /// a round trip. The follower checks the append as any other, so a wrong guess costs only that.
+    fn note_vote(&mut self, voter: Seat, log: LogEnd) {
+        self.voters.retain(|(seat, _)| *seat != voter);
+        self.voters.push((voter, log));
+        if self.leading_term().is_none() {
+            return;
+        }
+        for (seat, end) in std::mem::take(&mut self.voters) {
+            if self.log().get(end.index).is_some_and(|(term, _)| *term == end.term)
+                && let Some(follower) = self.node.raft.mut_prs().get_mut(raft_id(seat))
+                && follower.state == ProgressState::Probe
+                && (follower.matched + 1..follower.next_idx).contains(&(end.index + 1))
+            {
+                follower.next_idx = end.index + 1;
+                self.has_unsent_entries = true;
+            }
+        }
     }
 
     pub fn next_index(&self) -> u64 {
@@ -494,6 +534,9 @@ impl Replica {
                 .collect(),
             ..Default::default()
         };
+        if kind == MessageType::MsgRequestPreVoteResponse && reject.is_none() {
+            self.election.note_grant(seat, term, at, cx.now());
+        }
         match kind {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
                 if !self.may_vote(cx, seat, kind, term, at) =>
@@ -540,6 +583,9 @@ impl Replica {
         let coordinates = message.entries.iter().any(is_own);
         // It fails only for a message that no peer sends.
         let _ = self.group.node.step(message);
+        if kind == MessageType::MsgRequestVoteResponse && reject.is_none() && term == self.group.term() {
+            self.group.note_vote(seat, at);
+        }
         if kind == MessageType::MsgAppend
             && let Some(at) = self.group.log().last_confirmed_through(self.group.next_index() - 1)
         {
@@ -651,6 +697,9 @@ impl Replica {
             return;
         };
         let (mut at, mut era) = (LogEnd { term: message.log_term, index: message.index }, 0);
+        if message.msg_type == MessageType::MsgRequestVoteResponse {
+            at = self.group.log().end();
+        }
         if message.msg_type == MessageType::MsgSnapshot {
             let log = self.group.log();
             let index = self.group.copies[to.index()].snapshot_index(log.start.index, self.group.applied());

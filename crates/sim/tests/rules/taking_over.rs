@@ -1,4 +1,4 @@
-//! What claims wait when a leader falls silent. Each of these stories has one shard, which west leads.
+//! What claims wait when a leader falls silent. Each of these stories has one shard, which west leads at first.
 
 use trellis_sim::tell;
 
@@ -45,6 +45,43 @@ fn followers_that_lack_the_last_appends_hold_up_no_election() {
             pause west
             claims 600 central north south east
             waits under 850
+        "
+        ));
+    }
+}
+
+/// A cut takes what is in flight. So the nearest followers have the longest logs, and one more heartbeat than the others.
+#[test]
+fn a_leader_is_replaced_quickly_at_whatever_moment_it_is_cut_off() {
+    for millis in (500..600).step_by(20) {
+        tell(&format!(
+            "
+            with placed leaders
+            with 100 lists
+            elect north
+            wait 500
+            claims {millis} west central south east
+            cut north
+            claims 500 west central south east
+            waits under 640
+        "
+        ));
+    }
+}
+
+/// Replicas drop each other's appends until both know of the new incarnation.
+#[test]
+fn a_follower_that_restarts_costs_claims_about_one_round_trip() {
+    for late in ["", "hold Rejoin to central south east", "hold Rejoin to west"] {
+        tell(&format!(
+            "
+            with 100 lists
+            crash north
+            wait 3000
+            {late}
+            mend north
+            claims 1200 west central south east
+            waits under 400
         "
         ));
     }
