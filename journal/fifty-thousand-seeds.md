@@ -34,6 +34,6 @@ Each test but the two unit tests was seen to fail without its fix. 8307510, 8316
 Two runs of 20,000 on earlier commits failed 3 and 8. Two of those were fixed, and most of the rest have shifted away untraced.
 
 - **8118194.** The withdrawal of a tentative entry waited for a later retirement to be taken, and that waited for the withdrawal, until a timeout named a healthy region unheard.
-  A leader now retires nothing behind an undecided entry. The seed passes, but no story pins it.
+  A leader now retires nothing behind an undecided entry. `a_retirement_that_falls_due_holds_up_no_withdrawal` pins that, and the story after it the same for an entry with a long delta.
 - **8208800.** An add was repeated after its id had grown old, under a token that named it, at a restarted replica that lacked it. That replica acknowledged it and stored nothing, and the
   only copy's disk was then lost. Such an add now gets `behind`. A repeated removal [had the same fault](bug-repeated-removal-was-not-stored.md).
