@@ -18,6 +18,11 @@ impl Contention {
         self.0 = (self.0.max(now) + MILLIS_PER_USE).min(now + MAX_MILLIS);
     }
 
+    /// Whether one has come within about a tenth of a second. Beside a burst of the coordinator's own, that is the first sign.
+    pub fn is_recent(self, now: Duration) -> bool {
+        self.0 > now.as_millis() as u64
+    }
+
     pub fn exists(self, now: Duration) -> bool {
         self.0 > now.as_millis() as u64 + THRESHOLD_MILLIS
     }
