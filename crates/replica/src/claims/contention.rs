@@ -12,15 +12,10 @@ const MAX_MILLIS: u64 = 2000;
 pub struct Contention(u64);
 
 impl Contention {
-    /// Another region's edit, poll or offer has come.
+    /// Another region's edit or operation has come.
     pub fn note(&mut self, now: Duration) {
         let now = now.as_millis() as u64;
         self.0 = (self.0.max(now) + MILLIS_PER_USE).min(now + MAX_MILLIS);
-    }
-
-    /// Whether one has come within about a tenth of a second. Beside a burst of the coordinator's own, that is the first sign.
-    pub fn is_recent(self, now: Duration) -> bool {
-        self.0 > now.as_millis() as u64
     }
 
     pub fn exists(self, now: Duration) -> bool {

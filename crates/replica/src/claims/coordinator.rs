@@ -29,8 +29,6 @@ const OFFER_AGAIN: Duration = Duration::from_millis(400);
 const DOUBT_LEADER_AFTER: Duration = Duration::from_millis(700);
 /// Beyond this many on one object, the leader's batches cost less than a tentative entry for each.
 const MAX_TENTATIVE: usize = 16;
-/// The same if another region has just used the object. Every claim then waits for the last tentative entry's withdrawal.
-const MAX_TENTATIVE_IN_COMPANY: usize = 3;
 /// An offer that leaves so long after its request came counts as held up.
 const HELD_UP_AFTER: Duration = Duration::from_millis(20);
 
@@ -137,9 +135,7 @@ impl<O: Object> Visit<'_, O> {
             return;
         }
         let mut asks = std::mem::take(&mut self.slot.busy().asks);
-        let is_contended = asks.len() > MAX_TENTATIVE
-            || asks.len() > MAX_TENTATIVE_IN_COMPANY && self.slot.contention.is_recent(self.cx.now())
-            || self.slot.contention.exists(self.cx.now());
+        let is_contended = asks.len() > MAX_TENTATIVE || self.slot.contention.exists(self.cx.now());
         let leader = self.replica.group.leader().into_iter().collect();
         let timeout = OFFER_AGAIN
             + 3 * self.replica.round_trip(self.cx, self.replica.tenancy.seats())
@@ -305,9 +301,6 @@ impl<O: Object> Visit<'_, O> {
 
     fn decide(&mut self, offered: &mut Offered) {
         let (now, agreed) = (self.cx.now(), self.slot.object.seen(Point::Agreed));
-        if self.slot.contention.exists(now) {
-            offered.gather.note_contention();
-        }
         match offered.gather.decide(now, |dot| self.includes(agreed, dot)) {
             Some(Decision::Confirm { at, late }) => {
                 self.cx.counters.gathers_cut_short += u64::from(!late.is_empty());

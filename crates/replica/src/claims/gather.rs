@@ -49,14 +49,13 @@ pub struct Gather {
     extension: Duration,
     tentative: Option<Tentative>,
     last_turn: u64,
-    is_contended: bool,
 }
 
 impl Gather {
     /// The last report is `due` then.
     pub fn new(due: Duration, grace: Duration) -> Self {
-        let (reported, unseen, tentative, last_turn, is_contended) = Default::default();
-        Self { reported, unseen, cutoff: due + grace, extension: grace, tentative, last_turn, is_contended }
+        let (reported, unseen) = Default::default();
+        Self { reported, unseen, cutoff: due + grace, extension: grace, tentative: None, last_turn: 0 }
     }
 
     pub fn on_report(&mut self, from: Seat, unseen: &Seen) {
@@ -64,12 +63,6 @@ impl Gather {
             self.unseen.push((from, unseen.clone()));
         }
         self.reported = self.reported.with(from);
-    }
-
-    /// Every witness is likely to have an edit that the entry lacks. To withdraw it for the first would mean doing so again
-    /// for the last, so it is withdrawn only when all have reported.
-    pub fn note_contention(&mut self) {
-        self.is_contended = true;
     }
 
     pub fn on_committed(&mut self, entry: Tentative) {
@@ -97,15 +90,11 @@ impl Gather {
         if now > self.cutoff + OWN_STALL && !self.extension.is_zero() {
             self.cutoff = now + std::mem::take(&mut self.extension);
         }
-        let is_over = silent.is_empty() || now >= self.cutoff;
-        if self.is_contended && !is_over {
-            return None;
-        }
         let decision = if !missed.and(awaits).is_empty() {
             // Also what the leader gave up on for this entry: the next one must have it too, or name its witness.
             let unseen = self.unseen.iter().filter(|(seat, _)| missed.has(*seat)).cloned().collect();
             Decision::Withdraw { turn, unseen, awaits: silent }
-        } else if is_over {
+        } else if silent.is_empty() || now >= self.cutoff {
             Decision::Confirm { at, late: silent }
         } else {
             return None;
@@ -184,20 +173,6 @@ mod tests {
         assert_eq!(decide(&mut gather, 180), Some(Decision::Confirm { at: AT, late: Seats::first(2) }));
         gather.on_report(Seat(0), &edits(6));
         assert_eq!((decide(&mut gather, 181), gather.heard(|dot| dot.number <= 5)), (None, Seats::NONE));
-    }
-
-    #[test]
-    fn under_contention_one_withdrawal_names_what_all_witnesses_have_reported() {
-        let mut gather = gather();
-        gather.note_contention();
-        gather.on_report(Seat(0), &edits(6));
-        assert_eq!(decide(&mut gather, 100), None);
-        gather.on_report(Seat(1), &edits(7));
-        let unseen = Unseen::from_iter([(Seat(0), edits(6)), (Seat(1), edits(7))]);
-        assert_eq!(
-            decide(&mut gather, 150),
-            Some(Decision::Withdraw { turn: 1, unseen, awaits: Seats::NONE })
-        );
     }
 
     #[test]

@@ -137,9 +137,6 @@ impl<O: Object> Visit<'_, O> {
         let unsalvaged: Seen = self.unmerged_dots().filter(|_| !offer.operation.unheard.has(me)).collect();
         let own = (offer.hears_leader && !unsalvaged.is_empty()).then_some((me, unsalvaged));
         let now = self.cx.now();
-        if offer.operation.asker != me {
-            self.slot.contention.note(now);
-        }
         if let Some(tally) = self.tally(offer.operation.attempt).filter(|tally| tally.offer.is_none()) {
             let reported = offer.withdraws.iter_mut().flat_map(|(_, unseen)| unseen.drain(..));
             tally.unseen.extend(reported.chain(own).map(|(seat, unseen)| (seat, unseen, now)));

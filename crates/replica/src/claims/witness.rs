@@ -41,7 +41,6 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn on_poll(&mut self, poll: &Poll) {
         let Some(me) = self.replica.tenancy.seat else { return };
-        self.slot.contention.note(self.cx.now());
         let knows_the_same = poll.lives == self.replica.lives.digest();
         // The coordinator may take this for an earlier incarnation, which had all that it acknowledged.
         if !knows_the_same && !self.replica.has_earlier_edits() {

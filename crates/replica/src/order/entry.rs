@@ -312,6 +312,9 @@ impl<O: Object> Visit<'_, O> {
             self.expire(unix_micros);
         }
         for operation in &entry.operations {
+            if self.replica.tenancy.seat != Some(operation.asker) {
+                self.slot.contention.note(self.cx.now());
+            }
             let step = operation.admit(&mut self.slot.head);
             let outcome = step.map(|step| self.step(operation, step));
             if self.replica.will_miss_commit(operation.asker) {
