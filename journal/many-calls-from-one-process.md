@@ -26,6 +26,18 @@ against 184 and 195 just before. That was not worth its code ("Draw ids cheaply 
 Writing ids without `uuid`, and keeping the clocks' median, gained 5 to 20 µs, which is within this machine's noise.
 500 asyncio callers on *one* session reached 6,600, since their tokens must be joined in each round.
 
+A second hand-over was kept (`background.py`). A caller waits on a bare lock, with no `Future`, and only the first caller of a round wakes the loop.
+These are 500 callers for 4 s, in turn on a quiet machine of 32 cores.
+
+| | Adds a second | µs of CPU |
+|---|---|---|
+| Threads, by `run_coroutine_threadsafe` | 3,358; 3,009; 3,591 | 388; 403; 338 |
+| Threads, by the new hand-over | 4,998; 5,186; 5,456 | 244; 233; 224 |
+| asyncio, which has no hand-over | 12,584; 12,703; 13,043 | 79; 79; 77 |
+
+Two more trials showed no gain on a busy machine, where the new hand-over took 194 to 249 µs. Ids without `os.urandom`, which lets go of the GIL, took 233 to 254.
+Callers that also woke each other in a chain took 209 to 254. Neither was committed. The kernel takes a quarter of what is left, and Python's garbage collector 15%.
+
 ## Python's logic, written once
 
 - **Chosen:** the logic is asyncio code, and the blocking classes hand each call to one loop on a background thread. Sessions lost their locks, and threads' calls are gathered too.

@@ -23,6 +23,20 @@ The medians differ by 18%. The runs whose generators were about equally late dif
 
 `x86-64-v3` showed no gain, and would shut out old processors.
 
+## Single calls
+
+`trellis-compare interfaces`, on the first two builds in turn. This time the host was quiet.
+
+| Thousands a second (µs of CPU a call) | Stream | Unary gRPC | HTTP/1.1 |
+|---|---|---|---|
+| Plain | 445, 428, 438 (11.0, 11.6, 11.1) | 233, 243, 254 (30.5, 29.1, 27.8) | 121, 135, 143 (60.7, 54.3, 50.4) |
+| PGO | 483, 459, 482 (9.0, 10.3, 9.0) | 266, 264, 280 (25.6, 25.4, 23.8) | 160, 166, 166 (45.1, 43.3, 43.6) |
+
+The node used 6.7 of its 8 cores for unary calls and 7.2 for HTTP, so a faster load could add a fifth at most. On the stream it used only 4.4.
+
+We changed nothing in the ingress. In a profile of HTTP on one busy core, the socket's writes took 18% and its reads 5%, the log's syncs 10%, the worker 14%,
+and routing, checking and answering 18%. For unary calls, `h2`'s connection took 29%. The targets need a cheaper HTTP library and fewer system calls.
+
 ## Training
 
 `scripts/build-pgo` runs the peak at a tenth of that scale with other seeds, then HTTP, unary gRPC, and a region's cut and heal.
@@ -30,4 +44,6 @@ The medians differ by 18%. The runs whose generators were about equally late dif
 - **A killed process writes no counts**, and the benchmark killed its nodes in the end. Hence `trellis bench --stop-nodes`.
 - **The profile is made anew for each build.** A committed one would halve the build's time. But it is 2 MB packed, fits one version of the compiler, and silently loses each function that changes.
 - The generator's counts are kept too. It is in the same binary, and would otherwise be compiled for size.
-- Tests still run on the plain release build.
+- Code that training never reaches may be slower. Filling and reading lists of 25,000 items was not, against a build without LTO on a busy machine. Backups and repairs were not timed.
+- On three busy cores the counting nodes were overloaded for a part of the first run. The script still finished, in 31 minutes.
+- Tests still run on the plain release build. The PGO build passed one run of `faults.toml`, of 90 s.
