@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
@@ -144,17 +145,20 @@ impl Link {
         let (dial, to) = (self.dial, Destination { member: self.member.clone(), access, cluster });
         let task = tokio::spawn(async move {
             tokio::time::sleep(pause).await;
-            let events = &events;
-            let tell = |news| async move { drop(events.send(Event::Link { link, dial, news }).await) };
+            let (events, has_answered) = (&events, &AtomicBool::new(false));
+            let tell = |news| async move {
+                has_answered.fetch_or(matches!(news, News::Answers(_)), Relaxed);
+                drop(events.send(Event::Link { link, dial, news }).await)
+            };
             let is_all_on_stream = carrier.is_none();
             let Err(status) = relay(&to, carrier, &tell).await;
-            let code = trellis_api::Error::from(status.clone()).code();
-            let foreign = match code {
-                ErrorCode::NoReplica => map_at(&to.member.grpc, &to.access).await.ok(),
-                _ => None,
-            };
+            let is_refusal = trellis_api::Error::from(status.clone()).code() == ErrorCode::NoReplica;
+            let is_ours = has_answered.load(Relaxed);
+            // A link that has answered gets calls until it is reported broken, so that must wait for no question.
+            let foreign =
+                if is_refusal && !is_ours { map_at(&to.member.grpc, &to.access).await.ok() } else { None };
             let foreign = foreign.filter(|map| !map.cluster.is_empty() && map.cluster != to.cluster);
-            let has_refused_the_rest = is_all_on_stream && code == ErrorCode::NoReplica && foreign.is_none();
+            let has_refused_the_rest = is_all_on_stream && is_refusal && is_ours;
             tell(News::Broken { status, foreign, has_refused_the_rest }).await;
         });
         self.task = Some(task.abort_handle());

@@ -9,7 +9,7 @@ use trellis_transport::{Channel, EDIT_STREAMS, Flow, Frame, Writes};
 
 use crate::admission::HouseholdId;
 use crate::call::Call;
-use crate::node::Node;
+use crate::node::{Node, Phase};
 use crate::worker::{Asker, Event, Inboxes, Sorter, uptime};
 
 /// From host to host.
@@ -20,6 +20,8 @@ pub const CALLS: Channel = Channel(1);
 pub const ANSWERS: Channel = Channel(2);
 /// About the cluster map. These never reach a worker.
 pub const MEMBERSHIP: Channel = Channel(3);
+/// Empty. Its sender is about to stop, so calls had better be passed on to other replicas.
+const STOPPING: Channel = Channel(4);
 
 /// Urgent messages share a frame while it fits one datagram, so that none waits for a packet that it is not in.
 const URGENT_FRAME_BYTES: usize = 1100;
@@ -85,12 +87,23 @@ pub fn of_worker(mut payload: Vec<u8>, worker: u16) -> Vec<u8> {
     payload
 }
 
+pub fn tell_of_stop(node: &Node, peer: NodeId) {
+    node.transport.send(peer, Lane::Live, STOPPING, Bytes::new());
+}
+
 /// Returns answers to send back, if some calls found no room.
 pub fn deliver(node: &Node, frame: &Frame) -> Result<Option<Vec<u8>>, Malformed> {
     let inboxes = &*node.inboxes;
     let Frame { from, lane, channel, ref payload } = *frame;
     if channel == CORE {
         return deliver_to_hosts(inboxes, from, lane, payload).map(|()| None);
+    }
+    if channel == STOPPING {
+        inboxes.tell_all(|| Event::Stopping(from));
+        return Ok(None);
+    }
+    if channel == CALLS && *node.phase.borrow() >= Phase::Leaving {
+        tell_of_stop(node, from);
     }
     let (body, &worker) = payload.split_last_chunk().ok_or(Malformed)?;
     let worker = u16::from_le_bytes(worker);

@@ -45,6 +45,7 @@ mod serve;
 mod side_threads;
 mod signals;
 mod site;
+mod stopping;
 mod tls;
 mod token;
 mod wakes;

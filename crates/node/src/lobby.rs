@@ -15,8 +15,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{any, post};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 use trellis_api::{Error, ErrorCode, Founded};
@@ -27,7 +26,7 @@ use trellis_storage::DataFolder;
 use crate::admission::Admission;
 use crate::errors::invalid;
 use crate::http::{Failure, refuse_and_close};
-use crate::listener::{Listener, Threads};
+use crate::listener::{Closer, Closing, Listener, Threads};
 use crate::membership::{self, Arrival, Reception};
 use crate::node::budget_for_clients;
 use crate::site::Site;
@@ -126,7 +125,7 @@ impl Doors {
         (ports, tls): (&Ports, Option<TlsAcceptor>),
         [http, grpc]: [Router; 2],
         must_wait: impl Future<Output = ()> + Send + 'static,
-        is_closing: watch::Sender<bool>,
+        has_arrived: watch::Sender<bool>,
     ) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let sockets = {
@@ -141,27 +140,22 @@ impl Doors {
                 _ = &mut closed => return,
             }
             let routers = [http, grpc::health_while_starting().await.fallback_service(grpc)];
-            let mut servers = JoinSet::new();
+            let closer = Closer::default();
             for (socket, router) in sockets.into_iter().zip(routers) {
                 let listener = Listener {
                     threads: Threads::new(Handle::current(), 1),
                     admission: admission.clone(),
                     tls: tls.clone(),
                     service: Arc::new(router),
-                    is_closing: is_closing.subscribe(),
+                    closing: closer.subscribe(),
                 };
-                servers.spawn(listener.serve(socket));
+                tokio::spawn(listener.serve(socket));
             }
             // The start has failed, and nobody may take that for an arrival.
             let Ok(()) = closed.await else { return };
-            servers.shutdown().await;
-            is_closing.send_replace(true);
-            let all_have_left = async {
-                while admission.usage().connections > 0 {
-                    sleep(Duration::from_millis(1)).await;
-                }
-            };
-            let _ = timeout(LINGER, all_have_left).await;
+            has_arrived.send_replace(true);
+            closer.close(Closing::AfterAnAnswer, LINGER / 4).await;
+            closer.close(Closing::WhenIdle, LINGER).await;
         };
         let thread = std::thread::Builder::new().name("lobby".into()).spawn(move || {
             runtime.block_on(serve);

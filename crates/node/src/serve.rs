@@ -1,7 +1,4 @@
 //! `trellis serve`: the life of the process, from its config to its exit.
-//!
-//! Whatever was answered is on disk, so a node may be killed at any moment. Stopping gracefully only spares
-//! clients the wait for a failover.
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::net::{TcpListener, ToSocketAddrs};
@@ -12,30 +9,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
 use tracing::field::display;
 use trellis_map::History;
 use trellis_security::{Provider, Signer};
 use trellis_storage::{DataFolder, Identity};
 
-use crate::listener::Listener;
+use crate::listener::{Closer, Listener};
 use crate::lobby::{self, Ports};
 use crate::logging::LogFormat;
 use crate::membership::{self, Reception};
 use crate::memory::Memory;
-use crate::node::{Admitted, Node, Phase};
+use crate::node::{Admitted, Node};
 use crate::secret::{self, Secret};
 use crate::signals::Signals;
 use crate::tls::Tls;
 use crate::worker::uptime;
-use crate::{Config, ServeArgs, door_threads, grpc, http, logging, machine, observe};
-
-/// Long enough for a heartbeat to tell the farthest peer, and for leaderships to move.
-const LEAVING: Duration = Duration::from_millis(900);
-const LONGEST_DRAIN: Duration = Duration::from_millis(900);
-/// For the last answers and deltas to leave the sockets.
-const LINGER: Duration = Duration::from_millis(100);
+use crate::{Config, ServeArgs, door_threads, grpc, http, logging, machine, observe, stopping};
 
 // Makes a start step aside as a copy, though it cannot see the twin; there is nothing to measure. Unset, or every
 // node would give up its seats. The node sets it for its own restart: never set it by hand.
@@ -246,48 +235,16 @@ async fn face_clients(
     tokio::spawn(observe::log_notices(node.clone()));
     membership::await_news(&node, waited).await;
     let threads = door_threads::start(&node)?;
-    let (mut servers, is_closing) = (JoinSet::new(), watch::Sender::new(false));
+    let closer = Closer::default();
     for (socket, service) in [(http, http::service(node.clone())), (grpc, grpc::service(node.clone())?)] {
         let (admission, tls) = (node.admission.clone(), node.tls.as_ref().map(|tls| tls.for_clients.clone()));
-        let listener = Listener {
-            threads: threads.clone(),
-            admission,
-            tls,
-            service,
-            is_closing: is_closing.subscribe(),
-        };
-        servers.spawn(listener.serve(socket.try_into()?));
+        let listener =
+            Listener { threads: threads.clone(), admission, tls, service, closing: closer.subscribe() };
+        tokio::spawn(listener.serve(socket.try_into()?));
     }
     stop.changed().await?;
-    let drain_s = node.membership.config().drain_s;
-    let drain = drain_s
-        .map_or_else(|| node.ready_checks.default_drain(uptime()), |it| Duration::from_secs(it.into()));
-    tracing::info!(?drain, "stopping");
-    node.phase.send_replace(Phase::Unready);
-    // A second signal cuts this short.
-    let _ = timeout(drain, stop.changed()).await;
-    if node.map.borrow().members.len() > 1 {
-        node.phase.send_replace(Phase::Leaving);
-        sleep(LEAVING).await;
-    }
-    // A client that knows only a balancer has no other node to ask. So its connection ends before any call is refused.
-    servers.shutdown().await;
-    is_closing.send_replace(true);
-    sleep(LINGER).await;
-    node.phase.send_replace(Phase::Draining);
-    if timeout(LONGEST_DRAIN, drained(&node)).await.is_err() {
-        tracing::warn!("some requests are left unanswered");
-    }
-    node.phase.send_replace(Phase::Drained);
-    sleep(LINGER).await;
+    stopping::stop(&node, &closer, stop).await;
     Ok(())
-}
-
-async fn drained(node: &Node) {
-    while observe::reports(node).await.is_none_or(|all| all.iter().any(|one| one.queued + one.under_way > 0))
-    {
-        sleep(Duration::from_millis(10)).await;
-    }
 }
 
 /// A node that has lost a thread would go on sending heartbeats for shards that nobody serves.

@@ -123,6 +123,12 @@ impl Transport {
         self.hub.send(to, flow, channel, payload.into(), writes)
     }
 
+    /// Whether a frame for `node` would leave without waiting for a dial.
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.hub.routes.load().contains_key(&node)
+            || self.hub.known.load().get(&node).is_some_and(|peer| peer.line.connections() > 0)
+    }
+
     /// Whether there is reason to think that frames will not reach `node`: it is a neighbour that is `Down`,
     /// or another member whose dial has lately failed or hung.
     pub fn is_failing(&self, node: NodeId) -> bool {

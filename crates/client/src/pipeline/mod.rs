@@ -292,14 +292,13 @@ impl<T> Pipeline<T> {
                 link.ping(now);
             }
             News::Broken { status, foreign, has_refused_the_rest } => {
-                let has_stopped = has_refused_the_rest && link.health.round_trip().is_some();
                 link.foreign = foreign;
                 let is_shut_out = self.router.links.iter().all(|link| link.state() != State::Live);
                 if status.code() == tonic::Code::Unauthenticated && is_shut_out {
                     self.renew_credential(index);
                 }
                 self.router.redial(index);
-                let code = if has_stopped { ErrorCode::NoReplica } else { ErrorCode::Unknown };
+                let code = if has_refused_the_rest { ErrorCode::NoReplica } else { ErrorCode::Unknown };
                 self.abandon(index, code, status.message(), now);
                 if let Some(map) = self.router.successor(index) {
                     self.adopt(map, now);

@@ -27,7 +27,7 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(150);
 /// A node with an empty disk may need its peers first, so `start` does not insist on readiness.
 const READY_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a node that someone else has just killed may take to disappear.
-const DYING: Duration = Duration::from_millis(200);
+const DYING: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand, Debug, Serialize, Deserialize)]
 #[serde(tag = "order", rename_all = "snake_case")]
@@ -162,8 +162,9 @@ fn obey(cluster: &LocalCluster, order: Order) -> Result<String> {
 }
 
 fn start(cluster: &LocalCluster, node: &str) -> Result<String> {
-    if cluster.pid(node)?.is_some() {
-        std::thread::sleep(DYING);
+    let began = std::time::Instant::now();
+    while cluster.pid(node)?.is_some() && began.elapsed() < DYING {
+        std::thread::sleep(DYING / 100);
     }
     if cluster.pid(node)?.is_some() {
         return Ok(format!("{node} is already running"));

@@ -3,12 +3,12 @@
 //! This is the only code that knows both the accounts and the HTTP library.
 
 mod body;
+mod closing;
 mod cork;
 mod sips;
 mod socket;
 mod usher;
 
-use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
+use axum::http::{HeaderValue, Version, header};
 use axum::response::Response;
 use futures_util::future::BoxFuture;
 use hyper::body::Incoming;
@@ -32,6 +33,7 @@ use tower::ServiceExt;
 use trellis_api::Overload;
 
 use self::body::ChargedBody;
+pub use self::closing::{Closer, Closing};
 use self::cork::Cork;
 use self::sips::Sips;
 use self::socket::ChargedSocket;
@@ -81,6 +83,7 @@ struct Client {
     service: Arc<dyn Service>,
     usher: Arc<Usher>,
     verified: Verified,
+    closing: watch::Receiver<Closing>,
 }
 
 /// A call that has come, and the connection that it came on.
@@ -123,17 +126,22 @@ pub struct Listener {
     pub admission: Arc<Admission>,
     pub tls: Option<TlsAcceptor>,
     pub service: Arc<dyn Service>,
-    /// Once it is true, connections finish their calls and end.
-    pub is_closing: watch::Receiver<bool>,
+    pub closing: watch::Receiver<Closing>,
 }
 
 impl Listener {
     /// Shakes hands and serves strangers on this thread, so that a crowd of them holds up no client that is connected.
-    pub async fn serve(self, socket: TcpListener) -> Infallible {
-        let listener = Arc::new(self);
+    pub async fn serve(self, socket: TcpListener) {
+        let (mut closing, listener) = (self.closing.clone(), Arc::new(self));
         let admission = &listener.admission;
         loop {
-            let Ok((stream, from)) = socket.accept().await else {
+            // Closing the port resets the connections that wait at it, whose requests may have left.
+            let accepted = tokio::select! {
+                biased;
+                accepted = socket.accept() => accepted,
+                _ = closing.wait_for(|it| *it > Closing::NotYet) => return,
+            };
+            let Ok((stream, from)) = accepted else {
                 sleep(ACCEPT_PAUSE).await;
                 continue;
             };
@@ -172,12 +180,14 @@ impl Listener {
         drain: &Notify,
         work: impl Future<Output = T>,
     ) -> Option<T> {
-        let (mut is_closing, mut verdict) = (self.is_closing.clone(), None);
+        let (mut closing, mut verdict) = (self.closing.clone(), None);
         let watchdog = async {
             loop {
                 tokio::select! {
                     _ = timeout(REVIEW_EVERY, connection.summoned()) => {}
-                    Ok(()) = is_closing.changed() => drain.notify_one(),
+                    Ok(()) = closing.changed() => if *closing.borrow() == Closing::WhenIdle {
+                        drain.notify_one()
+                    },
                 }
                 match connection.fate(uptime()) {
                     Fate::Stays => continue,
@@ -198,7 +208,8 @@ impl Listener {
 
     async fn speak_http(&self, stream: impl Stream, usher: &Arc<Usher>, drain: &Notify) {
         let (service, verified) = (self.service.clone(), Verified::default());
-        let client = Arc::new(Client { service, usher: usher.clone(), verified });
+        let client =
+            Arc::new(Client { service, usher: usher.clone(), verified, closing: self.closing.clone() });
         let answer = service_fn(|request: Request<Incoming>| {
             let (client, head_bytes) = (client.clone(), head_bytes(&request));
             let call = usher.connection.open_call(head_bytes, uptime()).map(Arc::new);
@@ -207,7 +218,12 @@ impl Listener {
                 if !arrival.call.delay().is_zero() {
                     let _ = Box::pin(timeout(arrival.call.delay(), arrival.call.excused())).await;
                 }
-                let response = arrival.client.service.answer(request.map(Body::new), &arrival).await;
+                let is_http1 = request.version() < Version::HTTP_2;
+                let mut response = arrival.client.service.answer(request.map(Body::new), &arrival).await;
+                // Unlike a look at its value, this takes no lock.
+                if is_http1 && arrival.client.closing.has_changed().unwrap_or(true) {
+                    response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+                }
                 std::io::Result::Ok(response.map(|body| ChargedBody::new(body, arrival.call)))
             }
         });

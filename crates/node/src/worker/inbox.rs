@@ -53,6 +53,8 @@ pub enum Event {
         from: NodeId,
         responses: Bytes,
     },
+    /// A peer has said that it is about to stop.
+    Stopping(NodeId),
     Finished(Done),
     Vouch,
     Report(oneshot::Sender<Report>),

@@ -46,6 +46,8 @@ use self::pass_on::Parcel;
 pub use self::replies::Asker;
 use self::replies::{Replies, ReplyId};
 pub use self::report::{Report, Waits};
+pub use self::requests::DEADLINE as REQUEST_DEADLINE;
+pub use self::strangers::STOPPING_REMEMBERED;
 use self::strangers::Strangers;
 use self::tickets::{Pending, Tickets};
 pub use self::usage::SharedUsage;
@@ -177,6 +179,7 @@ impl Worker {
                 if lane == Lane::Live { self.live.push(from, frame) } else { self.frames.push((from, frame)) }
             }
             Event::Answers { from, responses } => self.take_peer_answers(from, &responses),
+            Event::Stopping(peer) => self.strangers.note_stopping(peer, self.now),
             Event::Finished(done) => self.host.finished(done),
             Event::Vouch => self.host.vouch(),
             Event::Report(asker) => drop(asker.send(self.report())),

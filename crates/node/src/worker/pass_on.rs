@@ -24,7 +24,7 @@ const LANE: Lane = Lane::Live;
 /// Answers this long would fill that lane's queue, and the edits behind them would be dropped.
 const BULKY: usize = 4 << 20;
 
-/// The calls that go to one node at the end of this turn.
+/// The calls that go to one node at the end of this turn, or once there is a connection to it.
 #[derive(Default)]
 pub struct Parcel {
     calls: Vec<u8>,
@@ -44,7 +44,12 @@ impl Worker {
         (pending.with, pending.room) = (Holder::Peer(node), None);
         let household = self.replies.account(pending.reply).household();
         let (ticket, pending) = self.tickets.issue(pending);
-        let parcel = self.parcels.entry(node).or_default();
+        let parcel = self.parcels.entry(node).or_insert_with(|| {
+            if !self.node.transport.is_connected(node) {
+                ping(&self.node, node, self.index as u16);
+            }
+            Parcel::default()
+        });
         frames::append_call(&mut parcel.calls, ticket.0, household, &pending.call);
         parcel.tickets.push(ticket);
         self.passed_on += 1;
@@ -58,7 +63,8 @@ impl Worker {
         let link = self.link_to_region_of(node);
         let is_failing =
             self.node.transport.is_failing(node) || self.strangers.is_silent(node, link.round_trip, self.now);
-        if is_failing { Link::default() } else { link }
+        let best = if self.strangers.is_stopping(node, self.now) { Health::Ailing } else { Health::Well };
+        if is_failing { Link::default() } else { Link { health: link.health.min(best), ..link } }
     }
 
     fn link_to_region_of(&self, node: NodeId) -> Link {
@@ -74,14 +80,26 @@ impl Worker {
     }
 
     pub(super) fn send_parcels(&mut self) {
-        while let Some((node, Parcel { calls, tickets })) = self.parcels.pop_first() {
-            if self.node.transport.send(node, LANE, frames::CALLS, frames::of_worker(calls, self.number())) {
-                continue;
+        while let Some((node, Parcel { calls, tickets })) = self.take_sendable_parcel() {
+            if !self.node.transport.send(node, LANE, frames::CALLS, frames::of_worker(calls, self.number())) {
+                self.redirect_unsent(tickets, node);
             }
-            for ticket in tickets {
-                if let Some(pending) = self.tickets.redeem(ticket, Holder::Peer(node)) {
-                    self.pass_elsewhere(pending, node);
-                }
+        }
+    }
+
+    /// The transport would keep calls during a dial, and not say if it dropped them. They would be in doubt for nothing.
+    fn take_sendable_parcel(&mut self) -> Option<(NodeId, Parcel)> {
+        self.parcels
+            .extract_if(.., |node, _| {
+                self.neighbours.contains(node) || self.node.transport.is_connected(*node)
+            })
+            .next()
+    }
+
+    fn redirect_unsent(&mut self, tickets: Vec<Ticket>, failed: NodeId) {
+        for ticket in tickets {
+            if let Some(pending) = self.tickets.redeem(ticket, Holder::Peer(failed)) {
+                self.pass_elsewhere(pending, failed);
             }
         }
     }
@@ -97,11 +115,13 @@ impl Worker {
         awaited.iter().for_each(|&node| self.strangers.await_answer(node, self.now));
         let is_stranger = |node| !self.neighbours.contains(&node) && self.map.members.contains_key(&node);
         for node in self.strangers.due_pings(self.now, is_stranger) {
-            self.node.transport.send(node, LANE, frames::CALLS, frames::of_worker(Vec::new(), self.number()));
+            ping(&self.node, node, self.number());
         }
         let lost: Vec<NodeId> =
             awaited.into_iter().filter(|&node| self.link(node).health == Health::Down).collect();
         for node in lost {
+            let unsent = self.parcels.remove(&node).unwrap_or_default();
+            self.redirect_unsent(unsent.tickets, node);
             for pending in self.tickets.take_all(|pending| pending.with == Holder::Peer(node)) {
                 if pending.call.may_take_effect() {
                     self.fail(&pending, &errors::unknown());
@@ -145,6 +165,11 @@ impl Worker {
     fn number(&self) -> u16 {
         self.index as u16
     }
+}
+
+/// It begins a dial if need be, and its answer wakes the worker.
+fn ping(node: &Node, peer: NodeId, worker: u16) {
+    node.transport.send(peer, LANE, frames::CALLS, frames::of_worker(Vec::new(), worker));
 }
 
 impl Node {

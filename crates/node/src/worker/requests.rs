@@ -19,7 +19,7 @@ use crate::render::{self, Renderer};
 use crate::side_threads::LONG_BYTES;
 
 /// With the sweep's interval and the way back, this keeps every wait under five seconds.
-const DEADLINE: Duration = Duration::from_millis(4700);
+pub const DEADLINE: Duration = Duration::from_millis(4700);
 /// A request that has not reached the host by then is refused, while that is still certain to be true.
 const LOAD_DEADLINE: Duration = Duration::from_secs(4);
 /// How long a read waits for a change. One that was passed on must be back before its asker's deadline.
