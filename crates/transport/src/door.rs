@@ -22,10 +22,10 @@ use crate::connection::Connection;
 use crate::failures::Failures;
 use crate::handshake::{Introduction, Terms, receive};
 use crate::hub::Hub;
+use crate::inquiry;
 use crate::peer::{FAILURE_REMEMBERED, Peer};
 use crate::quic::{Key, Quic, Session, Token};
 use crate::tls::{Binding, RecordReader};
-use crate::{dial, inquiry};
 
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(3);
 const REDIAL_AFTER: Duration = Duration::from_millis(150);
@@ -84,7 +84,7 @@ pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>) {
         let address = hub.addresses.lock().next(peer.node);
         let attempt = async {
             let address = address.as_deref().ok_or_else(|| io::Error::other("its address is unknown"))?;
-            let socket = dial::connect(&hub.config.name, hub.config.proxy.as_deref(), address).await?;
+            let socket = hub.dialler.connect(address).await?;
             establish(&hub, socket, Some(Wanted { address, node: peer.node })).await
         };
         if !is_probe {

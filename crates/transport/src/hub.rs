@@ -17,6 +17,7 @@ use trellis_mesh::{ClockRule, Mesh, NodeId, Now, Peers, Settings};
 
 use crate::addresses::Addresses;
 use crate::connection::{Connection, Writes};
+use crate::dial::Dialler;
 use crate::frame::Envelope;
 use crate::handshake::Identity;
 use crate::peer::Peer;
@@ -29,6 +30,7 @@ use crate::{Channel, Config, Flow, Frame, MAX_FRAME, Shell, StartError, door};
 pub(crate) struct Hub {
     pub config: Config,
     pub identity: Identity,
+    pub dialler: Dialler,
     pub credentials: Option<Tls>,
     pub shell: Arc<dyn Shell>,
     pub runtimes: Runtimes,
@@ -72,6 +74,7 @@ impl Hub {
         let Config { node, region, regions, .. } = config;
         let mesh = Mesh::new(Settings { node, region, regions, life: identity.life }, now_since(started));
         Ok(Self {
+            dialler: Dialler::new(&config.name, config.proxy.as_deref()),
             config,
             identity,
             credentials,

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Tls;
-use crate::dial;
+use crate::dial::Dialler;
 use crate::door::MAX_HANDSHAKES;
 use crate::handshake::{Opening, VERSION, mismatch, receive, send};
 
@@ -24,20 +24,19 @@ const MAX_ANSWER: u32 = 64 << 20;
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 
 pub struct Inquirer {
-    name: String,
-    proxy: Option<String>,
+    dialler: Dialler,
     credentials: Option<Tls>,
 }
 
 impl Inquirer {
     /// The arguments are as in [`Config`](crate::Config).
     pub fn new(name: &str, proxy: Option<&str>, tls: Option<&Tls>) -> Self {
-        Self { name: name.into(), proxy: proxy.map(String::from), credentials: tls.cloned() }
+        Self { dialler: Dialler::new(name, proxy), credentials: tls.cloned() }
     }
 
     /// Give it a timeout.
     pub async fn ask(&self, address: &str, question: &[u8]) -> io::Result<Vec<u8>> {
-        let mut socket = dial::connect(&self.name, self.proxy.as_deref(), address).await?;
+        let mut socket = self.dialler.connect(address).await?;
         match &self.credentials {
             Some(credentials) => ask(&mut credentials.connect(socket, address).await?.0, question).await,
             None => ask(&mut socket, question).await,
