@@ -22,15 +22,15 @@ const SPELLINGS: [(ErrorCode, &str, u16, Code); 19] = [
     (ErrorCode::NotFound, "not_found", 404, Code::NotFound),
     (ErrorCode::IdReused, "id_reused", 409, Code::AlreadyExists),
     (ErrorCode::IdExpired, "id_expired", 409, Code::FailedPrecondition),
-    (ErrorCode::TooLarge, "too_large", 413, Code::OutOfRange),
-    (ErrorCode::Overloaded, "overloaded", 429, Code::ResourceExhausted),
+    (ErrorCode::TooLarge, "too_large", 413, Code::InvalidArgument),
+    (ErrorCode::Overloaded, "overloaded", 429, Code::Unavailable),
     (ErrorCode::NoMajority, "no_majority", 503, Code::Unavailable),
     (ErrorCode::NotAllHeard, "not_all_heard", 503, Code::Unavailable),
     (ErrorCode::SessionUnreachable, "session_unreachable", 503, Code::Unavailable),
     (ErrorCode::Behind, "behind", 503, Code::Unavailable),
     (ErrorCode::NoReplica, "no_replica", 503, Code::Unavailable),
     (ErrorCode::SessionLost, "session_lost", 410, Code::DataLoss),
-    (ErrorCode::DiskFull, "disk_full", 507, Code::ResourceExhausted),
+    (ErrorCode::DiskFull, "disk_full", 507, Code::Unavailable),
     (ErrorCode::TokenTooOld, "token_too_old", 409, Code::FailedPrecondition),
     (ErrorCode::StaleToken, "stale_token", 409, Code::FailedPrecondition),
     (ErrorCode::OutcomeErased, "outcome_erased", 410, Code::FailedPrecondition),
@@ -109,6 +109,12 @@ fn an_error_passes_through_trailers_whole() {
     for error in [bare, full] {
         assert_eq!(Error::from(Status::from(error.clone())), error);
     }
+}
+
+/// gRPC's libraries report an answer that is too long for them as one of these, though its call has run.
+#[test]
+fn no_refusal_has_the_status_of_a_long_answer() {
+    assert!(SPELLINGS.iter().all(|it| !matches!(it.3, Code::ResourceExhausted | Code::OutOfRange)));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! is checked, could not send answers that are already bytes, and would call a malformed request an internal error.
 
 mod framing;
+mod long_answers;
 mod options;
 mod pileup;
 mod standard;
@@ -110,7 +111,11 @@ impl Service for Grpc {
         match (single(head.uri.path()), head.uri.path()) {
             (Some(decode), _) => self.finish(arrival, move || async move {
                 let request = receive(&caller, body, decode).await;
-                respond_once(caller.ask(request).await.map(|answer| answer.into_message()))
+                let answer = caller.ask(request).await;
+                let verdict = answer.as_ref().ok().and_then(long_answers::verdict_header);
+                let mut response = respond_once(answer.map(|answer| answer.into_message()));
+                response.headers_mut().extend(verdict);
+                response
             }),
             (_, "/trellis.v1.Lists/Pipeline") => at_once(pipeline(caller, arrival, body)),
             (_, "/trellis.v1.Lists/ListNames") => self.finish(arrival, || list_names(caller, body)),
