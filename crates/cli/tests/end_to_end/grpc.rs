@@ -309,3 +309,22 @@ fn a_call_ends_at_its_deadline_and_a_compressed_one_is_told_what_to_send() {
         assert_eq!(status.metadata().get("grpc-accept-encoding").unwrap(), "identity");
     });
 }
+
+#[test]
+fn an_answer_over_the_usual_limit_has_its_verdict_in_a_header() {
+    let cluster = Cluster::healthy();
+    let (list, mut token) = (cluster.list().session(), String::new());
+    for batch in 0..11 {
+        let put = |at| json!({"op": "put", "item": format!("{batch}-{at}"), "field": "note", "text": "x".repeat(4096)});
+        token =
+            list.post_patiently(WEST, "batch", json!({"edits": Vec::from_iter((0..100).map(put))})).token();
+    }
+    let (list, id, shopper) = (list.name.clone(), new_id(), "ann".into());
+    let checkout = CheckoutRequest { list, id, token, shopper, ..Default::default() };
+    let headers = block_on(async {
+        let mut west = connect(&cluster, WEST).await.max_decoding_message_size(64 << 20);
+        patiently(async || Ok(tonic::Response::new(west.checkout(checkout.clone()).await?.into_parts().0)))
+            .await
+    });
+    assert_eq!(headers.get("trellis-verdict").unwrap(), "VERDICT_WON");
+}

@@ -33,7 +33,9 @@ async fn patiently<T>(mut call: impl AsyncFnMut() -> tonic::Result<tonic::Respon
     loop {
         match call().await {
             Ok(response) => return response.into_inner(),
-            Err(status) => assert_eq!(status.code(), tonic::Code::ResourceExhausted, "{status}"),
+            Err(status) => {
+                assert_eq!(trellis_api::Error::from(status).code(), trellis_api::ErrorCode::Overloaded)
+            }
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

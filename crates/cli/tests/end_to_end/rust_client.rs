@@ -156,3 +156,18 @@ fn a_watch_that_is_cancelled_at_every_wait_still_shows_its_list() {
         }
     });
 }
+
+#[test]
+fn a_call_that_meets_a_stop_is_refused_though_the_next_process_keeps_its_port_silent() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    let options = Options { deadline: Duration::from_secs(2), ..Options::default() };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(Client::connect(&[cluster.grpc(WEST)], options)).unwrap();
+    let ann = at(&client.session(list.name.as_str()), WEST);
+    eventually("the link is live", || runtime.block_on(async { ann.read().await }));
+    cluster.stop(WEST).unwrap();
+    let _starting = std::net::TcpListener::bind(cluster.grpc(WEST)).unwrap();
+    let claimed = runtime.block_on(async { ann.claim("milk", "ann").await });
+    assert!(matches!(claimed, Err(trellis_client::Error::Refused(_))), "{claimed:?}");
+}
