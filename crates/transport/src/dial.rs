@@ -3,14 +3,14 @@
 //! The kernel repeats an unanswered dial after one second, then two, then four, so a dial begun during a cut
 //! may outlast it by far. Fresh attempts therefore race it, and one of them gets through soon after the heal.
 //!
-//! A busy proxy is as silent as a cut, and each further attempt makes it busier. So attempts through a proxy come no
-//! faster than it has lately answered.
+//! A busy proxy is as silent as a cut, and each further attempt makes it busier. So the more members share a
+//! proxy, the more slowly each of them races.
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -19,50 +19,36 @@ use tokio::time::{Instant, interval_at, timeout};
 use crate::names;
 
 const ATTEMPT_EVERY: Duration = Duration::from_millis(200);
+const INTERVAL_PER_MEMBER: Duration = Duration::from_millis(10);
 /// The first attempt lasts this long, for the sake of slow links and busy machines.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// The others give up after so many intervals, which keeps few sockets open.
 const HASTE: f64 = 2.75;
-const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(5);
 const LONGEST_PROXY_ANSWER: usize = 4096;
 
 pub(crate) struct Dialler {
     name: String,
     proxy: Option<String>,
-    slowness: Mutex<Slowness>,
-}
-
-/// How long the proxy has lately taken to connect, and when it last did.
-struct Slowness(Duration, Instant);
-
-impl Slowness {
-    fn at(&self, now: Instant) -> Duration {
-        self.0.mul_f64(0.5_f64.powf((now - self.1).div_duration_f64(SLOWNESS_HALF_LIFE)))
-    }
-
-    fn note(&mut self, took: Duration, now: Instant) {
-        *self = Self((self.at(now) + took) / 2, now);
-    }
-
-    fn interval(&self, now: Instant) -> Duration {
-        ATTEMPT_EVERY.max(3 * self.at(now))
-    }
+    members: AtomicUsize,
 }
 
 impl Dialler {
     pub fn new(name: &str, proxy: Option<&str>) -> Self {
-        let slowness = Mutex::new(Slowness(Duration::ZERO, Instant::now()));
-        Self { name: name.into(), proxy: proxy.map(String::from), slowness }
+        Self { name: name.into(), proxy: proxy.map(String::from), members: AtomicUsize::new(0) }
+    }
+
+    pub fn set_members(&self, members: usize) {
+        self.members.store(members, Relaxed);
+    }
+
+    fn interval(&self) -> Duration {
+        let sharing = if self.proxy.is_some() { self.members.load(Relaxed) } else { 0 };
+        ATTEMPT_EVERY.max(INTERVAL_PER_MEMBER * sharing as u32)
     }
 
     pub async fn connect(&self, address: &str) -> io::Result<TcpStream> {
         let doors = names::resolve(self.proxy.as_deref().unwrap_or(address)).await?;
-        let began = Instant::now();
-        let socket = timeout(PATIENCE, self.race(address, doors)).await??;
-        if self.proxy.is_some() {
-            self.slowness.lock().note(began.elapsed(), Instant::now());
-        }
-        Ok(socket)
+        timeout(PATIENCE, self.race(address, doors)).await?
     }
 
     async fn race(&self, address: &str, mut doors: Vec<SocketAddr>) -> io::Result<TcpStream> {
@@ -70,7 +56,7 @@ impl Dialler {
         let request = self.proxy.is_some().then_some(request);
         let mut attempts = JoinSet::new();
         attempts.spawn(timeout(PATIENCE, attempt(doors.clone(), request.clone())));
-        let interval = self.slowness.lock().interval(Instant::now());
+        let interval = self.interval();
         let mut next = interval_at(Instant::now() + interval, interval);
         next.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -112,12 +98,14 @@ async fn attempt(doors: Vec<SocketAddr>, proxy_request: Option<String>) -> io::R
 }
 
 #[test]
-fn attempts_slow_down_only_while_the_proxy_is_slow() {
-    let now = Instant::now();
-    let mut slowness = Slowness(Duration::ZERO, now);
-    slowness.note(Duration::from_millis(60), now);
-    assert_eq!(slowness.interval(now), ATTEMPT_EVERY);
-    slowness.note(Duration::from_secs(1), now);
-    assert!(slowness.interval(now) > Duration::from_secs(1));
-    assert_eq!(slowness.interval(now + 4 * SLOWNESS_HALF_LIFE), ATTEMPT_EVERY);
+fn only_a_large_cluster_behind_a_proxy_races_more_slowly() {
+    let millis = |proxy, members| {
+        let dialler = Dialler::new("west-1", proxy);
+        dialler.set_members(members);
+        dialler.interval().as_millis()
+    };
+    assert_eq!(
+        [millis(None, 300), millis(Some("proxy:1"), 20), millis(Some("proxy:1"), 300)],
+        [200, 200, 3000]
+    );
 }

@@ -34,6 +34,11 @@ impl Inquirer {
         Self { dialler: Dialler::new(name, proxy), credentials: tls.cloned() }
     }
 
+    /// See [`Transport::set_members`](crate::Transport::set_members).
+    pub fn set_members(&self, members: usize) {
+        self.dialler.set_members(members);
+    }
+
     /// Give it a timeout.
     pub async fn ask(&self, address: &str, question: &[u8]) -> io::Result<Vec<u8>> {
         let mut socket = self.dialler.connect(address).await?;

@@ -36,7 +36,7 @@ const JOIN_PATIENCE: Duration = Duration::from_secs(120);
 const PLEA_LIFE: Duration = Duration::from_secs(8);
 const BETWEEN_ROUNDS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 const MAX_CONTACTS: usize = 8;
-/// Between two rounds of questions, for each member of the cluster, up to a hundred.
+/// Between two rounds of questions, for each member of the cluster, up to 300.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(40);
 
 const AWAITING_INIT: &str =
@@ -633,7 +633,7 @@ pub async fn running_members(reception: &Reception) -> BTreeSet<String> {
 /// A round opens a dozen connections, and all nodes make rounds at once when they start or are too busy to hear each
 /// other. At the pace of a small cluster, a large one's questions would keep it that busy for good.
 pub fn min_pause(members: usize) -> Duration {
-    PAUSE_PER_MEMBER * members.min(100) as u32
+    PAUSE_PER_MEMBER * members.min(300) as u32
 }
 
 /// Some of the addresses at which the operator says that the cluster is.

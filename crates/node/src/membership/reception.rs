@@ -186,11 +186,13 @@ impl Reception {
         (disk, role): (DiskId, Role),
     ) -> Result<Self> {
         let (encoded_map, found, vacancies, suspects, copies) = Default::default();
+        let inquirer = Inquirer::new(&config.name, config.peer_proxy.as_deref(), tls);
+        inquirer.set_members(config.members.len());
         Ok(Self {
             config: config.clone(),
             key: hmac::Key::new(hmac::HMAC_SHA256, &secret.derive("inquiries", "")),
             secret_digest: secret.derive("recognising the secret", ""),
-            inquirer: Arc::new(Inquirer::new(&config.name, config.peer_proxy.as_deref(), tls)),
+            inquirer: Arc::new(inquirer),
             process: rand::random(),
             disk,
             state: Mutex::new(State {

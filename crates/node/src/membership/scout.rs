@@ -34,6 +34,7 @@ pub async fn run(node: &Node) {
     let mut strangers = Strangers::default();
     while current(node).regions.len() > 1 {
         let map = current(node);
+        reception.inquirer.set_members(map.members.len());
         let correction = map.correction(node.id, reception.config().me());
         let readdress = correction.filter(|change| matches!(change, Change::Readdress { .. }));
         if find_twin(reception, &map, node.id).await.is_some() {
