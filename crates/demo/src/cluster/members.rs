@@ -22,7 +22,7 @@ impl LocalCluster {
     /// Founds the cluster, once its founders answer.
     pub fn init(&self) -> Result<()> {
         self.founders().iter().try_for_each(|node| self.wait_until_live(&node.name))?;
-        let client = Http::new(&self.access, 2 * STOP_GRACE)?;
+        let client = Http::new(&self.access, self.config.ready_timeout.max(2 * STOP_GRACE))?;
         let (first, deadline) = (self.nodes[0].http.to_string(), Instant::now() + self.config.ready_timeout);
         loop {
             match Http::body(client.post(&first, "/v1/admin/init").send_empty()?) {

@@ -363,7 +363,8 @@ impl Arrival<'_> {
                 bail!(obstacle);
             }
             self.wait_because(obstacle);
-            let at_least = min_pause(self.intent.members.len()) / 2;
+            // Nodes that were started together would otherwise ask in bursts.
+            let at_least = min_pause(self.intent.members.len()).mul_f64(rand::random_range(0.25..1.0));
             let _ = timeout(pause.max(at_least), self.reception.has_news.notified()).await;
             pause = (pause * 5 / 4).min(BETWEEN_ROUNDS.1);
         }
@@ -589,7 +590,8 @@ async fn survey(
     let (ranks, contacts): (Vec<_>, Vec<_>) =
         others.map(|(at, it)| (at, Contact::Peer(it.peer.clone()))).unzip();
     let (mut survey, mut founded) = (vec![Ok(reception.introduction()); members.len()], Vec::new());
-    let mut asked = reception.plead_with_all(&contacts, plea, SURVEY_PATIENCE);
+    // One late answer among hundreds fails it.
+    let mut asked = reception.plead_with_all(&contacts, plea, SURVEY_PATIENCE.max(min_pause(members.len())));
     while let Some((at, answer)) = asked.next().await {
         survey[ranks[at]] = answer.as_ref().map(|it| it.from.clone()).map_err(|error| error.to_string());
         founded.extend(answer.ok().filter(|it| it.from.cluster().is_some()));
