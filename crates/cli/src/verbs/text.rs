@@ -175,7 +175,14 @@ fn write_unheard(out: &mut impl Write, regions: &[String]) -> io::Result<()> {
     writeln!(out, "  {BEWARE}unheard:{BEWARE:#} it may have missed edits made in {}", regions.join(", "))
 }
 
-/// Names and texts come from other users, who must not be able to send commands to this terminal.
+/// Names and texts come from other users, who must not be able to send commands to this terminal, or reverse its text.
 pub fn printable(name: &str) -> String {
-    name.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
+    let is_command =
+        |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    name.chars().map(|c| if is_command(c) { c.escape_default().to_string() } else { c.into() }).collect()
+}
+
+#[test]
+fn a_name_cannot_reverse_the_rest_of_its_line() {
+    assert_eq!(printable("חלב\u{202e}"), "חלב\\u{202e}");
 }
