@@ -231,6 +231,7 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [Dead machines could not be given up](bug-dead-machines-could-not-be-given-up.md)
 - [Edits that took milliseconds were priced at 80 µs](bug-dear-edits-at-a-flat-price.md)
 - [A session's decrease was undone by a second copy of its own set](bug-decrease-died-with-a-second-copy-of-a-set.md)
+- [A graceful stop left calls in doubt](bug-graceful-stop-left-doubts.md)
 - [Edits were lost among hundreds of repeated ones](bug-decrease-lost-among-repeats.md)
 - [`node remove --destroyed` gave up another machine's disk](bug-destroyed-named-the-wrong-disk.md)
 - [A dead node passed for one that leaves](bug-dead-node-passed-for-leaving.md)

@@ -32,6 +32,17 @@ Scripts used `/livez` to learn that a node had joined. So a joiner holds its ans
 Chosen: serve on for 6.5 s if checks of readiness have been coming and the next is not overdue, and `drain_s` overrides that. A first idea was three
 times the observed interval, but two balancers halve that interval without noticing any sooner. The ports close before any call is refused.
 
+## Long answers over gRPC
+
+A generated client drops an answer of over 4 MiB. It reports `RESOURCE_EXHAUSTED`, or in Rust `OUT_OF_RANGE`, and both were also statuses of refusals. A node cannot know the limit.
+
+| Option | Why not |
+|---|---|
+| Leave out the receipt, unless a header asks for it | A program that has raised its limit would silently read an empty receipt |
+| Answer `unknown`, unless a header asks for it | That program would retry for ever |
+
+Chosen: no refusal has either status, and a long answer has its verdict in a header, which `grpcio` hands over with the error. The receipt itself still needs the higher limit.
+
 ## The log
 
 Lines go through a bounded queue to one thread. The process waits at most a second for that as it ends, panics or starts itself again.
