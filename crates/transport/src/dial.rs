@@ -41,7 +41,8 @@ impl Dialler {
         self.members.store(members, Relaxed);
     }
 
-    fn interval(&self) -> Duration {
+    /// Between two attempts.
+    pub fn interval(&self) -> Duration {
         let sharing = if self.proxy.is_some() { self.members.load(Relaxed) } else { 0 };
         ATTEMPT_EVERY.max(INTERVAL_PER_MEMBER * sharing as u32)
     }

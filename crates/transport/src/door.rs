@@ -28,7 +28,6 @@ use crate::quic::{Key, Quic, Session, Token};
 use crate::tls::{Binding, RecordReader};
 
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(3);
-const REDIAL_AFTER: Duration = Duration::from_millis(150);
 const REDIAL_MISMATCH_AFTER: Duration = Duration::from_secs(1);
 /// The tunnel is silent while packets take UDP, and a firewall that forgot it would reset it.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);
@@ -100,7 +99,8 @@ pub(crate) async fn dial(hub: Arc<Hub>, peer: Arc<Peer>) {
             }
         }
         peer.line.drop_waiting();
-        sleep(if is_mismatch { REDIAL_MISMATCH_AFTER } else { REDIAL_AFTER }).await;
+        let pause = hub.dialler.interval() * 3 / 4;
+        sleep(if is_mismatch { pause.max(REDIAL_MISMATCH_AFTER) } else { pause }).await;
         is_probe = !peer.line.has_waiting_frames() && Instant::now() < probe_until;
         if !is_probe && peer.line.end_dial_if_unwanted() {
             return;

@@ -34,6 +34,14 @@ fn unusable<E: Display>(part: &'static str) -> impl Fn(E) -> StartError {
     move |error| StartError::Tls { part, reason: error.to_string() }
 }
 
+pub(crate) fn provider() -> rustls::crypto::CryptoProvider {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small and builds quickly")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    // Its own first choice is P-384, for which it has no fast code.
+    provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+    provider
+}
+
 impl Credentials {
     fn load(pem: &Pem) -> Result<Self, StartError> {
         let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&pem.certificate).collect();
@@ -44,11 +52,7 @@ impl Credentials {
             roots.add(authority.map_err(unusable("authority"))?).map_err(unusable("authority"))?;
         }
         let roots = Arc::new(roots);
-        #[allow(
-            deprecated,
-            reason = "ring has no post-quantum key exchange, but is small and builds quickly"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])

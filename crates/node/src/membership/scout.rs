@@ -114,7 +114,7 @@ pub async fn ask_for_a_second_look(node: &Node) {
             {
                 step_aside();
             }
-            sleep(2 * ASK_PATIENCE).await;
+            sleep(min_pause(map.members.len()).max(2 * ASK_PATIENCE)).await;
         }
     }
 }

@@ -28,8 +28,7 @@ use super::Token;
 pub(crate) type Fingerprint = [u8; 16];
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    #[allow(deprecated, reason = "as for the opening handshake")]
-    let mut provider = rustls::crypto::ring::default_provider();
+    let mut provider = crate::tls::provider();
     provider.cipher_suites.retain(|it| it.suite() == CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 });
