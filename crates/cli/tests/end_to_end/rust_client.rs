@@ -165,7 +165,7 @@ fn a_call_that_meets_a_stop_is_refused_though_the_next_process_keeps_its_port_si
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(Client::connect(&[cluster.grpc(WEST)], options)).unwrap();
     let ann = at(&client.session(list.name.as_str()), WEST);
-    eventually("the link is live", || runtime.block_on(async { ann.read().await }));
+    eventually("the link is live", || runtime.block_on(async { ann.read().await }).map_err(Box::new));
     cluster.stop(WEST).unwrap();
     let _starting = std::net::TcpListener::bind(cluster.grpc(WEST)).unwrap();
     let claimed = runtime.block_on(async { ann.claim("milk", "ann").await });
