@@ -25,9 +25,6 @@ const WANTED_FOR: Duration = Duration::from_secs(1);
 /// A neighbour that is out of reach for this long is not merely restarting, and no other neighbour has a way to it.
 const SPARES_AFTER: Duration = Duration::from_secs(3);
 const MAX_SPARES: usize = 32;
-/// Beyond so many members, spares are tried one after another. After a start, all nodes may miss a neighbour at once.
-const MAX_MEMBERS_FOR_ALL_SPARES: usize = 50;
-const NEXT_SPARE_AFTER: Duration = Duration::from_secs(5);
 const GUEST_FOR: Duration = Duration::from_secs(5);
 const MOST_GUESTS: usize = 128;
 const WATCHED_FOR: Duration = Duration::from_secs(30);
@@ -49,7 +46,6 @@ pub struct Mesh {
     settings: Settings,
     neighbours: BTreeMap<NodeId, Neighbour>,
     spare_relays: Vec<NodeId>,
-    next_spare_after: Duration,
     /// When every node that shares shards with this one last had a route.
     all_reached_at: Duration,
     fitness: Fitness,
@@ -73,7 +69,6 @@ impl Mesh {
             settings,
             neighbours: BTreeMap::new(),
             spare_relays: Vec::new(),
-            next_spare_after: Duration::ZERO,
             all_reached_at: now.uptime,
             fitness: Fitness::default(),
             round_trips: Vec::new(),
@@ -108,11 +103,6 @@ impl Mesh {
     pub fn set_spare_relays(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.spare_relays =
             nodes.into_iter().filter(|node| *node != self.settings.node).take(MAX_SPARES).collect();
-    }
-
-    pub fn set_members(&mut self, members: usize) {
-        self.next_spare_after =
-            if members > MAX_MEMBERS_FOR_ALL_SPARES { NEXT_SPARE_AFTER } else { Duration::ZERO };
     }
 
     /// Makes a node a neighbour for half a minute, unless too many are already watched.
@@ -429,10 +419,8 @@ impl Mesh {
         if self.neighbours.values().all(|it| !it.chosen || it.route.is_some()) {
             self.all_reached_at = now;
         } else if now >= self.all_reached_at + SPARES_AFTER {
-            for (rank, node) in (0..).zip(self.spare_relays.clone()) {
-                if now >= self.all_reached_at + SPARES_AFTER + rank * self.next_spare_after {
-                    self.admit(node).spare_until = now + GUEST_FOR;
-                }
+            for node in self.spare_relays.clone() {
+                self.admit(node).spare_until = now + GUEST_FOR;
             }
         }
     }

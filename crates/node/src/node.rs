@@ -173,7 +173,7 @@ impl Node {
         self.transport.set_addresses(map.peer_addresses());
         self.transport.set_neighbours(&Vec::from_iter(map.neighbours(self.id)));
         self.transport.set_members(map.members.len());
-        self.transport.set_spare_relays(map.spare_relays(self.id));
+        membership::name_spare_relays(self, &map, 0);
         self.map.send_replace(Arc::new(map));
         self.inboxes.tell_all(|| Event::Look);
     }

@@ -133,7 +133,13 @@ impl Pacemaker {
         } else if self.abandoned.insert(node) {
             peer.line.drop_unsent(|connection| connection.opened.elapsed() >= FRESH);
         }
-        if peer.line.current().is_some_and(|it| lateness < REDIAL_WHEN_LATE || it.opened.elapsed() < FRESH) {
+        // A neighbour may only be too busy, and a handshake makes both ends busier.
+        let trusted_for = FRESH.max(5 * hub.dialler.interval());
+        if peer
+            .line
+            .current()
+            .is_some_and(|it| lateness < REDIAL_WHEN_LATE || it.opened.elapsed() < trusted_for)
+        {
             peer.line.cancel_dial();
         } else {
             peer.line.start_dial(|| hub.spawn_dial(&peer));

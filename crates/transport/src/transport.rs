@@ -81,11 +81,10 @@ impl Transport {
         });
     }
 
-    /// The nodes of a large cluster dial more slowly. If all lost their links at once, their dials would otherwise
+    /// Many nodes behind one proxy dial more slowly. If all lost their links at once, their dials would otherwise
     /// keep them too busy to hear each other.
     pub fn set_members(&self, members: usize) {
         self.hub.dialler.set_members(members);
-        self.hub.with_mesh(|mesh, _| mesh.set_members(members));
     }
 
     /// See [`Mesh::set_spare_relays`](trellis_mesh::Mesh::set_spare_relays).

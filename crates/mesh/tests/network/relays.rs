@@ -223,21 +223,3 @@ fn a_spare_relays_while_it_is_the_only_way_and_is_left_alone_afterwards() {
         world.within(40_000, |world| world.health(0, 2) == Down);
     }
 }
-
-#[test]
-fn in_a_large_cluster_spares_are_tried_one_after_another() {
-    for seed in SEEDS {
-        let mut world = World::new(seed, 4, 4);
-        (2..4).for_each(|spare| world.nodes[spare].mesh.set_neighbours(&[]));
-        for node in 0..2 {
-            world.nodes[node].mesh.set_members(300);
-            world.nodes[node].mesh.set_neighbours(&[id(1 - node)]);
-            world.nodes[node].mesh.set_spare_relays([id(2), id(3)]);
-        }
-        world.run(10_000);
-        world.cut(0, 1);
-        world.cut(0, 2);
-        world.throughout(7000, |world| world.health(0, 3) == Down);
-        world.within(4000, |world| world.route(0, 1) == Some(vec![3]));
-    }
-}

@@ -42,6 +42,7 @@ use self::message::Message;
 pub use self::namesakes::split_number;
 pub use self::reception::Reception;
 pub use self::register::ANSWER_FIELD;
+pub use self::scout::name_spare_relays;
 use self::steward::Desk;
 pub use self::upgrade::{Finalised, finalise};
 use crate::map::ClusterMap;

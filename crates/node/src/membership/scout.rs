@@ -25,13 +25,14 @@ use crate::worker::uptime;
 /// Addresses change when nodes start, so the rounds begin fast.
 const BETWEEN_ROUNDS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
 
+const MAX_MEMBERS_FOR_ALL_SPARES: usize = 50;
 const MOST_WITNESSES: usize = 4;
 const CONFIRM_EVERY: Duration = Duration::from_millis(50);
 
 pub async fn run(node: &Node) {
     let reception = &node.membership.reception;
     reception.found().iter().for_each(|(other, address)| node.transport.note_address(*other, address));
-    let mut strangers = Strangers::default();
+    let (mut strangers, mut rounds_with_a_loss) = (Strangers::default(), 0);
     while current(node).regions.len() > 1 {
         let map = current(node);
         reception.inquirer.set_members(map.members.len());
@@ -53,6 +54,8 @@ pub async fn run(node: &Node) {
         }
         let neighbours = map.neighbours(node.id);
         let lost = neighbours.iter().filter(|&&other| is_lost(node, other)).count();
+        rounds_with_a_loss = if lost > 0 { rounds_with_a_loss + 1 } else { 0 };
+        name_spare_relays(node, &current(node), rounds_with_a_loss);
         // Nodes that have the next map already take no new link from this one.
         let awaits_loss = disk::last_loss(&node.membership.folder, &map).epoch > map.last_loss;
         let mut is_urgent = readdress.is_some();
@@ -64,6 +67,13 @@ pub async fn run(node: &Node) {
         let age = if is_urgent { Duration::ZERO } else { uptime() / 10 };
         sleep(age.clamp(BETWEEN_ROUNDS.0, BETWEEN_ROUNDS.1).max(min_pause(map.members.len()))).await;
     }
+}
+
+/// A large cluster tries one more in each round. After a start all its nodes may miss a neighbour, and ten more links
+/// each would keep them too busy to find it.
+pub fn name_spare_relays(node: &Node, map: &ClusterMap, rounds_with_a_loss: usize) {
+    let count = if map.members.len() > MAX_MEMBERS_FOR_ALL_SPARES { rounds_with_a_loss } else { usize::MAX };
+    node.transport.set_spare_relays(map.spare_relays(node.id).into_iter().take(count));
 }
 
 /// If the original of a copied folder still runs, the cluster takes its word for the node, and `sync: all` and backups
