@@ -43,6 +43,9 @@ fn main() {
         keep("provider_keys", format!("{{\"keys\":[{{{key}}}]}}\n{{\"alg\":\"{algorithm}\"}}\n{{}}\nsigned"));
     }
     keep("transport_frame", [&[7][..], &[2, 0, 0, 0, 1, 0, 0, 1, 3, 0], b"hi"].concat());
+    let packed = zstd::bulk::compress(&b"almond milk ".repeat(30), 1).unwrap();
+    keep("transport_frame", [&[7, packed.len() as u8, 0, 1], &packed[..]].concat());
+    keep("transport_frame", [&[7, packed.len() as u8, 0, 0, 0, 1, 0, 0, 0x80], &packed[..]].concat());
     let calls = story::calls();
     keep(
         "passed_on_call",

@@ -13,6 +13,10 @@ mod frame;
 #[path = "../../crates/transport/src/quic/assembly.rs"]
 mod assembly;
 
+#[allow(dead_code, reason = "only the unpacker is used")]
+#[path = "../../crates/transport/src/quic/packing.rs"]
+mod packing;
+
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&piece, stream)) = input.split_first() else { return };
     let mut assembler = assembly::Assembler::default();
@@ -21,6 +25,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             let _ = frame::Envelope::open(message);
         }
     }
+    let mut unpacker = packing::Unpacker::default();
+    let _ = stream.chunks(usize::from(piece) + 1).try_for_each(|piece| unpacker.read(piece, |_| ()));
     let mut decoder = frame::Decoder::default();
     for piece in stream.chunks(usize::from(piece) + 1) {
         decoder.push(piece);
