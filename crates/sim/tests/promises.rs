@@ -565,8 +565,7 @@ fn a_numbered_edit_counts_once_for_thirty_days_and_a_gap_waits_as_long() {
 /// Catches `trust-a-failed-sync`.
 #[test]
 fn a_repeat_that_is_acknowledged_after_a_failed_sync_survives_a_loss_of_power() {
-    tell(
-        "
+    let story = "
         cut east
         wait 4000
         fail-sync east
@@ -579,8 +578,11 @@ fn a_repeat_that_is_acknowledged_after_a_failed_sync_survives_a_loss_of_power() 
         heal
         settle
         ann@west read        -> milk 2
-    ",
-    );
+    ";
+    // Which sync fails, and what the power takes, are drawn. Few tellings have both, so there are more than usual.
+    for millis in (4000..5000).step_by(125) {
+        tell(&story.replace("4000", &millis.to_string()));
+    }
 }
 
 /// Bob's token names the retirement of north's first incarnation, and not its add. East's old disk has only the add.

@@ -171,7 +171,18 @@ fn numbers_may_begin_anywhere_and_have_any_gaps() {
     assert_eq!(send(&mut list, &numbered(1000)).err(), Some(Rejected::IdExpired(0)));
 }
 
-/// Catches `escape-a-removal-as-a-shadow`.
+/// `escape-a-removal-as-a-shadow`: east goes on showing the milk.
+#[test]
+fn a_shadow_goes_with_a_removal_that_covers_its_edit_and_does_not_name_it() {
+    let [mut west, mut east, mut north] = [1, 2, 3].map(Replica::list);
+    let (lost, saved) = (west.plain(add("milk", 1)), west.plain(add("milk", 5)));
+    let change = shadow_of_change(&saved.change, &saved.author.seen, &Seen::NONE).unwrap();
+    east.apply(&Sent { dot: saved.dot.shadow(), author: Default::default(), change });
+    [&lost, &saved].into_iter().for_each(|sent| north.apply(sent));
+    east.apply(&north.plain(Edit::Remove { item: "milk" }));
+    assert_eq!(east.shown().quantity("milk"), 0);
+}
+
 #[test]
 fn a_shadow_counts_once_beside_its_edit_and_goes_with_whatever_saw_that() {
     let [mut west, mut east] = [1, 2].map(Replica::list);
