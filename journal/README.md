@@ -88,6 +88,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [narrowing-the-simulators-allowances](narrowing-the-simulators-allowances.md) | Five things that the simulator excused, what fails without each, and what they hid |
 | [model-checking](model-checking.md) | Searching every small state of rejoining and of the one-round-trip claim |
 | [pinning-rules](pinning-rules.md) | A story, told by message, for each rule that safety rests on; invariants in production; mutation testing |
+| [mistakes-on-the-second-design](mistakes-on-the-second-design.md) | Four planted mistakes that no longer failed their tests, and what the fuzzers found |
 | [first-seeds-on-the-new-lattice](first-seeds-on-the-new-lattice.md) | What the simulator found when the lattice was replaced |
 | [leads](leads.md) | Suspicions from reading, or from one sighting, that no test shows yet |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and what excuses a bare majority |
