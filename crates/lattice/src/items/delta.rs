@@ -163,6 +163,16 @@ impl Items {
     fn put_beyond(&self, since: &Seen, out: &mut Vec<u8>) {
         let mut rows = SmallVec::<[u8; 256]>::new();
         self.piles.visit(self.context(), Some(since), |item, pile| {
+            if let Some(long) = pile.long {
+                let pieces = || long.runs.bytes_beyond(self.seen.origins(), since);
+                if let size @ 1.. = pieces().map(<[u8]>::len).sum::<usize>() {
+                    out.put_sized(item);
+                    out.put_number(size as u64);
+                    out.reserve(size);
+                    pieces().for_each(|piece| out.put(piece));
+                }
+                return;
+            }
             rows.clear();
             pile.beyond(since).for_each(|row| rows.put(row.bytes));
             if !rows.is_empty() {

@@ -1,8 +1,9 @@
 //! A B-tree whose clones share their nodes until one of them writes, and whose nodes know the total of their entries.
 //!
 //! A clone costs nothing, so a long item can try an edit, keep its agreed point and be handed to another thread without
-//! a pause. No operation takes longer than a path from the root.
+//! a pause. No operation on one key takes longer than a path from the root.
 
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
 const FANOUT: usize = 32;
@@ -64,6 +65,21 @@ impl<T: Entry, S> Default for Tree<T, S> {
 }
 
 impl<T: Entry, S: Total<T>> Tree<T, S> {
+    pub fn from_sorted(entries: &[T]) -> Self {
+        let leaves = entries.chunks(FANOUT).map(|it| Child::new(it[0].key(), Node::Leaf(it.to_vec())));
+        let mut level = Vec::from_iter(leaves);
+        while level.len() > 1 {
+            level =
+                level.chunks(FANOUT).map(|it| Child::new(it[0].from, Node::Branch(it.to_vec()))).collect();
+        }
+        Self { root: level.pop(), len: entries.len() }
+    }
+
+    /// Gives the entries in the range in their order, a leaf at a time.
+    pub fn visit(&self, range: &impl RangeBounds<T::Key>, mut visit: impl FnMut(&[T])) {
+        self.root.iter().for_each(|root| root.visit(range, &mut visit));
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
@@ -117,6 +133,20 @@ impl<T: Entry, S: Total<T>> Tree<T, S> {
 impl<T: Entry, S: Total<T>> Child<T, S> {
     fn new(from: T::Key, node: Node<T, S>) -> Self {
         Self { from, total: node.total(), node: Arc::new(node) }
+    }
+
+    fn visit(&self, range: &impl RangeBounds<T::Key>, visit: &mut impl FnMut(&[T])) {
+        match &*self.node {
+            Node::Leaf(entries) => entries.split(|it| !range.contains(&it.key())).for_each(visit),
+            Node::Branch(children) => {
+                let at = |bound: Bound<&T::Key>, open| match bound {
+                    Bound::Included(key) | Bound::Excluded(key) => child_for(children, *key),
+                    Bound::Unbounded => open,
+                };
+                let within = at(range.start_bound(), 0)..=at(range.end_bound(), children.len() - 1);
+                children[within].iter().for_each(|child| child.visit(range, visit));
+            }
+        }
     }
 
     fn first_from(&self, key: T::Key) -> Option<T> {
@@ -222,6 +252,9 @@ proptest::proptest! {
                 (key..key + 3).for_each(|key| (tree.remove(key), _ = set.remove(&key)).0);
             } else {
                 (tree.insert(Only(key)), _ = set.insert(key)).0
+            }
+            if step == 4000 {
+                tree = Tree::from_sorted(&Vec::from_iter(set.iter().copied().map(Only)));
             }
             clones.extend((step % 1500 == 0).then(|| (tree.clone(), set.clone())));
         }

@@ -254,3 +254,12 @@ fn a_removal_that_its_token_names_is_stored_again_unless_it_would_take_more() {
         ("a0+5 * a0x? B1+1 1>0 a0r &1,0 &1,1 1:6", 1),
     ]);
 }
+
+#[test]
+fn a_removal_of_one_sides_backlog_takes_the_other_sides_copies_and_their_decreases() {
+    tell(&[
+        ("a0+5 @0,1 b1r b1-2 80#a0+1 a0x 1>0", 0),
+        ("a0+5 @0,1 b1r b1-2 40#b1+2 b1r b1-1 80#a0+1 0>2 1>2 a0r a0x 0>2 2:79", 79),
+        ("a0+5 @0,1 c1=7 40#b1+2 80#a0+1 a0-1 0>2 1>2 a0r a0=9 0>2 2:89", 89),
+    ]);
+}

@@ -85,6 +85,8 @@ pub enum Work {
     Collect(Key, Box<dyn FnOnce() -> Box<TidiedCopy> + Send>),
     /// Writes or merges [a large answer](crate::spread::backlog) to a fetch, with a copy that takes so many bytes.
     Backlog(Key, usize, Box<dyn FnOnce() -> Box<Finished> + Send>),
+    /// Frees a large object that another has replaced.
+    Free(Box<dyn Send>),
 }
 
 /// An object's key, and what encodes its row from a copy of it.
@@ -111,6 +113,7 @@ pub enum JobResult {
     Cancelled,
     Checkpointed,
     Erased,
+    Freed,
     Collected(Key, Box<TidiedCopy>),
     Backlog(Key, usize, Box<Finished>),
 }
@@ -251,7 +254,7 @@ impl Job {
             Work::Load(_) | Work::Find { .. } | Work::History { .. } => JobKind::Read,
             Work::Scan(_) | Work::Names(_) | Work::Feed(_) => JobKind::Bulk,
             Work::Stage { .. } | Work::Checkpoint { .. } | Work::Erase(_) => JobKind::Write,
-            Work::Decode(_) | Work::Collect(..) | Work::Backlog(..) => JobKind::Compute,
+            Work::Decode(_) | Work::Collect(..) | Work::Backlog(..) | Work::Free(_) => JobKind::Compute,
         }
     }
 
@@ -330,6 +333,7 @@ impl Job {
             Work::Decode(decode) => JobResult::Decoded(decode()),
             Work::Collect(key, collect) => JobResult::Collected(key, collect()),
             Work::Backlog(key, bytes, work) => JobResult::Backlog(key, bytes, work()),
+            Work::Free(_object) => JobResult::Freed,
         };
         Ok(Done { shard, result, holes })
     }

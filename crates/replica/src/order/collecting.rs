@@ -31,6 +31,15 @@ impl<O: Object> Visit<'_, O> {
         self.slot.object.heap_bytes() >= self.cx.settings.limits.collected_apart_bytes
     }
 
+    /// Freeing a backlog takes tens of milliseconds, so a job does that too.
+    pub fn replace_object(&mut self, new: O) {
+        let (is_large, old) =
+            (self.is_too_large_to_collect_here(), std::mem::replace(&mut self.slot.object, new));
+        if is_large && self.replica.is_open() && self.replica.checkpoints.replaying == 0 {
+            self.cx.outbox.run(Job { shard: self.replica.id, work: Work::Free(Box::new(old)) });
+        }
+    }
+
     /// Whether a job may be given a copy of it now.
     pub fn has_room_for_copy(&self) -> bool {
         self.cx.has_room_for_copy(self.slot.object.heap_bytes())
@@ -91,7 +100,7 @@ impl<O: Object> Visit<'_, O> {
         let news = self.cx.bytes(|out| self.slot.object.unagreed_beyond(&had, out));
         if object.merge(&news, &copy.retired).is_ok() {
             self.note_if_erasing();
-            self.slot.object = object;
+            self.replace_object(object);
             self.finish_entry(&entry, copy.tidied);
         }
         self.apply(index, &entry);
@@ -145,6 +154,7 @@ mod tests {
         rig.visit().on_collected(*job());
         assert_eq!((rig.slot.head.turn, rig.slot.head.index, rig.cx.counters.collections), (1, 1, 1));
         assert!(bytes(&rig.slot.object) == bytes(&in_place));
+        assert!(rig.output().jobs.iter().any(|job| matches!(job.work, Work::Free(_))));
         add(&mut rig, 20_050);
         assert_eq!((rig.cx.counters.edits, rig.cx.counters.entries_out_of_turn), (20_100, 0));
     }

@@ -225,7 +225,7 @@ impl<O: Object> Visit<'_, O> {
             copy.merge(&news, &retired).is_ok()
         };
         if has_caught_up {
-            self.slot.object = copy;
+            self.replace_object(copy);
         }
         has_caught_up
     }

@@ -520,7 +520,7 @@ impl<O: Object> Visit<'_, O> {
                 if merged.is_err() {
                     self.give_way_to_lineage(head, &fetched.seen)?;
                 }
-                self.slot.object = theirs;
+                self.replace_object(theirs);
                 Ok(())
             }
         }

@@ -66,6 +66,18 @@ impl Runs {
         })
     }
 
+    /// The bytes of the rows that `seen` does not cover, a chunk at a time.
+    pub fn bytes_beyond<'a>(&'a self, origins: Origins<'a>, seen: &Seen) -> impl Iterator<Item = &'a [u8]> {
+        self.runs.iter().flat_map(move |(origin, chunks)| {
+            let number = seen.get(*origin);
+            let later = &chunks[chunks.partition_point(|chunk| chunk.last <= number)..];
+            let (first, whole) = later.split_at(later.len().min(1));
+            rows_after(first, origins, number)
+                .map(|row| row.bytes)
+                .chain(whole.iter().map(|it| &it.bytes[..]))
+        })
+    }
+
     pub fn source<'a>(&'a self, cx: Context<'a>) -> Source<'a> {
         Source { cx, runs: self, on_trial: &[] }
     }

@@ -1,12 +1,13 @@
 //! Bringing a [`Tally`] up to date. Rows of different origins may come in any order, and the result is the same.
 
+use std::iter::successors;
 use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
 
 use super::Source;
 use super::tally::{
-    ALL_GROUPS, FIRST_DOT, Group, INCREASES, OTHER_AMOUNTS, Removed, SEALS, Set, Standing, Step, Tally,
+    ALL_GROUPS, FIRST_DOT, Group, INCREASES, Key, OTHER_AMOUNTS, Removed, SEALS, Set, Standing, Step, Tally,
     after, after_origin, group_of_field, name_as_dot,
 };
 use crate::items::count::{Fate, slot, worth_of_set};
@@ -14,8 +15,9 @@ use crate::items::row::{Kind, Row};
 use crate::items::tree::{Entry, Only};
 use crate::{Dot, Origin};
 
-/// A removal that has spent this many rows one by one looks whether it is quicker to count those that it leaves.
+/// A removal that has spent this many rows one by one goes on [in bulk](super::bulk), if it takes one in `BULK_SHARE` of the rest.
 const MANY_ROWS: usize = 64;
+const BULK_SHARE: usize = 32;
 
 impl Tally {
     /// `source` has the rows already. Those of one dot come together.
@@ -53,7 +55,7 @@ pub(super) struct Update<'t, 'a> {
     /// The rows that have come or gone, while any row holds another down.
     pub(super) moved: Vec<(Dot, u8)>,
     /// The decreases that must look for an increase that they saw.
-    unbacked: SmallVec<[(Dot, u8); 2]>,
+    pub(super) unbacked: SmallVec<[(Dot, u8); 2]>,
     /// The first and the last of the sets that have come or gone.
     changed_sets: Option<(SetKey, SetKey)>,
 }
@@ -121,12 +123,15 @@ impl<'t, 'a> Update<'t, 'a> {
         }
     }
 
-    /// The one place where a row enters or leaves the count.
     pub(super) fn set_fate(&mut self, entry: Standing, fate: Fate) {
         self.tally
             .standing
             .update(entry.key(), |_| (fate != Fate::Spent).then_some(Standing { fate, ..entry }));
-        let sign = i64::from(fate == Fate::Counts) - i64::from(entry.fate == Fate::Counts);
+        self.count(entry, i64::from(fate == Fate::Counts) - i64::from(entry.fate == Fate::Counts));
+    }
+
+    /// A row enters the count or leaves it, by the sign.
+    pub(super) fn count(&mut self, entry: Standing, sign: i64) {
         match entry.kind {
             _ if sign == 0 => {}
             Kind::Put => {
@@ -210,69 +215,24 @@ impl<'t, 'a> Update<'t, 'a> {
         reach: impl Fn(Origin) -> u64,
         spared: &[Dot],
     ) {
+        let next = |tally: &Tally, mut from| loop {
+            let entry = tally.standing.first_from(from).filter(|it| groups.contains(&it.key().0))?;
+            from = match entry.dot.number <= reach(entry.dot.origin) {
+                true if spared.contains(&entry.dot) => after(entry.key()),
+                true => return Some(entry),
+                false => after_origin(entry.key()),
+            };
+        };
         let (mut from, mut spent) = ((*groups.start(), FIRST_DOT, 0), 0);
-        while let Some(entry) = self.tally.standing.first_from(from).filter(|it| groups.contains(&it.key().0))
-        {
-            if entry.dot.number > reach(entry.dot.origin) {
-                from = after_origin(entry.key());
-                continue;
+        while let Some(entry) = next(self.tally, from) {
+            let rest = |tally| successors(Some(entry), move |it| next(tally, after(it.key())));
+            if spent == MANY_ROWS && rest(self.tally).nth(self.tally.standing.len() / BULK_SHARE).is_some() {
+                let reach =
+                    |(group, dot, _): Key| if groups.contains(&group) { reach(dot.origin) } else { 0 };
+                return self.spend_in_bulk(reach, spared);
             }
-            from = after(entry.key());
-            if !spared.contains(&entry.dot) {
-                self.spend(entry);
-                spent += 1;
-                if spent == MANY_ROWS
-                    && let Some(left) = self.few_left(&groups, &reach, spared)
-                {
-                    return self.count_anew(left);
-                }
-            }
-        }
-    }
-
-    /// The rows that such a removal leaves, unless they are over half of all.
-    fn few_left(
-        &self,
-        groups: &RangeInclusive<Group>,
-        reach: impl Fn(Origin) -> u64,
-        spared: &[Dot],
-    ) -> Option<Vec<Standing>> {
-        let is_covered =
-            |it: &Standing| groups.contains(&it.key().0) && it.dot.number <= reach(it.dot.origin);
-        let spared = spared.iter().flat_map(|dot| self.source.rows_at(*dot));
-        let mut left: Vec<_> =
-            spared.filter_map(|row| self.tally.entry_of(&row)).filter(is_covered).collect();
-        let mut from = (0, FIRST_DOT, 0);
-        while let Some(entry) = self.tally.standing.first_from(from) {
-            if is_covered(&entry) {
-                from = (entry.key().0, Dot { number: reach(entry.dot.origin), ..entry.dot }, u8::MAX);
-            } else if left.len() > self.tally.standing.len() / 2 {
-                return None;
-            } else {
-                from = after(entry.key());
-                left.push(entry);
-            }
-        }
-        Some(left)
-    }
-
-    fn count_anew(&mut self, left: Vec<Standing>) {
-        let tally = &mut *self.tally;
-        (tally.standing, tally.watching, tally.sets, tally.line, tally.field_bytes) = Default::default();
-        for entry in &left {
-            let uncounted = Standing { fate: Fate::Duplicate, ..*entry };
-            if entry.fate == Fate::Duplicate {
-                self.set_fate(uncounted, entry.fate)
-            } else {
-                self.let_speak(uncounted)
-            }
-        }
-        self.moved.extend(left.iter().filter(|it| it.is_lowered).map(|it| (it.dot, it.part)));
-        for entry in left.into_iter().filter(|it| it.has_duplicate) {
-            let has_spent_copy = |it: &Standing| self.duplicates_of(*it).iter().any(Option::is_none);
-            if let Some(entry) = self.tally.standing.get(entry.key()).filter(has_spent_copy) {
-                self.spend(entry);
-            }
+            self.spend(entry);
+            (from, spent) = (after(entry.key()), spent + 1);
         }
     }
 
