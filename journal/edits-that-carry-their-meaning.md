@@ -100,9 +100,18 @@ killed and started three times. Each time the list was read while another took a
 The job shares its threads with collections, so a cold list of over 256 KiB may wait for one. The store's readers were no place for it, since a node takes a long read for a stalled disk.
 The simulator's lists are too small to meet it. With the threshold at 150 bytes, 1,500 seeds passed.
 
-On an item with 600,000 edits these stay on the worker, by one run of `costs` in the `quick` profile: a removal that saw half, 724 ms; writing all the edits into a proposal, 55 ms;
-and freeing a replaced copy, 74 ms. Building the tally anew in bulk was not tried. It would still have to look at 37,000 repeats and 100,000 decreases, so it cannot come near 10 ms.
-That needs an edit that can wait for a job, with its list's later edits behind it.
+Three steps on an item with 600,000 edits were left on the worker. These are three alternating runs of `costs` in the `quick` profile, on a machine with four times more work than cores.
+
+| ms | Before | After | What changed |
+|---|---|---|---|
+| A removal that saw half | 664, 633, 614 | 240, 222, 187 | The tally's trees are built anew from sorted runs (`long/bulk.rs`), and only the decreases that lost their increase are judged again |
+| A removal that saw all | 0.3, 0.2, 0.2 | 5.1, 4.9, 4.2: **worse** | It first counts a 32nd of the rows, to learn that the bulk pays |
+| Writing all into a proposal | 37, 45, 39 | 10, 6.0, 5.5 | Whole chunks are copied |
+| Freeing a replaced copy | 93, 69, 87 | The same, in a job | A list that is evicted is still freed on the worker |
+
+The first bulk version took 313 ms, of which 184 went to looking up the other copies of 37,000 repeats by their ids. One pass over all ids halved that part.
+What is left is spread over passes that each miss the cache, so it cannot come near 10 ms. That needs an edit that can wait for a job, with its list's later edits behind it.
+With every removal sent through the bulk path, and items long from three rows, the oracle's random histories passed.
 
 ## Two aims that the guarantees rule out
 

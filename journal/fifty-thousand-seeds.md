@@ -29,6 +29,13 @@ The 15,000 from 8400000 failed 7 more there.
 
 Each test but the two unit tests was seen to fail without its fix. 8307510, 8316048 and 8344819 are clean on the old commit with their fixes alone.
 
+## After those fixes
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 8440958 | A node freed its log once a second, first at its start. So one that never ran for a second freed nothing | In its first second, it looks at every tick |
+| 8441040 | The checker. A session had an edit only from a `stale_token`, let go of it by a resend, read, and resent again. The read was taken to have shown that edit | A read keeps only what the resend before it had kept |
+
 ## What two earlier runs found
 
 Two runs of 20,000 on earlier commits failed 3 and 8. Two of those were fixed, and most of the rest have shifted away untraced.

@@ -34,6 +34,7 @@
 //! | `position NODE N` | a read of the first list there, without a token, shows that position |
 //! | `agreed NODE` | the first list has taken a turn there, so that its next claim need not carry all its edits |
 //! | `weigh NODE under BYTES` | the first list is in its store, and is smaller |
+//! | `replayed NODE under BYTES` | it read less of its log at its last start |
 //! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble. `start NODE…` ends only a crash |
 //! | `overwork NODE…` | until then too, no collection of a large list ends there; `with no cache`, every list is large |
 //! | `reconnect` | ends the troubles of the network, and no others |
@@ -389,6 +390,11 @@ impl Teller {
                     "the story went otherwise",
                     "{bytes:?} bytes"
                 );
+                return Ok(());
+            }
+            ["replayed", node, "under", most] => {
+                let bytes = self.world.machine(self.node(node)?).replayed_bytes;
+                demand!(bytes < number(most)?, "the story went otherwise", "{bytes} bytes");
                 return Ok(());
             }
             ["agreed", node] => {

@@ -206,13 +206,22 @@ impl<'a> Walk<'a> {
             .for_each(|it| past.join(it));
         let mut slots = FixedBitSet::with_capacity(edits.slots.len());
         let mut was_read = FixedBitSet::with_capacity(index);
-        let unread_or_own = self.timeline.ancestors(index).flat_map(|at| {
-            if was_read[at] || self.timeline.attempts[at].answer.list().is_some() {
+        let (mut unread_or_own, mut resent_before_reads) = (Vec::new(), Vec::new());
+        for at in self.timeline.ancestors(index) {
+            let attempt = self.timeline.attempts[at];
+            // A read shows only what an earlier resend has not let go of.
+            if was_read[at] && !attempt.answered_token.is_empty() {
+                resent_before_reads.push(attempt);
+            } else if was_read[at] || attempt.answer.list().is_some() {
                 was_read.extend(self.timeline.links[at].givers());
             }
-            let unread = self.unread.get(&at).filter(|_| !was_read[at]);
-            edits.of_attempt[at].clone().chain(unread.into_iter().flatten().copied())
-        });
+            let was_shown = |edit: usize| {
+                was_read[at]
+                    || resent_before_reads.iter().any(|it| edits.all[edit].was_held_for(it, self.judge.run))
+            };
+            let unread = self.unread.get(&at).into_iter().flatten().copied().filter(|edit| !was_shown(*edit));
+            unread_or_own.extend(edits.of_attempt[at].clone().chain(unread));
+        }
         for own in unread_or_own {
             let edit = &edits.all[own];
             if !edits.of_attempt[index].contains(&own) && !edit.was_held_for(resent, self.judge.run) {

@@ -165,6 +165,21 @@ fn a_resent_edit_keeps_what_a_fresh_token_brought_only_if_it_has_been_read() {
     );
 }
 
+/// Seed 8441040 in journal/fifty-thousand-seeds.md.
+#[test]
+fn a_read_between_two_resends_keeps_only_what_the_first_had_kept() {
+    let resend = "add tea 2 #x token=shown answered=first -> ok";
+    let story = |first, shown| {
+        format!(
+            "ann {first} {resend}; ann {first} read -> {shown}; ann south {resend}; ann north read -> tea=2"
+        )
+    };
+    judge(
+        "bob west add milk 5 -> ok\nann west remove milk #r -> stale_token\nann west add tea 2 #x -> ok",
+        &[(&story("east", "tea=2"), None), (&story("west", "milk=5 tea=2"), Some(ReadsCoverToken))],
+    );
+}
+
 #[test]
 fn a_number_names_one_edit_for_thirty_days() {
     judge(

@@ -1,6 +1,6 @@
 //! Histories written as scripts, one attempt to a line, each sent after the one before was answered:
 //!
-//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [after=ID] [answered] [token=shown|none] [sync=LEVEL] -> ANSWER… [@POSITION]
+//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [after=ID] [answered[=first]] [token=shown|none] [sync=LEVEL] -> ANSWER… [@POSITION]
 //!
 //! A session sends its latest token, or that of its last read, or none. An edit has no id unless one is given. With a
 //! number, which may be 0, the session is the writer. `and` joins the edits of a batch, and `-` is the item of the
@@ -47,8 +47,8 @@ impl Script {
         let number = option(&mut words, "n=").map(|number| number.parse().unwrap());
         let made_id = if number.is_some() { String::new() } else { format!("op{}", self.now_us) };
         let given_id = option(&mut words, "#");
-        let id = given_id.map_or(made_id, String::from).into();
-        let (after, is_resent) = (option(&mut words, "after="), option(&mut words, "answered").is_some());
+        let id: Text = given_id.map_or(made_id, String::from).into();
+        let (after, answered) = (option(&mut words, "after="), option(&mut words, "answered"));
         let (only_seen, which_token) =
             (option(&mut words, "only_seen").is_some(), option(&mut words, "token="));
         let list = option(&mut words, "list=").unwrap_or("home").into();
@@ -90,7 +90,11 @@ impl Script {
         let answer = self.answer(session, &call, answer.split_whitespace().collect());
         let tokens = if which_token == Some("shown") { &self.shown_tokens } else { &self.tokens };
         let token = tokens.get(session).filter(|_| which_token != Some("none")).cloned().unwrap_or_default();
-        let answered_token = self.tokens.get(session).filter(|_| is_resent).cloned().unwrap_or_default();
+        let answered_token = answered.and_then(|which| match which {
+            "=first" => self.history.attempts.iter().find(|it| it.id == id)?.answer.token(),
+            _ => self.tokens.get(session),
+        });
+        let answered_token = answered_token.cloned().unwrap_or_default();
         let is_stale = answer == Answer::Error(Code(ErrorCode::StaleToken));
         let fresh_token = is_stale.then(|| Text::from(format!("t{at_us}")));
         if let Some(token) = answer.token().or(fresh_token.as_ref()).filter(|_| !is_final) {

@@ -913,7 +913,8 @@ impl<O: Object> Host<O> {
         if self.cx.now() < self.next_release {
             return;
         }
-        self.next_release = self.cx.now() + IDLE_TICK;
+        // A node that keeps crashing must free its log too.
+        self.next_release = self.cx.now() + if self.cx.steady_uptime < IDLE_TICK { TICK } else { IDLE_TICK };
         let newest = self.cx.outbox.newest();
         let unwritten = BatchId(newest.0 + u64::from(self.cx.outbox.is_synced(newest)));
         // A hole in the log marks a shard that has moved away too, but that one makes no checkpoint.

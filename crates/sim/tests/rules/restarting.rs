@@ -473,3 +473,10 @@ fn a_replica_soon_asks_again_to_rejoin_though_its_round_trips_were_seconds_long(
         ));
     }
 }
+
+/// Seed 8440958 in journal/fifty-thousand-seeds.md.
+#[test]
+fn a_node_that_never_runs_for_a_second_frees_its_log() {
+    let runs = "ann@west add milk 1 -> ok\nwait 800\ncrash west\nmend west\n".repeat(30);
+    tell(&format!("with checkpoints every 400\n{runs}replayed west under 8000"));
+}
