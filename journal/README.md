@@ -13,6 +13,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
 | [claims-without-holds](claims-without-holds.md) | Tentative Raft entries. They replace the holds of `one-round-trip` |
 | [taking-over](taking-over.md) | Replacing a silent leader that may wake, the wait for reports, and handing back |
+| [hot-list](hot-list.md) | Why the hot list missed its targets, and what a takeover and a restart still wasted |
 | [collection](collection.md) | Settling, folding, retiring and trimming, so that an old list costs what a new one does |
 | [backlog](backlog.md) | Merging ten minutes of a region's edits, the lists in use first |
 | [catching-up](catching-up.md) | Pages that say what they cover, polls in place of timeouts, and messages of any size |
@@ -145,7 +146,6 @@ Each says what is left, and whether a fix for that has been tried.
 - [While a region was away, busy lists outgrew a node's memory and shut out every other list](bug-busy-lists-fill-memory.md)
 - [Lost edits were reported where none was lost](bug-false-alarm-of-lost-edits.md)
 - [A hole in one list stops a bare majority's whole shard](bug-hole-stops-a-bare-majority.md)
-- [Hot lists made other lists' claims time out](bug-hot-lists-on-starved-nodes.md)
 - [One edit or claim can count a much-edited item anew](bug-one-edit-recounts-its-item.md)
 - [Tentative entries beside lost ones](bug-tentative-entries-beside-lost-ones.md)
 - [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
@@ -183,6 +183,8 @@ Each says what is left, and whether a fix for that has been tried.
 
 Many were bugs of [the designs that are gone](#designs-that-are-gone), and name code and tests that went with those.
 
+- [Hot lists made other lists' claims time out](bug-hot-lists-on-starved-nodes.md)
+- [Flooded streams kept a starved node from answering the others](bug-flooded-streams-kept-the-thread.md)
 - [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)
 - [A copy of an edit waited in a paused node, and counted again](bug-first-copy-in-a-paused-node.md)
 - [The first copy of a decrease came last, and took a later add](bug-late-first-copy-of-a-decrease.md)

@@ -1,6 +1,6 @@
 # Hot lists made other lists' claims time out
 
-Status: open. It was seen only on machines with far more work than cores.
+Status: fixed, though other lists are still slow meanwhile. It was seen only on machines with far more work than cores.
 
 ## How it showed
 
@@ -23,13 +23,21 @@ and the median wait of other lists' claims rose from 0.09 to 1.2 s. With 6,000 a
 
 ## Fix
 
-None. A worker could apply the fair shares as soon as its oldest claim is late. But claims are also late during an election or on a jammed link, so that needs measuring under faults.
+Once quiet lists have had answers after over a second, and have kept getting such for half a second, a busy list whose answers are as slow gets a window.
+Each slow answer sets that to half of what is under way, but to no less than 16, and prompt ones widen it by a quarter in each round trip. An election's slow answers come all at once, and so start nothing.
+
+Five nodes shared one core, and ten lists asked for 250 claims a second each for 25 s. These are single runs, and the later build has [other changes](hot-list.md) too.
+
+| Other lists | Before | After |
+|---|---|---|
+| Failed calls | 264 | 7 |
+| Attempts at claims that got `overloaded`, and `unknown` | 857, 935 | 218, 400 |
+| The median claim in the worse seconds | 1.6 s | 1.2 s |
 
 ## Test
 
-`known_issue_hot_lists_are_shed_before_their_claims_make_those_of_others_time_out`, in `crates/node/src/admission/shedding.rs`.
-It runs the real shedding, but a simple queue stands in for the slow leader. So it shows that nothing is shed, and not that this was the only cause of the first report.
+`hot_lists_are_shed_before_their_claims_make_those_of_others_time_out`, in `crates/node/src/admission/shedding.rs`, where a simple queue stands in for the slow leader. `under_way.rs` tests the window.
 
 ## Cost
 
-None.
+On such nodes, a list with over 16 claims under way at one node can get `overloaded`.

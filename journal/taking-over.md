@@ -53,7 +53,7 @@ made a report 208 ms late every half minute. Now one report in 2,000 may miss it
 ## Still slow
 
 When a node restarts, replicas learn of its incarnation at different moments, and drop each other's Raft messages in between. For a quarter of a second, claims then wait up to 470 ms in a story,
-and up to 1,200 beside ten hot lists. Accepting those appends would change invariant 3, and has not been modelled.
+and up to 1,200 beside ten hot lists. Accepting those appends would change invariant 3, and has not been modelled. The leader now [sends them again at once](hot-list.md).
 
 ## Handing back
 
