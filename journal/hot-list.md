@@ -27,6 +27,21 @@ Waits are in ms. A story's figure is its longest wait. Those of real processes a
 
 None of these changes what is committed or who may vote, so the model is as it was.
 
+## Measured
+
+`3db13bd2` ran with and without these changes, side by side and then with their cores swapped: `hot-list.toml --scale 0.02 --duration 85 --nodes-per-region 1`.
+The changed build also had the second row of [the next table](#what-did-not-help). Three or four clusters shared 32 cores and one disk, with 8 cores for each of these, generator included.
+So local edits had a p99 of 51 to 146 ms, and the last phase was short of CPU. No answer was wrong. A third pair met a time limit.
+
+| | Without | With |
+|---|---|---|
+| p99 before any fault | 369, 354 | 346, 309 |
+| Worst 10 s | 1,778, 2,261 | 938, 987 |
+| Claims a second in the last phase, counted the old way and the new | 3,489, 3,028, with over 1% failed | 4,586, 4,395, with a p99 of 2,834 and 3,621 |
+| Other lists' p99 | 2.7×, 4.8× | 2.3×, 2.7× |
+| Their failed calls | 356, 301 | 444, 397 |
+| Between regions, MB/s | 13.8, 12.8 | 9.7, 9.7 |
+
 ## What did not help
 
 **A list's first 200 ms of heat set its p99.** In later seconds that is 250 to 260, against 210 in delays alone. Until a coordinator sees contention it offers tentative entries,
