@@ -50,7 +50,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [membership](membership.md) | The cluster map as an object in the store; where shards go, and how fast |
 | [thousand-nodes](thousand-nodes.md) | What a thousand nodes cost, and two ways of making them cheaper that were not kept |
 | [thousand-nodes-results](thousand-nodes-results.md) | The first design's figures on a thousand nodes, and from 5 to 50 machines |
-| [hundreds-of-nodes](hundreds-of-nodes.md) | Why 300 nodes do not start behind one proxy, and two changes that did not cure it |
+| [hundreds-of-nodes](hundreds-of-nodes.md) | Why 300 nodes stormed their proxy with dials, and how those are paced |
 | [whole-peak](whole-peak.md) | The peak on fifteen machines, a catch-up that crawled under load, and a large cluster that never finished starting |
 | [fifty-thousand-seeds](fifty-thousand-seeds.md) | The 22 that failed, and two bugs that earlier runs found |
 | [one-slow-node](one-slow-node.md) | Why one slow node overloaded its group: a controller that took it for a full link, a retry budget, and a lock |

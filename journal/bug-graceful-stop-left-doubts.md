@@ -13,16 +13,17 @@ The first needs a client that reads the stream's end late. The benchmark's gener
 The wrong guess was that the exit reset the connection before the client had read its end. The history refuted that: the doubts came a second after the exit.
 The node now waits for its connections all the same, and for a request's whole deadline in place of 0.9 s.
 
-Single runs of the `quick` profile on a busy machine, with all three fixes together. Each row has the clients of one cause.
+The `quick` profile ran on a busy machine, alternately before and after, with all three fixes together. Each row has the clients of one cause.
 
 | | Before | After |
 |---|---|---|
-| Attempts in doubt in `trellis bench`, five nodes | 56, at the first of 10 stops | none in 12 stops |
-| Failed edits of the Python library beside it | 32 of 23,063, at 7 of the 10 | none of 40,882 |
-| Plain requests that got `unknown` in `tests/upgrade/restarts` | 4 in 12 stops | none |
+| Attempts in doubt in `trellis bench`, five nodes | 56, 23 and 24, each time at the first stop | none in three runs of 18 stops in all |
+| Failed edits of the Python library beside it | 32, 12 and 6, at 12 of 17 stops | none of 53,681 |
+| Plain requests that got `unknown` in `tests/upgrade/restarts` | 4 in 12 stops | none in 24 |
 
 ## What is left
 
+- `tests/upgrade/prove` itself was not run again.
 - A request that leaves on a quiet HTTP/1 connection just as that is closed is still in doubt. The protocol has no way to say that it was not read.
 - Among 90 nodes that were starved of CPU, with a median claim of 470 ms, 9 of 2,039 plain requests still got `unknown`, against 25 of 1,460 before. That was not traced.
   A node gives up on another that does not answer for 550 ms, whether or not any is stopping.

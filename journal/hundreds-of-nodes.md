@@ -1,6 +1,6 @@
 # Hundreds of nodes behind one proxy
 
-**The problem, which is still open.** With `trellis bench scenarios/peak.toml --scale 0.002 --nodes-per-region 60 --node-setting threads=1`, the proxy
+**The problem.** With `trellis bench scenarios/peak.toml --scale 0.002 --nodes-per-region 60 --node-setting threads=1`, the proxy
 reaches its limit of 20,000 files, and the nodes never become ready. Without the proxy's delays, 300 nodes are ready in 3 s.
 
 Each figure is from one run of the `quick` profile, on 20 cores that other work kept busy.
@@ -19,4 +19,24 @@ The two changes were not run apart.
 
 The wrong guess was that these two were the cause. The files go after the founding, while nodes miss their neighbours. From the code, and not from a count: such a node dials ten spare relays,
 asks a dozen addresses every 4 s, and asks for a second look at each lost link. That is about 7,000 connections of two files each, and their handshakes make further heartbeats late.
-The next step is to count connections by their cause, and to give each node one budget for dials to strangers.
+
+## Pacing the dials
+
+These are single runs again, on a machine so busy that the nodes got 3 to 4 cores. Idle, they need about five. Each row adds to the last.
+
+| Change | Connections a second while waiting | Founded after | Out of files after the founding |
+|---|---|---|---|
+| As it was | 6,400 | not in 55 s | |
+| Attempts come no faster than the proxy has lately answered (`353b05a4`); and the proxy got cores of its own | 1,400 | 40 s | in 7 s |
+| In its place, pacing by the number of members (`cad27402`): of attempts, of rounds of questions, and of spare relays | 700, in bursts | not in 80 s | |
+| Rounds at random times, and a longer wait for the founders' answers | 650 | 20 s | in 55 s |
+| X25519 in place of P-384 for the key exchange; paced redials and second looks | about the same | 13 s | in 95 s |
+| A late connection is kept for longer; one more spare relay in each round (`e5eebd12`) | about the same | 12 s | in 105 s, on 2.8 cores |
+
+- **Adapting to the proxy failed**, since it learns only from dials that succeed. A swamped proxy answers none, and looks like a cut. The number of members needs no feedback, and changes no dial in a cluster of up to 20.
+- **Slower rounds alone made the founding fail.** Nodes that start together ask together, and each survey met a burst in which some founder took over 3 s.
+- **P-256 keys had left P-384 in the key exchange**, as the library's first choice. It took about 30% of the nodes' CPU during the start.
+- The price: in a cluster of over 50, a node tries one more spare relay in each round of questions, which is 12 s among 300. It used to try all after 3 s.
+
+150 nodes, before the last row, started in about 20 s, never took over 2,800 files, and [came through the loss of 5%](../docs/scaling.md#on-one-machine).
+300 still starved. In each long run the benchmark gave up on a node that had not met its cluster, and that was not traced.
