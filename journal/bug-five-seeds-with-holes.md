@@ -51,7 +51,7 @@ An id that is dated after the acceptance is not covered. To allow a minute for t
 
 ## A new lineage forked from its followers (8308077, 8402837)
 
-The followers kept silent to the leader's repair for ten seconds, since their *first* undecided entry was not the one that held them up. Only these two seeds show that fix.
+The followers kept silent to the leader's repair for ten seconds, since their *first* undecided entry was not the one that held them up. No story shows that fix. A first form of it cured only the first seed, and neither was replayed on the last.
 Behind it was a fork. The lineage had taken an entry as withdrawn, and the stranded withdrawal was not proposed again. So `Open` ran the claim at each follower that had yet to fetch the lineage.
 Each undecided entry of an older lineage now gets a placeholder.
 
@@ -81,3 +81,4 @@ In the second, one node's urgent frames do not arrive for four seconds after its
 8426046 on `dd8b511f` ends as the fork above does, and was not replayed with its fix.
 
 In 8335693 a counter's unanswered `take` lies behind a lost turn, and may have been committed. Its id gets `id_expired`, which is [the limit](../docs/faults.md#what-no-store-can-tell). The simulator has no allowance for that.
+With `--from 9500000 --with log-holes,early-acceptance`, 2 of 900 seeds ended so after these fixes, and none on `125bd2e8`. That is too few to tell whether it has become more frequent.
