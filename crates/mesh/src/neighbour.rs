@@ -14,6 +14,9 @@ use crate::{Health, Link, NodeId, Region};
 const EXTRAS_PER_ROUND: u8 = 3;
 /// A link that has grown longer, and is still the best way after this time, is as good as it gets.
 const ACCEPT_DELAY_AFTER: Duration = Duration::from_secs(1800);
+/// A link at which edits have waited this long has no room for others' frames, though its backlog comes and goes.
+const CROWDED_FROM: Duration = Duration::from_millis(100);
+const CROWDED_FOR: Duration = Duration::from_secs(7);
 
 #[derive(Debug)]
 pub(crate) struct Neighbour {
@@ -47,6 +50,7 @@ pub(crate) struct Neighbour {
     pub has_news: bool,
     extras_left: u8,
     delayed_since: Option<Duration>,
+    pub crowded_until: Duration,
 }
 
 impl Neighbour {
@@ -72,6 +76,7 @@ impl Neighbour {
             has_news: true,
             extras_left: EXTRAS_PER_ROUND,
             delayed_since: None,
+            crowded_until: Duration::ZERO,
         }
     }
 
@@ -101,6 +106,9 @@ impl Neighbour {
 
     pub fn measure(&mut self, now: Duration) {
         self.link.meter.advance(now);
+        if self.link.is_up() && self.link.quality().waits().edits >= CROWDED_FROM {
+            self.crowded_until = now + CROWDED_FOR;
+        }
         let is_direct = self.route.as_ref().is_some_and(|route| route.relays.is_empty());
         let is_delayed = is_direct && self.link.quality().is_delayed();
         self.delayed_since = is_delayed.then(|| self.delayed_since.unwrap_or(now));

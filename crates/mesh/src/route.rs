@@ -60,7 +60,7 @@ pub(crate) fn choose(
     });
     // Queues make heartbeats late too. A way round one of several full links would only fill two others.
     let is_crowded = || {
-        let mut full = neighbours.values().filter(|it| it.link.is_up() && it.link.quality().is_full());
+        let mut full = neighbours.values().filter(|it| now < it.crowded_until);
         target.link.is_up()
             && !target.is_blocked()
             && !target.link.quality().is_lossy()

@@ -106,3 +106,17 @@ fn both_ends_learn_that_a_link_is_full_and_neither_goes_round_it() {
     world.nodes[0].mesh.note_waits(id(4), Waits::default());
     world.within(250, |world| is_normal(world) && backlogs(world) == [Duration::ZERO; 3]);
 }
+
+#[test]
+fn a_slow_link_is_not_left_while_several_are_crowded() {
+    let mut world = World::settled(1, None);
+    let note = |world: &mut World, millis| {
+        let waits = Waits { claims: Duration::ZERO, edits: Duration::from_millis(millis) };
+        [1, 2].into_iter().for_each(|peer| world.nodes[0].mesh.note_waits(id(peer), waits));
+    };
+    note(&mut world, 200);
+    world.spoil(0, 4, Flaw { delay: 60, ..Flaw::default() });
+    world.throughout(8000, |world| world.route(0, 4) == Some(vec![]));
+    note(&mut world, 0);
+    world.within(10_000, |world| world.route(0, 4).unwrap().len() == 1);
+}

@@ -13,7 +13,7 @@ use crate::replica::Replica;
 
 const MAX_LAG: Duration = Duration::from_secs(30);
 /// If only one link is full, a catch-up is a way round it.
-const MAX_LONE_LAG: Duration = Duration::from_secs(3);
+const MAX_LONE_LAG: Duration = Duration::from_secs(10);
 
 impl Replica {
     /// The peers' streams that are worth waiting for, though they lag.
@@ -56,7 +56,7 @@ fn a_lagging_stream_is_waited_for_unless_it_has_a_gap_or_lags_too_long() {
         rig.shard.replica.tick_catch_up(&mut rig.cx, true);
         rig.replica().is_catching_up()
     };
-    let lags = [[0, 0], [2, 0], [4, 0], [20, 20], [40, 20], [0, 20]];
+    let lags = [[0, 0], [9, 0], [11, 0], [20, 20], [40, 20], [0, 20]];
     assert_eq!(lags.map(|it| catches_up(it, false)), [true, false, true, false, true, true]);
     assert!(catches_up([20, 20], true));
 }

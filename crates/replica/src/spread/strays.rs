@@ -12,7 +12,7 @@ use trellis_lattice::{Dot, Key, Object, Seen};
 use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
-use crate::replica::Replica;
+use crate::replica::{Replica, node_of};
 
 const TOUCH_AFTER: Duration = Duration::from_secs(3);
 
@@ -57,9 +57,9 @@ impl Replica {
         if self.strays.0.is_empty() || self.is_catching_up() {
             return;
         }
-        let (have, lagging) = (self.streams.have(), self.lagging_streams(cx));
+        let have = self.streams.have();
         self.strays.0.retain(|key, stray| {
-            if stray.seen.iter().all(|dot| have.has(dot) || lagging.contains(&dot.origin)) {
+            if stray.seen.iter().all(|dot| have.has(dot) || !cx.peers.lag(node_of(dot.origin)).is_zero()) {
                 stray.since = cx.now();
             }
             let due = cx.since(stray.since) > TOUCH_AFTER && cx.can_write();

@@ -57,7 +57,8 @@ const MAX_CUTS: u32 = 4;
 /// For so many rounds after a cut, the link counts as full.
 const FULL_FOR_ROUNDS: u32 = 30;
 /// And for so many, as one that a burst would fill again.
-const NARROW_FOR_ROUNDS: u32 = 1000;
+const WARY_FOR_ROUNDS: u32 = 1000;
+const NARROW_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 struct Round {
@@ -108,6 +109,8 @@ pub(super) struct Congestion {
     bases_back: [f64; 2],
     /// Of the same two periods, the furthest that a packet was overtaken.
     jitters: [f64; 2],
+    /// As of the peer's latest timestamp.
+    latest_queue_back: f64,
     newest_acked: Instant,
     /// Earlier packets went another way, so it says nothing if later ones overtake them.
     path_since: Instant,
@@ -127,6 +130,7 @@ pub(super) struct Congestion {
     /// What the latest rounds delivered, in bytes a second.
     rates: [f64; 8],
     cut_at: Instant,
+    narrow_until: Instant,
     quiet_rounds: u32,
     episode: Option<Episode>,
     /// The bytes that pacing allows, as of `paced_at`.
@@ -143,6 +147,7 @@ impl Congestion {
             bases: [round_trip.as_secs_f64(); 2],
             bases_back: [f64::MAX; 2],
             jitters: [0.; 2],
+            latest_queue_back: 0.,
             newest_acked: now,
             path_since: now,
             period_began: now,
@@ -156,6 +161,7 @@ impl Congestion {
             was_cut_for_queue: false,
             rates: [0.; 8],
             cut_at: now,
+            narrow_until: now,
             quiet_rounds: u32::MAX,
             episode: None,
             credit: MAX_BURST,
@@ -166,6 +172,16 @@ impl Congestion {
     /// Whether the link has lately had more to carry than it could.
     pub fn is_full(&self) -> bool {
         self.quiet_rounds < FULL_FOR_ROUNDS
+    }
+
+    /// Whether it has lately had a longer queue than a busy machine could feign.
+    pub fn is_narrow(&self) -> bool {
+        self.round.began < self.narrow_until
+    }
+
+    /// Whether a sudden queue holds it back, which no round has yet shown.
+    pub fn is_at_ceiling(&self) -> bool {
+        self.ceiling.is_some_and(|ceiling| self.in_flight > 0.75 * ceiling)
     }
 
     /// Packets that are lost meanwhile have probably found the queue full, and are no fault of the link's.
@@ -216,6 +232,7 @@ impl Congestion {
     /// A packet has taken so many seconds from the peer, by the two clocks.
     pub fn note_way_back(&mut self, delay: f64) {
         self.round.min_way_back = Some(self.round.min_way_back.map_or(delay, |least| least.min(delay)));
+        self.latest_queue_back = delay - self.bases_back[0].min(self.bases_back[1]);
     }
 
     pub fn note_sent(&mut self, bytes: usize) {
@@ -256,7 +273,9 @@ impl Congestion {
     }
 
     fn limit(&self) -> f64 {
-        self.ceiling.map_or(self.window, |ceiling| ceiling.min(self.window))
+        // So much has arrived, though its acknowledgements still queue. Without room for it, this way would lie idle.
+        let arrived = self.rates[0] * (self.latest_queue_back - SUDDEN_QUEUE).clamp(0., 2. * MAX_QUEUE);
+        (self.window + arrived).min(self.ceiling.unwrap_or(f64::MAX))
     }
 
     fn base(&self) -> f64 {
@@ -281,7 +300,8 @@ impl Congestion {
     }
 
     fn tolerated_queue(&self, round: &Round) -> f64 {
-        let queue = (TARGET_QUEUE + 2. * self.jitter()).max(5. * self.noise_in(round));
+        let for_noise = if self.is_narrow() { 3. } else { 5. } * self.noise_in(round);
+        let queue = (TARGET_QUEUE + 2. * self.jitter()).max(for_noise);
         queue + (2. * PACKET / self.delivery_rate()).min(MAX_EXCUSED)
     }
 
@@ -304,6 +324,7 @@ impl Congestion {
         }
         self.bases[0] = self.bases[0].min(round.min_delay);
         self.bases_back[0] = self.bases_back[0].min(round.min_way_back.unwrap_or(f64::MAX));
+        self.latest_queue_back = round.min_way_back.map_or(0., |_| self.latest_queue_back);
         self.rates.rotate_right(1);
         self.rates[0] = round.acked / (now - round.began).as_secs_f64();
         // What was sent before the last cut says nothing about the window that there is now.
@@ -324,6 +345,11 @@ impl Congestion {
         self.has_heavy_loss = round.lost > (HEAVY_LOSS * (round.lost + round.acked)).max(10. * PACKET);
         // Such a queue spreads the delays as it grows, and would excuse itself.
         let is_swelling = self.last_queue > 2. * TARGET_QUEUE && queue > self.last_queue + 2. * SUDDEN_QUEUE;
+        if !is_slight && queue > 5. * MAX_NOISE {
+            // The link has been busy throughout. So the spread was that queue's, and the earlier rates may be a wider link's.
+            (self.noise, self.narrow_until) = (0., now + NARROW_FOR);
+            self.rates[2..].fill(0.);
+        }
         self.has_queue = !is_slight && (is_swelling || queue > self.tolerated_queue(&round));
         if !is_slight && self.has_heavy_loss && (had_heavy_loss || self.has_queue) {
             self.cut(now, &round);
@@ -343,7 +369,7 @@ impl Congestion {
         (self.episode, self.quiet_rounds) = (None, self.quiet_rounds.saturating_add(1));
         let rounds = f64::from(self.quiet_rounds);
         let gain = (1. + 0.003 * rounds + 0.05 * (rounds - 20.).max(0.)).min(2.);
-        let slack = if self.is_long() && self.quiet_rounds < NARROW_FOR_ROUNDS { 1.3 } else { 3. };
+        let slack = if self.is_long() && self.quiet_rounds < WARY_FOR_ROUNDS { 1.3 } else { 3. };
         self.window = self.window.max((self.window * gain).min(slack * round.max_in_flight));
     }
 
@@ -382,7 +408,7 @@ impl Congestion {
             self.bases_back = [round.min_way_back.unwrap_or(f64::MAX); 2];
         } else if queue > MAX_QUEUE || episode.cuts < MAX_CUTS {
             episode.cuts = if queue > MAX_QUEUE { 0 } else { episode.cuts + 1 };
-            // The link has been busy throughout, so what it delivered before is more than it now can.
+            // The earlier rates may be a wider link's.
             self.rates[2..].fill(0.);
             self.cut(now, round);
         } else if episode.cuts == MAX_CUTS {
