@@ -49,8 +49,8 @@ const IMPROVE_WITHIN: Duration = Duration::from_secs(75);
 /// And for one that stalls, or is further by more than [`BADLY_PLACED`].
 const MOVE_WITHIN: Duration = Duration::from_secs(12);
 const BADLY_PLACED: Duration = Duration::from_millis(50);
-/// A follower that lacks only a commit has nearly always had it from a coordinator.
-const PROD_FOR_COMMIT_AFTER: Duration = Duration::from_secs(1);
+/// A follower that lacks only a commit has nearly always had it from a coordinator. One that must copy the shard may take minutes.
+const PROD_AT_LEISURE_AFTER: Duration = Duration::from_secs(1);
 /// A shard that has ordered nothing for this long need not wait for that.
 const IDLE_AFTER: Duration = Duration::from_secs(15);
 
@@ -449,6 +449,16 @@ impl Replica {
                 || self.peers_in_reach(cx).iter().any(|seat| self.lag(seat).is_some()))
     }
 
+    /// Whether it can take no entry until it has copied the shard, and a majority commits without it.
+    fn copies_at_leisure(&self, cx: &Context, seat: Seat) -> bool {
+        let source = self.sources.get(self.tenancy.node(seat));
+        let in_step =
+            || self.voters(cx, Health::Well).iter().filter(|it| !self.will_miss_commit(*it)).count();
+        self.will_miss_commit(seat)
+            && source.is_some_and(|it| it.progress.copied < self.group.log().start.index)
+            && in_step() >= self.majority()
+    }
+
     fn prod_followers(&mut self, cx: &mut Context, arrived: Seats) {
         let mut prod = !arrived.is_empty();
         for seat in self.peers_in_reach(cx).iter() {
@@ -457,8 +467,8 @@ impl Replica {
             let patience = patience + 4 * cx.peers.backlog(self.tenancy.node(seat));
             let has_entries = lag.is_some_and(|(matched, _)| matched + 1 == self.group.next_index());
             let is_confirmed = self.group.log().confirmation(self.group.log().committed()).is_some();
-            let patience =
-                if has_entries && is_confirmed { patience.max(PROD_FOR_COMMIT_AFTER) } else { patience };
+            let can_wait = has_entries && is_confirmed || self.copies_at_leisure(cx, seat);
+            let patience = if can_wait { patience.max(PROD_AT_LEISURE_AFTER) } else { patience };
             let (known, since) = &mut self.election.followers[seat.index()];
             let stuck = lag == Some(*known);
             if !stuck || cx.since(*since) > patience {
