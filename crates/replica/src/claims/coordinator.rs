@@ -138,6 +138,7 @@ impl<O: Object> Visit<'_, O> {
         let is_contended = asks.len() > MAX_TENTATIVE || self.slot.contention.exists(self.cx.now());
         let leader = self.replica.group.leader().into_iter().collect();
         let timeout = OFFER_AGAIN
+            + self.replica.backoff_for_lag(self.cx)
             + 3 * self.replica.round_trip(self.cx, self.replica.tenancy.seats())
             + 3 * self.replica.queueing(self.cx, leader, Lane::Order);
         let (term, now) = (self.replica.group.term(), self.cx.now());

@@ -358,7 +358,7 @@ impl Replica {
             cx.counters.campaigns += u64::from(self.group.raft().state != StateRole::PreCandidate);
             self.election.next_try = now
                 + PRE_VOTE_AGAIN
-                + 4 * self.backlog_to_majority(cx)
+                + self.backoff_for_lag(cx).max(4 * self.backlog_to_majority(cx))
                 + cx.since(self.election.leaderless.map_or(now, |it| it.1)).min(step * 8) / 16;
             if is_leader_gone && self.election.granted.len() + 1 >= self.majority() {
                 return self.campaign_now(cx);

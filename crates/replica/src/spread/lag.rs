@@ -14,6 +14,7 @@ use crate::replica::Replica;
 const MAX_LAG: Duration = Duration::from_secs(30);
 /// If only one link is full, a catch-up is a way round it.
 const MAX_LONE_LAG: Duration = Duration::from_secs(10);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// The peers' streams that are worth waiting for, though they lag.
@@ -33,6 +34,11 @@ impl Replica {
     pub(super) fn longest_lag(&self, cx: &Context) -> Duration {
         let lags = self.sources.known.iter().map(|source| cx.peers.lag(source.node));
         lags.max().unwrap_or_default().min(MAX_LAG)
+    }
+
+    /// How much longer to wait before asking again. Behind full links, an answer is likelier to be late than lost.
+    pub fn backoff_for_lag(&self, cx: &Context) -> Duration {
+        (4 * self.longest_lag(cx)).min(MAX_BACKOFF)
     }
 }
 
