@@ -300,7 +300,7 @@ impl Congestion {
     }
 
     fn tolerated_queue(&self, round: &Round) -> f64 {
-        let for_noise = if self.is_narrow() { 3. } else { 5. } * self.noise_in(round);
+        let for_noise = if self.is_narrow() && self.is_full() { 3. } else { 5. } * self.noise_in(round);
         let queue = (TARGET_QUEUE + 2. * self.jitter()).max(for_noise);
         queue + (2. * PACKET / self.delivery_rate()).min(MAX_EXCUSED)
     }
