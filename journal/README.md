@@ -43,6 +43,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [mesh](mesh.md) | Telling a dead node from a dead link, and relaying around the link |
 | [quic](quic.md) | Six transports on links that lose packets, and a controller that goes by delay |
 | [full-links](full-links.md) | Why claims were still slow on lossy links, and what a full link refuses |
+| [capped-links](capped-links.md) | Why a cap failed claims and local calls: each way starved the other, and lagging streams were caught up |
 | [messages-in-any-order](messages-in-any-order.md) | What the protocol needs of a link that is no stream |
 | [bad-links](bad-links.md) | Measuring a link's loss, and when a detour pays |
 | [trying-every-way](trying-every-way.md) | Finding a route when heartbeats mislead, or when no neighbour has one |
