@@ -241,6 +241,10 @@ impl Checkpoints {
         pays
     }
 
+    fn may_begin(&self, cx: &Context) -> bool {
+        !self.is_writing() && self.replaying == 0 && cx.since(self.last) >= LEAST_INTERVAL
+    }
+
     pub fn is_writing(&self) -> bool {
         self.is_drafting() || self.writing.is_some()
     }
@@ -296,9 +300,12 @@ impl Replica {
 
 impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
+        if !cx.disk_full && !cx.checkpoint_pace.allows(cx.now()) {
+            return;
+        }
         let checkpoints = &mut self.replica.checkpoints;
         let is_due = cx.now() >= checkpoints.due() && !checkpoints.put_off(cx, self.cache.lists.dirty.len());
-        if is_due || cx.disk_full || cx.log_crowded {
+        if is_due || cx.disk_full || cx.checkpoint_pace.hurries(checkpoints.first_batch) {
             // Only a checkpoint lets the store drop outcomes, so a shard that has fallen quiet needs one more.
             let has_expired = |newest: &mut u64| cx.expiry.is_droppable(*newest);
             let Checkpoints { newest_outcome, newest_receipt, .. } = &mut self.replica.checkpoints;
@@ -307,6 +314,9 @@ impl<O: Object> Shard<O> {
                     || self.replica.erasures.may_linger())
             {
                 self.replica.want_checkpoint(cx);
+            }
+            if !cx.disk_full && self.replica.checkpoints.may_begin(cx) {
+                cx.checkpoint_pace.note_begun(cx.now(), self.cache.lists.dirty.len());
             }
             self.checkpoint(cx);
         }
@@ -342,10 +352,7 @@ impl<O: Object> Shard<O> {
     /// Begins one, unless one is under way or there is nothing to write.
     pub fn checkpoint(&mut self, cx: &mut Context) {
         let checkpoints = &mut self.replica.checkpoints;
-        if checkpoints.is_writing()
-            || checkpoints.replaying > 0
-            || cx.since(checkpoints.last) < LEAST_INTERVAL
-        {
+        if !checkpoints.may_begin(cx) {
             return;
         }
         // Uneven, so that shards which were once written together drift apart.

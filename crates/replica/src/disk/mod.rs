@@ -10,6 +10,7 @@ pub mod backup;
 pub mod checkpoint;
 pub mod digest;
 pub mod job;
+pub mod pace;
 pub mod record;
 pub mod recover;
 pub mod salvage;

@@ -16,6 +16,7 @@ use super::outbox::Outbox;
 use super::paging::download::Downloads;
 use super::queues::JAMMED;
 use crate::claims::lateness::Lateness;
+use crate::disk::pace::CheckpointPace;
 use crate::object::grown_views::GrownViews;
 use crate::object::long_reads::LongReads;
 use crate::object::long_view::LongView;
@@ -41,6 +42,7 @@ pub struct Context {
     pub peers: Peers,
     pub disk_full: bool,
     pub log_crowded: bool,
+    pub checkpoint_pace: CheckpointPace,
     pub destroyed: Vec<NodeId>,
     /// Nodes that have handed over and left the cluster, each with the uptime at which that was learnt.
     pub departed: std::collections::BTreeMap<NodeId, Duration>,
@@ -94,6 +96,7 @@ impl Context {
             peers: Peers::default(),
             disk_full: false,
             log_crowded: false,
+            checkpoint_pace: CheckpointPace::default(),
             destroyed: Vec::new(),
             departed: Default::default(),
             log_had_a_hole: false,

@@ -261,7 +261,7 @@ impl<O: Object> Host<O> {
     /// The log is large for the room that the disk has left, so checkpoints must not wait for their time,
     /// and catch-ups must wait for them.
     pub fn set_log_crowded(&mut self, crowded: bool) {
-        self.cx.log_crowded = crowded;
+        (self.cx.log_crowded, self.next_release) = (crowded, self.cx.now());
     }
 
     /// What catch-ups have asked for still comes when the log is crowded. All the node's hosts together may await so many bytes.
@@ -914,7 +914,8 @@ impl<O: Object> Host<O> {
             return;
         }
         // A node that keeps crashing must free its log too.
-        self.next_release = self.cx.now() + if self.cx.steady_uptime < IDLE_TICK { TICK } else { IDLE_TICK };
+        let is_pressing = self.cx.log_crowded || self.cx.steady_uptime < IDLE_TICK;
+        self.next_release = self.cx.now() + if is_pressing { TICK } else { IDLE_TICK };
         let newest = self.cx.outbox.newest();
         let unwritten = BatchId(newest.0 + u64::from(self.cx.outbox.is_synced(newest)));
         // A hole in the log marks a shard that has moved away too, but that one makes no checkpoint.
@@ -923,6 +924,7 @@ impl<O: Object> Host<O> {
         let replicas = self.shards.iter().flatten().map(|shard| &shard.replica).filter(is_here);
         let needs = replicas.filter_map(|replica| replica.checkpoints.needs_log_from());
         let first_needed = needs.fold(unwritten, BatchId::min);
+        self.cx.checkpoint_pace.note_log(self.cx.log_crowded, first_needed, newest);
         if first_needed > self.released.unwrap_or_default() {
             self.released = Some(first_needed);
             out.release = self.released;

@@ -1,0 +1,69 @@
+//! Which of a host's shards may begin a checkpoint that nobody waits for.
+//!
+//! A crowded log, or a start, makes them all due in the same moment. Encoded at once, their objects would take the whole
+//! thread for a second or two, and the node would shed its clients. See journal/restarts-under-load.md.
+
+use std::time::Duration;
+
+use crate::BatchId;
+
+/// About fifteen times what one takes of the host's thread.
+const PER_OBJECT: Duration = Duration::from_micros(64);
+/// Small checkpoints may begin together, as far as they fit in this.
+const BURST: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct CheckpointPace {
+    busy_until: Duration,
+    /// While the log is crowded: the batch that the present round of checkpoints is to free. Without rounds, some shards
+    /// would be written again and again while the one that holds the log's oldest part waited.
+    frees: Option<BatchId>,
+}
+
+impl CheckpointPace {
+    pub fn allows(&self, now: Duration) -> bool {
+        self.busy_until <= now + BURST
+    }
+
+    pub fn note_begun(&mut self, now: Duration, objects: usize) {
+        self.busy_until = self.busy_until.max(now) + PER_OBJECT.mul_f64(objects as f64);
+    }
+
+    /// The shards need the log from `first_needed` to `newest`.
+    pub fn note_log(&mut self, is_crowded: bool, first_needed: BatchId, newest: BatchId) {
+        self.frees = is_crowded.then(|| self.frees.filter(|it| first_needed <= *it).unwrap_or(newest));
+    }
+
+    /// Whether a shard that needs the log from this batch must not wait for its usual time.
+    pub fn hurries(&self, first_batch: Option<BatchId>) -> bool {
+        first_batch.is_some() && first_batch <= self.frees
+    }
+}
+
+#[test]
+fn shards_that_are_due_together_are_spread_out_by_their_size() {
+    let millis_for = |shards, objects| {
+        let (mut pace, mut now) = (CheckpointPace::default(), Duration::ZERO);
+        for _ in 0..shards {
+            while !pace.allows(now) {
+                now += Duration::from_millis(25);
+            }
+            pace.note_begun(now, objects);
+        }
+        now.as_millis()
+    };
+    assert_eq!([millis_for(100, 10), millis_for(70, 1500)], [0, 6525]);
+}
+
+#[test]
+fn a_crowded_log_hurries_no_shard_twice_before_it_has_been_freed() {
+    let mut pace = CheckpointPace::default();
+    let mut hurried = |is_crowded, first_needed, newest| {
+        pace.note_log(is_crowded, BatchId(first_needed), BatchId(newest));
+        [None, Some(BatchId(5)), Some(BatchId(15))].map(|first_batch| pace.hurries(first_batch))
+    };
+    assert_eq!(hurried(true, 1, 10), [false, true, false]);
+    assert_eq!(hurried(true, 5, 20), [false, true, false]);
+    assert_eq!(hurried(true, 11, 30), [false, true, true]);
+    assert_eq!(hurried(false, 11, 40), [false; 3]);
+}
