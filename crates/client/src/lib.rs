@@ -28,6 +28,7 @@ mod dial;
 mod discovery;
 pub mod edit;
 mod error;
+mod fallback;
 mod health;
 mod link;
 mod operation;

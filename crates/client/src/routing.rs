@@ -10,9 +10,9 @@ use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use trellis_api::{Access, Error, ErrorCode, Map, shard_of};
 
-use crate::Options;
 use crate::discovery::ask_for_map;
 use crate::link::{Event, Link, State};
+use crate::{Options, fallback};
 
 /// In a larger cluster, only one node in each region is dialled before a call needs it.
 const DIAL_ALL_UP_TO: usize = 32;
@@ -21,7 +21,7 @@ const NEARER_BY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum Route {
-    /// The client's own region, and the next nearest when that one fails.
+    /// The client's own region, and the next nearest when that one fails. Two that are about as near share its lists.
     #[default]
     Nearest,
     /// The same, for a caller who stands in this region.
@@ -47,6 +47,8 @@ pub(crate) struct Router {
     shard_links: Vec<SmallVec<[usize; 5]>>,
     /// Nearest first.
     regions: Vec<String>,
+    /// The second and the third of those [share](fallback) the lists of the first.
+    shares_fallback: bool,
     home: Option<String>,
     pub access: Access,
     carrier: Option<crate::Carrier>,
@@ -64,6 +66,7 @@ impl Router {
             member_links,
             shard_links,
             regions,
+            shares_fallback: false,
             home,
             access,
             carrier,
@@ -144,7 +147,11 @@ impl Router {
                 }
             }
         }
-        if !ranked.iter().map(|(_, region)| region).eq(&self.regions) {
+        let shares = matches!(ranked[..], [_, (Some(second), _), (Some(third), _), ..]
+            if third < Duration::MAX && fallback::should_share(second, third, self.shares_fallback));
+        if std::mem::replace(&mut self.shares_fallback, shares) != shares
+            || !ranked.iter().map(|(_, region)| region).eq(&self.regions)
+        {
             self.regions = ranked.into_iter().map(|(_, region)| region).collect();
             self.sort_replicas();
         }
@@ -153,11 +160,20 @@ impl Router {
     fn sort_replicas(&mut self) {
         let rank =
             |link: &usize| self.regions.iter().position(|region| *region == self.links[*link].member.region);
-        let sorted = self.map.shards.iter().map(|shard| {
+        let sorted = self.map.shards.iter().enumerate().map(|(number, shard)| {
             let links =
                 shard.replicas.iter().filter_map(|&member| self.member_links.get(member as usize).copied());
-            let mut links: SmallVec<_> = links.collect();
+            let mut links: SmallVec<[usize; 5]> = links.collect();
             links.sort_by_key(rank);
+            if let (true, &[_, second, third, ..]) = (self.shares_fallback, &links[..])
+                && fallback::prefers_third(
+                    number,
+                    &self.links[second].member.region,
+                    &self.links[third].member.region,
+                )
+            {
+                links.swap(1, 2);
+            }
             links
         });
         self.shard_links = sorted.collect();
