@@ -149,6 +149,8 @@ pub struct Checkpoints {
     newest_receipt: Option<u64>,
     /// How much longer the next may be put off, once that has been drawn.
     may_put_off: Option<Duration>,
+    /// About when `first_batch` was written.
+    changing_since: Option<Duration>,
     draft: Option<Draft>,
     writing: Option<Writing>,
     last: Duration,
@@ -193,6 +195,7 @@ impl Checkpoints {
             newest_receipt: Some(cx.clock.wall_micros / 1000 + receipts::LIFE_MILLIS),
             records: 0,
             may_put_off: None,
+            changing_since: None,
             draft: None,
             writing: None,
             last: cx.now(),
@@ -300,6 +303,9 @@ impl Replica {
 
 impl<O: Object> Shard<O> {
     pub fn tick_checkpoint(&mut self, cx: &mut Context) {
+        let Checkpoints { first_batch, changing_since, .. } = &mut self.replica.checkpoints;
+        *changing_since = changing_since.or(first_batch.map(|_| cx.now()));
+        let changing_for = changing_since.map_or(Duration::ZERO, |since| cx.since(since));
         if !cx.disk_full && !cx.checkpoint_pace.allows(cx.now()) {
             return;
         }
@@ -316,7 +322,12 @@ impl<O: Object> Shard<O> {
                 self.replica.want_checkpoint(cx);
             }
             if !cx.disk_full && self.replica.checkpoints.may_begin(cx) {
-                cx.checkpoint_pace.note_begun(cx.now(), self.cache.lists.dirty.len());
+                cx.checkpoint_pace.note_begun(
+                    cx.now(),
+                    self.cache.lists.dirty.len(),
+                    changing_for,
+                    cx.open_shards,
+                );
             }
             self.checkpoint(cx);
         }
@@ -425,7 +436,7 @@ impl<O: Object> Shard<O> {
         let checkpoints = &mut replica.checkpoints;
         cx.counters.checkpoints += 1;
         (checkpoints.generation, checkpoints.last) = (checkpoints.generation + 1, cx.now());
-        checkpoints.records = 0;
+        (checkpoints.records, checkpoints.changing_since) = (0, None);
         checkpoints.latest_tag = cx.run().number ^ checkpoints.generation;
         checkpoints.writing = Some(Writing { first_batch: checkpoints.first_batch.take(), histories });
 

@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use crate::BatchId;
 
-/// About fifteen times what one takes of the host's thread.
-const PER_OBJECT: Duration = Duration::from_micros(64);
+/// Encoding one takes about 4 µs of the host's thread, and writing it 15 of another.
+const MIN_PER_OBJECT: Duration = Duration::from_micros(32);
+const MAX_PER_OBJECT: Duration = Duration::from_micros(256);
+/// How much faster than objects have changed they may be written.
+const HASTE: u32 = 2;
 /// Small checkpoints may begin together, as far as they fit in this.
 const BURST: Duration = Duration::from_millis(100);
 
@@ -25,8 +28,10 @@ impl CheckpointPace {
         self.busy_until <= now + BURST
     }
 
-    pub fn note_begun(&mut self, now: Duration, objects: usize) {
-        self.busy_until = self.busy_until.max(now) + PER_OBJECT.mul_f64(objects as f64);
+    /// One of the host's `shards` writes the objects that have changed `over` so long.
+    pub fn note_begun(&mut self, now: Duration, objects: usize, over: Duration, shards: usize) {
+        let [min, max] = [MIN_PER_OBJECT, MAX_PER_OBJECT].map(|it| it.mul_f64(objects as f64));
+        self.busy_until = self.busy_until.max(now) + (over / HASTE / shards.max(1) as u32).clamp(min, max);
     }
 
     /// The shards need the log from `first_needed` to `newest`.
@@ -41,18 +46,18 @@ impl CheckpointPace {
 }
 
 #[test]
-fn shards_that_are_due_together_are_spread_out_by_their_size() {
-    let millis_for = |shards, objects| {
+fn shards_that_are_due_together_are_written_in_half_the_time_that_their_changes_took() {
+    let seconds_for = |shards, objects, seconds| {
         let (mut pace, mut now) = (CheckpointPace::default(), Duration::ZERO);
         for _ in 0..shards {
             while !pace.allows(now) {
                 now += Duration::from_millis(25);
             }
-            pace.note_begun(now, objects);
+            pace.note_begun(now, objects, Duration::from_secs(seconds), shards);
         }
-        now.as_millis()
+        now.as_secs()
     };
-    assert_eq!([millis_for(100, 10), millis_for(70, 1500)], [0, 6525]);
+    assert_eq!([seconds_for(70, 2000, 60), seconds_for(70, 2000, 1), seconds_for(70, 10, 60)], [29, 4, 0]);
 }
 
 #[test]
