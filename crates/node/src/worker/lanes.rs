@@ -34,9 +34,6 @@ const LATE_AFTER: Duration = Duration::from_millis(10);
 const LEAST_SLICE: Duration = Duration::from_micros(600);
 /// A catch-up must end on a busy node too, so it gets this part of what the turn took for everything else.
 const SHARE_WHEN_BUSY: u32 = 3;
-/// Once requests wait this long it gets only the least slice. Its share would otherwise have clients shed, as at a node that
-/// serves both a restarted peer's shoppers and that peer's catch-up.
-const CLIENTS_FIRST_AFTER: Duration = Duration::from_millis(30);
 const MESSAGES_AT_A_TIME: usize = 8;
 
 pub struct FrameQueue {
@@ -148,10 +145,7 @@ impl Worker {
             return;
         }
         let now = uptime();
-        let clients_wait =
-            self.intake.front().is_some_and(|(_, arrived, _)| now > *arrived + CLIENTS_FIRST_AFTER);
-        let share = if clients_wait { Duration::ZERO } else { (now - began) / SHARE_WHEN_BUSY };
-        let until = now + LEAST_SLICE.max(share);
+        let until = now + LEAST_SLICE.max((now - began) / SHARE_WHEN_BUSY);
         while let Some((from, frame)) = self.bulk.pop() {
             self.frames.push((from, frame));
             self.take_frames();
