@@ -54,6 +54,7 @@ impl Index {
 
 impl Items {
     pub fn warm_up(&mut self) {
+        self.piles.warm_up();
         if self.index.is_some() || self.piles.is_small() {
             return;
         }

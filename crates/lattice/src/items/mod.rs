@@ -9,7 +9,7 @@
 //! - [`count`] is the rule that says what a pile shows, and [`long`] keeps that result up to date for a long one;
 //! - [`order`] keeps each edit before those that have seen it;
 //! - [`accept`] takes or refuses a request, with the help of [`index`] and [`forgotten`], and [`bind`] makes its rows;
-//! - [`piles`] stores the rows, and [`pile`] reads one item's;
+//! - [`piles`] stores the rows, [`pile`] reads one item's, and [`shown`] spares a read the walk over them;
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
 //! - [`import`] takes rows from another history;
 //! - [`collect`] drops what no replica needs any more, with [`sum`] for long piles;
@@ -36,6 +36,7 @@ mod retired;
 mod row;
 mod settled;
 mod shadow;
+mod shown;
 mod sum;
 mod tree;
 mod unmerged;

@@ -13,6 +13,7 @@ use super::erased::is_mask;
 use super::long::{Long, Tally};
 use super::pile::Pile;
 use super::row::{Packed, Row, Rows, unpack};
+use super::shown::{MAX_SHOWN_BYTES, Shown, put_item};
 use super::{ITEM_OVERHEAD, OWN_FIELDS, check_item};
 use crate::table::{self, Body, Stamp, Table, Verdict};
 use crate::wire::{ASCII_MORE, Put, Reader};
@@ -103,6 +104,7 @@ pub(super) struct Piles {
 struct Beside {
     size: Size,
     long: Option<Box<LongPiles>>,
+    shown: Option<Box<Shown>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -178,7 +180,19 @@ impl Piles {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.table.heap_bytes() + self.beside.long.as_ref().map_or(0, |long| long.heap_bytes)
+        self.table.heap_bytes()
+            + self.beside.long.as_ref().map_or(0, |long| long.heap_bytes)
+            + self.beside.shown.as_ref().map_or(0, |shown| shown.0.capacity())
+    }
+
+    /// For an object that is in use here.
+    #[inline]
+    pub fn warm_up(&mut self) {
+        if self.beside.shown.is_none() && !self.is_small() && self.size().view_bytes <= MAX_SHOWN_BYTES / 2 {
+            let mut view = Vec::new();
+            self.walk_merged(&mut view);
+            self.beside.shown = Some(Box::new(Shown(view)));
+        }
     }
 
     pub fn size(&self) -> Size {
@@ -200,6 +214,7 @@ impl Piles {
 
     pub fn prefetch(&self) {
         self.table.prefetch();
+        self.beside.shown.as_deref().map(crate::prefetch);
     }
 
     #[inline]
@@ -222,6 +237,13 @@ impl Piles {
 
     #[inline]
     pub fn view_merged(&self, out: &mut Vec<u8>) {
+        let Some(shown) = &self.beside.shown else { return self.walk_merged(out) };
+        debug_assert_eq!(shown.0, written(|out| self.walk_merged(out)));
+        out.put(&shown.0);
+    }
+
+    #[inline]
+    fn walk_merged(&self, out: &mut Vec<u8>) {
         const HEAD_BYTES: usize = 32;
         out.reserve(self.size().view_bytes + HEAD_BYTES);
         self.table.visit(None, |mut leaf| {
@@ -248,13 +270,20 @@ impl Piles {
 
     pub fn view_agreed(&self, cx: Context, out: &mut Vec<u8>) {
         out.reserve(self.size().view_bytes);
-        self.visit(cx, None, |item, pile| {
-            if let quantity @ 1.. = pile.quantity(Point::Agreed) {
-                out.put_ascii_number(item.len() as u64);
-                out.put(item);
-                out.put_ascii_number(quantity as u64);
-            }
+        let Some(shown) = &self.beside.shown else { return self.walk_agreed(cx, out) };
+        let (start, mut copied) = (out.len(), 0);
+        self.visit(cx, Some(&cx.seen.agreed), |item, pile| {
+            let place = shown.find(copied, item);
+            out.put(&shown.0[copied..place.start]);
+            put_item(out, item, pile.quantity(Point::Agreed));
+            copied = place.end;
         });
+        out.put(&shown.0[copied..]);
+        debug_assert_eq!(out[start..], written(|out| self.walk_agreed(cx, out)));
+    }
+
+    fn walk_agreed(&self, cx: Context, out: &mut Vec<u8>) {
+        self.visit(cx, None, |item, pile| put_item(out, item, pile.quantity(Point::Agreed)));
     }
 
     /// Adds the rows that `write` appends, whose dots `merged` has just seen.
@@ -337,6 +366,8 @@ impl Piles {
         new: Context,
         mut rewrite: impl FnMut(Pile, &mut Vec<u8>) -> bool,
     ) {
+        // The object may be small after this, or no longer in use.
+        self.beside.shown = None;
         let (beside, mut bytes) = (&mut self.beside, Vec::new());
         self.table.sweep(None, Stamp { news: &Seen::NONE, all: &new.seen.merged }, |row, body| {
             let pile = beside.pile(old, row.name, row.body);
@@ -382,6 +413,10 @@ impl Beside {
     #[inline]
     fn summarise(&mut self, item: &[u8], before: Summary, after: Summary, body: &mut Body) -> Verdict {
         self.size.replace(item, before, after);
+        if before.quantity != after.quantity {
+            self.shown.take_if(|_| self.size.view_bytes > MAX_SHOWN_BYTES);
+            self.shown.iter_mut().for_each(|shown| shown.set(item, after.quantity));
+        }
         after.write(body);
         Verdict::Write
     }
@@ -404,6 +439,12 @@ impl Beside {
             long.piles.is_empty()
         });
     }
+}
+
+fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut out = Vec::new();
+    write(&mut out);
+    out
 }
 
 #[inline]
