@@ -130,6 +130,11 @@ In that last run, an east node took 3.6 to 4.4 cores where it had taken about 2,
 In the backlog's run, each region's first generator was still waiting seven minutes after the load, and we stopped them. They probably awaited marks whose edits had been refused
 during the cut, which the benchmark counts as violations.
 
+## The third run at full size
+
+It followed the changes for [restarts under load](restarts-under-load.md), with a [profile-guided build](pgo.md). Do fifteen nodes now carry the peak for ten minutes,
+and then through power losses, a backlog and a refill?
+
 ## The soaks
 
 Five nodes at scale 0.005 with five times the claims, and with `OUTCOME_LIFE` and the receipts' `LIFE_MILLIS` changed to three minutes in the source.
