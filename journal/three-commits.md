@@ -52,8 +52,8 @@ The [congestion controller had changed](one-slow-node.md) since [the rows of bad
         { at_s = 70, links = {} },
     ]
 
-[Performance](../docs/performance.md) has the figures. The cap failed 13,000 to 27,000 claims, and 2,400 to 8,100 more failed in the ten seconds after it.
-**In every run, over 1% of the local edits and reads failed too.** We did not keep the timelines, so we do not know in which stretch, and it is not traced.
+Claim p99 was 338, 171 and 189 ms without loss, and 1,286, 199 and 189 at 1%. The cap failed 13,000 to 27,000 claims, and 2,400 to 8,100 more failed in the ten seconds after it.
+**In every run, over 1% of the local edits and reads failed too.** We did not keep the timelines, so we do not know in which stretch, and it was [traced later](capped-links.md).
 The earlier rows came from a forwarder that drops what does not fit, while this proxy holds it back. So these runs do not say whether the controller's change did harm.
 
 The scenarios with faults ran after each of the second pair's runs. In those three series, of 651, 609 and 459 s, the cores waited 1,603, 235 and 57 s for the host.
