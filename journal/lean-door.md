@@ -79,4 +79,4 @@ that is too wide would be costly. An entry that no browser could send, such as o
 ## Redis's pace
 
 `scripts/compare` ran Redis flat out and Trellis at a fixed rate, and both are far cheaper flat out. Now both get the same rate.
-That is kinder to Trellis, so its ratio cannot be compared with earlier ones. It has not been measured since.
+That is kinder to Trellis, so its ratio cannot be compared with earlier ones. [Comparing](comparing.md#the-second-design) has the figures since.
