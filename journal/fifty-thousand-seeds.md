@@ -27,14 +27,24 @@ The 15,000 from 8400000 failed 7 more there.
 | 8316048, 8410424, 8412274 | The simulator. All clocks were ahead, and the id was old by them | It takes that for the time | |
 | 8344819 | The simulator [missed a turn](bug-simulator-missed-a-turn.md) of a node alone, which replayed it from its log and evicted the list in one step | It reads the log | |
 
+8410424, 8412274, 8412321 and 8412676 were placed by their traces, and not replayed with the fixes.
 Each test but the two unit tests was seen to fail without its fix. 8307510, 8316048 and 8344819 are clean on the old commit with their fixes alone.
 
 ## After those fixes
+
+The 57,000 seeds from 8420000 ran on five successive builds, the last of them `b2fef51c`. Five failed, none of them among the last 16,500.
+The other builds were rebased before they were merged, so these seeds may have shifted.
 
 | Seeds | Cause | Fix |
 |---|---|---|
 | 8440958 | A node freed its log once a second, first at its start. So one that never ran for a second freed nothing | In its first second, it looks at every tick |
 | 8441040 | The checker. A session had an edit only from a `stale_token`, let go of it by a resend, read, and resent again. The read was taken to have shown that edit | A read keeps only what the resend before it had kept |
+| 8426046 | A replica lacked an outcome, after holes in logs. That was before [the fixes for holes](bug-five-seeds-with-holes.md) | Not traced |
+| 8454538 | Of three regions, one founder crashed before the first entry. With a hole in its log it counts as empty, and a second log had lost its end. So the shard waits for `accept-loss` | Open |
+| 8460214 | Of three regions, one had lost its disk and was not declared destroyed. Another's heir had a copy and its last tenant's vouched promises, but had not been filled when it got the seat. It is filled only once it has rejoined, and takes no word until it is filled | Open |
+
+Seed 8404250 on `125bd2e8` gave `id_expired` to a young edit that was resent, at a node whose wall clock was ahead and whose monotonic clock had just leapt.
+Such a resend now goes by the time of stamps, which follows no disputed leap. That has no test, and is not known to mend this seed.
 
 ## What two earlier runs found
 
