@@ -28,6 +28,6 @@ pub use failure::Failure;
 pub use feature::Feature;
 pub use lies::{lie, lie_in_a_storm};
 pub use run::{Run, run};
-pub use story::tell;
+pub use story::{tell, tell_times};
 pub use sweep::{Sweep, sweep};
 pub use trace::{Counts, Detail};

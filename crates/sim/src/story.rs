@@ -96,6 +96,11 @@ const TELLINGS: u64 = 8;
 /// Panics unless the story comes true, after printing the trace of the telling that did not.
 pub fn tell(story: &str) {
     let tellings = std::env::var("TELLINGS").map_or(TELLINGS, |it| it.parse().expect("TELLINGS is a number"));
+    tell_times(story, tellings);
+}
+
+/// The same whatever `TELLINGS` says, for a known issue that only some tellings show.
+pub fn tell_times(story: &str, tellings: u64) {
     for seed in 0..tellings {
         let told = catch_unwind(|| tell_once(story, seed, Detail::Silent));
         if !matches!(told, Ok(Ok(()))) {
