@@ -40,3 +40,6 @@ These are single runs again, on a machine so busy that the nodes got 3 to 4 core
 
 150 nodes, before the last row, started in about 20 s, never took over 2,800 files, and [came through the loss of 5%](../docs/scaling.md#on-one-machine).
 300 still starved. In each long run the benchmark gave up on a node that had not met its cluster, and that was not traced.
+
+**Starved nodes can still storm.** 200 started in about 110 s on 2 cores, while another test shared the proxy's. Under load they then opened 4,000 connections a second, the proxy ran out of files,
+and claims failed. That run was ended before its checks, and what dialled was not counted.
