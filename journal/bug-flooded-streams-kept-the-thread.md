@@ -18,7 +18,7 @@ A pipeline with more than a slice at hand gives way after each, and any request 
 
 ## Test
 
-`tests/audit/run --profile overload --seed 600599 --seconds 45`, on four busy cores, had 151 late answers before and none after.
+`tests/audit/run --profile overload --seed 600599 --seconds 45`, on four busy cores, had 151 late answers before and none after. `overload_moves` was clean too. Each was one run.
 
 ## Cost
 
