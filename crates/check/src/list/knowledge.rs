@@ -4,7 +4,7 @@
 //! state, of all that its steps saw. Attempts are visited by the position that they cover, a step
 //! before all who have seen it, so that both kinds of past are complete when an answer is judged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
 use trellis_api::ErrorCode;
@@ -71,6 +71,9 @@ struct Walk<'a> {
     shown_first_hand: BTreeMap<usize, Knowledge>,
     /// The edits that each `stale_token` added to its session, which had neither made nor read them.
     unread: BTreeMap<usize, Vec<usize>>,
+    /// The edits that a resend has let go of, and those of them that each later read has covered all the same.
+    let_go: BTreeSet<usize>,
+    read_again: BTreeMap<usize, Vec<usize>>,
 }
 
 pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &mut Report) {
@@ -91,6 +94,8 @@ pub fn check(timeline: &Timeline, steps: &Steps, run: &Circumstances, report: &m
         uses_left: vec![0; timeline.attempts.len()],
         shown_first_hand: BTreeMap::new(),
         unread: BTreeMap::new(),
+        let_go: BTreeSet::new(),
+        read_again: BTreeMap::new(),
     };
     visits.iter().flat_map(|(_, visit)| parents(visit)).for_each(|parent| walk.uses_left[parent] += 1);
     for (position, visit) in visits {
@@ -197,7 +202,7 @@ impl<'a> Walk<'a> {
     /// The answer to an edit with `answered` covers what those tokens do, but for the session's own edits that have
     /// yet to reach this replica, and what they took away. A new copy may also escape what had taken the old one.
     /// Edits that the session has only from a `stale_token`, with no read since, go the way of its own.
-    fn carry_over(&self, index: usize, past: &mut Knowledge) {
+    fn carry_over(&mut self, index: usize, past: &mut Knowledge) {
         let (resent, edits) = (self.timeline.attempts[index], &self.judge.edits);
         self.timeline.links[index]
             .carried
@@ -207,9 +212,14 @@ impl<'a> Walk<'a> {
         let mut slots = FixedBitSet::with_capacity(edits.slots.len());
         let mut was_read = FixedBitSet::with_capacity(index);
         let (mut unread_or_own, mut resent_before_reads) = (Vec::new(), Vec::new());
+        let (mut precedes_a_read, mut read_again) = (was_read.clone(), BTreeSet::<usize>::new());
         for at in self.timeline.ancestors(index) {
             let attempt = self.timeline.attempts[at];
-            // A read shows only what an earlier resend has not let go of.
+            if precedes_a_read[at] || attempt.answer.list().is_some() {
+                precedes_a_read.extend(self.timeline.links[at].givers());
+            }
+            read_again.extend(self.read_again.get(&at).into_iter().flatten());
+            // A read need show only what an earlier resend has not let go of.
             if was_read[at] && !attempt.answered_token.is_empty() {
                 resent_before_reads.push(attempt);
             } else if was_read[at] || attempt.answer.list().is_some() {
@@ -217,6 +227,7 @@ impl<'a> Walk<'a> {
             }
             let was_shown = |edit: usize| {
                 was_read[at]
+                    || precedes_a_read[at] && read_again.contains(&edit)
                     || resent_before_reads.iter().any(|it| edits.all[edit].was_held_for(it, self.judge.run))
             };
             let unread = self.unread.get(&at).into_iter().flatten().copied().filter(|edit| !was_shown(*edit));
@@ -226,6 +237,7 @@ impl<'a> Walk<'a> {
             let edit = &edits.all[own];
             if !edits.of_attempt[index].contains(&own) && !edit.was_held_for(resent, self.judge.run) {
                 past.arrived.remove(own);
+                self.let_go.insert(own);
                 slots.extend((edit.kind != Kind::Amount).then_some(edit.slot));
             }
             if edit.copies > 1 {
@@ -281,6 +293,10 @@ impl<'a> Walk<'a> {
             }
         }
         if self.uses_left[index] > 0 {
+            if attempt.answer.list().is_some() && !self.let_go.is_empty() && !self.unread.is_empty() {
+                let covered = self.let_go.iter().copied().filter(|edit| past.arrived[*edit]);
+                self.read_again.insert(index, covered.collect());
+            }
             for shown in self.repeats_before(index) {
                 shown_by_repeats.get_or_insert_with(|| self.nothing()).join(shown);
             }

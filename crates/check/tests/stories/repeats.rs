@@ -210,3 +210,17 @@ fn what_a_repeated_claim_shows_stays_shown_though_no_edit_has_seen_it() {
         ],
     );
 }
+
+#[test]
+fn an_edit_that_a_resend_has_let_go_of_is_kept_once_it_is_read_at_another_node() {
+    let resend = "add tea 2 #x token=shown answered=first -> ok";
+    let story = |last| {
+        format!(
+            "ann east {resend}; ann west read -> milk=5 tea=2; ann south {resend}; ann north read -> {last}"
+        )
+    };
+    judge(
+        "bob west add milk 5 -> ok\nann west remove milk #r -> stale_token\nann west add tea 2 #x -> ok",
+        &[(&story("milk=5 tea=2"), None), (&story("tea=2"), Some(ReadsCoverToken))],
+    );
+}
