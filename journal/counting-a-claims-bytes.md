@@ -19,4 +19,6 @@ A shard's count has no heartbeats or acknowledgements, and only a 32nd of the bu
 A shard whose log got other entries than the claims is left out too, since a collection carries the edits of some other list. That choice never looks at bytes.
 An excess of 8 KB on any list that is counted now fails the test, and 342 of 348 shards' windows were counted.
 
+A planted message of 9 KB on one list gave 10,331, while the mean stayed at 1,440.
+
 The price is one addition for each message that a node receives, which was not timed.

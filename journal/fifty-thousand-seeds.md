@@ -38,7 +38,7 @@ The other builds were rebased before they were merged, so these seeds may have s
 | Seeds | Cause | Fix |
 |---|---|---|
 | 8440958 | A node freed its log once a second, first at its start. So one that never ran for a second freed nothing | In its first second, it looks at every tick |
-| 8441040 | The checker. A session had an edit only from a `stale_token`, let go of it by a resend, read, and resent again. The read was taken to have shown that edit | A read keeps only what the resend before it had kept |
+| 8441040 | The checker. A session had an edit only from a `stale_token`, let go of it by a resend, read, and resent again. The read was taken to have shown that edit | A read keeps only what the resend before it had kept, and what it shows itself |
 | 8426046 | A replica lacked an outcome, after holes in logs. That was before [the fixes for holes](bug-five-seeds-with-holes.md) | Not traced |
 | 8454538 | Of three regions, one founder crashed before the first entry. With a hole in its log it counts as empty, and a second log had lost its end. So the shard waits for `accept-loss` | Open |
 | 8460214 | Of three regions, one had lost its disk and was not declared destroyed. Another's heir had a copy and its last tenant's vouched promises, but had not been filled when it got the seat. It is filled only once it has rejoined, and takes no word until it is filled | Open |
