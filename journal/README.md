@@ -367,3 +367,4 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [Read errors that passed made a node destroy intact data](bug-passing-read-errors.md)
 - [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
 - [An edit that had been salvaged passed for lost after a second hole](bug-salvaged-edit-passed-for-lost.md)
+- [A restarted node kept to a jammed way, and did not rejoin](bug-rejoin-kept-to-a-jammed-way.md)

@@ -33,7 +33,7 @@ pub struct Queues {
     gauges: BTreeMap<(NodeId, Lane), Gauge>,
     /// The peers whose order lane is too slow for any claim, or carries nothing at all, each with its delay.
     blocked: Vec<(NodeId, Duration)>,
-    /// Those of them that a request or an election has waited for.
+    /// Those of them that a request, an election or a rejoin has waited for.
     to_go_round: Vec<NodeId>,
 }
 
@@ -42,7 +42,7 @@ struct Gauge {
     bytes_since_probe: usize,
     /// It is to be probed, however little it has carried.
     is_doubted: bool,
-    /// A request or an election has found it blocked, so ways round are tried until a probe comes back.
+    /// Something has waited for it while it was blocked, so ways round are tried until a probe comes back.
     needs_way_round: bool,
     last_probe: Duration,
     /// When the probes behind traffic were sent, from the oldest that may still come back to the newest.
@@ -80,10 +80,16 @@ impl Queues {
 
     /// Has the order lane to this peer probed, though it may have had little traffic.
     pub fn doubt(&mut self, node: NodeId) {
-        let gauge = self.gauges.entry((node, Lane::Order)).or_default();
-        gauge.is_doubted = true;
-        let is_blocked = self.blocked.iter().any(|(blocked, _)| *blocked == node);
-        if is_blocked && !std::mem::replace(&mut gauge.needs_way_round, true) {
+        self.gauges.entry((node, Lane::Order)).or_default().is_doubted = true;
+        self.go_round_if_blocked(node);
+    }
+
+    /// Something waits for the order lane to this peer.
+    pub fn go_round_if_blocked(&mut self, node: NodeId) {
+        if self.blocked.iter().any(|(blocked, _)| *blocked == node)
+            && let Some(gauge) = self.gauges.get_mut(&(node, Lane::Order))
+            && !std::mem::replace(&mut gauge.needs_way_round, true)
+        {
             self.to_go_round.push(node);
         }
     }

@@ -81,3 +81,21 @@ fn a_repair_keeps_its_pace_though_the_peers_drop_most_of_each_burst() {
     "
     ));
 }
+
+/// Only two answers arrive, and no claim or election waits for the other two peers.
+#[test]
+fn a_restarted_replica_goes_round_the_ways_that_carry_no_answers() {
+    tell(
+        "
+        ann@west add milk 1  -> ok
+        crash east
+        drop order central north from east
+        start east
+        wait 1500
+        expect east not rejoined
+        wait 3500
+        expect east rejoined
+        ann@east claim milk  -> won 1
+    ",
+    );
+}
