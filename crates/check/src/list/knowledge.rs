@@ -247,12 +247,29 @@ impl<'a> Walk<'a> {
         slots.ones().flat_map(|slot| &edits.slots[slot].edits).for_each(|&edit| past.gone.remove(edit));
     }
 
+    /// An edit with two copies is gone for the session that took it only while its token covers the copy that it saw.
+    /// What a repeated edit takes is settled at the repeat, and a resend since its first attempt may have let go of that copy.
+    fn make(&mut self, edit: usize, attempt: usize, past: &mut Knowledge) {
+        let (timeline, all) = (self.timeline, &self.judge.edits.all);
+        let first = all[edit].attempts[0];
+        let is_resend = |at: usize| {
+            (first + 1..attempt).contains(&at) && !timeline.attempts[at].answered_token.is_empty()
+        };
+        let mut escaped = Vec::new();
+        if first < attempt && !self.let_go.is_empty() && timeline.ancestors(attempt).any(is_resend) {
+            escaped.extend(self.let_go.iter().filter(|&&it| all[it].copies > 1 && !past.gone[it]));
+        }
+        self.judge.make(edit, attempt, past);
+        escaped.retain(|it| !self.judge.edits.all[edit].takes.contains(it));
+        escaped.into_iter().for_each(|it| past.gone.remove(it));
+    }
+
     fn visit_attempt(&mut self, index: usize, position: u64, report: &mut Report) {
         let attempt = self.timeline.attempts[index];
         let (mut past, edits) = (self.past_of(index), self.judge.edits.of_attempt[index].clone());
         let mut shown_by_repeats: Option<Knowledge> = None;
         if !edits.is_empty() {
-            edits.for_each(|edit| self.judge.make(edit, index, &mut past));
+            edits.for_each(|edit| self.make(edit, index, &mut past));
             if !attempt.answered_token.is_empty() {
                 self.carry_over(index, &mut past);
             }

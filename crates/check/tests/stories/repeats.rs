@@ -224,3 +224,22 @@ fn an_edit_that_a_resend_has_let_go_of_is_kept_once_it_is_read_at_another_node()
         &[(&story("milk=5 tea=2"), None), (&story("tea=2"), Some(ReadsCoverToken))],
     );
 }
+
+/// The removal has seen only west's copy of the add, and its repeat changes nothing.
+#[test]
+fn a_repeated_removal_takes_no_second_copy_once_a_resend_has_let_go_of_the_first() {
+    let story = |between| {
+        format!(
+            "{between}bob east add milk 5 #m -> ok; ann east read -> milk=5 tea=2; \
+             ann east remove milk #r -> ok; ann east read -> milk=5 tea=2"
+        )
+    };
+    judge(
+        "bob west add milk 5 #m -> ok\nann west remove milk #r -> stale_token\nann west remove milk #r -> ok\n\
+         ann west add tea 2 #x -> ok",
+        &[
+            (&story("ann east add tea 2 #x token=shown answered=first -> ok; "), None),
+            (&story(""), Some(RemovalsHold)),
+        ],
+    );
+}
