@@ -109,12 +109,12 @@ impl<O: Object> Visit<'_, O> {
             if ask.offers > 0 || refusal == Refusal::SessionLost {
                 return refuse(refusal);
             }
+            // A majority has every decided turn, though it may need a leader to tell, and this replica may lag.
+            let lacks_only_turn = session.seen.iter().all(|dot| self.can_show(dot));
             if !self.may_be_given_up(session.turn) {
-                // A majority has every decided turn, though it may need a leader to tell, and this replica may lag.
-                let lacks_only_turn = session.seen.iter().all(|dot| self.can_show(dot));
                 return if lacks_only_turn { Some(Next::Wait) } else { refuse(refusal) };
             }
-            let barrier = Barrier::for_token(refusal);
+            let barrier = Barrier::for_token(if lacks_only_turn { Refusal::TimedOut } else { refusal });
             *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
         }
         if ask.sync == SyncLevel::All && ask.offers == 0 {
@@ -186,4 +186,35 @@ fn a_list_that_is_full_of_claims_refuses_a_new_one_and_no_other_step() {
     };
     assert!(!refuses(0));
     assert!(refuses(CLAIMS));
+}
+
+#[test]
+fn a_session_whose_edits_are_all_here_is_not_called_unreachable_when_its_barrier_times_out() {
+    use trellis_lattice::list::Operation;
+
+    use crate::object::task::Task;
+    use crate::rig::{ME, Rig, edits};
+    use crate::{Action, Seat, Tenant, Ticket, Token};
+
+    let elsewhere = edits(trellis_mesh::NodeId(1), 1);
+    for (seen, refusal) in [(elsewhere, Refusal::SessionUnreachable), (Default::default(), Refusal::TimedOut)]
+    {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        let standing = &mut rig.replica().standing;
+        (standing.rejoined, standing.disk.filled, standing.verified) = (Seats::first(5), true, true);
+        rig.replica().group.raft_mut().become_follower(0, crate::order::group::raft_id(Seat(1)));
+
+        let mut token = Token::default();
+        (token.frontier.turn, token.frontier.seen) = (1, seen);
+        let operation = Operation::Claim { item: "milk", shopper: "ann", for_s: None }.encode().into();
+        let id = RequestId(1u128.to_be_bytes());
+        let claim = Action::Order { id, operation, sync: SyncLevel::Session, brief: true };
+        rig.visit().run(Task::request(Ticket(0), token, claim, Duration::ZERO));
+        rig.wait(4);
+        rig.visit().advance_asks();
+        assert!(rig.slot.busy().asks[0].barrier.is_some());
+        rig.wait(1);
+        rig.visit().advance_asks();
+        assert_eq!(rig.output().answers, [(Ticket(0), Answer::Refused(refusal))]);
+    }
 }
