@@ -54,3 +54,10 @@ Two runs of 20,000 on earlier commits failed 3 and 8. Two of those were fixed, a
   A leader now retires nothing behind an undecided entry. `a_retirement_that_falls_due_holds_up_no_withdrawal` pins that, and the story after it the same for an entry with a long delta.
 - **8208800.** An add was repeated after its id had grown old, under a token that named it, at a restarted replica that lacked it. That replica acknowledged it and stored nothing, and the
   only copy's disk was then lost. Such an add now gets `behind`. A repeated removal [had the same fault](bug-repeated-removal-was-not-stored.md).
+
+## Seed 1404: a fault of the checker
+
+On `d6e4a869`, a session removed an item under a token that covered an add, but had no room to name it. The add was then sent again elsewhere. The session dropped its token, read that second copy, and repeated its removal.
+A repeat changes nothing, and the second copy [may show until the copies meet](../docs/faults.md#what-no-store-can-tell). But both attempts knew the add, so the checker took it to be gone.
+
+It now demands that only if the repeat's token still covers the copy that the first attempt saw. Our first guess was that a resend had let go of that copy. That has the same effect, and one story covers both.

@@ -248,16 +248,24 @@ impl<'a> Walk<'a> {
     }
 
     /// An edit with two copies is gone for the session that took it only while its token covers the copy that it saw.
-    /// What a repeated edit takes is settled at the repeat, and a resend since its first attempt may have let go of that copy.
+    /// What a repeated edit takes is settled at the repeat, whose token may cover only the other copy: the session may have
+    /// dropped its first token, or let go of that copy in a resend.
     fn make(&mut self, edit: usize, attempt: usize, past: &mut Knowledge) {
-        let (timeline, all) = (self.timeline, &self.judge.edits.all);
-        let first = all[edit].attempts[0];
-        let is_resend = |at: usize| {
-            (first + 1..attempt).contains(&at) && !timeline.attempts[at].answered_token.is_empty()
-        };
+        let (timeline, Edits { all, slots, .. }) = (self.timeline, &self.judge.edits);
+        let has_other_token = |at: &usize| timeline.attempts[*at].token != timeline.attempts[attempt].token;
         let mut escaped = Vec::new();
-        if first < attempt && !self.let_go.is_empty() && timeline.ancestors(attempt).any(is_resend) {
-            escaped.extend(self.let_go.iter().filter(|&&it| all[it].copies > 1 && !past.gone[it]));
+        for other in all[edit].makers.iter().copied().filter(has_other_token) {
+            let since = |first: usize| timeline.ancestors(attempt).take_while(move |at| *at >= first);
+            let was_dropped =
+                timeline.links[other].parents.iter().any(|&giver| since(giver).all(|at| at != giver));
+            let has_resent = since(other).any(|at| !timeline.attempts[at].answered_token.is_empty());
+            let is_uncovered = |it: &usize| was_dropped || has_resent && self.let_go.contains(it);
+            let copied = slots[all[edit].slot]
+                .edits
+                .iter()
+                .copied()
+                .filter(|&it| all[it].copies > 1 && !past.gone[it]);
+            escaped.extend(copied.filter(is_uncovered));
         }
         self.judge.make(edit, attempt, past);
         escaped.retain(|it| !self.judge.edits.all[edit].takes.contains(it));

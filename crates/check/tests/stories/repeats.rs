@@ -227,7 +227,7 @@ fn an_edit_that_a_resend_has_let_go_of_is_kept_once_it_is_read_at_another_node()
 
 /// The removal has seen only west's copy of the add, and its repeat changes nothing.
 #[test]
-fn a_repeated_removal_takes_no_second_copy_once_a_resend_has_let_go_of_the_first() {
+fn a_repeated_removal_takes_no_second_copy_once_its_session_has_let_go_of_the_first() {
     let story = |between| {
         format!(
             "{between}bob east add milk 5 #m -> ok; ann east read -> milk=5 tea=2; \
@@ -239,6 +239,7 @@ fn a_repeated_removal_takes_no_second_copy_once_a_resend_has_let_go_of_the_first
          ann west add tea 2 #x -> ok",
         &[
             (&story("ann east add tea 2 #x token=shown answered=first -> ok; "), None),
+            (&story("ann east add tea 2 #x token=none -> ok; "), None),
             (&story(""), Some(RemovalsHold)),
         ],
     );
