@@ -1,5 +1,44 @@
 # The audits
 
+## All profiles on `56d4c50`
+
+All 49 profiles ran once, on a `quick` build, with `--seconds 45 --seed 740368`: 3,659,566 requests and 676 faults in seven minutes. 44 profiles were clean.
+Ten losses were excused, in `words`, `snapshots`, `vouched` and `last_copy`, and 38 unnamed copies. No profile was run again, and no rule was changed. Times are seconds into the profile.
+
+`heavy`, `stale`, `busy`, `starved`, `cramped`, `overload_moves` and `overload` had nine cores and `--jobs 3`. The rest had the other 23 and `--jobs 11`. The load average reached 141.
+`heavy` and the thirteen profiles that [had failed at a load of 300](#all-profiles-on-852c9d2) were clean. Neither failure was traced, so both stay among the known issues.
+
+**`last_copy`: the limit of an old disk.** North and east were cut off at 35.0. North got its disk from 34.9 back at 45.4, and returned while east stayed away.
+From 46.2 to 56.7 came `claims_see_synced` 50, `removals_hold` 10, `fields_are_right` 4, `counters_add_up` 2 and `copies_go_together` 1.
+All 67 name only east in `unheard`, and each of the 65 on lists misses an edit that north took in the cut. The half with an empty disk was clean.
+
+**`holes`: the known stop.** East's store rotted at 81.0, and from 89.1 only west, south and east were connected. Of the requests sent from 95.2 to 104.4, 31 got `unknown` and 4 a late `overloaded`.
+
+**`overload` and `overload_moves`: floods are still not shed in time.** Each had been clean once after [a fix](bug-flooded-streams-kept-the-thread.md), and the known issue had been removed. It is back.
+All 496 late requests went to flooded nodes, and 252 of them got no answer. In `overload`, 42 edits timed out over HTTP, and 26 got `unknown` on pipelines.
+During those requests no node's thread ran for over 21% of a second, and during most for at most 10%.
+Other profiles' processes could use the flooded nodes' one core, and `starved` confined its own there for a part of the first 20 s of `overload_moves`. Requests were late after that too. The cause was not traced.
+
+**`watchers_moves`: one needless `no_majority`, which is new.** From 38.6 the regions formed a chain: north, central, west, south, east. A lookup at west-2 was sent at 48.89 and refused at 49.72, while others ordered on that list.
+West-3 was taking eight seats from west-2 just then. It logged that it counted for six at 49.6, and for the other two at 50.6.
+A replica that does not count yet refuses after `REJOIN_TIMEOUT`, which is 0.8 s. That fits, but the record does not tell which replica answered.
+
+### A session that lacked only a turn
+
+In an earlier run of `narrow`, with seed 473843, a session resent both its edits to west, and its claim there got `session_unreachable` after 4.5 s.
+Its token kept a turn from east, and west lagged behind links of 25 kB/s. Such a claim waits, since `62ad8ff`, unless the turn may have been given up.
+A cut healed 2.6 s into the request. With every peer in reach and none supplying the turn, a claim becomes a barrier, which gave `session_unreachable` whether it passed or timed out.
+That code was the same in `3db13bd`. `a_session_whose_edits_are_all_here_is_not_called_unreachable_when_its_barrier_times_out` showed the same answer.
+
+Since `a15779f` that barrier gives `overloaded`. To go on with the claim once the barrier has passed was not built.
+
+### A second reading of the checker
+
+`531bd7d` and `56d4c50` let a second copy escape a repeated removal in `trellis check`, after the simulator's seed 1404. The store kept its promise there.
+The removal's first token named 24 shown edits, which is the most, and not the add. The add showed only while its first copy lay behind a cut.
+
+But the new rule never asks whether the token had room. For such a repeat, it would miss a store that ignored a name, unless the add were still there at the end. The audit's `copies_go_together` does ask.
+
 ## All profiles on `852c9d2`
 
 `tests/audit/run --jobs 16 --seconds 45 --seed 600599` ran once, on a `quick` build: 49 profiles, 2,296,192 requests and 493 faults in seven minutes. 31 profiles were clean.

@@ -1,6 +1,6 @@
 # Flooded streams kept a starved node from answering the others
 
-Status: fixed.
+Status: this cause is fixed, but both profiles [failed again](audits.md#all-profiles-on-56d4c50) on a new seed.
 
 ## How it showed
 
