@@ -34,8 +34,8 @@ const MAX_BURST: f64 = 100. * PACKET;
 const TARGET_QUEUE: f64 = 0.008;
 /// Beyond this, heartbeats are late. No flow is competed with for such a queue.
 const MAX_QUEUE: f64 = 0.2;
-/// So much more than is tolerated stops the flight from growing, without waiting for the round to end.
-const SUDDEN_QUEUE: f64 = 0.03;
+/// A longer queue on the way back widens the window.
+const LONG_QUEUE_BACK: f64 = 0.03;
 /// The most delay that is excused for jitter, and for the time that packets take to enter a narrow link.
 const MAX_EXCUSED: f64 = 0.02;
 /// Acknowledgements wait for a beat, so their delays spread this much between idle machines.
@@ -56,9 +56,6 @@ const BASE_KEPT_FOR: Duration = Duration::from_secs(10);
 const MAX_CUTS: u32 = 4;
 /// For so many rounds after a cut, the link counts as full.
 const FULL_FOR_ROUNDS: u32 = 30;
-/// And for so many, as one that a burst would fill again.
-const WARY_FOR_ROUNDS: u32 = 1000;
-const NARROW_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 struct Round {
@@ -101,8 +98,6 @@ struct Episode {
 pub(super) struct Congestion {
     window: f64,
     in_flight: f64,
-    /// Bounds the window while acknowledgements show a sudden queue.
-    ceiling: Option<f64>,
     /// The least delay of this period and of the last.
     bases: [f64; 2],
     /// The same for the way from the peer, plus the difference between the clocks.
@@ -130,7 +125,6 @@ pub(super) struct Congestion {
     /// What the latest rounds delivered, in bytes a second.
     rates: [f64; 8],
     cut_at: Instant,
-    narrow_until: Instant,
     quiet_rounds: u32,
     episode: Option<Episode>,
     /// The bytes that pacing allows, as of `paced_at`.
@@ -143,7 +137,6 @@ impl Congestion {
         Self {
             window: INITIAL_WINDOW,
             in_flight: 0.,
-            ceiling: None,
             bases: [round_trip.as_secs_f64(); 2],
             bases_back: [f64::MAX; 2],
             jitters: [0.; 2],
@@ -161,7 +154,6 @@ impl Congestion {
             was_cut_for_queue: false,
             rates: [0.; 8],
             cut_at: now,
-            narrow_until: now,
             quiet_rounds: u32::MAX,
             episode: None,
             credit: MAX_BURST,
@@ -172,16 +164,6 @@ impl Congestion {
     /// Whether the link has lately had more to carry than it could.
     pub fn is_full(&self) -> bool {
         self.quiet_rounds < FULL_FOR_ROUNDS
-    }
-
-    /// Whether it has lately had a longer queue than a busy machine could feign.
-    pub fn is_narrow(&self) -> bool {
-        self.round.began < self.narrow_until
-    }
-
-    /// Whether a sudden queue holds it back, which no round has yet shown.
-    pub fn is_at_ceiling(&self) -> bool {
-        self.ceiling.is_some_and(|ceiling| self.in_flight > 0.75 * ceiling)
     }
 
     /// Packets that are lost meanwhile have probably found the queue full, and are no fault of the link's.
@@ -255,9 +237,6 @@ impl Congestion {
             }
             Fate::InFlight(bytes) => {
                 self.in_flight = bytes as f64;
-                let queue = (now - self.newest_acked).as_secs_f64() - self.base();
-                self.ceiling = (queue > self.tolerated_queue(&self.round) + SUDDEN_QUEUE)
-                    .then(|| self.ceiling.unwrap_or(self.round.max_in_flight.max(INITIAL_WINDOW)));
                 // A lone packet's acknowledgement is put off, so a few small ones say nothing about the link.
                 let is_telling = self.round.acked >= MIN_WINDOW / 2.;
                 if is_telling && (now - self.round.began).as_secs_f64() > self.round.min_delay.max(MIN_ROUND)
@@ -274,8 +253,8 @@ impl Congestion {
 
     fn limit(&self) -> f64 {
         // So much has arrived, though its acknowledgements still queue. Without room for it, this way would lie idle.
-        let arrived = self.rates[0] * (self.latest_queue_back - SUDDEN_QUEUE).clamp(0., 2. * MAX_QUEUE);
-        (self.window + arrived).min(self.ceiling.unwrap_or(f64::MAX))
+        let arrived = self.rates[0] * (self.latest_queue_back - LONG_QUEUE_BACK).clamp(0., 2. * MAX_QUEUE);
+        self.window + arrived
     }
 
     fn base(&self) -> f64 {
@@ -300,8 +279,7 @@ impl Congestion {
     }
 
     fn tolerated_queue(&self, round: &Round) -> f64 {
-        let for_noise = if self.is_narrow() && self.is_full() { 3. } else { 5. } * self.noise_in(round);
-        let queue = (TARGET_QUEUE + 2. * self.jitter()).max(for_noise);
+        let queue = (TARGET_QUEUE + 2. * self.jitter()).max(5. * self.noise_in(round));
         queue + (2. * PACKET / self.delivery_rate()).min(MAX_EXCUSED)
     }
 
@@ -343,14 +321,7 @@ impl Congestion {
         let is_slight = round.max_in_flight < MIN_WINDOW / 2.;
         let had_heavy_loss = self.has_heavy_loss;
         self.has_heavy_loss = round.lost > (HEAVY_LOSS * (round.lost + round.acked)).max(10. * PACKET);
-        // Such a queue spreads the delays as it grows, and would excuse itself.
-        let is_swelling = self.last_queue > 2. * TARGET_QUEUE && queue > self.last_queue + 2. * SUDDEN_QUEUE;
-        if !is_slight && queue > 5. * MAX_NOISE {
-            // The link has been busy throughout. So the spread was that queue's, and the earlier rates may be a wider link's.
-            (self.noise, self.narrow_until) = (0., now + NARROW_FOR);
-            self.rates[2..].fill(0.);
-        }
-        self.has_queue = !is_slight && (is_swelling || queue > self.tolerated_queue(&round));
+        self.has_queue = !is_slight && queue > self.tolerated_queue(&round);
         if !is_slight && self.has_heavy_loss && (had_heavy_loss || self.has_queue) {
             self.cut(now, &round);
         } else if self.has_queue {
@@ -369,8 +340,7 @@ impl Congestion {
         (self.episode, self.quiet_rounds) = (None, self.quiet_rounds.saturating_add(1));
         let rounds = f64::from(self.quiet_rounds);
         let gain = (1. + 0.003 * rounds + 0.05 * (rounds - 20.).max(0.)).min(2.);
-        let slack = if self.is_long() && self.quiet_rounds < WARY_FOR_ROUNDS { 1.3 } else { 3. };
-        self.window = self.window.max((self.window * gain).min(slack * round.max_in_flight));
+        self.window = self.window.max((self.window * gain).min(3. * round.max_in_flight));
     }
 
     fn cut(&mut self, now: Instant, round: &Round) {
@@ -392,7 +362,7 @@ impl Congestion {
                 cuts: 0,
             });
             // If the window is far from used up, one slow round is likelier a busy machine than a full link.
-            if round.max_in_flight > 0.75 * self.window || self.last_queue > 2. * TARGET_QUEUE {
+            if round.max_in_flight > 0.75 * self.window {
                 self.cut(now, round);
             }
             return;
@@ -408,8 +378,6 @@ impl Congestion {
             self.bases_back = [round.min_way_back.unwrap_or(f64::MAX); 2];
         } else if queue > MAX_QUEUE || episode.cuts < MAX_CUTS {
             episode.cuts = if queue > MAX_QUEUE { 0 } else { episode.cuts + 1 };
-            // The earlier rates may be a wider link's.
-            self.rates[2..].fill(0.);
             self.cut(now, round);
         } else if episode.cuts == MAX_CUTS {
             episode.cuts += 1;

@@ -27,7 +27,7 @@ const MIN_HOLD: Duration = Duration::from_secs(4);
 const MAX_HOLD: Duration = Duration::from_secs(64);
 
 /// When to pack. Packing may be all that keeps a link from being full, and only stopping can tell. But a busy machine
-/// can look like a full link, and is short of the CPU that packing takes. So unless the link is known to be narrow, it is
+/// can look like a full link, and is short of the CPU that packing takes. So it is
 /// brief at first, and lasts longer each time that stopping fails.
 pub(super) struct Schedule {
     until: Option<Instant>,
@@ -37,11 +37,10 @@ pub(super) struct Schedule {
 impl Schedule {
     pub const NEVER: Self = Self { until: None, hold: MIN_HOLD };
 
-    pub fn note_backlog(&mut self, now: Instant, is_narrow: bool) {
+    pub fn note_backlog(&mut self, now: Instant) {
         if !self.is_on(now) {
             self.hold = if self.is_recent(now) { (4 * self.hold).min(MAX_HOLD) } else { MIN_HOLD };
         }
-        self.hold = self.hold.max(if is_narrow { 4 * MIN_HOLD } else { MIN_HOLD });
         self.until = Some(now + self.hold);
     }
 
@@ -185,15 +184,15 @@ mod tests {
     #[test]
     fn packing_ends_soon_after_one_backlog_and_lasts_longer_each_time_that_its_end_brings_another() {
         let (mut schedule, mut now) = (Schedule::NEVER, Instant::now());
-        let seconds = [60, 1, 1, 1, 60, 99].map(|pause| {
+        let seconds = [60, 1, 1, 1, 60].map(|pause| {
             now += Duration::from_secs(pause);
-            schedule.note_backlog(now, pause == 99);
+            schedule.note_backlog(now);
             let is_off = |_: &u64| {
                 now += Duration::from_secs(1);
                 !schedule.is_on(now)
             };
             (1..100).find(is_off).unwrap()
         });
-        assert_eq!(seconds, [4, 16, 64, 64, 4, 16]);
+        assert_eq!(seconds, [4, 16, 64, 64, 4]);
     }
 }

@@ -146,8 +146,7 @@ impl Session {
 
     /// For how long frames of that lane are waiting because the link is full.
     pub fn wait(&self, lane: Lane, now: Instant) -> Duration {
-        let is_full =
-            self.congestion.is_full() || self.congestion.is_at_ceiling() || self.packing.is_recent(now);
+        let is_full = self.congestion.is_full() || self.packing.is_recent(now);
         if is_full { self.backlog.wait(lane, now) } else { Duration::ZERO }
     }
 
@@ -284,7 +283,7 @@ impl Session {
         let is_lagging = self.is_lagging(now);
         let copies = if is_lagging { 1 } else { self.losses.copies(now) };
         if self.congestion.is_long() && self.longest_wait(now) > PACK_AFTER {
-            self.packing.note_backlog(now, self.congestion.is_narrow());
+            self.packing.note_backlog(now);
         }
         let (connection, packs) = (&mut self.quic.connection, self.packing.is_on(now));
         let datagrams =
