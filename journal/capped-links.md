@@ -38,9 +38,9 @@ It used to start at any cut, and last 30 s. Now frames must wait 80 ms, and it l
 | Cut a window that has outgrown its rate, whatever the noise | 10 to 80 s to recover from a cap, against 3 to 7 | Dropped |
 | Tolerate twice the noise while full, in place of five times | Up to 35 s to recover | Dropped |
 | Three times, for a minute after a queue of over 100 ms | Edits waited 0.5 s long after the cap | Dropped |
-| **The same, but only while full** | 3 to 6 s to recover | Kept |
+| **The same, but only while full** | 3 to 6 s to recover | Kept [at first](#the-eager-cuts-are-taken-back) |
 
-Also kept: the flight stops growing at the first late acknowledgement, a deep queue voids the earlier rates and noise, and pacing allows for an excused queue.
+So were these: the flight stops growing at the first late acknowledgement, a deep queue voids the earlier rates and noise, and pacing allows for an excused queue.
 
 ## What each step gained
 
@@ -62,13 +62,28 @@ At `--scale 0.2` on 32 cores, with a cap of 22 s and no TLS, before the last ste
 | Failed edits and reads | 74,360; 403,667; 229,450 | 0; 0; 0 |
 | Claim p99 from 3 s on | over 1% failed | 811; 868; 786 |
 
-[Performance](../docs/performance.md#bad-links) has the figures after the last step. Over UDP, with a queue of 100 ms that drops, one run at `--scale 0.03` failed no call.
+After the last step, claim p99 under the cap was 979 and 504 ms at `--scale 0.1`, and 420 at 0.2, with no failed call. Over UDP, with a queue of 100 ms that drops, one run at `--scale 0.03` failed no call.
 
 ## A heal under the cap
 
 A leader prodded each shard of a returning node seven times a second until that was copied, and each prod goes to all followers. That was 4,000 messages a second on one link.
 It now prods once a second, if a majority commits without that follower. Offers and pre-votes are also repeated less often while links lag.
 Neither has a measured gain: at `--scale 0.03`, the run with the first failed more claims than the two without it, in a storm of elections.
+
+## The eager cuts are taken back
+
+[At full size](whole-peak.md#the-third-run-at-full-size), links with no cap counted as full, and edits waited over a second for them. So we switched the rules against the second cause on and off while fifteen overloaded nodes ran, with the `quick` profile.
+*Earlier cuts* are the ceiling on the flight, the cuts in a first round and for a swelling queue, the wary growth, and forgetting earlier rates. *Voiding* is what a deep queue did to the noise.
+
+| In this order, for 60 to 80 s each | One group of five | A cap at `--scale 0.1`, one run: claim p99 from 3 s on; failed claims of 42,000 |
+|---|---|---|
+| Neither | No link had a backlog, though all five shed calls | 2,007 ms; 56, and 13 stranded |
+| Both | Backlogs of up to 0.6 s, dropped frames, and gaps in most shards of two nodes | 444 ms; 0 |
+| Neither | No backlog again | |
+| Only earlier cuts | Backlogs of up to 2.6 s in all, within 20 s | 440 ms; 0 |
+
+So it is a trade-off, and busy machines are the usual case. "Take back the controller's eager cuts, …" removes both, and a cap is slow again. The timestamps, the compression and the waiting for lagging streams stay.
+The next thing to try is to cut eagerly only while neither end is short of CPU, which each could measure and tell the other.
 
 ## What is left
 

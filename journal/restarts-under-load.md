@@ -39,7 +39,7 @@ where one group began to shed in the fifth minute.
 |---|---|---|
 | All at once | 41,000 to 52,000 | 1,024 to 3,097 |
 | At most one in 64 µs for each worker | 32,000 to 57,000 | 340 to 786 |
-| **In half the time over which the objects changed** | see [the third run](whole-peak.md#the-third-run-at-full-size) | |
+| **In half the time over which the objects changed** | 19,000 to 26,000, at full size | Not comparable. One round still [tipped a starved node over](whole-peak.md#the-third-run-at-full-size) |
 
 ## A read walked the removed items
 

@@ -116,7 +116,9 @@ trace cut off the items' names. None of the lists was in the sampled history. [S
 
 ## The second run at full size
 
-It followed the changes for [one slow node](one-slow-node.md), and asked the second question again. [Scaling](../docs/scaling.md) has the figures.
+It followed the changes for [one slow node](one-slow-node.md), and asked the second question again. [Scaling](../docs/scaling.md) has the figures of its faults.
+In ten minutes on fresh lists, `1bf1b578` failed 44,874 of 732 million calls, at 33 µs an operation. Claim p99 was 379 ms, and 1,065 in the worst ten seconds. Each machine lost 2 to 9% of its time to other tenants.
+Ten more minutes after the faults, on `c794db6e`, failed 6.7% at 56 µs.
 
 For three minutes, a usual second's claim p99 in west was 180 to 200 ms. From the fifth minute one group of five shed calls, beginning with west-3, and that figure was 300 to 700.
 That group's CPU rose by a quarter to a half, while the other ten nodes' stayed level.
@@ -134,6 +136,15 @@ during the cut, which the benchmark counts as violations.
 
 It followed the changes for [restarts under load](restarts-under-load.md), with a [profile-guided build](pgo.md). Do fifteen nodes now carry the peak for ten minutes,
 and then through power losses, a backlog and a refill?
+
+**No, and it was worse than the second run.** [Scaling](../docs/scaling.md) has the figures. In the 97th second, a crowded log began a round of checkpoints while central-1 was losing 30% of its time to other tenants.
+That node shed, its shoppers went to the others, and within 20 s the links of all five of its group counted as full. Six minutes later each of the five was 11 to 23 million edits behind, and copied at most 450 lists a second.
+All replicas were alike within a minute of the load's end.
+
+We gave up the runs with faults, and used the machines to find [the controller's part in this](capped-links.md#the-eager-cuts-are-taken-back). It is not the whole cause: without those cuts, another group fell into the same state when one of its machines lost 60% of its time.
+
+The machines differed far more than the builds. North's three nodes did the same work, on 3.1, 1.6 and 3.5 cores. The one with 1.6 lost no time to other tenants, and later served twice its usual calls without shedding.
+So this run says nothing about what the profile-guided build or the other changes gain. A fair test needs machines of our own.
 
 ## The soaks
 
