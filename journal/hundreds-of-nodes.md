@@ -38,8 +38,9 @@ These are single runs again, on a machine so busy that the nodes got 3 to 4 core
 - **P-256 keys had left P-384 in the key exchange**, as the library's first choice. It took about 30% of the nodes' CPU during the start.
 - The price: in a cluster of over 50, a node tries one more spare relay in each round of questions, which is 12 s among 300. It used to try all after 3 s.
 
-150 nodes, before the last row, started in about 20 s, never took over 2,800 files, and [came through the loss of 5%](../docs/scaling.md#on-one-machine).
-300 still starved. In each long run the benchmark gave up on a node that had not met its cluster, and that was not traced.
+150 nodes, before the last row, started in about 20 s, never took over 2,800 files, and came through the loss of 8 for 20 s at scale 0.001, with no failed call or violation.
+They had 3.7 cores and data in memory, and the median claim took 594 ms.
+300 still starved. In each long run the benchmark gave up on a node that had not met its cluster, and that was not traced. On 32 quiet cores, [300 later ran](../docs/scaling.md#on-one-machine).
 
 **Starved nodes can still storm.** 200 started in about 110 s on 2 cores, while another test shared the proxy's. Under load they then opened 4,000 connections a second, the proxy ran out of files,
 and claims failed. That run was ended before its checks, and what dialled was not counted.

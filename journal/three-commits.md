@@ -87,3 +87,57 @@ The others are those of [turns in two halves](turns-in-two-halves.md), as record
 | **Single calls a second, on a node of 8 cores** | | | |
 | HTTP/1.1 | 400,000 | 109,000 | **missed** |
 | Unary gRPC | 300,000 | 219,000 | **missed** |
+
+## Later commits
+
+Links, restarts and hot lists changed after `9ba57768`, so we timed `d6e4a869` in the same way, one cluster at a time. No run had a violation.
+[Performance](../docs/performance.md) and [scaling](../docs/scaling.md#on-one-machine) hold the runs against their targets.
+
+### A fifth of the peak
+
+`d6e4a869` took turns with 0.1.0, on the same unequal terms. Meanwhile [the controller's eager cuts were taken back](capped-links.md#the-eager-cuts-are-taken-back),
+so `af0dde06` ran afterwards, by itself and on another host. No call failed.
+
+| | `e3f7f27` | `d6e4a869` | `af0dde06` |
+|---|---|---|---|
+| Claim p50 | 157, 155, 155 | 151, 151, 151 | 160, 154, 152 |
+| Claim p99 | 352, 205, 228 | 171, 176, 169 | 207, 184, 182 |
+| Claim p99.9 | 477, 344, 340 | 232, 234, 249 | 270, 274, 301 |
+| Edit p99 | 200, 20, 19 | 12, 12, 11 | 34, 23, 22 |
+| Read p99 | 189, 15, 14 | 8.4, 8.6, 7.1 | 21, 18, 19 |
+| Server CPU for an operation, µs | 47.0, 44.6, 43.7 | 48.7, 47.8, 46.0 | 52.2, 52.6, 50.7 |
+| Most memory of a node, MiB | 1,484, 1,480, 1,480 | 1,709, 1,734, 1,768 | 1,664, 1,808, 1,796 |
+| The generator's lateness, p99 | 1.7, 1.1, 1.0 | 1.4, 1.4, 1.1 | 6.3, 4.2, 3.0 |
+| Seconds that the cores waited for the host | 4, 1, 0.5 | 2 or less | 179, 121, 42 |
+
+**Against 0.1.0, the median claim p99 of `d6e4a869` is 25% lower, for 7% more CPU and 17% more memory.** That shows no gain over `9ba57768`.
+
+**`af0dde06` missed the claims' target in all three runs.** Its host was busy, and a busy host gave `9ba57768` a p99 of 208 above.
+But only runs in turn with `d6e4a869` could rule out the change itself, and we have none.
+
+### Silent regions
+
+`silent-regions.toml --scale 0.05` took turns with `3db13bd2`, of which we kept only the figures of whole runs.
+
+| | `3db13bd2` | `d6e4a869` |
+|---|---|---|
+| Claim p99 | 268, 330, 287 | 231, 202, 322 |
+| In the worst 10 s | 508, 758, 520 | 487, 401, 610 |
+| While regions are away | 200, 196, 199 | 194, 198, 198 |
+| Reads refused with `behind` | 603, 439, 480 | 120, 46, 227 |
+| Failed claims, `session_unreachable` included | 9, 5, 7 | 0, 3, 3 |
+| Failed edits | 5, 4, 4 | 4, 5, 5 |
+
+A quarter as many reads fail. The ranges of the waits overlap, so they show no gain.
+On `9ba57768`, the worst 10 s had been 309, 264 and 279 after the first region fell silent, and 475, 522 and 492 after the second. There 536, 239 and 190 calls failed, with 2, 0 and 1 claims among them.
+
+### The other scenarios
+
+These ran on `d6e4a869` only: `spanning` three times, `hundreds` twice, and `peak-failure` and `grow` once.
+
+    trellis bench scenarios/hundreds.toml --scale 0.002
+    trellis bench scenarios/grow.toml --scale 0.01 --duration 180 --node-setting moves_per_s=40
+
+- **300 nodes start behind the proxy when they have the cores.** The whole runs took 96 and 99 s, and no node had over 41 MiB. At so light a load, an operation cost 5.4 and 5.8 ms of CPU.
+- **Growing** raised claim p99 from 165 to 252. The earlier 2.6× was of `108d5686` beside two other clusters, so some of the gain is the method's.
+- In **`peak-failure`**, a slow node did more harm than a dead one: the worst 10 s were 326 against 186, and 291 at the dead one's restart. All but four of the failed edits and reads were due while a node or a region was down.
