@@ -78,7 +78,7 @@ The second rule held. Restating the first showed three gaps, each now a planted 
 8335633 and 8308806 stall on routes, not on disks. In the first, two nodes get about 15% of each other's frames for over ten seconds, as by two lossy links, beside a clean way.
 In the second, one node's urgent frames do not arrive for four seconds after its direct link has healed. By reading, `mesh/src/route.rs` ranks a way that failed in the last 30 s below any bad one that did not. That was not confirmed.
 
-8426046 on `dd8b511f` ends as the fork above does, and was not replayed with its fix.
+8426046 on `886d084e` ends as the fork above does, and was not replayed with its fix.
 
 In 8335693 a counter's unanswered `take` lies behind a lost turn, and may have been committed. Its id gets `id_expired`, which is [the limit](../docs/faults.md#what-no-store-can-tell). The simulator has no allowance for that.
 With `--from 9500000 --with log-holes,early-acceptance`, 2 of 900 seeds ended so after these fixes, and none on `125bd2e8`. That is too few to tell whether it has become more frequent.
