@@ -27,7 +27,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: xalloc::X = xalloc::X;
+mod xalloc;
 
 /// A replicated store in which edits merge freely and claims take one agreed order.
 #[derive(Parser)]
