@@ -27,8 +27,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: xalloc::X = xalloc::X;
-mod xalloc;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated store in which edits merge freely and claims take one agreed order.
 #[derive(Parser)]

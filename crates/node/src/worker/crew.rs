@@ -60,7 +60,7 @@ impl<'a> Member<'a> {
 
     /// Settles whose turns it takes after this beat. `rests` says whether its own worker keeps the beat.
     pub fn plan(&mut self, beat: Duration, rests: bool) {
-        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + *BEAT);
+        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + BEAT);
         let size = Some(inboxes.crew.0.load(Relaxed))
             .filter(|size| self.index < *size && rests && inboxes.crowd.keeps(next));
         if size != self.size {
@@ -103,9 +103,9 @@ impl Node {
         self.disk.log.end_turn();
         drop(writes);
         self.inboxes.dozers.end_turn();
-        let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + *BEAT));
+        let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + BEAT));
         for inbox in begun {
-            if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + *BEAT)) {
+            if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + BEAT)) {
                 inbox.end_relief(by, beat);
             }
         }

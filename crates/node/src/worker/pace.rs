@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::uptime;
 
-pub static BEAT: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_millis(std::env::var("XB").map_or(2, |it| it.parse().unwrap())));
+pub const BEAT: Duration = Duration::from_millis(2);
 /// How long before the beat peers' sockets are read.
 pub const LEAD: Duration = Duration::from_micros(250);
 /// For how long one worthwhile rest keeps the whole node on the beat.
@@ -78,7 +78,7 @@ mod tests {
 
     fn rests(deliveries: impl Fn(u32) -> usize) -> usize {
         let (mut pace, crowd) = (Pace::default(), Crowd::default());
-        (1..=100).filter(|turn| pace.rests(deliveries(*turn), *BEAT * *turn, &crowd)).count()
+        (1..=100).filter(|turn| pace.rests(deliveries(*turn), BEAT * *turn, &crowd)).count()
     }
 
     #[test]
