@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::wire::{Origins, Put, Reader};
-use crate::{Dot, Malformed, Origin, Point, Seen};
+use crate::{Dot, Malformed, Origin, Point, Purpose, Seen};
 
 /// `merged` covers `agreed`.
 #[derive(Clone, Debug, Default)]
@@ -49,6 +49,17 @@ impl Points {
         seen.iter().for_each(|dot| _ = self.see(dot));
         if point == Point::Agreed {
             self.agreed.join(seen);
+        }
+    }
+
+    /// What is on the heap.
+    pub fn prefetch(&self, purpose: Purpose) {
+        if self.origins.spilled() {
+            self.merged.prefetch();
+            if purpose != Purpose::View {
+                crate::prefetch(&self.origins[..]);
+                self.agreed.prefetch();
+            }
         }
     }
 

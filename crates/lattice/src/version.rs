@@ -116,7 +116,12 @@ impl Seen {
 
     /// What both have seen.
     pub fn meet(&self, other: &Self) -> Self {
-        self.iter().map(|dot| Dot { number: dot.number.min(other.get(dot.origin)), ..dot }).collect()
+        let mut both = self.clone();
+        both.0.retain(|dot| {
+            dot.number = dot.number.min(other.get(dot.origin));
+            dot.number > 0
+        });
+        both
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(Dot) -> bool) {
@@ -146,7 +151,11 @@ impl FromIterator<Dot> for Seen {
     fn from_iter<I: IntoIterator<Item = Dot>>(dots: I) -> Self {
         let mut seen = Self::default();
         for dot in dots {
-            seen.add(dot);
+            // Most come in order.
+            match dot.number > 0 && seen.0.last().is_none_or(|last| last.origin < dot.origin) {
+                true => seen.0.push(dot),
+                false => _ = seen.add(dot),
+            }
         }
         seen
     }

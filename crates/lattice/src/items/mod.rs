@@ -144,6 +144,8 @@ impl Items {
     }
 
     pub fn prefetch(&self, purpose: Purpose) {
+        self.seen.prefetch(purpose);
+        self.retired.prefetch();
         self.piles.prefetch();
         self.unreplicated.as_deref().map(crate::prefetch);
         if purpose != Purpose::View || self.young > 0 {

@@ -45,6 +45,10 @@ impl Retired {
         self.0.as_deref().map_or(0, bytes)
     }
 
+    pub fn prefetch(&self) {
+        self.0.as_deref().map(crate::prefetch);
+    }
+
     #[inline]
     pub fn outer(&self) -> Option<&Points> {
         self.0.as_ref().map(|roll| &roll.outer)
@@ -89,7 +93,7 @@ impl Retired {
     /// Notes that a row which is not agreed has seen so many retirements.
     #[inline]
     pub fn note_named(&mut self, retirements: u64, inner: &Points) {
-        if retirements > inner.agreed.retirements() {
+        if retirements > 0 && retirements > inner.agreed.retirements() {
             self.0.get_or_insert_default().has_row_ahead = true;
             self.follow(inner);
         }

@@ -71,7 +71,7 @@ impl Replica {
         self.damage.note_former_have(&state.former_have);
         self.losses.merge(state.losses, state.loss_details);
         state.deadlines.iter().for_each(|(deadline, key)| self.deadlines.set(key, Some(*deadline)));
-        state.untidy.iter().for_each(|key| self.untidy.insert(key));
+        state.untidy.iter().for_each(|key| _ = self.untidy.insert(key));
         self.stability.note_passed_edits(state.passed_edits);
         state.raft.seats = cx.settings.regions as u64;
         self.group.dispatched = state.raft.start.index;

@@ -134,6 +134,9 @@ pub struct Slot<O> {
     pub changed: bool,
     pub stirred: bool,
     pub listed_busy: bool,
+    /// It is known to be among the shard's [untidy](crate::order::tidy) objects, and among its crowded ones.
+    pub listed_untidy: bool,
+    pub listed_crowded: bool,
 }
 
 /// An uptime in tenths of a second. There are millions of slots, and this takes a quarter of a `Duration`.
@@ -246,7 +249,7 @@ impl<O: Object> Slot<O> {
             listed_dirty: false,
             changed: false,
             stirred: false,
-            listed_busy: false,
+            listed_busy: false, listed_untidy: false, listed_crowded: false,
         })
     }
 

@@ -28,7 +28,10 @@ use crate::{Seat, Seats, remove_rare};
 
 /// Objects beyond this many wait for their next edit or ordered operation.
 const MAX_LISTED: usize = 1024;
-const RETIREMENTS_A_TICK: usize = 16;
+/// A retirement costs more than a claim, and a rolling restart makes one due for most objects in use. So a host's shards
+/// share so many each second.
+const RETIREMENTS_A_HOST: usize = 128;
+const MAX_RETIREMENTS_A_SHARD: usize = 16;
 /// One restart is often followed by another, which would waste the questions of a retirement and leave more to retire.
 const CALM_BEFORE_RETIRING: Duration = Duration::from_secs(3);
 const COLLECTIONS_A_TICK: usize = 64;
@@ -45,6 +48,8 @@ pub struct Untidy {
     wants_sweep: bool,
     next_sweep: Duration,
     retires_from: Duration,
+    /// The next retirements go on from here, so that an object which cannot be retired holds up no other.
+    last_retired: Option<Key>,
 }
 
 impl Untidy {
@@ -56,11 +61,11 @@ impl Untidy {
         trellis_lattice::prefetch(&self.keys);
     }
 
-    pub fn insert(&mut self, key: &Key) {
-        if self.keys.len() < MAX_LISTED && !self.keys.contains(key) {
-            self.keys.insert(key.clone());
-            self.wants_sweep = true;
-        }
+    /// Says whether there was room.
+    pub fn insert(&mut self, key: &Key) -> bool {
+        let has_room = self.keys.len() < MAX_LISTED;
+        self.wants_sweep |= has_room && self.keys.insert(key.clone());
+        has_room
     }
 
     /// The next objects to look at.
@@ -104,8 +109,16 @@ impl Replica {
         if self.voters(cx, Health::Well) != seats || !self.all_seats_are_filled(cx) {
             self.untidy.retires_from = cx.now() + CALM_BEFORE_RETIRING;
         } else if cx.now() >= self.untidy.retires_from && !seats.iter().any(is_behind) && !self.is_moving() {
-            self.tasks
-                .extend(self.crowded.iter().take(RETIREMENTS_A_TICK).map(|key| (key.clone(), Task::Retire)));
+            self.retire_next((RETIREMENTS_A_HOST / cx.open_shards.max(1)).clamp(1, MAX_RETIREMENTS_A_SHARD));
+        }
+    }
+
+    fn retire_next(&mut self, count: usize) {
+        let after = self.untidy.last_retired.take().map_or(Bound::Unbounded, Bound::Excluded);
+        let keys = self.crowded.range((after, Bound::Unbounded)).chain(&self.crowded);
+        for key in keys.take(count.min(self.crowded.len())) {
+            self.tasks.push_back((key.clone(), Task::Retire));
+            self.untidy.last_retired = Some(key.clone());
         }
     }
 
@@ -170,6 +183,17 @@ impl Replica {
 impl<O: Object> Visit<'_, O> {
     /// Called whenever `merged` has grown.
     pub fn consider_tidying(&mut self) {
+        self.consider_settling();
+        self.note_untidiness();
+    }
+
+    /// The same after one edit. That makes no object tidier, so most edits need no search of the shard's lists.
+    pub fn consider_tidying_after_edit(&mut self) {
+        self.consider_settling();
+        self.list_if_untidy();
+    }
+
+    fn consider_settling(&mut self) {
         // The edits that a long churn leaves over would make its next claim the dearest of all.
         let (unagreed, limit) = (self.slot.object.unagreed_edits(), self.cx.settings.limits.unagreed_edits);
         let is_churning = || self.slot.object.garbage() == Garbage::Much;
@@ -180,20 +204,27 @@ impl<O: Object> Visit<'_, O> {
         {
             leader.wants_entry = true;
         }
-        self.note_untidiness();
     }
 
     /// Called whenever the object has changed.
     pub fn note_untidiness(&mut self) {
-        match self.slot.object.garbage() {
-            Garbage::Much => self.replica.untidy.insert(&self.slot.key),
-            Garbage::Little | Garbage::Some => {}
-            Garbage::None => remove_rare(&mut self.replica.untidy.keys, &self.slot.key),
+        (self.slot.listed_untidy, self.slot.listed_crowded) = (false, false);
+        if self.slot.object.garbage() == Garbage::None {
+            remove_rare(&mut self.replica.untidy.keys, &self.slot.key);
         }
-        if self.crowd_among(self.slot.seen()).is_none() {
+        if !self.has_crowd(self.slot.seen()) {
             remove_rare(&mut self.replica.crowded, &self.slot.key);
-        } else if self.replica.crowded.len() < MAX_LISTED {
+        }
+        self.list_if_untidy();
+    }
+
+    fn list_if_untidy(&mut self) {
+        if !self.slot.listed_untidy && self.slot.object.garbage() == Garbage::Much {
+            self.slot.listed_untidy = self.replica.untidy.insert(&self.slot.key);
+        }
+        if !self.slot.listed_crowded && self.replica.crowded.len() < MAX_LISTED && self.has_crowd(self.slot.seen()) {
             self.replica.crowded.insert(self.slot.key.clone());
+            self.slot.listed_crowded = true;
         }
     }
 
@@ -276,14 +307,19 @@ impl<O: Object> Visit<'_, O> {
             || self.cx.settings.limits.collects_little
     }
 
-    /// The dots of lives that have ended, if they are enough to be worth an entry.
-    fn crowd_among(&self, seen: &Seen) -> Option<Seen> {
+    /// Whether the dots of lives that have ended are enough to be worth an entry.
+    fn has_crowd(&self, seen: &Seen) -> bool {
         let most = self.cx.settings.limits.dead_origins;
-        let is_dead =
-            |dot: &Dot| dot.is_edit() && self.replica.lives.all().iter().all(|it| it.origin != dot.origin);
-        let is_crowded = seen.iter().len() > most && seen.iter().filter(is_dead).count() > most;
-        (is_crowded || self.slot.has_retired() && self.slot.object.idle_origins() > most)
-            .then(|| seen.iter().filter(is_dead).collect())
+        seen.iter().len() > most && seen.iter().filter(|dot| self.is_dead(*dot)).count() > most
+            || self.slot.has_retired() && self.slot.object.idle_origins() > most
+    }
+
+    fn is_dead(&self, dot: Dot) -> bool {
+        dot.is_edit() && self.replica.lives.all().iter().all(|it| it.origin != dot.origin)
+    }
+
+    fn crowd_among(&self, seen: &Seen) -> Option<Seen> {
+        self.has_crowd(seen).then(|| seen.iter().filter(|dot| self.is_dead(*dot)).collect())
     }
 
     pub fn start_retiring(&mut self) {

@@ -357,7 +357,7 @@ impl<O: Object> Visit<'_, O> {
             if change.payload.is_empty() {
                 self.slot.last_repeat.iter_mut().for_each(|last| _ = last.1.add(change.dot));
             }
-            self.consider_tidying();
+            self.consider_tidying_after_edit();
         }
     }
 
