@@ -15,6 +15,7 @@ pub mod outbox;
 pub mod paging;
 pub mod prefetch;
 pub mod queues;
+mod replay_window;
 pub mod settings;
 mod spare_copies;
 pub mod status;
@@ -75,6 +76,7 @@ pub struct Host<O> {
     /// The batch by which every shard had been founded.
     founded_by: Option<BatchId>,
     scrubber: Scrubber,
+    replay_window: replay_window::ReplayWindow,
     log_so_far: LogSoFar,
     /// The last batch that ended with those notes, and when that was.
     noted_reached: (BatchId, Duration),
@@ -107,6 +109,7 @@ impl<O: Object> Host<O> {
             malformed: Vec::new(),
             founded_by: None,
             scrubber: Scrubber::default(),
+            replay_window: Default::default(),
             log_so_far: LogSoFar::Nothing,
             noted_reached: Default::default(),
         }
@@ -219,6 +222,7 @@ impl<O: Object> Host<O> {
         if tenants.iter().any(|tenant| tenant.node == me || tenant.successor == Some(me)) {
             self.create(id);
         }
+        self.defer_replay(id);
         self.with(id, |shard, cx| {
             shard.replica.look_for_lost_last_edits(cx, tenants, may_be_all_hole);
             shard.replica.narrow_gaps();
@@ -565,6 +569,7 @@ impl<O: Object> Host<O> {
         while let Some((id, key)) = self.cx.alarms.take_due(self.cx.now()) {
             self.stir(id, Stirred::Objects, |shard, cx| shard.visit(cx, &key, |_| ()));
         }
+        self.continue_replay();
         self.pull();
         self.shrink_cache();
         self.flush_shards();

@@ -53,6 +53,8 @@ pub struct Limits {
     pub leader_tolerance: Duration,
     /// Objects that a checkpoint encodes in one turn, at first.
     pub checkpoint_slice: usize,
+    /// How many of the objects that a start has replayed records for are read at once.
+    pub replay_window: usize,
     /// Origins of ended lives that an object keeps before it retires them.
     pub dead_origins: usize,
     /// Origins of a shard that a message names one by one. More are given by a baseline.
@@ -126,6 +128,7 @@ impl Default for Limits {
             offered_bytes: 32 << 10,
             leader_tolerance: Duration::from_millis(6),
             checkpoint_slice: 256,
+            replay_window: 256,
             spelled_origins: 8,
             frame_bytes: 256 << 10,
             message_bytes: 512 << 10,
@@ -184,6 +187,7 @@ impl Limits {
             backlog_edits: 8,
             offered_bytes: 300,
             checkpoint_slice: 1,
+            replay_window: 2,
             spelled_origins: 5,
             frame_bytes: 1000,
             message_bytes: 2000,

@@ -31,6 +31,8 @@ pub struct Cache<O> {
     /// Every cached object, in the order in which eviction looks at them.
     round: VecDeque<Key>,
     parked: Map<Key, Vec<Parked>>,
+    /// The same for objects that are not being read yet, since they wait for the host's replay window.
+    deferred: Map<Key, Vec<Parked>>,
     decoding: Decoding,
 }
 
@@ -72,13 +74,14 @@ impl<O> Cache<O> {
 
 impl<O: Object> Cache<O> {
     pub fn new(cx: &mut Context) -> Self {
-        let seed = cx.rng.random();
+        let (seed, parked) = (cx.rng.random(), cx.map());
         Self {
             slots: Slots::new(seed),
             lists: Lists::default(),
             evicted: Evicted::default(),
             round: VecDeque::new(),
-            parked: cx.map(),
+            deferred: Map::with_hasher(parked.hasher().clone()),
+            parked,
             decoding: Decoding::default(),
             to_load: Vec::new(),
         }
@@ -103,11 +106,11 @@ impl<O: Object> Cache<O> {
     }
 
     pub fn loading(&self) -> impl Iterator<Item = &Key> {
-        self.parked.keys()
+        self.parked.keys().chain(self.deferred.keys())
     }
 
     pub fn pending(&self) -> usize {
-        self.parked.len() + self.lists.busy.len()
+        self.parked.len() + self.deferred.len() + self.lists.busy.len()
     }
 
     /// Whether the store is being read, or a job is at work, for a fetch by this peer's catch-up.
@@ -120,6 +123,9 @@ impl<O: Object> Cache<O> {
     }
 
     pub fn park(&mut self, cx: &mut Context, key: &Key, task: Task) {
+        if let Some((key, tasks)) = self.deferred.remove_entry(key) {
+            self.release(cx, key, tasks);
+        }
         cx.parked_tasks += 1;
         let tasks = self.parked.entry(key.clone()).or_insert_with(|| {
             cx.note_load();
@@ -127,6 +133,33 @@ impl<O: Object> Cache<O> {
             Vec::with_capacity(1)
         });
         tasks.push(task.into());
+    }
+
+    /// Puts off all loads, unless one has begun. Says whether there were any.
+    pub fn defer_loads(&mut self, cx: &mut Context) -> bool {
+        if self.deferred.is_empty() && self.to_load.len() == self.parked.len() {
+            cx.parked_tasks -= self.parked.values().map(Vec::len).sum::<usize>();
+            std::mem::swap(&mut self.parked, &mut self.deferred);
+            self.to_load = Vec::new();
+        }
+        !self.deferred.is_empty()
+    }
+
+    /// Has so many of those begin in this turn, and names them.
+    pub fn release_deferred(&mut self, cx: &mut Context, count: usize) -> Vec<Key> {
+        let released: Vec<_> = self.deferred.extract_if(|_, _| true).take(count).collect();
+        let keys = released.iter().map(|(key, _)| key.clone()).collect();
+        released.into_iter().for_each(|(key, tasks)| self.release(cx, key, tasks));
+        if self.deferred.is_empty() {
+            self.deferred.shrink_to_fit();
+        }
+        keys
+    }
+
+    fn release(&mut self, cx: &mut Context, key: Key, tasks: Vec<Parked>) {
+        cx.parked_tasks += tasks.len();
+        self.to_load.push(key.clone());
+        self.parked.insert(key, tasks);
     }
 
     /// Reads at most `budget` of the objects that have been asked for in this turn, and leaves the rest to jobs.
@@ -286,7 +319,7 @@ impl<O: Object> Cache<O> {
         for key in &self.round {
             self.slots.get_mut(key).expect("the round names what is cached").count_as(cx, shard, 0);
         }
-        (0..self.round.len() + self.parked.len()).for_each(|_| cx.note_eviction());
+        (0..self.round.len() + self.loading().count()).for_each(|_| cx.note_eviction());
         cx.parked_tasks -= self.parked.values().map(Vec::len).sum::<usize>();
         *self = Self::new(cx);
     }

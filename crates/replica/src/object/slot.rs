@@ -249,7 +249,9 @@ impl<O: Object> Slot<O> {
             listed_dirty: false,
             changed: false,
             stirred: false,
-            listed_busy: false, listed_untidy: false, listed_crowded: false,
+            listed_busy: false,
+            listed_untidy: false,
+            listed_crowded: false,
         })
     }
 

@@ -222,7 +222,10 @@ impl<O: Object> Visit<'_, O> {
         if !self.slot.listed_untidy && self.slot.object.garbage() == Garbage::Much {
             self.slot.listed_untidy = self.replica.untidy.insert(&self.slot.key);
         }
-        if !self.slot.listed_crowded && self.replica.crowded.len() < MAX_LISTED && self.has_crowd(self.slot.seen()) {
+        if !self.slot.listed_crowded
+            && self.replica.crowded.len() < MAX_LISTED
+            && self.has_crowd(self.slot.seen())
+        {
             self.replica.crowded.insert(self.slot.key.clone());
             self.slot.listed_crowded = true;
         }
