@@ -1,7 +1,8 @@
 //! Leaving a node, and going back to it, by degrees.
 //!
 //! A node that has just come back has nothing in memory and much to catch up on. If all its clients returned at once
-//! it would shed them, and hold up every claim that it witnesses. So its lists return to it a few at a time.
+//! it would shed them, and hold up every claim that it witnesses. So its lists wait until it has caught up, and then
+//! return a few at a time.
 //! Lists leave in the same way if a node is too busy while the other replicas are not.
 
 use std::mem::take;
@@ -29,6 +30,7 @@ const SHUN_FOR: Duration = Duration::from_secs(5);
 pub(crate) struct Ramp {
     share: f64,
     is_strained: bool,
+    is_catching_up: bool,
     /// In this tick.
     reads: u32,
     slow_reads: u32,
@@ -40,7 +42,16 @@ pub(crate) struct Ramp {
 impl Default for Ramp {
     fn default() -> Self {
         let (reads, slow_reads, busy_for, shunned_for) = Default::default();
-        Self { share: 1.0, is_strained: false, reads, slow_reads, busy_for, failed_edits: 0, shunned_for }
+        Self {
+            share: 1.0,
+            is_strained: false,
+            is_catching_up: false,
+            reads,
+            slow_reads,
+            busy_for,
+            failed_edits: 0,
+            shunned_for,
+        }
     }
 }
 
@@ -57,6 +68,10 @@ impl Ramp {
     pub fn note_read(&mut self, beyond_round_trip: Duration) {
         self.reads += 1;
         self.slow_reads += u32::from(beyond_round_trip > SLOW_READ);
+    }
+
+    pub fn note_ping(&mut self, is_catching_up: bool) {
+        self.is_catching_up = is_catching_up;
     }
 
     pub fn note_busy(&mut self) {
@@ -80,7 +95,7 @@ impl Ramp {
         let is_slow = take(&mut self.slow_reads) * READS_PER_SLOW > take(&mut self.reads);
         let is_strained = take(&mut self.is_strained) || is_slow && self.share < 1.0;
         self.share = match () {
-            _ if !self.shunned_for.is_zero() => 0.0,
+            _ if !self.shunned_for.is_zero() || self.is_catching_up && self.share < 1.0 => 0.0,
             _ if is_down => self.share - TICK.div_duration_f64(FALLS_IN),
             _ if is_strained => self.share * AFTER_STRAIN,
             _ => self.share + TICK.div_duration_f64(RISES_IN),
@@ -114,6 +129,17 @@ mod tests {
         assert!((200..300).contains(&early.len()) && (450..550).contains(&later.len()));
         assert!(early.iter().all(|list| later.contains(list)));
         assert_eq!(admitted_after(&mut ramp, 5, false).len(), 1000);
+    }
+
+    #[test]
+    fn no_list_returns_to_a_node_that_is_catching_up_and_none_leaves_it() {
+        let mut ramp = Ramp::default();
+        ramp.note_ping(true);
+        assert_eq!(admitted_after(&mut ramp, 9, false).len(), 1000);
+        ramp.restart();
+        assert!(admitted_after(&mut ramp, 9, false).is_empty());
+        ramp.note_ping(false);
+        assert_eq!(admitted_after(&mut ramp, 9, false).len(), 1000);
     }
 
     #[test]

@@ -212,7 +212,9 @@ impl<'a> Door<'a> {
     fn read(&self, bytes: &[u8], sorter: &mut Sorter, at_once: &mut Vec<u8>) -> Result<(), Error> {
         match decode::<Request>(bytes) {
             // A request for nothing is a ping.
-            Ok(Request { tag: 0, call: None }) => render::time(at_once, self.rules.now_unix_millis),
+            Ok(Request { tag: 0, call: None }) => {
+                render::time(at_once, self.rules.now_unix_millis, self.node.usage.is_catching_up())
+            }
             Ok(Request { tag, call: None }) => {
                 let error = errors::invalid("the request has no call that this node knows; set one");
                 render::error(at_once, tag, &self.refuse(error));

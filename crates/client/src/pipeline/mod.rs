@@ -311,6 +311,7 @@ impl<T> Pipeline<T> {
                 for response in responses {
                     if response.tag == PING_TAG {
                         let link = &mut self.router.links[index];
+                        link.ramp.note_ping(response.catching_up);
                         let round_trip = link.health.ping_answered(now).filter(|_| response.unix_millis > 0);
                         let lead = round_trip.map(|round_trip| lead_of(response.unix_millis, round_trip));
                         if std::mem::replace(&mut link.clock_lead, lead).is_none() {

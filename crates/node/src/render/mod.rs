@@ -38,8 +38,11 @@ pub fn same_error(out: &mut Vec<u8>, tags: impl ExactSizeIterator<Item = u64>, e
 }
 
 /// The answer to a ping.
-pub fn time(out: &mut Vec<u8>, unix_millis: u64) {
-    Fields(out).response(0, |response| response.number(11, unix_millis));
+pub fn time(out: &mut Vec<u8>, unix_millis: u64, is_catching_up: bool) {
+    Fields(out).response(0, |response| {
+        response.number(11, unix_millis);
+        response.number(12, is_catching_up.into());
+    });
 }
 
 pub fn joined(out: &mut Vec<u8>, tag: u64, joined: &Joined) {

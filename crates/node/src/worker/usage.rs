@@ -11,6 +11,18 @@ impl SharedUsage {
         Self(Mutex::new(vec![Usage::UNKNOWN; workers]))
     }
 
+    /// Whether so much is left of its first catch-up that clients are better served elsewhere.
+    pub fn is_catching_up(&self) -> bool {
+        const SHARDS_PER_STALE: usize = 16;
+        let all = self
+            .0
+            .lock()
+            .expect("a panic ends the process")
+            .iter()
+            .fold(Usage::default(), |sum, it| sum + *it);
+        all.stale_shards * SHARDS_PER_STALE > all.shards
+    }
+
     /// Notes one worker's, and gives that of all the others.
     pub(super) fn exchange(&self, worker: usize, own: Usage) -> Usage {
         let mut all = self.0.lock().expect("a panic ends the process");

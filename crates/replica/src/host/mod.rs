@@ -69,6 +69,8 @@ pub struct Host<O> {
     has_news: bool,
     next_to_shrink: usize,
     next_pinned_count: Duration,
+    /// [`Usage::stale_shards`], as of the last count.
+    stale_shards: usize,
     next_release: Duration,
     released: Option<BatchId>,
     /// The senders of paged messages that could not be read, until the caller next hands in frames.
@@ -104,6 +106,7 @@ impl<O: Object> Host<O> {
             next_tick: clock.uptime,
             has_news: true,
             next_to_shrink: 0,
+            stale_shards: 0,
             next_release: Duration::ZERO,
             released: None,
             malformed: Vec::new(),
@@ -266,7 +269,12 @@ impl<O: Object> Host<O> {
     /// What this host takes of the budgets that it shares with the node's other hosts.
     pub fn usage(&self) -> Usage {
         let has_counted = self.next_pinned_count > self.cx.started;
-        let usage = Usage { room_to_remember: self.cx.room_to_remember.0, ..self.cx.long.own() };
+        let usage = Usage {
+            room_to_remember: self.cx.room_to_remember.0,
+            shards: self.cx.open_shards,
+            stale_shards: self.stale_shards,
+            ..self.cx.long.own()
+        };
         if has_counted { usage } else { Usage::UNKNOWN }
     }
 
@@ -865,6 +873,7 @@ impl<O: Object> Host<O> {
             self.cx.busy_objects = shards.clone().map(|it| it.cache.lists.busy.len()).sum();
             let replicas = shards.clone().map(|it| &it.replica).filter(|it| it.is_open());
             self.cx.open_shards = replicas.clone().count();
+            self.stale_shards = replicas.clone().filter(|it| it.is_in_first_catch_up(&self.cx)).count();
             let limit = i128::from(self.cx.settings.limits.remembered_bytes);
             self.cx.room_to_remember.0 = replicas.map(|it| limit - i128::from(it.remembered_bytes())).sum();
             self.cx.pinned_bytes = shards.map(|it| it.replica.sent.heap_bytes()).sum();

@@ -12,6 +12,9 @@ pub struct Usage {
     pub lasting_bytes: usize,
     /// How much more their shards may remember for absent replicas. Below zero if they need others' room.
     pub room_to_remember: i128,
+    pub shards: usize,
+    /// Those that are getting, for the first time since the start, what they have missed.
+    pub stale_shards: usize,
 }
 
 impl Usage {
@@ -22,6 +25,8 @@ impl Usage {
         recent_bytes: 0,
         lasting_bytes: 0,
         room_to_remember: u64::MAX as i128,
+        shards: 0,
+        stale_shards: 1,
     };
 }
 
@@ -35,6 +40,8 @@ impl std::ops::Add for Usage {
             recent_bytes: self.recent_bytes + other.recent_bytes,
             lasting_bytes: self.lasting_bytes + other.lasting_bytes,
             room_to_remember: self.room_to_remember + other.room_to_remember,
+            shards: self.shards + other.shards,
+            stale_shards: self.stale_shards + other.stale_shards,
         }
     }
 }

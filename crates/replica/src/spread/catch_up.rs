@@ -145,6 +145,12 @@ impl Replica {
         self.catch_up.active.is_some() || self.catch_up.is_wanted
     }
 
+    /// Until that ends, the first read of each object waits for the peers. One that is cut off waits for nobody.
+    pub fn is_in_first_catch_up(&self, cx: &Context) -> bool {
+        let is_stale = self.tenancy.seat.is_some() && (!self.standing.verified || self.is_refilling());
+        is_stale && (self.is_catching_up() || self.checkpoints.replaying > 0 || cx.is_greeting())
+    }
+
     /// How long a catch-up has been needed without a page or an object coming.
     pub fn catch_up_stalled_for(&self, cx: &Context) -> Duration {
         if self.is_catching_up() { cx.since(self.catch_up.moved) } else { Duration::ZERO }
