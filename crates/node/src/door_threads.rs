@@ -9,6 +9,8 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Notify;
 
@@ -37,15 +39,24 @@ async fn follow_load(node: Arc<Node>, threads: Arc<Threads>) {
     let (mut demand, mut before) = (Demand::default(), (Instant::now(), Duration::ZERO));
     loop {
         tokio::time::sleep(REVIEW_EVERY).await;
-        let worked: Duration = threads.started().map(|it| it.metrics().worker_total_busy_duration(0)).sum();
+        let worked = if knob(1) == 1 { cpu_time(&threads).await } else { threads.started().map(|it| it.metrics().worker_total_busy_duration(0)).sum() };
+ if let Ok(t) = std::fs::read_to_string("/var/tmp/knobs") { for (k, v) in KNOBS.iter().zip(t.split_whitespace()) { k.store(v.parse().unwrap(), std::sync::atomic::Ordering::Relaxed) } }
         let (since, earlier) = std::mem::replace(&mut before, (Instant::now(), worked));
-        let wanted = demand.review((worked - earlier).div_duration_f64(since.elapsed()), threads.in_use());
+        let wanted =
+            demand.review(worked.saturating_sub(earlier).div_duration_f64(since.elapsed()), threads.in_use());
         threads.resize(wanted, || {
             spawn(node.clone(), false)
                 .inspect_err(|error| tracing::debug!(%error, "no further door thread"))
                 .ok()
         });
     }
+}
+
+/// Time that a thread spends waiting for a core must not count. On a busy machine each new thread would add to it.
+async fn cpu_time(threads: &Threads) -> Duration {
+    let read = |thread: &Handle| thread.spawn(async { clock_gettime(ClockId::ThreadCPUTime) });
+    let times = join_all(threads.started().map(read)).await;
+    times.into_iter().flatten().flat_map(Duration::try_from).sum()
 }
 
 /// How many threads' worth of work the latest reviews found.
@@ -57,8 +68,8 @@ impl Demand {
     fn review(&mut self, busy: f64, in_use: usize) -> usize {
         self.0.rotate_right(1);
         self.0[0] = busy;
-        let ample = (self.0.into_iter().fold(0.0, f64::max) / EASY_BUSY).ceil() as usize;
-        in_use.min(ample).max((busy / MAX_BUSY).ceil() as usize).max(1)
+        let ample = (self.0.into_iter().fold(0.0, f64::max) / (knob(3) as f64 * 0.007)).ceil() as usize;
+        in_use.min(ample).max((busy / (knob(3) as f64 * 0.01)).ceil() as usize).max(1)
     }
 }
 
@@ -95,3 +106,8 @@ fn threads_are_added_at_once_and_given_up_only_after_a_lasting_lull() {
     assert!((1..EASY_REVIEWS).all(|_| demand.review(0.1, 4) == 4));
     assert_eq!(demand.review(0.1, 4), 1);
 }
+
+use std::sync::atomic::AtomicU64 as A;
+static KNOBS: [A; 4] = [A::new(2), A::new(0), A::new(1000), A::new(50)];
+pub fn knob(n: usize) -> u64 { KNOBS[n].load(std::sync::atomic::Ordering::Relaxed) }
+pub fn beat_now() -> Duration { Duration::from_millis(knob(0)) }

@@ -30,7 +30,7 @@ impl CrewSize {
 
     /// `work` is what all workers' turns take on a beat. It shrinks only with a margin, so that it does not flap.
     pub fn fit(&self, work: Duration) {
-        let needed = |work: Duration| (work.as_nanos().div_ceil(BUDGET.as_nanos()) as usize).max(1);
+        let needed = |work: Duration| (work.as_nanos().div_ceil(crate::door_threads::knob(2) as u128 * 1000) as usize).max(1);
         self.0.store(self.0.load(Relaxed).clamp(needed(work), needed(work * 5 / 4)), Relaxed);
     }
 }
@@ -60,7 +60,7 @@ impl<'a> Member<'a> {
 
     /// Settles whose turns it takes after this beat. `rests` says whether its own worker keeps the beat.
     pub fn plan(&mut self, beat: Duration, rests: bool) {
-        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + BEAT);
+        let (inboxes, me, next) = (&self.node.inboxes, Reliever::Worker(self.index), beat + crate::door_threads::beat_now());
         let size = Some(inboxes.crew.0.load(Relaxed))
             .filter(|size| self.index < *size && rests && inboxes.crowd.keeps(next));
         if size != self.size {
@@ -103,9 +103,9 @@ impl Node {
         self.disk.log.end_turn();
         drop(writes);
         self.inboxes.dozers.end_turn();
-        let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + BEAT));
+        let rests = own.is_some_and(|own| own.worker.wait().lock().end_turn(own, beat + crate::door_threads::beat_now()));
         for inbox in begun {
-            if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + BEAT)) {
+            if lock_or_end_relief(inbox, by, beat).is_some_and(|mut it| !it.end_turn(inbox, beat + crate::door_threads::beat_now())) {
                 inbox.end_relief(by, beat);
             }
         }

@@ -116,7 +116,7 @@ impl Doze {
             }
         }
         let now = uptime();
-        let beat = (self.beat + BEAT).max(beat_after(now) - BEAT);
+        let beat = (self.beat + crate::door_threads::beat_now()).max(beat_after(now) - crate::door_threads::beat_now());
         if !node.inboxes.crowd.keeps(beat) {
             return false;
         }

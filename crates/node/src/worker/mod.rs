@@ -159,8 +159,8 @@ impl Worker {
         loop {
             inbox.wait(if member.relieves_any() { Duration::ZERO } else { patience });
             let next_beat = beat_after(uptime());
-            let rests = member.take_turns(next_beat - BEAT);
-            member.plan(next_beat - BEAT, rests);
+            let rests = member.take_turns(next_beat - crate::door_threads::beat_now());
+            member.plan(next_beat - crate::door_threads::beat_now(), rests);
             // It takes nothing in before the beat, but what waited for a sync leaves as soon as that ends.
             while rests && inbox.await_sync(next_beat) {
                 worker.lock().release_synced(inbox);

@@ -21,7 +21,7 @@ const WORTHWHILE: usize = 3;
 const TURNS_BETWEEN_TRIES: u32 = 16;
 
 pub fn beat_after(time: Duration) -> Duration {
-    let beat = BEAT.as_micros() as u64;
+    let beat = crate::door_threads::beat_now().as_micros() as u64;
     Duration::from_micros((time.as_micros() as u64 / beat + 1) * beat)
 }
 
@@ -78,7 +78,7 @@ mod tests {
 
     fn rests(deliveries: impl Fn(u32) -> usize) -> usize {
         let (mut pace, crowd) = (Pace::default(), Crowd::default());
-        (1..=100).filter(|turn| pace.rests(deliveries(*turn), BEAT * *turn, &crowd)).count()
+        (1..=100).filter(|turn| pace.rests(deliveries(*turn), crate::door_threads::beat_now() * *turn, &crowd)).count()
     }
 
     #[test]
