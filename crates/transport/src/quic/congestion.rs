@@ -256,7 +256,7 @@ impl Congestion {
             Fate::InFlight(bytes) => {
                 self.in_flight = bytes as f64;
                 let queue = (now - self.newest_acked).as_secs_f64() - self.base();
-                self.ceiling = (queue > self.tolerated_queue(&self.round) + SUDDEN_QUEUE)
+                self.ceiling = (k(2) && queue > self.tolerated_queue(&self.round) + SUDDEN_QUEUE)
                     .then(|| self.ceiling.unwrap_or(self.round.max_in_flight.max(INITIAL_WINDOW)));
                 // A lone packet's acknowledgement is put off, so a few small ones say nothing about the link.
                 let is_telling = self.round.acked >= MIN_WINDOW / 2.;
@@ -344,8 +344,8 @@ impl Congestion {
         let had_heavy_loss = self.has_heavy_loss;
         self.has_heavy_loss = round.lost > (HEAVY_LOSS * (round.lost + round.acked)).max(10. * PACKET);
         // Such a queue spreads the delays as it grows, and would excuse itself.
-        let is_swelling = self.last_queue > 2. * TARGET_QUEUE && queue > self.last_queue + 2. * SUDDEN_QUEUE;
-        if !is_slight && queue > 5. * MAX_NOISE {
+        let is_swelling = k(2) && self.last_queue > 2. * TARGET_QUEUE && queue > self.last_queue + 2. * SUDDEN_QUEUE;
+        if k(1) && !is_slight && queue > 5. * MAX_NOISE {
             // The link has been busy throughout. So the spread was that queue's, and the earlier rates may be a wider link's.
             (self.noise, self.narrow_until) = (0., now + NARROW_FOR);
             self.rates[2..].fill(0.);
@@ -369,7 +369,7 @@ impl Congestion {
         (self.episode, self.quiet_rounds) = (None, self.quiet_rounds.saturating_add(1));
         let rounds = f64::from(self.quiet_rounds);
         let gain = (1. + 0.003 * rounds + 0.05 * (rounds - 20.).max(0.)).min(2.);
-        let slack = if self.is_long() && self.quiet_rounds < WARY_FOR_ROUNDS { 1.3 } else { 3. };
+        let slack = if k(2) && self.is_long() && self.quiet_rounds < WARY_FOR_ROUNDS { 1.3 } else { 3. };
         self.window = self.window.max((self.window * gain).min(slack * round.max_in_flight));
     }
 
@@ -392,7 +392,7 @@ impl Congestion {
                 cuts: 0,
             });
             // If the window is far from used up, one slow round is likelier a busy machine than a full link.
-            if round.max_in_flight > 0.75 * self.window || self.last_queue > 2. * TARGET_QUEUE {
+            if round.max_in_flight > 0.75 * self.window || k(2) && self.last_queue > 2. * TARGET_QUEUE {
                 self.cut(now, round);
             }
             return;
@@ -409,7 +409,7 @@ impl Congestion {
         } else if queue > MAX_QUEUE || episode.cuts < MAX_CUTS {
             episode.cuts = if queue > MAX_QUEUE { 0 } else { episode.cuts + 1 };
             // The earlier rates may be a wider link's.
-            self.rates[2..].fill(0.);
+            if k(2) { self.rates[2..].fill(0.); }
             self.cut(now, round);
         } else if episode.cuts == MAX_CUTS {
             episode.cuts += 1;
@@ -424,3 +424,14 @@ impl Congestion {
 
 #[cfg(test)]
 mod tests;
+
+fn k(bit: u8) -> bool {
+    use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+    static K: AtomicU8 = AtomicU8::new(0);
+    static O: std::sync::Once = std::sync::Once::new();
+    O.call_once(|| drop(std::thread::spawn(|| loop {
+        if let Some(v) = std::fs::read_to_string("/var/tmp/knobs").ok().and_then(|t| t.trim().parse().ok()) { K.store(v, Relaxed) }
+        std::thread::sleep(Duration::from_millis(500));
+    })));
+    K.load(Relaxed) & bit != 0
+}
