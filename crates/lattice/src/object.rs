@@ -222,6 +222,8 @@ pub struct Accepted {
     /// The edit has seen all that the object had, whatever the token had.
     pub(crate) saw_all: bool,
     pub(crate) is_resent: bool,
+    /// It was recognised, so its copy may be bound to an older token.
+    pub(crate) is_repeat: bool,
 }
 
 /// Why an edit was not taken.

@@ -68,7 +68,7 @@ pub use request::{
 pub use replica::node_of;
 pub use wire::{
     Fact, LoggedEdits, describe_batch, describe_frame, edits_of_batch, facts_of_batch, is_message_name,
-    is_urgent, message_name, split,
+    is_urgent, message_name, retirements_of_batch, split,
 };
 
 /// No term, index or count of starts gets this far, so counting on from one below it cannot overflow.

@@ -5,11 +5,12 @@ use std::fmt::Debug;
 
 use serde::{Deserialize, Serialize};
 use strum::VariantNames;
-use trellis_lattice::{Key, Malformed, Seen};
+use trellis_lattice::{Key, Malformed, Seen, seen_of_delta};
 
 use crate::ShardId;
 use crate::disk::record::Record;
 use crate::message::Message;
+use crate::order::entry::Command;
 use crate::order::group::RaftMessage;
 use crate::spread::fetch::Body;
 use crate::spread::stream::Change;
@@ -177,6 +178,18 @@ pub fn facts_of_batch(batch: &[u8]) -> Vec<(ShardId, Fact)> {
         }
     }
     facts
+}
+
+/// For each entry that retires origins: its object, how many retirements came before, and the edits that are agreed by then.
+pub fn retirements_of_batch(batch: &[u8]) -> Vec<(Key, u64, Seen)> {
+    let commands = |(_, piece)| match decode::<(u64, Record)>(body(piece)) {
+        Ok((_, Record::Entries { entries, .. })) => entries,
+        _ => Vec::new(),
+    };
+    let entries = split(batch).flatten().flat_map(commands).filter_map(|(_, it)| Command::entry(&it));
+    entries
+        .filter_map(|it| Some((it.key, it.retires?.retirements().checked_sub(1)?, seen_of_delta(&it.delta))))
+        .collect()
 }
 
 /// The edits of one object that a record holds: those that `through` has and `after` has not.

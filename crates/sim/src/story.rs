@@ -10,7 +10,7 @@
 //! | Line | Meaning |
 //! |---|---|
 //! | `NAME@NODE add ITEM N`, and the other [`edits`] | an edit by that session, which keeps its token |
-//! | `NAME@NODE claim\|release ITEM [all\|session]`, `checkout ROUND` | an ordered operation |
+//! | `NAME@NODE claim\|release ITEM [all\|session] [brief]`, `checkout ROUND` | an ordered operation |
 //! | `NAME@NODE claim ITEM for SECONDS`, `receipt ROUND` | a claim that expires; looks up a receipt |
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id, an edit with `only_seen` |
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
@@ -34,7 +34,7 @@
 //! | `position NODE N` | a read of the first list there, without a token, shows that position |
 //! | `agreed NODE` | the first list has taken a turn there, so that its next claim need not carry all its edits |
 //! | `weigh NODE under BYTES` | the first list is in its store, and is smaller |
-//! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble |
+//! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble. `start NODE…` ends only a crash |
 //! | `overwork NODE…` | until then too, no collection of a large list ends there; `with no cache`, every list is large |
 //! | `reconnect` | ends the troubles of the network, and no others |
 //! | `copy\|copy-files NODE`, `wipe\|flip\|unstore\|oldstore\|rollback\|rollforward NODE` | takes a snapshot of a disk, or copies its files; spoils that of a crashed node |
@@ -247,13 +247,14 @@ impl Teller {
         };
         let (list, id) =
             (self.world.clients.keys[list].name().to_owned(), self.world.id_aged(age).to_string());
+        let (words, brief) = words.strip_suffix(&["brief"]).map_or((words, false), |words| (words, true));
         let (words, sync) = match words {
             [words @ .., "all"] => (words, api::Sync::All),
             [words @ .., "session"] => (words, api::Sync::Session),
             _ => (words, api::Sync::Reachable),
         };
         let item = words.get(1).copied().unwrap_or_default().to_owned();
-        let (shopper, sync, brief) = (name.to_owned(), sync.into(), false);
+        let (shopper, sync) = (name.to_owned(), sync.into());
         Ok(match words {
             ["claim", _] | ["claim", _, "for", _] => Call::Claim(api::ClaimRequest {
                 for_s: words.get(3).map(|it| number(it)).transpose()?,
@@ -506,9 +507,11 @@ impl Teller {
             "fill" => drop(world.begin(Trouble::Node(node, Ailment::FullDisk))?),
             "fail-sync" => drop(world.begin(Trouble::Node(node, Ailment::FailingSync))?),
             "black-out" => world.machine_mut(node).lose_power(),
-            "mend" => {
+            what @ ("mend" | "start") => {
+                let ends = |ailment| what == "mend" || ailment == Ailment::Down;
                 for (id, trouble) in world.troubles.all() {
-                    if matches!(trouble, Trouble::Node(sufferer, _) if sufferer == node) {
+                    if matches!(trouble, Trouble::Node(sufferer, ailment) if sufferer == node && ends(ailment))
+                    {
                         world.end(id)?;
                     }
                 }
@@ -612,7 +615,6 @@ fn retell(answer: Answer) -> (String, Option<String>) {
                 (None, None) => verdict,
             }];
             parts.extend(items(&outcome.receipt.unwrap_or_default().items));
-            // No story asks for a brief answer.
             parts.extend(decided.list.is_none().then(|| "without the list".into()));
             (parts, decided.unheard, decided.token)
         }

@@ -48,7 +48,7 @@ impl Items {
         let mut terms = self.terms(submission, parts)?;
         if let Some(base) = self.recognise(&terms, parts)? {
             self.complete_copies(&terms, parts, change)?;
-            return Ok(Accepted { base, saw_all: false, ..terms.accepted });
+            return Ok(Accepted { base, saw_all: false, is_repeat: true, ..terms.accepted });
         }
         terms.unverified = self.check_order(submission)?;
         if let Age::Numbered(writer, _) = terms.age
@@ -115,12 +115,18 @@ impl Items {
         }
         let judged = self.judge_unknown(terms.submission, terms.age);
         let named = token.names().find(|it| it.id == terms.id && request.answered.is_none());
+        // A decrease would count on the strength of its own batch's later adds, whose first copy the token may cover.
+        let may_take_more = || {
+            parts.len() > 1 && parts.iter().any(|it| it.kind == Kind::Decrease)
+                || parts.iter().any(Part::takes) && !token.has_seen_no_more_than(name)
+        };
         match named {
             Some(named) if named != name => Err(Rejected::IdReused),
             // Its only copy may be on another disk, and an answer would say that it is on this one.
             Some(_) if judged == Err(Rejected::UnverifiedId) => Err(Rejected::UnverifiedId),
+            Some(_) if judged.is_err() && terms.submission.ahead.is_empty() => Ok(Some(base)),
             // The token is from after the first answer. A copy that was bound to it would take later edits.
-            Some(_) if judged.is_err() || parts.iter().any(Part::takes) => Ok(Some(base)),
+            Some(_) if judged.is_ok() && may_take_more() => Ok(Some(base)),
             _ => judged.map(|has_run| has_run.then_some(base)),
         }
     }

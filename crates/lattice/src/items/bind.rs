@@ -93,7 +93,7 @@ impl Items {
         let batch = if parts.len() > 1 { (xxh3_64(&request.edit) as u32).max(1) } else { 0 };
         let name = Name { id, item: Name::ANY_ITEM, body: 0 };
         let (was_current, is_resent) = (token.saw.covers(merged), request.answered.is_some());
-        let accepted = Accepted { name, base, was_current, saw_all, is_resent };
+        let accepted = Accepted { name, base, was_current, saw_all, is_resent, is_repeat: false };
         let mut terms = Terms { submission, id, age, batch, accepted, saw, clock, unverified: Vec::new() };
         terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
         Ok(terms)
@@ -173,7 +173,12 @@ impl Terms<'_> {
     /// Whether a result that the caller would not expect is to be refused.
     pub fn must_be_fresh(&self) -> bool {
         let request = self.submission.request;
-        !(request.only_seen || request.is_first_copy || request.answered.is_some())
+        !(request.only_seen || request.is_first_copy || request.answered.is_some() || self.was_answered())
+    }
+
+    /// Whether its token is from after an answer to it.
+    pub fn was_answered(&self) -> bool {
+        self.submission.request.answered.is_none() && self.submission.token.names().any(|it| it.id == self.id)
     }
 
     /// Otherwise the replica has every copy that the session has heard of.

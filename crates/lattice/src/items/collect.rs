@@ -6,6 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use smallvec::SmallVec;
+
 use super::binding::{Binding, NewBinding, Order};
 use super::count::{Context, Fate};
 use super::erased::is_mask;
@@ -95,20 +97,17 @@ impl Items {
         let Settled { bought, passed, forgotten, .. } = &mut *settled;
         let cx = Context { seen: &self.seen, retired: &self.retired, bought };
 
-        let (mut newest, mut of_writers) = (Age::Old, Vec::new());
+        let mut ages = SmallVec::<[Age; 32]>::new();
         let mut erased = BTreeSet::new();
         self.piles.visit(cx, None, |item, pile| {
             let rows = pile.packed().filter(|it| is_mask(item) || !it.is_old_add() && passed.has(it.dot));
             for row in unpack(rows).filter(|row| is_old(row, passed, cut)) {
                 erased.extend(is_mask(item).then_some(row.id));
-                match row.age {
-                    Age::Old | Age::Dated(_) => newest = newest.max(row.age),
-                    Age::DatedBy(..) | Age::Numbered(..) => of_writers.push(row.age),
-                }
+                ages.extend(Some(row.age).filter(|age| *age != Age::Old));
             }
         });
-        of_writers.sort_unstable();
-        of_writers.into_iter().chain([newest]).for_each(|age| forgotten.note(age, cut.days.1));
+        ages.sort_unstable();
+        ages.into_iter().for_each(|age| forgotten.note(age, cut.days.1));
         forgotten.expire_writers(cut.days);
 
         let (left, in_use) = Default::default();

@@ -1,13 +1,14 @@
 //! What stands in for the ids whose rows may be gone, so that no repeat of one counts again.
 //!
-//! Ids have times, so one *watermark* does for them all: an unknown id from before it is refused. That would shut out a
-//! device that was offline, so each writer has a watermark of its own, and its numbers are kept as runs.
+//! Ids have times, so one *watermark* does for them all: an unknown id from before it is refused, but for two [`Gaps`].
+//! That would shut out a device that was offline, so each writer has a watermark of its own, and its numbers are kept as runs.
 
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
 use super::MAX_WRITERS;
+use super::gaps::Gaps;
 use super::row::Age;
 use crate::wire::{Put, Reader};
 use crate::{Malformed, Writer};
@@ -22,6 +23,7 @@ pub(super) struct Forgotten {
     /// The watermark of the ids that come without a writer, and that of the writers that are not known.
     ids_before: u64,
     writers_ids_before: u64,
+    gaps: Gaps,
     writers: BTreeMap<Writer, Past>,
 }
 
@@ -50,7 +52,12 @@ impl Forgotten {
     pub const NONE: Self = Self::all_before(0);
 
     pub const fn all_before(unix_millis: u64) -> Self {
-        Self { ids_before: unix_millis, writers_ids_before: unix_millis, writers: BTreeMap::new() }
+        Self {
+            ids_before: unix_millis,
+            writers_ids_before: unix_millis,
+            gaps: Gaps::NONE,
+            writers: BTreeMap::new(),
+        }
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -64,7 +71,10 @@ impl Forgotten {
 
     #[inline]
     pub fn recall(&self, age: Age) -> Memory {
-        let dated = |millis, before| if millis < before { Memory::Expired(before) } else { Memory::New };
+        let dated = |millis, before| match millis < before && !self.gaps.contain(millis) {
+            true => Memory::Expired(before),
+            false => Memory::New,
+        };
         match age {
             Age::Old => Memory::Taken,
             Age::Dated(millis) => dated(millis, self.ids_before),
@@ -83,6 +93,7 @@ impl Forgotten {
     /// Lets it stand in for an edit. Replicas must note the same edits in the same order.
     pub fn note(&mut self, age: Age, today: u32) {
         let after = age.millis().map_or(0, |millis| millis.saturating_add(1));
+        age.millis().into_iter().for_each(|millis| self.gaps.note(millis, self.ids_before));
         self.ids_before = self.ids_before.max(after);
         match age {
             Age::Old | Age::Dated(_) => {}
@@ -138,9 +149,9 @@ impl Forgotten {
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        [self.ids_before, self.writers_ids_before, self.writers.len() as u64]
-            .into_iter()
-            .for_each(|it| out.put_number(it));
+        [self.ids_before, self.writers_ids_before].into_iter().for_each(|it| out.put_number(it));
+        self.gaps.write(self.ids_before, out);
+        out.put_number(self.writers.len() as u64);
         for (writer, past) in &self.writers {
             out.put(&writer.0.to_le_bytes());
             let runs = past.runs.iter().flat_map(|run| [run.0, run.1]);
@@ -158,6 +169,7 @@ impl Forgotten {
     pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
         let mut forgotten =
             Self { ids_before: reader.number()?, writers_ids_before: reader.number()?, ..Self::default() };
+        forgotten.gaps = Gaps::read(forgotten.ids_before, reader)?;
         for _ in 0..reader.number()? {
             let (writer, day) = (Writer(reader.fixed()?), reader.number_up_to(u32::MAX.into())? as u32);
             let is_idle = reader.number_up_to(1)? == 1;

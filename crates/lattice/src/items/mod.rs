@@ -25,6 +25,7 @@ mod count;
 mod delta;
 mod erased;
 mod forgotten;
+mod gaps;
 mod import;
 mod index;
 mod long;

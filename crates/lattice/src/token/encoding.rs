@@ -12,6 +12,8 @@ const OTHERS_DIFFER: u8 = 2;
 const HAS_UNREAD_OTHERS: u8 = 4;
 const IS_ANSWER: u8 = 8;
 const SAW_ALL: u8 = 16;
+/// A count is above them.
+const FLAG_BITS: u8 = 5;
 /// The low bits of a name's item hold its role.
 const ROLE_BITS: u16 = 3;
 const NAME_BYTES: usize = 12;
@@ -27,7 +29,8 @@ impl Token {
             (IS_ANSWER, self.answer.is_some()),
             (SAW_ALL, self.answer.is_some_and(|it| it.saw_all)),
         ];
-        out.put_byte(flags.iter().map(|(flag, is_set)| flag * u8::from(*is_set)).sum());
+        let flags: u8 = flags.iter().map(|(flag, is_set)| flag * u8::from(*is_set)).sum();
+        out.put_byte(flags | self.undisturbed << FLAG_BITS);
         out.put_number(self.frontier.turn);
         out.put_seen(seen);
         out.put_number(self.clock);
@@ -81,7 +84,8 @@ impl Token {
             ));
         }
         reader.finish()?;
-        Ok(Self { frontier, saw, clock, names, others, has_unread_others: has(HAS_UNREAD_OTHERS), answer })
+        let (has_unread_others, undisturbed) = (has(HAS_UNREAD_OTHERS), flags >> FLAG_BITS);
+        Ok(Self { frontier, saw, clock, names, others, has_unread_others, answer, undisturbed })
     }
 }
 

@@ -13,6 +13,8 @@ use crate::items::MAX_PLACE;
 use crate::{Accepted, Dot, EditId, Frontier, Seen};
 
 const MAX_OWN: usize = 8;
+/// It shares a byte with the flags.
+const MAX_UNDISTURBED: u8 = 7;
 pub(crate) const MAX_SHOWN: usize = 24;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +31,8 @@ pub struct Token {
     has_unread_others: bool,
     /// Only the token of an edit's answer has this.
     pub(crate) answer: Option<Answer>,
+    /// Since so many of its own last edits, it has seen none of another session's.
+    undisturbed: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +108,12 @@ impl Token {
         self.names.iter().map(|(name, _)| *name)
     }
 
+    /// Whether it has seen no more of that edit's items than the edit had. A copy that is bound to it then means the same.
+    pub(crate) fn has_seen_no_more_than(&self, edit: Name) -> bool {
+        let shares_item = |it: &&Name| it.item == edit.item || [it.item, edit.item].contains(&Name::ANY_ITEM);
+        self.own_names().rev().take(self.undisturbed.into()).find(shares_item) == Some(&edit)
+    }
+
     /// For an answer that shows no edits, from an object that had come so far.
     pub fn cover(&mut self, frontier: &Frontier, clock: u64) {
         self.frontier.join(frontier);
@@ -113,6 +123,9 @@ impl Token {
     /// For an answer that shows the object at a point which covers the session.
     pub fn show(&mut self, frontier: &Frontier, clock: u64, recent: &[Recent]) {
         self.cover(frontier, clock);
+        if !self.saw.covers(&self.frontier.seen) {
+            self.undisturbed = 0;
+        }
         if std::mem::take(&mut self.has_unread_others) {
             self.others.join(&self.saw);
         }
@@ -129,13 +142,14 @@ impl Token {
         self.cover(frontier, clock);
         self.has_unread_others |= recent.iter().any(|it| !self.saw.has(it.dot) && !self.is_own(it.name.id));
         self.saw.join(&frontier.seen);
+        self.undisturbed = 0;
         self.name_shown(recent);
     }
 
     /// For the answer to an edit, from an object that has come so far with it. `recent` is seldom called.
     pub fn note_edit(
         &mut self,
-        Accepted { name, base, was_current, saw_all, is_resent }: Accepted,
+        Accepted { name, base, was_current, saw_all, is_resent, is_repeat }: Accepted,
         frontier: &Frontier,
         clock: u64,
         recent: impl FnOnce() -> RecentEdits,
@@ -144,11 +158,18 @@ impl Token {
         if was_current {
             self.saw.join(&frontier.seen);
         }
+        let is_named = self.names().any(|it| it.id == name.id);
+        self.undisturbed = match is_named {
+            true if !is_resent && self.is_own(name.id) => self.undisturbed,
+            false if !is_resent && !is_repeat => self.undisturbed.saturating_add(1).min(MAX_UNDISTURBED),
+            _ => 0,
+        };
         let role = if is_resent { Role::Resent } else { Role::Unread };
         self.add_name(name, if self.saw.covers(&self.frontier.seen) { Role::Own } else { role });
         if saw_all || self.count(Role::Unread) + self.count(Role::Resent) > MAX_OWN {
             self.refresh(frontier, clock, &recent());
             self.see_frontier();
+            self.undisturbed = saw_all.into();
         } else if self.saw.covers(&self.frontier.seen) {
             self.see_frontier();
         }
@@ -185,6 +206,8 @@ impl Token {
         }
         self.answer.iter_mut().for_each(|answer| answer.saw_all &= !has_grown);
         self.trim_names();
+        let adds_nothing = self.saw == other.saw && self.own_names().eq(other.own_names());
+        self.undisturbed = if adds_nothing { other.undisturbed } else { 0 };
     }
 
     /// This also drops the origins that the frontier has retired.
@@ -203,8 +226,12 @@ impl Token {
         Dot { number: new.map(|it| it.dot.number).fold(self.others.get(last.origin), u64::max), ..last }
     }
 
+    fn own_names(&self) -> impl DoubleEndedIterator<Item = &Name> {
+        self.names.iter().filter(|(_, role)| *role != Role::Shown).map(|(name, _)| name)
+    }
+
     fn is_own(&self, id: EditId) -> bool {
-        self.names.iter().any(|(name, role)| name.id == id && *role != Role::Shown)
+        self.own_names().any(|name| name.id == id)
     }
 
     fn count(&self, role: Role) -> usize {

@@ -241,3 +241,16 @@ fn limit_an_add_that_no_token_has_room_to_name_shows_through_its_other_copy_unti
 fn a_decrease_takes_no_later_add_that_a_restarted_replica_accepted_without_it() {
     tell(&[("3#A0o a0+5? a0-9? _ %1 a1+7", 7)]);
 }
+
+#[test]
+fn a_removal_that_its_token_names_is_stored_again_unless_it_would_take_more() {
+    tell(&[
+        ("a0+5 * a0x &1,1 1:0", 0),
+        ("a0+5 * a0-2 a0o a0r &1,1 1:3", 3),
+        ("a0+5 * a0=2 B0+1 a0o &1,1 1:2", 3),
+        ("a0+5 * a0x B1+1 &1,1 1:1", 1),
+        ("a0+5 * a0x a1+1 &1,1 1:6", 1),
+        ("a0+5 * a0x B1+1 1>0 a0r &1,1 1:6", 1),
+        ("a0+5 * a0x? B1+1 1>0 a0r &1,0 &1,1 1:6", 1),
+    ]);
+}

@@ -84,6 +84,11 @@ impl Ask {
         self.offers > 0 && self.barrier.is_none()
     }
 
+    /// Whether a recorded outcome may be that of an earlier offer. Its answer is then a first one, and no repeat's.
+    fn may_have_caused(&self, outcome: &Outcome) -> bool {
+        self.given_up.iter().any(|it| it.offer.operation.time <= outcome.stamp)
+    }
+
     pub fn next_look(&self, term: u64) -> Duration {
         let underway = self.offered.as_ref().filter(|offered| offered.offer.term == term);
         underway.map_or(Duration::ZERO, |offered| self.caller.deadline().min(offered.at + OFFER_AGAIN))
@@ -353,7 +358,8 @@ impl<O: Object> Visit<'_, O> {
             |ask: &Ask| ask.brief || verdict.view.is_some() && (verdict.exact.is_some() || ask.offers <= 1);
         while let Some(ask) = self.take_ask(|ask| ask.id == verdict.id && usable(ask)) {
             let view = verdict.view.clone().filter(|_| !ask.brief);
-            let token = match verdict.exact.is_some() || view.is_some() {
+            let may_be_own = verdict.outcome.as_ref().is_some_and(|it| ask.may_have_caused(it));
+            let token = match verdict.exact.is_some() || view.is_some() || may_be_own {
                 true => self.token_that_has_seen(&ask.caller, &verdict.agreed, verdict.clock),
                 false => self.token_that_needs(&ask.caller, &verdict.agreed, verdict.clock),
             };

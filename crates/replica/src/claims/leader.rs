@@ -56,6 +56,7 @@ struct InFlight {
     turn: u64,
     id: RequestId,
     attempt: Attempt,
+    asker: Seat,
     /// Of its entry, if that is tentative and has not been withdrawn.
     tentative_index: Option<u64>,
 }
@@ -233,7 +234,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// Whether the operation is to be proposed, and would not run twice. None while that cannot be told.
     fn is_new(&mut self, state: &LeaderState, offer: &Offer, unproposed: &Entry) -> Option<bool> {
-        let Operation { id, attempt, .. } = offer.operation;
+        let Operation { id, attempt, asker, .. } = offer.operation;
         if let Some((turn, _)) = offer.withdraws {
             return Some(
                 state
@@ -242,8 +243,9 @@ impl<O: Object> Visit<'_, O> {
             );
         }
         if let Some(earlier) = state.in_flight.iter().rfind(|it| it.id == id) {
-            // Its client has given up on the first coordinator.
-            if let Some(index) = earlier.tentative_index.filter(|_| earlier.attempt != attempt) {
+            // Settling leaves all the witnesses unheard, so another seat's repeat waits for the first coordinator.
+            let is_given_up = earlier.attempt != attempt && earlier.asker == asker;
+            if let Some(index) = earlier.tentative_index.filter(|_| is_given_up) {
                 self.replica.settle_through(self.cx, index);
             }
             return (earlier.attempt == attempt).then_some(false);
@@ -331,7 +333,13 @@ impl<O: Object> Visit<'_, O> {
             state.in_flight.retain(|it| it.turn != withdrawn);
         }
         let tentative_index = entry.is_tentative().then_some(index);
-        let in_flight = |it: &Operation| InFlight { turn, id: it.id, attempt: it.attempt, tentative_index };
+        let in_flight = |it: &Operation| InFlight {
+            turn,
+            id: it.id,
+            attempt: it.attempt,
+            asker: it.asker,
+            tentative_index,
+        };
         state.in_flight.extend(entry.operations.iter().map(in_flight));
         if entry.retires.as_ref().is_some_and(|dots| dots.retirements() > self.slot.seen().retirements()) {
             state.retiring = turn;

@@ -202,8 +202,11 @@ impl Expiry {
     pub fn stamp(&self, clock: &Clock) -> u64 {
         let [wall, slowest] = [clock.wall_micros, clock.passed_everywhere_micros].map(Duration::from_micros);
         let undisputed = self.reference.max(slowest);
+        // After a start of all nodes, any clock may be right that is not behind the time on their disks.
+        let may_be_right = slowest >= self.reference || self.agree(slowest, self.reference);
+        let has_belief = self.vouches() || !self.reference.is_zero() && may_be_right;
         let has_leapt =
-            self.vouches() && !slowest.is_zero() && wall > undisputed && !self.agree(wall, undisputed);
+            has_belief && !slowest.is_zero() && wall > undisputed && !self.agree(wall, undisputed);
         if has_leapt { undisputed.as_micros() as u64 } else { clock.wall_micros }
     }
 

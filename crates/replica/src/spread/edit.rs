@@ -125,13 +125,15 @@ impl<O: Object> Visit<'_, O> {
             have.iter().filter(|dot| !self.slot.seen().has(*dot)).for_each(|dot| _ = ahead.add(dot));
         }
         let may_be_old = is_in_hole || !self.is_verified(caller) && self.slot.verified.is_none();
+        // A disk that may be old must refuse whatever may be forgotten. Any other follows no leap that a region disputes.
+        let now = if may_be_old { self.cx.clock.wall_micros } else { self.cx.expiry.stamp(&self.cx.clock) };
         let submission = Submission {
             request,
             token: &caller.token,
             ahead: &ahead,
             unsalvaged: &unsalvaged,
             lacks_object: *lacks_object && !is_in_hole,
-            old_ids_before: self.old_ids_before(self.cx.clock.wall_micros),
+            old_ids_before: self.old_ids_before(now),
             is_unverified: may_be_old,
         };
         let mut change = std::mem::take(&mut self.cx.scratch);

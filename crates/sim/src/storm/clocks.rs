@@ -1,6 +1,7 @@
 //! Clocks that go wrong: any number of wall clocks at once, and the monotonic clock of any node.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use trellis_lattice::Key;
@@ -28,6 +29,13 @@ pub struct Misled {
     expired: BTreeSet<(Key, RequestId)>,
     /// The furthest that a clock of each region has been ahead.
     max_lead_micros: [u64; REGIONS.len()],
+    common_leads: Vec<CommonLead>,
+}
+
+/// A span in which every region's clock was at least so far ahead. All are in Unix microseconds.
+struct CommonLead {
+    span: Range<u64>,
+    lead: u64,
 }
 
 impl Misled {
@@ -84,6 +92,7 @@ impl World {
             let max = &mut self.misled.max_lead_micros[self.shape.region_of(node)];
             *max = lead.max(*max);
         }
+        self.note_common_lead();
         let least = self.unix_micros() + self.shape.outcome_life.as_micros() as u64 / 2;
         let is_ahead =
             |region| self.shape.nodes_in(region).any(|node| self.clock_of(node).system_micros > least);
@@ -92,6 +101,32 @@ impl World {
         } else if !self.is_founded {
             self.misled.until = Duration::MAX;
         }
+    }
+
+    fn note_common_lead(&mut self) {
+        let lead_of = |region| self.shape.nodes_in(region).map(|node| self.lead_micros(node)).max();
+        let (lead, now) =
+            ((0..self.shape.regions).filter_map(lead_of).min().unwrap_or(0), self.unix_micros());
+        let leads = &mut self.misled.common_leads;
+        if leads.last().is_none_or(|it| it.lead != lead) {
+            leads
+                .last_mut()
+                .into_iter()
+                .for_each(|it| it.span.end = now + TIME_TO_HEAR_CLOCKS.as_micros() as u64);
+            leads.push(CommonLead { span: now..u64::MAX, lead });
+        }
+    }
+
+    /// If all clocks are ahead, that is the time, and an edit's id may expire by it. One from the time that they skipped
+    /// is young once they are right again.
+    pub fn was_old_by_all_clocks(&self, edit: RequestId) -> bool {
+        let (born, life) = (edit.unix_millis() * 1000, self.shape.limits().unverified_id_life());
+        self.misled.common_leads.iter().any(|CommonLead { span, lead }| {
+            let end = span.end.min(self.unix_micros());
+            *lead > 0
+                && born + life.as_micros() as u64 <= end + lead
+                && !(end..span.start + lead).contains(&born)
+        })
     }
 
     /// An id that is old by the right time needs no excuse, and may have been decided. The checker judges that one.

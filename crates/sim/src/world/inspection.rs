@@ -21,8 +21,6 @@ pub struct AgreedStates {
     compared: Vec<(u64, u64)>,
     /// By object and count of retirements: all that any replica was seen to have agreed on.
     retirable: BTreeMap<(usize, u64), Seen>,
-    /// By object, for a node alone: the life and turn at the last look, and all that it had merged.
-    last_merged: BTreeMap<usize, (u64, u64, Seen)>,
 }
 
 /// The seat that was first seen to lead each shard in each term.
@@ -68,16 +66,7 @@ impl World {
             let Some((turn, object)) = process.hosts[host].peek(self.clients.shards[number], key) else {
                 continue;
             };
-            let AgreedStates { first, unsynced, compared, retirable, last_merged } = &mut self.agreed_states;
-            // A node alone agrees on all that it has at each turn, and may take two before it is next looked at.
-            if self.shape.regions == 1
-                && let Some((life, earlier, merged)) =
-                    last_merged.insert(number, (machine.life, turn, object.seen(Point::Merged).clone()))
-                && life == machine.life
-                && turn > earlier + 1
-            {
-                retirable.entry((number, merged.retirements())).or_default().join(&merged);
-            }
+            let AgreedStates { first, unsynced, compared, retirable } = &mut self.agreed_states;
             let at = number * MAX_NODES + usize::from(node.0);
             compared.resize(compared.len().max(at + 1), (0, 0));
             if std::mem::replace(&mut compared[at], (machine.life, turn)) == (machine.life, turn) {
@@ -109,6 +98,18 @@ impl World {
             );
         }
         Ok(())
+    }
+
+    /// A node alone may agree on edits and retire them before its object is next looked at. Its log shows that.
+    pub(super) fn note_logged_retirements(&mut self, batch: &[u8]) {
+        if self.shape.regions > 1 {
+            return;
+        }
+        for (key, earlier, agreed) in trellis_replica::retirements_of_batch(batch) {
+            if let Some(number) = self.clients.keys.iter().position(|it| *it == key) {
+                self.agreed_states.retirable.entry((number, earlier)).or_default().join(&agreed);
+            }
+        }
     }
 
     /// An operator gives up terms and turns of which no trace may be left, so they may be had again.

@@ -145,6 +145,7 @@ impl World {
             self.trace
                 .message(now, || format!("n{} logs {}", node.0, trellis_replica::describe_batch(&batch)));
             self.note_logged(node, &batch);
+            self.note_logged_retirements(&batch);
             self.machine_mut(node).logged_bytes += batch.len() as u64;
             self.process(node).log.append(host, id.0, &batch);
         }

@@ -608,6 +608,52 @@ fn most_clocks_that_leap_ahead_leave_no_trace_in_the_stamps() {
     claims_on_two_lists_long_after_clocks_were_ahead("west central north");
 }
 
+#[test]
+fn nor_do_they_if_all_nodes_restart_under_them() {
+    tell(&format!(
+        "
+        with 2 lists
+        ann@west claim tea       -> absent
+        checkpoint {EVERYONE}
+        crash {EVERYONE}
+        skew 86400 west central north
+        start {EVERYONE}
+        wait 5000
+        ann@west claim milk      -> absent
+        heal
+        wait 120000
+        ann@west claim milk      -> absent
+        wait 500
+        bob@central:1 claim tea  -> absent
+        stamps rise
+    "
+    ));
+}
+
+/// Seed 8348572 in journal/fifty-thousand-seeds.md.
+#[test]
+fn a_list_takes_right_ids_after_it_has_forgotten_one_from_clocks_that_were_all_ahead() {
+    tell(&format!(
+        "
+        with tiny limits
+        with ids for 2000
+        skew 86400 {EVERYONE}
+        wait 1000
+        ann@west add milk 1 seen aged -86400  -> ok
+        bob@west remove milk     -> ok
+        wait 6000
+        bob@west claim milk      -> absent
+        wait 6000
+        bob@west claim milk      -> absent
+        heal
+        wait 3000
+        cat@east add milk 2 own  -> ok
+        ann@east again           -> id_expired
+        cat@east read            -> milk 2
+    "
+    ));
+}
+
 /// See docs/faults.md.
 #[test]
 #[should_panic(expected = "a stamp fell")]

@@ -173,3 +173,23 @@ fn an_offer_that_comes_after_its_outcome_may_have_been_dropped_is_not_proposed()
     ",
     );
 }
+
+/// Seeds 8304885 and 8316257 in journal/fifty-thousand-seeds.md.
+#[test]
+fn a_brief_claim_that_was_offered_twice_has_seen_its_item() {
+    tell(
+        "
+        bob@west add milk 1  -> ok
+        wait 500
+        drop Raft.Append Verdict to east
+        ann@east claim milk session brief
+        await Offer from east
+        wait 500
+        pass Verdict
+        ann -> won 1, without the list
+        ann@east remove milk own  -> ok
+        heal
+        ann@west read  -> ann has milk
+    ",
+    );
+}

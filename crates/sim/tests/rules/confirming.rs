@@ -351,3 +351,21 @@ fn a_claim_waits_for_no_edit_of_its_coordinator_that_is_late_at_the_leader() {
     ",
     );
 }
+
+/// Seed 8341332 in journal/fifty-thousand-seeds.md.
+#[test]
+fn a_repeat_that_overtakes_the_confirmation_leaves_nobody_unheard() {
+    tell(
+        "
+        ann@east add milk 1  -> ok
+        wait 500
+        flawless
+        hold Confirmed
+        ann@east claim milk  -> won 1
+        ann@west again
+        wait 200
+        pass Confirmed
+        ann -> won 1
+    ",
+    );
+}

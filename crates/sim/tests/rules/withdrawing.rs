@@ -59,13 +59,14 @@ fn a_rival_behind_a_withdrawn_entry_waits_for_that_and_wins() {
 
 /// `withdraw-a-settled-entry`: the claim takes effect twice.
 #[test]
-fn a_retry_at_another_node_settles_the_entry_and_the_withdrawal_is_then_refused() {
+fn a_retry_at_another_node_waits_until_the_entry_is_settled_and_the_withdrawal_is_then_refused() {
     about_to_withdraw(
         "",
         "
         hold Raft.AppendResponse
         ann@central again
         await Offer from central
+        await Raft.Append from west              # it has the `Settle`
         pass Offer
         wait 100
         pass Raft
