@@ -61,3 +61,19 @@ On `d6e4a869`, a session removed an item under a token that covered an add, but 
 A repeat changes nothing, and the second copy [may show until the copies meet](../docs/faults.md#what-no-store-can-tell). But both attempts knew the add, so the checker took it to be gone.
 
 It now demands that only if the repeat's token still covers the copy that the first attempt saw. Our first guess was that a resend had let go of that copy. That has the same effect, and one story covers both.
+
+## On 56d4c50a
+
+`trellis-sim --from 8600000 --seeds 50000` failed 11. None has been traced, so each may be a fault of the store or of a check.
+
+| Failure | Seeds | What the trace shows at a glance |
+|---|---|---|
+| A removed item or field shows | 8635635, 8610738 | The first has no harm to disks. The second has rot and old disks |
+| A decrease took from an increase that it had no claim on | 8631925 | Moves, in three regions |
+| A replica took two different edits under one number | 8605949 | The client had sent them to two nodes, and repeated one after the ids' life of 2 s |
+| Replicas did not converge | 8620736 | Rot, and a total loss |
+| A token went back | 8607406 | Holes in stores |
+| A needless `stale_token` | 8616372 | Wrong clocks on devices |
+| A healed cluster said `id_expired` of an id | 8616941, 8633866 | Holes in logs, as in [an earlier seed](bug-five-seeds-with-holes.md) |
+| A catch-up did not end | 8635506 | A narrow bulk lane |
+| A healthy cluster did not settle | 8635960 | |
