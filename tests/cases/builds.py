@@ -16,6 +16,7 @@ def built(variable, path, command, folder=ROOT):
 def trellis(): return built("TRELLIS", f"{RELEASE}/trellis", "cargo build --release --locked -p trellis")
 def migrate(): return built("TRELLIS_MIGRATE", f"{RELEASE}/trellis-migrate", "cargo build --release --locked -p trellis -p trellis-migrate")
 def format_3(): return built("FORMAT_3_TRELLIS", f"{os.path.dirname(RELEASE)}/format-3/trellis", "scripts/build-format-3")
+def format_4(): return built("FORMAT_4_TRELLIS", f"{os.path.dirname(RELEASE)}/format-4/trellis", "scripts/build-old-format 4")
 
 
 def rust_driver():

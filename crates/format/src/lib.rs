@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 pub type Format = u8;
 
+/// A build of format 4 may run beside this one, or after it, until the cluster's written format is this.
+pub const FORMAT_5: Format = 5;
+
 /// A range, with both its ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formats {
@@ -30,7 +33,7 @@ pub struct Unsupported {
 
 impl Formats {
     /// By this build.
-    pub const SUPPORTED: Self = Self { oldest: 4, newest: 4 };
+    pub const SUPPORTED: Self = Self { oldest: 4, newest: FORMAT_5 };
 
     pub fn check(self, found: Format) -> Result<(), Unsupported> {
         let is_supported = (self.oldest..=self.newest).contains(&found);

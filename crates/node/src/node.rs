@@ -221,7 +221,9 @@ fn new_host(config: &Config, place @ Place { node, map, .. }: &Place, files: Fil
         },
     };
     let wall_micros = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
-    Host::new(settings, Clock { wall_micros, ..Clock::default() })
+    let mut host = Host::new(settings, Clock { wall_micros, ..Clock::default() });
+    host.raise_format(map.format.written);
+    host
 }
 
 /// The transport's way into the node, which exists only once the transport does.

@@ -196,6 +196,7 @@ impl Worker {
             let (map, me, workers) = (&self.map, self.node.id, self.node.inboxes.all().len());
             self.seated = map.shard_ids().map(|shard| map.is_seated(me, shard)).collect();
             self.neighbours = map.neighbours(me);
+            self.host.raise_format(map.format.written);
             self.host.set_destroyed(&map.destroyed);
             self.host.set_departed(&map.departed());
             for shard in map.shard_ids().filter(|shard| shard.host(workers) == self.index) {

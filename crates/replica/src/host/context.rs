@@ -6,6 +6,7 @@ use bytes::{Bytes, BytesMut};
 use foldhash::fast::FixedState;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use trellis_format::{Format, Formats};
 use trellis_mesh::{Clock, Health, Lane, NodeId, Peers};
 
 use super::alarms::Alarms;
@@ -84,6 +85,7 @@ pub struct Context {
     pub grown_views: GrownViews,
     pub long_reads: LongReads,
     passing: BytesMut,
+    format: Format,
     pub started: Duration,
 }
 
@@ -126,6 +128,7 @@ impl Context {
             grown_views: GrownViews::default(),
             long_reads: LongReads::default(),
             passing: BytesMut::new(),
+            format: Formats::SUPPORTED.oldest,
             started: clock.uptime,
             settings,
         }
@@ -133,6 +136,16 @@ impl Context {
 
     pub fn now(&self) -> Duration {
         self.clock.uptime
+    }
+
+    /// The format in which to write. Peers learn of a new one sooner or later than this node, so nothing that
+    /// replicas must do alike may depend on it: that choice belongs in the row or the entry.
+    pub fn format(&self) -> Format {
+        self.format
+    }
+
+    pub fn raise_format(&mut self, format: Format) {
+        self.format = self.format.max(format);
     }
 
     pub fn run(&self) -> crate::RunId {

@@ -291,6 +291,15 @@ impl<O: Object> Host<O> {
         self.cx.long.copied = copied;
     }
 
+    /// The format in which it writes. That is the oldest, until it is told the cluster's.
+    pub fn format(&self) -> trellis_format::Format {
+        self.cx.format()
+    }
+
+    pub fn raise_format(&mut self, written: trellis_format::Format) {
+        self.cx.raise_format(written);
+    }
+
     /// Nodes whose disks are known to be gone for good.
     pub fn set_destroyed(&mut self, nodes: &[NodeId]) {
         self.cx.destroyed = nodes.to_vec();

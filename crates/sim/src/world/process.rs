@@ -236,6 +236,7 @@ impl Process {
 
     fn place(&mut self, map: &Rc<ClusterMap>) {
         self.map = map.clone();
+        self.tell_all(|host| host.raise_format(map.format.written));
         self.tell_all(|host| host.set_destroyed(&map.destroyed));
         self.tell_all(|host| host.set_departed(&map.departed()));
         for shard in map.shard_ids() {
