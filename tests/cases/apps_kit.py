@@ -9,7 +9,7 @@ import threading
 import time
 from concurrent.futures import Future, TimeoutError
 
-from libraries import command
+from libraries import LANGUAGES, command  # noqa: F401
 from rig import need, within
 
 _commands = {}
