@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use trellis_api::{Error, ErrorCode, request};
 use trellis_lattice::list::{self, Operation};
 use trellis_replica::Action;
-use trellis_security::{Grant, Rights, Signer};
+use trellis_security::{BadCredential, Grant, Rights, Signer};
 
 use crate::admission::{Account, HouseholdId};
 use crate::call::Call;
@@ -51,21 +51,27 @@ fn audience(path: &str) -> Audience {
 #[derive(Default)]
 pub struct Verified(Mutex<Option<Opened>>);
 
-/// A credential, what it grants, and the epoch of the keys that opened it.
-type Opened = (Box<str>, Arc<Grant>, u64);
+/// A credential, and what it grants.
+type Opened = (Box<str>, Arc<Grant>);
+
+/// A longer one is checked anew for each call, since a connection is charged for no more memory.
+const MAX_KEPT_BYTES: usize = 8 << 10;
 
 impl Verified {
     fn open(&self, signer: &Signer, credential: &str, now_unix_millis: u64) -> Result<Arc<Grant>, Error> {
         let mut latest = self.0.lock().expect("a panic ends the process");
-        let epoch = signer.epoch();
-        if let Some((_, grant, _)) =
-            latest.as_ref().filter(|(known, _, then)| *then == epoch && is_same_secret(known, credential))
+        if let Some((_, grant)) =
+            latest.as_ref().filter(|(known, grant)| !grant.is_withdrawn() && is_same_secret(known, credential))
         {
             return Ok(grant.clone());
         }
-        let grant =
-            signer.open(credential, now_unix_millis).map_err(|it| unauthenticated(&it.to_string()))?;
-        Ok(latest.insert((credential.into(), Arc::new(grant), epoch)).1.clone())
+        let grant = Arc::new(signer.open(credential, now_unix_millis).map_err(|bad| match bad {
+            // The token may be sound, and its client would give up on `unauthenticated`.
+            BadCredential::NoKeysYet => crate::errors::closed(&bad.to_string()),
+            _ => unauthenticated(&bad.to_string()),
+        })?);
+        *latest = (credential.len() <= MAX_KEPT_BYTES).then(|| (credential.into(), grant.clone()));
+        Ok(grant)
     }
 }
 
@@ -204,7 +210,7 @@ fn missing() -> Error {
 }
 
 fn expired() -> Error {
-    unauthenticated("the credential has expired; get a new one")
+    unauthenticated("the credential has expired, or its key is withdrawn; get a new one")
 }
 
 fn lacking(rights: Rights) -> Error {

@@ -10,7 +10,7 @@ use trellis_storage::DataFolder;
 /// The URL on a line, since another provider's keys must not count, and then the JWKS.
 const FILE: &str = "provider-keys";
 const REFRESH_EVERY: Duration = Duration::from_secs(300);
-/// Anyone can ask for a refresh, by naming an unknown key.
+/// Anyone can ask for a refresh, with a token that fits no key.
 const MIN_PAUSE: Duration = Duration::from_secs(5);
 
 pub fn keep_fresh(provider: Arc<Provider>, folder: Arc<DataFolder>) -> Result<()> {
@@ -27,6 +27,9 @@ pub fn keep_fresh(provider: Arc<Provider>, folder: Arc<DataFolder>) -> Result<()
             folder.replace_mirrored(FILE, &contents)?;
             saved = contents;
             tracing::info!(keys, "stored the identity provider's keys");
+            if keys == 0 {
+                tracing::warn!("the identity provider publishes no key for signatures, so none of its tokens is taken");
+            }
         }
         anyhow::Ok(())
     };

@@ -14,9 +14,9 @@ use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::provider_key::{SignedBy, SignedToken};
 use crate::{Provider, Secret};
 
-const MAX_BYTES: usize = 8192;
 /// A credential is used the moment that it is minted, by a clock that may be ahead.
 const NOT_BEFORE_LEEWAY_SECONDS: u64 = 60;
 const DAY_SECONDS: u64 = 24 * 60 * 60;
@@ -73,6 +73,8 @@ pub enum BadCredential {
         "the credential names a key that this node has not had from the identity provider; if that is new, try again in ten seconds"
     )]
     UnknownKey,
+    #[error("this node has not had any keys from the identity provider yet; ask another")]
+    NoKeysYet,
     #[error("the identity provider's token lacks `{0}`, or has another than this cluster expects")]
     NotForUs(String),
 }
@@ -84,6 +86,7 @@ pub struct Grant {
     scope: Scope,
     shopper: Option<String>,
     expires_unix_seconds: u64,
+    signed_by: SignedBy,
 }
 
 /// An unknown claim is refused, so that a misspelt limit cannot grant more than was meant.
@@ -153,7 +156,7 @@ impl Grant {
         if expires.saturating_sub(now) > MAX_LIFE_DAYS * DAY_SECONDS {
             return Err(BadCredential::LastsTooLong);
         }
-        Ok(Self { rights, scope, shopper: None, expires_unix_seconds: expires })
+        Ok(Self { rights, scope, shopper: None, expires_unix_seconds: expires, signed_by: SignedBy::default() })
     }
 
     /// With a shopper, it claims, releases and checks out only as that one.
@@ -173,8 +176,13 @@ impl Grant {
         self.rights
     }
 
+    /// By its time, or with the key that signed it.
     pub fn has_expired(&self, now_unix_millis: u64) -> bool {
-        now_unix_millis / 1000 >= self.expires_unix_seconds
+        now_unix_millis / 1000 >= self.expires_unix_seconds || self.is_withdrawn()
+    }
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.signed_by.is_withdrawn()
     }
 
     /// Whether it has at least these rights.
@@ -234,11 +242,6 @@ impl Signer {
         Self { provider, ..self }
     }
 
-    /// Changes whenever a key may have been withdrawn.
-    pub fn epoch(&self) -> u64 {
-        self.provider.as_ref().map_or(0, |provider| provider.epoch())
-    }
-
     pub fn mint(&self, grant: &Grant) -> String {
         let (key, prefix) = match grant.prefixes() {
             [] => (&self.for_anything, None),
@@ -262,10 +265,7 @@ impl Signer {
 
     /// What a genuine credential grants. Expiry is the caller's to check, as a stream outlasts this moment.
     pub fn open(&self, credential: &str, now_unix_millis: u64) -> Result<Grant, BadCredential> {
-        if credential.len() > MAX_BYTES {
-            return Err(BadCredential::NotGenuine);
-        }
-        let ((claims, may_be_wide), now) = (self.genuine_claims(credential)?, now_unix_millis / 1000);
+        let ((claims, may_be_wide, signed_by), now) = (self.genuine_claims(credential)?, now_unix_millis / 1000);
         let scope = match (claims.prefix, claims.all_lists) {
             (Some(_), true) => return Err(BadCredential::NeedlessScope),
             (Some(Prefixes::One(prefix)), _) => Some(Scope::Prefixes(vec![prefix])),
@@ -279,22 +279,23 @@ impl Signer {
         if grant.scope == Scope::All && !may_be_wide {
             return Err(BadCredential::BeyondSigningKey);
         }
-        Ok(grant)
+        Ok(Grant { signed_by, ..grant })
     }
 
     /// Also says whether the signer may grant more than prefixes.
-    fn genuine_claims(&self, credential: &str) -> Result<(Claims, bool), BadCredential> {
+    fn genuine_claims(&self, credential: &str) -> Result<(Claims, bool, SignedBy), BadCredential> {
         if let Some(provider) = &self.provider
-            && let Ok(header) = jsonwebtoken::decode_header(credential)
-            && header.alg != Algorithm::HS256
+            && let Some(token) = SignedToken::parse(credential)
         {
-            let claims = serde_json::from_value(provider.verify(credential, &header)?);
-            return Ok((claims.map_err(|error| BadCredential::Unreadable(error.to_string()))?, false));
+            let (claims, signed_by) = provider.verify(&token)?;
+            let claims = serde_json::from_value(claims);
+            return Ok((claims.map_err(|error| BadCredential::Unreadable(error.to_string()))?, false, signed_by));
         }
-        match self.verify(credential, &self.for_prefixes) {
-            Err(BadCredential::NotGenuine) => Ok((self.verify(credential, &self.for_anything)?, true)),
-            claims => Ok((claims?, false)),
-        }
+        let (claims, may_be_wide) = match self.verify(credential, &self.for_prefixes) {
+            Err(BadCredential::NotGenuine) => (self.verify(credential, &self.for_anything)?, true),
+            claims => (claims?, false),
+        };
+        Ok((claims, may_be_wide, SignedBy::default()))
     }
 
     fn verify(&self, credential: &str, key: &Key) -> Result<Claims, BadCredential> {

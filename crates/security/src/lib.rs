@@ -14,6 +14,7 @@ mod credential;
 mod http;
 mod private_file;
 mod provider;
+mod provider_key;
 mod secret;
 
 pub use access::AccessArgs;

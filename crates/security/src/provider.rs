@@ -4,17 +4,15 @@
 //! keeps those fresh. Like the signing key, a provider can grant only `read` and `write` under prefixes.
 
 use std::path::PathBuf;
-use std::sync::RwLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
-use jsonwebtoken::{DecodingKey, Header, Validation};
 use serde::Deserialize;
-use serde_json::{Map, Value};
+use serde_json::Value;
 
+use crate::provider_key::{ProviderKey, SignedBy, SignedToken};
 use crate::{Access, BadCredential, Http};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,9 +38,8 @@ fn debians_authorities() -> PathBuf {
 
 pub struct Provider {
     settings: ProviderSettings,
-    /// Each with its `kid`.
-    keys: RwLock<Vec<(Option<String>, DecodingKey)>>,
-    epoch: AtomicU64,
+    /// `None` until it has had a set. Grants refer to these weakly, so a key that is dropped ends them.
+    keys: RwLock<Option<Vec<Arc<ProviderKey>>>>,
     is_refresh_wanted: AtomicBool,
 }
 
@@ -54,7 +51,7 @@ impl Provider {
             "an identity provider needs an `issuer` and an `audience`"
         );
         let provider =
-            Self { settings, keys: RwLock::default(), epoch: 0.into(), is_refresh_wanted: false.into() };
+            Self { settings, keys: RwLock::default(), is_refresh_wanted: false.into() };
         provider.endpoint()?;
         Ok(provider)
     }
@@ -82,69 +79,57 @@ impl Provider {
             .read_to_vec()?)
     }
 
-    /// Replaces the keys with those of a JWKS, and counts them. One that has no usable key changes nothing.
+    /// Replaces the keys with those of a JWKS, and counts them. Whatever it lacks is withdrawn, the last key too.
     pub fn take_keys(&self, jwks: &[u8]) -> Result<usize> {
         #[derive(Deserialize)]
         struct Set {
             keys: Vec<Value>,
         }
-        let usable = |key: Value| {
-            let key: Jwk = serde_json::from_value(key).ok()?;
-            // Whoever can read a symmetric key can sign with it.
-            let is_public = !matches!(key.algorithm, AlgorithmParameters::OctetKey(_));
-            let signs = matches!(key.common.public_key_use, None | Some(PublicKeyUse::Signature));
-            let decoding = DecodingKey::from_jwk(&key).ok().filter(|_| is_public && signs)?;
-            Some((key.common.key_id, decoding))
-        };
         let set: Set = serde_json::from_slice(jwks).context("it is no JWKS")?;
-        let keys = Vec::from_iter(set.keys.into_iter().filter_map(usable));
-        let count = keys.len();
-        ensure!(count > 0, "it has no public key for signatures");
-        *self.keys.write().expect("nothing panics while holding it") = keys;
-        self.epoch.fetch_add(1, SeqCst);
-        Ok(count)
-    }
-
-    pub(crate) fn epoch(&self) -> u64 {
-        self.epoch.load(SeqCst)
+        let mut keys = self.keys.write().expect("nothing panics while holding it");
+        let kept = |key: ProviderKey| {
+            keys.iter().flatten().find(|old| ***old == key).cloned().unwrap_or_else(|| Arc::new(key))
+        };
+        let published = set.keys.into_iter().filter_map(ProviderKey::for_signatures).map(kept).collect();
+        Ok(keys.insert(published).len())
     }
 
     pub fn want_refresh(&self) {
         self.is_refresh_wanted.store(true, SeqCst);
     }
 
-    /// Whether a token has named an unknown key since the last call, or a refresh was asked for.
+    /// Whether a token has fitted no key since the last call, or a refresh was asked for.
     pub fn take_wish_to_refresh(&self) -> bool {
         self.is_refresh_wanted.swap(false, SeqCst)
     }
 
     /// The claims of a genuine token, as one of the cluster's own would have them.
-    pub(crate) fn verify(&self, token: &str, header: &Header) -> Result<Value, BadCredential> {
-        let keys = self.keys.read().expect("nothing panics while holding it");
-        let key = keys.iter().find(|(id, _)| *id == header.kid || header.kid.is_none() && keys.len() == 1);
-        let Some((_, key)) = key else {
-            self.want_refresh();
-            return Err(BadCredential::UnknownKey);
-        };
-        // The library refuses an algorithm that is not of the key's kind.
-        let mut validation = Validation::new(header.alg);
-        validation.validate_exp = false;
-        validation.set_issuer(&[&self.settings.issuer]);
-        validation.set_audience(&[&self.settings.audience]);
-        validation.set_required_spec_claims(&["iss", "aud", "sub"]);
-        let decoded = jsonwebtoken::decode::<Map<String, Value>>(token, key, &validation);
-        let mut all = decoded.map(|it| it.claims).map_err(|error| match error.into_kind() {
-            ErrorKind::InvalidIssuer => BadCredential::NotForUs("iss".into()),
-            ErrorKind::InvalidAudience => BadCredential::NotForUs("aud".into()),
-            ErrorKind::MissingRequiredClaim(claim) => BadCredential::NotForUs(claim),
-            _ => BadCredential::NotGenuine,
-        })?;
+    pub(crate) fn verify(&self, token: &SignedToken) -> Result<(Value, SignedBy), BadCredential> {
+        let signed_by = self.signer_of(token).inspect_err(|_| self.want_refresh())?;
+        let mut all = token.claims().ok_or(BadCredential::NotGenuine)?;
+        for (claim, ours) in [("iss", &self.settings.issuer), ("aud", &self.settings.audience)] {
+            let is_ours = |it: &Value| it.as_str() == Some(ours);
+            let names_us = |it: &Value| is_ours(it) || it.as_array().is_some_and(|all| all.iter().any(is_ours));
+            if !all.get(claim).is_some_and(names_us) {
+                return Err(BadCredential::NotForUs(claim.into()));
+            }
+        }
+        if !all.get("sub").is_some_and(Value::is_string) {
+            return Err(BadCredential::NotForUs("sub".into()));
+        }
         let ours = &*self.settings.namespace;
         let wanted = [("", "sub"), ("", "exp"), ("", "nbf"), (ours, "rights"), (ours, "prefix")];
-        Ok(Value::from_iter(
-            wanted
-                .into_iter()
-                .filter_map(|(space, name)| Some((name, all.remove(&format!("{space}{name}"))?))),
-        ))
+        let claims =
+            wanted.into_iter().filter_map(|(space, name)| Some((name, all.remove(&format!("{space}{name}"))?)));
+        Ok((Value::from_iter(claims), signed_by))
+    }
+
+    /// Several keys may share a `kid`, and a token that has none may be any key's.
+    fn signer_of(&self, token: &SignedToken) -> Result<SignedBy, BadCredential> {
+        let keys = self.keys.read().expect("nothing panics while holding it");
+        let keys = keys.as_ref().ok_or(BadCredential::NoKeysYet)?;
+        let mut named = keys.iter().filter(|key| key.is_named_by(token)).peekable();
+        named.peek().ok_or(BadCredential::UnknownKey)?;
+        named.find(|key| key.has_signed(token)).map(SignedBy::key).ok_or(BadCredential::NotGenuine)
     }
 }
