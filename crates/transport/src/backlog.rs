@@ -11,6 +11,11 @@ use crate::frame::Outgoing;
 /// Datagrams are not paced, so a longer urgent frame takes the order lane's stream.
 const MAX_URGENT_BYTES: usize = 8 << 10;
 
+/// For one peer. Frames beyond it are dropped.
+pub const fn max_queued_bytes(lane: Lane) -> usize {
+    if matches!(lane, Lane::Bulk) { 32 << 20 } else { 8 << 20 }
+}
+
 #[derive(Default)]
 pub(crate) struct Backlog {
     urgent: VecDeque<Outgoing>,
@@ -36,8 +41,8 @@ impl Backlog {
     }
 
     pub fn room(&self, lane: Lane) -> usize {
-        let max_bytes: usize = if lane == Lane::Bulk { 32 << 20 } else { 8 << 20 };
-        max_bytes.saturating_sub(self.bytes(lane) + self.frames[lane as usize] * size_of::<Outgoing>())
+        max_queued_bytes(lane)
+            .saturating_sub(self.bytes(lane) + self.frames[lane as usize] * size_of::<Outgoing>())
     }
 
     pub fn pop_urgent(&mut self) -> Option<Outgoing> {

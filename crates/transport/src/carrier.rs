@@ -20,6 +20,13 @@ use crate::udp::{Path, Port};
 const MAX_PACKETS_PER_SEND: usize = 40;
 const READ_BYTES: usize = 64 << 10;
 
+/// A path may drop packets of over 1,280 bytes without a word, and TCP would send the same segment for ever. This must
+/// come before the socket connects or accepts, and then holds in both directions.
+pub(crate) fn fit_narrow_paths(socket: SockRef) -> io::Result<()> {
+    const IPV6_AND_TCP_HEADER_BYTES: u32 = 60;
+    socket.set_tcp_mss(1280 - IPV6_AND_TCP_HEADER_BYTES)
+}
+
 pub(crate) struct Carrier {
     tunnel: OwnedWriteHalf,
     /// `None` if packets must stay in the tunnel.

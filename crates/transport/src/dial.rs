@@ -11,11 +11,13 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, timeout};
 
+use crate::carrier::fit_narrow_paths;
 use crate::names;
 
 const ATTEMPT_EVERY: Duration = Duration::from_millis(200);
@@ -77,8 +79,25 @@ impl Dialler {
     }
 }
 
+/// To the first of these that takes it.
+async fn connect(doors: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut connected = Err(io::Error::other("its name has no address"));
+    for &door in doors {
+        connected = async {
+            let socket = if door.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            fit_narrow_paths(SockRef::from(&socket))?;
+            socket.connect(door).await
+        }
+        .await;
+        if connected.is_ok() {
+            break;
+        }
+    }
+    connected
+}
+
 async fn attempt(doors: Vec<SocketAddr>, proxy_request: Option<String>) -> io::Result<TcpStream> {
-    let mut socket = TcpStream::connect(&doors[..]).await?;
+    let mut socket = connect(&doors).await?;
     socket.set_nodelay(true)?;
     let Some(request) = proxy_request else { return Ok(socket) };
     socket.write_all(request.as_bytes()).await?;

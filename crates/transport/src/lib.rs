@@ -40,6 +40,7 @@ mod tls;
 mod transport;
 mod udp;
 
+pub use backlog::max_queued_bytes;
 pub use config::{Config, Pem, Shell, StartError};
 pub use connection::Writes;
 pub use flow::{EDIT_STREAMS, Flow};

@@ -8,6 +8,7 @@ use socket2::SockRef;
 use trellis_format::Formats;
 use trellis_mesh::{Clock, Lane, NodeId, Peers, Quality};
 
+use crate::carrier::fit_narrow_paths;
 use crate::hub::Hub;
 use crate::pacemaker::Pacemaker;
 use crate::threads::Threads;
@@ -37,6 +38,7 @@ impl Transport {
             Port::open(address, &runtimes.packets).map_err(|reason| StartError::Udp { address, reason })?;
         let hub = Arc::new(Hub::new(config, shell, runtimes, &port)?);
         listener.set_nonblocking(true)?;
+        fit_narrow_paths(SockRef::from(&listener))?;
         SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         let listener = {
             let _context = hub.runtimes.door.enter();
