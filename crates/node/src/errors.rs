@@ -37,6 +37,14 @@ pub fn cut_short() -> Error {
     invalid("the body did not arrive whole; send the request again")
 }
 
+/// The link may be at fault, or this node's own pace, so the same request can succeed later.
+pub fn slow_body() -> Error {
+    Error {
+        message: "the body took too long to arrive; send the request again".into(),
+        ..Overload::TimedOut.into()
+    }
+}
+
 pub fn compressed() -> Error {
     invalid("this node takes no compressed messages; turn compression off")
 }

@@ -12,16 +12,19 @@ use futures_util::stream::FuturesUnordered;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use trellis_api::{Error, ErrorCode, FeedRequest};
+use trellis_api::{Error, ErrorCode, FeedRequest, Overload};
 use trellis_lattice::list::KIND;
 use trellis_lattice::{Key, Token};
 use trellis_replica::{Action, FeedCursor, FeedFrom, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::admission::cost;
 use crate::call::Call;
 use crate::door;
 use crate::errors::{self, invalid};
 use crate::guard::Caller;
+use crate::outlet::Part;
+use crate::worker::uptime;
 
 /// The field of a `Response` in which a worker gives one shard's page. No client sees it.
 pub const ANSWER_FIELD: u8 = 13;
@@ -58,19 +61,23 @@ struct ShardPage {
     has_more: bool,
 }
 
-pub async fn page(caller: &Caller, request: FeedRequest) -> Result<Page, Error> {
+type ShardAnswer = Result<(ShardPage, Part), Error>;
+
+/// The page comes with the charge for its memory.
+pub async fn page(caller: &Caller, request: FeedRequest) -> Result<(Page, Vec<Part>), Error> {
     let mut reader = Reader::new(caller, &request).map_err(|error| caller.door().refuse(error))?;
     let waits_until = Instant::now() + Duration::from_secs(request.wait_s.into());
     let waits_until = caller.deadline.map_or(waits_until, |deadline| waits_until.min(deadline - ENOUGH_TIME));
     loop {
         let (page, failure) = reader.round().await?;
-        if page.receipts.is_empty() && Instant::now() + PAUSE < waits_until {
-            sleep(if page.more && failure.is_none() { Duration::ZERO } else { PAUSE }).await;
+        let pause = if page.more && failure.is_none() { Duration::ZERO } else { PAUSE };
+        if page.receipts.is_empty() && reader.await_next_round(pause, waits_until).await {
+            continue;
         } else if let Some(failure) = failure.filter(|_| page.receipts.is_empty()) {
             // An empty page would say that there is nothing new.
             return Err(failure);
         } else {
-            return Ok(Page { cursor: reader.cursor(), ..page });
+            return Ok((Page { cursor: reader.cursor(), ..page }, reader.charged));
         }
     }
 }
@@ -83,6 +90,8 @@ struct Reader<'a> {
     next: usize,
     /// Of all that a cursor holds only for. With another part, cluster or credential it would skip receipts.
     scope: u64,
+    /// The shards' answers that hold the receipts found.
+    charged: Vec<Part>,
 }
 
 /// Times are whole minutes, counted back from the latest, so that a shard takes about five bytes.
@@ -108,6 +117,7 @@ impl<'a> Reader<'a> {
             caller,
             shards: (0..all).filter(|it| it % parts == nth % parts).map(|it| (ShardId(it), start)).collect(),
             next: 0,
+            charged: Vec::new(),
             scope: hash(0, &(map.charter.id, all, nth % parts, parts, &prefixes)),
             prefixes: prefixes.into_iter().map(|prefix| Key::new(KIND, prefix)).collect(),
         };
@@ -122,19 +132,34 @@ impl<'a> Reader<'a> {
         Ok(reader)
     }
 
+    /// False if the wait is over first. A household's readers share the rounds that its allowance has room for.
+    async fn await_next_round(&self, mut pause: Duration, waits_until: Instant) -> bool {
+        while Instant::now() + PAUSE < waits_until {
+            sleep(pause).await;
+            if self.caller.account.may_poll(cost::FEED_OF_SHARD * self.shards.len() as u64, uptime()) {
+                return true;
+            }
+            // With equal pauses, the same reader would always come first.
+            pause = rand::random_range(PAUSE / 4..PAUSE);
+        }
+        false
+    }
+
     /// Asks each shard once, or as many as a page has room for. One that fails keeps its place, and holds up no other.
     async fn round(&mut self) -> Result<(Page, Option<Error>), Error> {
         let (mut page, mut failure, mut bytes) = (Page::default(), None, 0);
         let (count, began, mut asking) = (self.shards.len(), Instant::now(), FuturesUnordered::new());
         let mut unasked = count;
         loop {
-            let has_room = bytes < ENOUGH_BYTES && began.elapsed() < ENOUGH_TIME;
+            let is_spent = failure.as_ref().and_then(Error::overload) == Some(Overload::HouseholdWork);
+            let has_room = !is_spent && bytes < ENOUGH_BYTES && began.elapsed() < ENOUGH_TIME;
             while unasked > 0 && has_room && asking.len() < MAX_SHARDS_AT_ONCE {
                 asking.push(self.ask(self.next)?);
                 (self.next, unasked) = ((self.next + 1) % count, unasked - 1);
             }
             match asking.next().await {
-                Some((at, Ok(ShardPage { receipts, index, unix_millis, has_more }))) => {
+                Some((at, Ok((ShardPage { receipts, index, unix_millis, has_more }, answer)))) => {
+                    self.charged.extend((!receipts.is_empty()).then_some(answer));
                     self.shards[at].1 = FeedCursor { index, unix_millis };
                     bytes += receipts.iter().map(Bytes::len).sum::<usize>();
                     page.receipts.extend(receipts);
@@ -149,17 +174,14 @@ impl<'a> Reader<'a> {
         Ok((page, failure))
     }
 
-    fn ask(
-        &self,
-        at: usize,
-    ) -> Result<impl Future<Output = (usize, Result<ShardPage, Error>)> + use<>, Error> {
+    fn ask(&self, at: usize) -> Result<impl Future<Output = (usize, ShardAnswer)> + use<>, Error> {
         let ((shard, after), door) = (self.shards[at], self.caller.door());
         let action = Action::Feed(Box::new(FeedFrom { shard, after, prefixes: self.prefixes.clone() }));
         let call = door.admit(Ok(Call::new(self.prefixes[0].clone(), Token::default(), action)))?;
         let answer = door::until(self.caller.deadline, door.submit(call, &self.caller.account));
         Ok(async move {
-            let page = |it: Option<door::Rendered>| ShardPage::decode(it?.message()).ok();
-            (at, answer.await.and_then(|it| page(it).ok_or_else(errors::unknown)))
+            let page = |it: door::Rendered| Some((ShardPage::decode(it.message()).ok()?, it.into_message()));
+            (at, answer.await.and_then(|it| it.and_then(page).ok_or_else(errors::unknown)))
         })
     }
 

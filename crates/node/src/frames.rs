@@ -139,7 +139,7 @@ fn deliver_calls(
 ) -> Result<Option<Vec<u8>>, Malformed> {
     let (mut sorter, mut refusals) = (Sorter::new(&node.inboxes, calls.len()), Vec::new());
     let mut offer = |sorter: &mut Sorter, household| {
-        let account = node.admission.account(household, uptime());
+        let account = node.admission.account(household, uptime()).unpaced();
         node.refuse_all(&mut refusals, &sorter.offer(&account, || Asker::Peer { node: from, worker }));
     };
     let mut sorting = None;

@@ -60,8 +60,9 @@ const MAX_KEPT_BYTES: usize = 8 << 10;
 impl Verified {
     fn open(&self, signer: &Signer, credential: &str, now_unix_millis: u64) -> Result<Arc<Grant>, Error> {
         let mut latest = self.0.lock().expect("a panic ends the process");
-        if let Some((_, grant)) =
-            latest.as_ref().filter(|(known, grant)| !grant.is_withdrawn() && is_same_secret(known, credential))
+        if let Some((_, grant)) = latest
+            .as_ref()
+            .filter(|(known, grant)| !grant.is_withdrawn() && is_same_secret(known, credential))
         {
             return Ok(grant.clone());
         }

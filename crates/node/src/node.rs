@@ -26,7 +26,7 @@ use crate::secret::Secret;
 use crate::side_threads::SideThreads;
 use crate::tls::Tls;
 use crate::token::Seal;
-use crate::worker::{Event, Host, Inboxes, SharedUsage, Worker};
+use crate::worker::{Event, Host, Inboxes, PeerAnswers, SharedUsage, Worker};
 use crate::{Config, frames, machine};
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
@@ -66,6 +66,7 @@ pub struct Node {
     pub transport: Transport,
     pub admission: Arc<Admission>,
     pub side_threads: SideThreads,
+    pub peer_answers: PeerAnswers,
     pub reports: SharedReports,
     pub usage: SharedUsage,
     pub errors: ErrorCounts,
@@ -151,6 +152,7 @@ impl Node {
             transport: Transport::start(transport, peer_listener, listener.clone())?,
             admission: Admission::new(budget),
             side_threads: SideThreads::start(config.threads.div_ceil(2))?,
+            peer_answers: PeerAnswers::default(),
             reports: SharedReports::default(),
             errors: ErrorCounts::default(),
             usage: SharedUsage::new(config.threads),
@@ -161,6 +163,7 @@ impl Node {
         for (index, host) in hosts.into_iter().enumerate() {
             Worker::spawn(node.clone(), index, host)?;
         }
+        PeerAnswers::spawn_sender(node.clone())?;
         membership::spawn(node.clone(), mailbox)?;
         Ok(node)
     }

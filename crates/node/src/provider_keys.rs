@@ -28,7 +28,9 @@ pub fn keep_fresh(provider: Arc<Provider>, folder: Arc<DataFolder>) -> Result<()
             saved = contents;
             tracing::info!(keys, "stored the identity provider's keys");
             if keys == 0 {
-                tracing::warn!("the identity provider publishes no key for signatures, so none of its tokens is taken");
+                tracing::warn!(
+                    "the identity provider publishes no key for signatures, so none of its tokens is taken"
+                );
             }
         }
         anyhow::Ok(())

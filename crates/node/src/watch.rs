@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trellis_api::{Error, ErrorCode, ReadRequest, WatchRequest, request};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::admission::Place;
+use crate::admission::{Place, cost};
 use crate::call::Call;
 use crate::door::Rendered;
 use crate::errors;
@@ -158,7 +158,12 @@ pub fn many(
             return Err(Error { message: format!("lists[{index}]: {}", error.message), ..error });
         }
     }
+    // Without room for all, some lists would end at once and their client would ask for them again in a loop.
+    let bytes = |it: &WatchRequest| cost::CALL_BYTES + it.list.len() + it.token.len();
+    let memory = caller.account.try_hold_lasting(lists.iter().map(bytes).sum());
+    let mut memory = memory.map_err(|reason| door.refuse(reason.into()))?;
     let follow = |request: WatchRequest| {
+        let own = memory.split_off(bytes(&request));
         let name = Arc::<str>::from(&*request.list);
         let states = stream::once(Watch::open_patiently(caller.clone(), request)).flat_map(|opened| {
             stream::unfold(Some(opened), |watch| async {
@@ -173,7 +178,11 @@ pub fn many(
                 })
             })
         });
-        states.map(move |news| (name.clone(), news)).boxed()
+        let named = move |news| {
+            let _charged = &own;
+            (name.clone(), news)
+        };
+        states.map(named).boxed()
     };
     Ok(stream::select_all(lists.into_iter().map(follow)))
 }

@@ -156,7 +156,13 @@ impl Grant {
         if expires.saturating_sub(now) > MAX_LIFE_DAYS * DAY_SECONDS {
             return Err(BadCredential::LastsTooLong);
         }
-        Ok(Self { rights, scope, shopper: None, expires_unix_seconds: expires, signed_by: SignedBy::default() })
+        Ok(Self {
+            rights,
+            scope,
+            shopper: None,
+            expires_unix_seconds: expires,
+            signed_by: SignedBy::default(),
+        })
     }
 
     /// With a shopper, it claims, releases and checks out only as that one.
@@ -265,7 +271,8 @@ impl Signer {
 
     /// What a genuine credential grants. Expiry is the caller's to check, as a stream outlasts this moment.
     pub fn open(&self, credential: &str, now_unix_millis: u64) -> Result<Grant, BadCredential> {
-        let ((claims, may_be_wide, signed_by), now) = (self.genuine_claims(credential)?, now_unix_millis / 1000);
+        let ((claims, may_be_wide, signed_by), now) =
+            (self.genuine_claims(credential)?, now_unix_millis / 1000);
         let scope = match (claims.prefix, claims.all_lists) {
             (Some(_), true) => return Err(BadCredential::NeedlessScope),
             (Some(Prefixes::One(prefix)), _) => Some(Scope::Prefixes(vec![prefix])),
@@ -289,7 +296,11 @@ impl Signer {
         {
             let (claims, signed_by) = provider.verify(&token)?;
             let claims = serde_json::from_value(claims);
-            return Ok((claims.map_err(|error| BadCredential::Unreadable(error.to_string()))?, false, signed_by));
+            return Ok((
+                claims.map_err(|error| BadCredential::Unreadable(error.to_string()))?,
+                false,
+                signed_by,
+            ));
         }
         let (claims, may_be_wide) = match self.verify(credential, &self.for_prefixes) {
             Err(BadCredential::NotGenuine) => (self.verify(credential, &self.for_anything)?, true),

@@ -50,8 +50,7 @@ impl Provider {
             !settings.issuer.is_empty() && !settings.audience.is_empty(),
             "an identity provider needs an `issuer` and an `audience`"
         );
-        let provider =
-            Self { settings, keys: RwLock::default(), is_refresh_wanted: false.into() };
+        let provider = Self { settings, keys: RwLock::default(), is_refresh_wanted: false.into() };
         provider.endpoint()?;
         Ok(provider)
     }
@@ -109,7 +108,8 @@ impl Provider {
         let mut all = token.claims().ok_or(BadCredential::NotGenuine)?;
         for (claim, ours) in [("iss", &self.settings.issuer), ("aud", &self.settings.audience)] {
             let is_ours = |it: &Value| it.as_str() == Some(ours);
-            let names_us = |it: &Value| is_ours(it) || it.as_array().is_some_and(|all| all.iter().any(is_ours));
+            let names_us =
+                |it: &Value| is_ours(it) || it.as_array().is_some_and(|all| all.iter().any(is_ours));
             if !all.get(claim).is_some_and(names_us) {
                 return Err(BadCredential::NotForUs(claim.into()));
             }
@@ -119,8 +119,9 @@ impl Provider {
         }
         let ours = &*self.settings.namespace;
         let wanted = [("", "sub"), ("", "exp"), ("", "nbf"), (ours, "rights"), (ours, "prefix")];
-        let claims =
-            wanted.into_iter().filter_map(|(space, name)| Some((name, all.remove(&format!("{space}{name}"))?)));
+        let claims = wanted
+            .into_iter()
+            .filter_map(|(space, name)| Some((name, all.remove(&format!("{space}{name}"))?)));
         Ok((Value::from_iter(claims), signed_by))
     }
 

@@ -34,7 +34,9 @@ impl ProviderKey {
             AlgorithmParameters::RSA(key) => {
                 DecodingKey::from_rsa_raw_components(&unsigned(&key.n)?, &unsigned(&key.e)?)
             }
-            AlgorithmParameters::EllipticCurve(key) => DecodingKey::from_ec_components(&key.x, &key.y).ok()?,
+            AlgorithmParameters::EllipticCurve(key) => {
+                DecodingKey::from_ec_components(&key.x, &key.y).ok()?
+            }
             AlgorithmParameters::OctetKeyPair(key) => DecodingKey::from_ed_components(&key.x).ok()?,
             // Whoever can read a symmetric key can sign with it.
             AlgorithmParameters::OctetKey(_) => return None,

@@ -18,6 +18,11 @@ const PACE_BURST: Duration = Duration::from_millis(5);
 /// By default that leaves a quarter of a percent of the time, so fewer than 1% of neighbours' requests meet a stall.
 const WORK_OVER_STALLS: u64 = 160;
 const STALL_BURST: Duration = Duration::from_secs(2);
+/// Readers of the feed ask again and again while they wait, and must leave most of the allowance to calls.
+const WORK_OVER_POLLS: u64 = 4;
+const POLL_BURST: Duration = Duration::from_secs(1);
+/// Refusals slow a household's sockets by no more than this, so that its calls are answered in time once a flood ends.
+const MAX_PAUSE_FOR_REFUSALS: Duration = Duration::from_millis(250);
 /// Within the places that a worker has for their reads. A credential for all lists gets 100,000 of them.
 const MAX_WATCHES: usize = 114_286;
 /// What one pipeline may hold, whatever is free.
@@ -97,6 +102,8 @@ pub(super) struct Allowance {
     pace: Bucket,
     /// Work that a worker does in one piece. Every neighbour waits for it, so it must be rare, not only small in sum.
     stalls: Bucket,
+    /// The part of `work` that the node may spend by itself, on behalf of calls that wait.
+    polls: Bucket,
     growth: Growth,
 }
 
@@ -106,12 +113,13 @@ impl Allowance {
             work: Bucket::new(budget.household_work, WORK_BURST),
             pace: Bucket::new((2 * budget.household_work).div_ceil(3), PACE_BURST),
             stalls: Bucket::new(budget.household_work.div_ceil(WORK_OVER_STALLS), STALL_BURST),
+            polls: Bucket::new(budget.household_work.div_ceil(WORK_OVER_POLLS), POLL_BURST),
             growth: Growth::new(budget.household_growth),
         }
     }
 
     fn owes_nothing(&self, now: Duration) -> bool {
-        [&self.work, &self.pace, &self.stalls].iter().all(|it| it.is_full(now))
+        [&self.work, &self.pace, &self.stalls, &self.polls].iter().all(|it| it.is_full(now))
             && self.growth.owes_nothing(now)
     }
 }
@@ -194,12 +202,25 @@ struct Ledger {
     bytes: Level,
     waiting: Level,
     max_bytes: usize,
+    /// Whether a pause of the household's sockets slows what is charged here.
+    is_paced: bool,
 }
 
 impl Account {
     pub(super) fn new(household: Arc<Household>) -> Self {
         let max_bytes = if household.id == HouseholdId::STRANGERS { MAX_STRANGER_BYTES } else { usize::MAX };
-        Self(Arc::new(Ledger { household, bytes: Level::default(), waiting: Level::default(), max_bytes }))
+        Self::open(household, max_bytes, true)
+    }
+
+    fn open(household: Arc<Household>, max_bytes: usize, is_paced: bool) -> Self {
+        let (bytes, waiting) = Default::default();
+        Self(Arc::new(Ledger { household, bytes, waiting, max_bytes, is_paced }))
+    }
+
+    /// For requests that come over a gateway's connection, or from another node. A pause would not slow them, so a debt
+    /// for them would grow without end, and stop the sockets in which other households' requests may lie.
+    pub fn unpaced(&self) -> Self {
+        Self::open(self.0.household.clone(), self.0.max_bytes, false)
     }
 
     /// For the node's own requests, which no client may crowd out.
@@ -212,13 +233,7 @@ impl Account {
         if self.is_stranger() {
             return self.clone();
         }
-        let household = self.0.household.clone();
-        Self(Arc::new(Ledger {
-            household,
-            bytes: Level::default(),
-            waiting: Level::default(),
-            max_bytes: MAX_STREAM_BYTES,
-        }))
+        Self::open(self.0.household.clone(), MAX_STREAM_BYTES, self.0.is_paced)
     }
 
     pub fn household(&self) -> HouseholdId {
@@ -298,6 +313,12 @@ impl Account {
         if holds_less { Ok(hold) } else { self.check_household_room().map(|()| hold) }
     }
 
+    /// For watches that have no call of their own.
+    pub fn try_hold_lasting(&self, bytes: usize) -> Result<Hold, Overload> {
+        self.check_bytes(Share::lasting)?;
+        self.try_hold(bytes)
+    }
+
     /// For a request that waits for other regions, and meanwhile holds `bytes` that are charged as usual.
     pub fn try_wait(&self, bytes: usize) -> Result<Wait, Overload> {
         let Ledger { household, waiting, max_bytes, .. } = &*self.0;
@@ -332,10 +353,20 @@ impl Account {
         Place(self.0.household.clone(), kind)
     }
 
-    /// What is refused slows the household's sockets instead, so that a flood does not turn into a flood of refusals.
     pub fn try_work(&self, units: u64, now: Duration) -> Result<(), Overload> {
         self.spend(Overload::HouseholdWork, |it| it.work.try_charge(units, now))
-            .inspect_err(|_| self.charge_intake(units.min(cost::MAX_OF_REFUSAL), now))
+    }
+
+    /// What is refused slows the household's sockets instead, so that a flood does not turn into a flood of refusals.
+    pub fn charge_refusal(&self, units: u64, now: Duration) {
+        if self.pause(now) < MAX_PAUSE_FOR_REFUSALS {
+            self.charge_intake(units.min(cost::MAX_OF_REFUSAL), now);
+        }
+    }
+
+    /// Whether the node may ask again for a call that waits. What it asks is then charged as usual.
+    pub fn may_poll(&self, units: u64, now: Duration) -> bool {
+        self.0.household.allowance.as_ref().is_none_or(|it| it.polls.try_charge(units, now))
     }
 
     pub fn try_stall(&self, units: u64, now: Duration) -> Result<(), Overload> {
@@ -369,12 +400,16 @@ impl Account {
 
     /// For the work of taking something in, before it is admitted or refused.
     pub fn charge_intake(&self, units: u64, now: Duration) {
-        self.0.household.allowance.iter().for_each(|it| it.pace.charge(units, now));
+        self.pace().iter().for_each(|pace| pace.charge(units, now));
     }
 
     /// For how long nothing more of the household's may be taken in.
     pub fn pause(&self, now: Duration) -> Duration {
-        self.0.household.allowance.as_ref().map_or(Duration::ZERO, |it| it.pace.debt(now))
+        self.pace().map_or(Duration::ZERO, |pace| pace.debt(now))
+    }
+
+    fn pace(&self) -> Option<&Bucket> {
+        self.0.household.allowance.as_ref().filter(|_| self.0.is_paced).map(|it| &it.pace)
     }
 }
 
@@ -391,6 +426,12 @@ impl Hold {
 
     pub fn account(&self) -> &Account {
         &self.account
+    }
+
+    /// Gives a part of it a life of its own.
+    pub fn split_off(&mut self, bytes: usize) -> Self {
+        self.resize(self.bytes - bytes);
+        self.account.hold(bytes)
     }
 
     pub fn resize(&mut self, bytes: usize) {

@@ -172,6 +172,16 @@ impl Connection {
     /// The account for a call that shows this household's credential, or none that is good.
     fn account_for(&self, household: Option<HouseholdId>, now: Duration) -> Result<Account, Overload> {
         let mut state = self.lock();
+        let account = self.note_household(&mut state, household, now)?;
+        Ok(if state.is_gateway { account.unpaced() } else { account })
+    }
+
+    fn note_household(
+        &self,
+        state: &mut State,
+        household: Option<HouseholdId>,
+        now: Duration,
+    ) -> Result<Account, Overload> {
         let Some(household) = household.filter(|it| *it != state.account.household()) else {
             return Ok(state.account.clone());
         };
@@ -181,11 +191,11 @@ impl Connection {
         }
         if state.stranger.is_some() {
             account.check_place(Kind::Connection)?;
-            self.hand_over(&mut state, account.clone());
+            self.hand_over(state, account.clone());
         } else if account.household() == HouseholdId::UNLIMITED
             && account.check_place(Kind::Connection).is_ok()
         {
-            self.hand_over(&mut state, account.clone());
+            self.hand_over(state, account.clone());
         } else {
             state.is_gateway = true;
         }
@@ -322,6 +332,11 @@ impl OpenCall {
     /// How many bytes its connection has brought so far, for all calls together. The count wraps.
     pub fn connection_input(&self) -> usize {
         self.connection.lock().input
+    }
+
+    /// Whether other households' calls share its connection.
+    pub fn is_on_gateway(&self) -> bool {
+        self.connection.lock().is_gateway
     }
 
     /// Charges a part of its answer.
@@ -465,6 +480,18 @@ mod tests {
         smiths.charge_work(1_000_000, START);
         assert!(gateway.pause(START).is_zero() && joneses.try_work(1, START).is_ok());
         assert_eq!(show(&gateway, "smiths").unwrap().try_work(1, START), Err(Overload::HouseholdWork));
+    }
+
+    #[test]
+    fn a_flood_through_a_gateway_stops_no_socket_and_any_other_only_briefly() {
+        let admission = admission();
+        let [gateway, pooled] = [(); 2].map(|()| connect(&admission));
+        let direct = show(&pooled, "smiths").unwrap();
+        let through = show(&gateway, "joneses").and_then(|_| show(&gateway, "smiths")).unwrap();
+        (0..1_000_000).for_each(|_| through.for_stream().charge_refusal(100, START));
+        assert!(pooled.pause(START).is_zero());
+        (0..1_000_000).for_each(|_| direct.charge_refusal(100, START));
+        assert!(!pooled.pause(START).is_zero() && pooled.pause(START + SECOND).is_zero());
     }
 
     #[test]

@@ -37,6 +37,9 @@ pub const MAX_OF_REFUSAL: u64 = 120;
 /// It may search the store, and then takes a place in the order to be sure that there is no outcome.
 pub const LOOKUP: u64 = 1200;
 
+/// Nearly always it finds nothing to read.
+pub const FEED_OF_SHARD: u64 = 10;
+
 pub fn of_call(call: &Call) -> u64 {
     match &call.action {
         Action::Read => 5,
@@ -49,8 +52,7 @@ pub fn of_call(call: &Call) -> u64 {
         Action::Outcome { .. } => LOOKUP,
         // A seek in the store. What it then reads is charged afterwards.
         Action::Names(_) => 150,
-        // Nearly always it finds nothing to read.
-        Action::Feed(_) => 10,
+        Action::Feed(_) => FEED_OF_SHARD,
     }
 }
 

@@ -156,7 +156,7 @@ fn refusal(error: Error) -> Response {
 async fn receive<T>(caller: &Caller, body: Body, decode: Decode<T>) -> Result<T, Error> {
     let mut incoming = Incoming::new(body, &caller.account, cost::CALL_BYTES / 4);
     let arrival = door::until(caller.deadline, incoming.next());
-    let messages = timeout(door::BODY_TIMEOUT, arrival).await.map_err(|_| errors::cut_short())??;
+    let messages = timeout(door::BODY_TIMEOUT, arrival).await.map_err(|_| errors::slow_body())??;
     decode(messages.front().ok_or_else(errors::cut_short)?)
 }
 
@@ -200,7 +200,7 @@ async fn list_names(caller: Caller, body: Body) -> Response {
 
 async fn get_receipts(caller: Caller, body: Body) -> Response {
     let page = async { crate::feed::page(&caller, receive(&caller, body, door::decode).await?).await };
-    respond_once(page.await.map(|page| Part::charged(page.encode_to_vec(), &caller.account)))
+    respond_once(page.await.map(|(page, _charged)| Part::charged(page.encode_to_vec(), &caller.account)))
 }
 
 async fn watch_many(caller: Caller, body: Body) -> Response {

@@ -3,47 +3,98 @@
 //! The stream's window bounds only the payload. But each frame that waits keeps the whole buffer that it was read into,
 //! and a client can fill the rest of that with frames that the window does not count. So all that its connection brings
 //! while the pipeline waits counts as kept, until the pipeline has taken as much or has caught up.
+//!
+//! What waits there also uses up the connection's window. On a gateway's connection that would stop other households'
+//! requests, so there a pipeline that waits goes on reading, into memory that its household pays for.
 
+use std::collections::VecDeque;
 use std::pin::pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::task::Poll;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, BodyDataStream};
+use bytes::Bytes;
+use futures_util::stream::Fuse;
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::timeout;
 use trellis_api::Overload;
 
-use crate::admission::{Account, OpenCall};
+use crate::admission::{Account, Hold, OpenCall};
 use crate::listener::WINDOW_BYTES;
 
 /// Beyond the window. A stream that has more is ended, however much room there is.
 const MAX_BYTES: usize = 16 << 20;
 /// A socket brings a few megabytes in this time, at the most.
 const CHECK_EVERY: Duration = Duration::from_millis(10);
+/// What a chunk that was read ahead takes beside its bytes.
+const CHUNK_BYTES: usize = 128;
 
 pub struct Pileup {
     call: Arc<OpenCall>,
     account: Account,
-    bytes: Arc<AtomicUsize>,
+    chunks: Arc<Mutex<Chunks>>,
+}
+
+type Chunk = Option<Result<Bytes, axum::Error>>;
+
+struct Chunks {
+    body: Fuse<BodyDataStream>,
+    /// What HTTP/2 may be keeping.
+    kept_bytes: usize,
+    read_ahead: VecDeque<Result<Bytes, axum::Error>>,
+    read_ahead_memory: Hold,
+}
+
+impl Chunks {
+    fn poll_next(&mut self, context: &mut Context) -> Poll<Chunk> {
+        let Some(chunk) = self.read_ahead.pop_front() else { return self.poll_body(context) };
+        self.read_ahead_memory.resize(self.read_ahead_memory.bytes() - memory_of(&chunk));
+        self.read_ahead.shrink_to(2 * self.read_ahead.len());
+        Poll::Ready(Some(chunk))
+    }
+
+    fn poll_body(&mut self, context: &mut Context) -> Poll<Chunk> {
+        let polled = self.body.poll_next_unpin(context);
+        self.kept_bytes = match &polled {
+            Poll::Ready(Some(Ok(chunk))) => self.kept_bytes.saturating_sub(chunk.len()),
+            _ => 0,
+        };
+        polled
+    }
+
+    fn read_ahead(&mut self) -> Result<(), Overload> {
+        while let Poll::Ready(Some(chunk)) = self.poll_body(&mut Context::from_waker(Waker::noop())) {
+            self.read_ahead_memory.resize(self.read_ahead_memory.bytes() + memory_of(&chunk));
+            self.read_ahead.push_back(chunk.map(|bytes| Bytes::copy_from_slice(&bytes)));
+            if self.read_ahead_memory.bytes() > MAX_BYTES {
+                return Err(Overload::ConnectionMemory);
+            }
+            self.read_ahead_memory.account().check_household_room()?;
+        }
+        Ok(())
+    }
+}
+
+fn memory_of(chunk: &Result<Bytes, axum::Error>) -> usize {
+    CHUNK_BYTES + chunk.as_ref().map_or(0, Bytes::len)
+}
+
+fn lock(chunks: &Mutex<Chunks>) -> MutexGuard<'_, Chunks> {
+    chunks.lock().expect("a panic ends the process")
 }
 
 impl Pileup {
     /// The pipeline must read its requests from the body that comes back.
     pub fn of(body: Body, call: Arc<OpenCall>, account: Account) -> (Self, Body) {
-        let pileup = Self { call, account, bytes: Arc::default() };
-        let (bytes, mut chunks) = (pileup.bytes.clone(), body.into_data_stream());
-        let counted = stream::poll_fn(move |context| {
-            let polled = chunks.poll_next_unpin(context);
-            let left = match &polled {
-                Poll::Ready(Some(Ok(chunk))) => bytes.load(Relaxed).saturating_sub(chunk.len()),
-                _ => 0,
-            };
-            bytes.store(left, Relaxed);
-            polled
-        });
-        (pileup, Body::from_stream(counted))
+        let chunks = Arc::new(Mutex::new(Chunks {
+            body: body.into_data_stream().fuse(),
+            kept_bytes: 0,
+            read_ahead: VecDeque::new(),
+            read_ahead_memory: account.hold(0),
+        }));
+        let pileup = Self { call, account, chunks: chunks.clone() };
+        (pileup, Body::from_stream(stream::poll_fn(move |context| lock(&chunks).poll_next(context))))
     }
 
     /// Awaits something that keeps the pipeline from reading. Fails if too much piles up meanwhile.
@@ -57,7 +108,12 @@ impl Pileup {
             let ended = timeout(CHECK_EVERY, &mut wait).await;
             let input = self.call.connection_input();
             let more = input.wrapping_sub(std::mem::replace(&mut counted, input));
-            let excess = (self.bytes.fetch_add(more, Relaxed) + more).saturating_sub(WINDOW_BYTES as usize);
+            let mut chunks = lock(&self.chunks);
+            chunks.kept_bytes += more;
+            if self.call.is_on_gateway() {
+                chunks.read_ahead()?;
+            }
+            let excess = chunks.kept_bytes.saturating_sub(WINDOW_BYTES as usize);
             memory.resize(excess.min(MAX_BYTES));
             if excess > MAX_BYTES {
                 return Err(Overload::ConnectionMemory);

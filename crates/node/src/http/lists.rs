@@ -106,7 +106,7 @@ pub(super) async fn to_json(
 }
 
 pub(super) async fn receive(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
-    timeout(BODY_TIMEOUT, read_body(body, account)).await.unwrap_or_else(|_| Err(cut_short()))
+    timeout(BODY_TIMEOUT, read_body(body, account)).await.unwrap_or_else(|_| Err(errors::slow_body()))
 }
 
 async fn read_body(body: Body, account: &Account) -> Result<Vec<u8>, Error> {

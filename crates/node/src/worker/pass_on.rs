@@ -11,7 +11,6 @@ use trellis_mesh::{Health, Lane, Link, NodeId};
 use trellis_replica::{Refusal, Ticket};
 
 use super::Worker;
-use super::replies::ForPeer;
 use super::tickets::{Holder, Pending};
 use crate::admission::cost;
 use crate::node::Node;
@@ -21,8 +20,6 @@ use crate::{errors, frames, render};
 const MOST_HOPS: usize = 6;
 /// A client waits for these frames, but they may be large, and must not delay the ordering of other lists.
 const LANE: Lane = Lane::Live;
-/// Answers this long would fill that lane's queue, and the edits behind them would be dropped.
-const BULKY: usize = 4 << 20;
 
 /// The calls that go to one node at the end of this turn, or once there is a connection to it.
 #[derive(Default)]
@@ -170,11 +167,4 @@ impl Worker {
 /// It begins a dial if need be, and its answer wakes the worker.
 fn ping(node: &Node, peer: NodeId, worker: u16) {
     node.transport.send(peer, LANE, frames::CALLS, frames::of_worker(Vec::new(), worker));
-}
-
-impl Node {
-    pub(super) fn answer_peer(&self, (node, worker, responses): ForPeer) {
-        let lane = if responses.len() > BULKY { Lane::Bulk } else { LANE };
-        self.transport.send(node, lane, frames::ANSWERS, frames::of_worker(responses, worker));
-    }
 }

@@ -24,7 +24,12 @@ pub enum Asker {
 }
 
 /// Answers for a worker of another node.
-pub type ForPeer = (NodeId, u16, Vec<u8>);
+pub struct ForPeer {
+    pub node: NodeId,
+    pub worker: u16,
+    pub responses: Vec<u8>,
+    pub account: Account,
+}
 
 impl Asker {
     /// Gives the answers back if they are not for a client of this node.
@@ -33,7 +38,9 @@ impl Asker {
             Self::Stream(outlet) => outlet.send(responses),
             // The client may have gone.
             Self::Single(client) => _ = client.send(Part::charged(responses, account)),
-            Self::Peer { node, worker } => return Some((node, worker, responses)),
+            Self::Peer { node, worker } => {
+                return Some(ForPeer { node, worker, responses, account: account.clone() });
+            }
         }
         None
     }

@@ -100,8 +100,15 @@ impl Worker {
         if call.may_take_effect() && self.host.backlog_exceeds(max_unsynced) {
             return Err(Overload::LogBehind);
         }
-        let is_own_call = !call.awaits_change && self.replies.is_single(reply);
-        account.try_work(cost::of_call(call) + if is_own_call { cost::CALL } else { 0 }, self.now)?;
+        let is_polled = call.awaits_change || matches!(call.action, Action::Feed(_));
+        let is_own_call = !is_polled && self.replies.is_single(reply);
+        let units = cost::of_call(call) + if is_own_call { cost::CALL } else { 0 };
+        account.try_work(units, self.now).inspect_err(|_| {
+            // No socket brought it, so no pause of the sockets would make it rarer.
+            if !is_polled {
+                account.charge_refusal(units, self.now);
+            }
+        })?;
         let waited = self.now.saturating_sub(arrived);
         self.shedding[class_of(account)].judge_wait(account.flow(*list), waited, self.now)
     }
