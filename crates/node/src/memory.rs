@@ -7,6 +7,7 @@ const FIXED_BYTES: usize = 128 << 20;
 const MIN_BYTES_FOR_CLIENTS: usize = 32 << 20;
 /// What a burst may add to even a small cache, for all workers together.
 pub const MIN_CACHE_SLACK_BYTES: usize = 32 << 20;
+const MIN_LOG_BYTES: usize = 8 << 20;
 const TIGHT_BYTES_PER_WORKER: usize = 256 << 20;
 
 /// What is not named here is for the allocator: after much eviction, its pages hold little more than half of what they could.
@@ -18,6 +19,10 @@ pub struct Memory {
     /// Their connections, calls, watches and answers.
     pub clients: usize,
     pub queues: QueueLimits,
+    /// Applied entries of the shards' logs, for replicas that lag.
+    pub raft_entries: usize,
+    /// Of the log's records that the store lacks. A start takes up to three times that, while it has no clients.
+    pub replayed: usize,
     /// The allocator must return freed memory at once, though that takes CPU.
     pub is_tight: bool,
 }
@@ -60,6 +65,8 @@ impl Memory {
             store: bytes / 8,
             clients: (spare / 7 * 3).max(MIN_BYTES_FOR_CLIENTS),
             queues: QueueLimits::within(spare / workers),
+            raft_entries: (spare / 8).max(MIN_LOG_BYTES),
+            replayed: (spare / 6).max(MIN_LOG_BYTES),
             is_tight: bytes / workers < TIGHT_BYTES_PER_WORKER,
         }
     }

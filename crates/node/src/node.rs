@@ -217,6 +217,8 @@ fn new_host(config: &Config, place @ Place { node, map, .. }: &Place, files: Fil
         outcome_life: OUTCOME_LIFE,
         limits: Limits {
             unsynced_bytes: memory.queues.bytes,
+            raft_bytes: memory.raft_entries / config.threads,
+            replayed_bytes: memory.replayed / config.threads,
             cache_slack_bytes: MIN_CACHE_SLACK_BYTES / config.threads,
             scrub_bytes_per_second: u64::from(config.scrub_mib) << 20,
             remembered_bytes: config.remember_mib.saturating_mul(1 << 20) / map.shards.len() as u64,

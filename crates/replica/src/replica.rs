@@ -156,7 +156,8 @@ impl Replica {
 
     pub fn write(&mut self, cx: &mut Context, record: &Record) {
         self.open_generation(cx);
-        cx.outbox.write(self.id, self.checkpoints.generation, record);
+        let bytes = cx.outbox.write(self.id, self.checkpoints.generation, record);
+        self.checkpoints.note_bytes(bytes);
         self.checkpoints.note_write(cx.outbox.newest());
     }
 

@@ -123,6 +123,8 @@ pub struct Checkpoints {
     first_batch: Option<BatchId>,
     /// How many records this generation has.
     records: usize,
+    /// What those of this run take.
+    bytes: usize,
     /// The generation that the store has.
     pub stored: u64,
     /// Of the checkpoint that the store had at the start, and of the latest that was begun. 0 if there is none.
@@ -168,6 +170,7 @@ struct Draft {
 
 struct Writing {
     first_batch: Option<BatchId>,
+    bytes: usize,
     /// Objects with outcomes in it, and up to which position.
     histories: Vec<(Key, u64)>,
 }
@@ -194,6 +197,7 @@ impl Checkpoints {
             newest_outcome: Some(cx.clock.wall_micros / 1000),
             newest_receipt: Some(cx.clock.wall_micros / 1000 + receipts::LIFE_MILLIS),
             records: 0,
+            bytes: 0,
             may_put_off: None,
             changing_since: None,
             draft: None,
@@ -222,6 +226,14 @@ impl Checkpoints {
     pub fn note_write(&mut self, batch: BatchId) {
         self.first_batch.get_or_insert(batch);
         self.records += 1;
+    }
+
+    pub fn note_bytes(&mut self, bytes: usize) {
+        self.bytes += bytes;
+    }
+
+    pub fn bytes_to_replay(&self) -> usize {
+        self.bytes + self.writing.as_ref().map_or(0, |writing| writing.bytes)
     }
 
     /// Skips a checkpoint that is due, if the same objects keep changing. A later one then writes few more of them, and a
@@ -438,7 +450,8 @@ impl<O: Object> Shard<O> {
         (checkpoints.generation, checkpoints.last) = (checkpoints.generation + 1, cx.now());
         (checkpoints.records, checkpoints.changing_since) = (0, None);
         checkpoints.latest_tag = cx.run().number ^ checkpoints.generation;
-        checkpoints.writing = Some(Writing { first_batch: checkpoints.first_batch.take(), histories });
+        let (first_batch, bytes) = (checkpoints.first_batch.take(), std::mem::take(&mut checkpoints.bytes));
+        checkpoints.writing = Some(Writing { first_batch, bytes, histories });
 
         // After holes in other logs, this one may have the last copy of an entry whose object has rotted here.
         let keeps_entries = replica.damage.exists()

@@ -43,6 +43,8 @@ pub struct Context {
     pub peers: Peers,
     pub disk_full: bool,
     pub log_crowded: bool,
+    /// What one shard may keep of applied Raft entries, while they would not all fit.
+    pub max_raft_bytes_of_shard: Option<usize>,
     pub checkpoint_pace: CheckpointPace,
     pub destroyed: Vec<NodeId>,
     /// Nodes that have handed over and left the cluster, each with the uptime at which that was learnt.
@@ -98,6 +100,7 @@ impl Context {
             peers: Peers::default(),
             disk_full: false,
             log_crowded: false,
+            max_raft_bytes_of_shard: None,
             checkpoint_pace: CheckpointPace::default(),
             destroyed: Vec::new(),
             departed: Default::default(),

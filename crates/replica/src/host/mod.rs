@@ -35,6 +35,7 @@ use crate::disk::checkpoint::Base;
 use crate::disk::job::JobResult;
 use crate::disk::record::Record;
 use crate::message::Message;
+use crate::order::log_allowance::fair_share;
 use crate::repair::RepairResult;
 use crate::repair::scrub::Scrubber;
 use crate::shard::{Schedule, Shard, Stirred};
@@ -898,6 +899,10 @@ impl<O: Object> Host<O> {
             let replicas = shards.clone().map(|it| &it.replica).filter(|it| it.is_open());
             self.cx.open_shards = replicas.clone().count();
             self.stale_shards = replicas.clone().filter(|it| it.is_in_first_catch_up(&self.cx)).count();
+            let kept =
+                replicas.clone().filter_map(|it| it.group.log().applied_bytes(it.group.applied()).last());
+            self.cx.max_raft_bytes_of_shard =
+                fair_share(kept.map(|(_, bytes)| bytes).collect(), self.cx.settings.limits.raft_bytes);
             let limit = i128::from(self.cx.settings.limits.remembered_bytes);
             self.cx.room_to_remember.0 = replicas.map(|it| limit - i128::from(it.remembered_bytes())).sum();
             self.cx.pinned_bytes = shards.map(|it| it.replica.sent.heap_bytes()).sum();
@@ -931,9 +936,14 @@ impl<O: Object> Host<O> {
         let is_here =
             |replica: &&crate::replica::Replica| !replica.tenancy.is_gone() || replica.tenancy.is_erasing();
         let replicas = self.shards.iter().flatten().map(|shard| &shard.replica).filter(is_here);
+        let to_replay: usize = replicas.clone().map(|replica| replica.checkpoints.bytes_to_replay()).sum();
+        let is_long = to_replay > self.cx.settings.limits.replayed_bytes;
+        if is_long {
+            self.next_release = self.cx.now() + TICK;
+        }
         let needs = replicas.filter_map(|replica| replica.checkpoints.needs_log_from());
         let first_needed = needs.fold(unwritten, BatchId::min);
-        self.cx.checkpoint_pace.note_log(self.cx.log_crowded, first_needed, newest);
+        self.cx.checkpoint_pace.note_log(self.cx.log_crowded || is_long, first_needed, newest);
         if first_needed > self.released.unwrap_or_default() {
             self.released = Some(first_needed);
             out.release = self.released;

@@ -110,10 +110,12 @@ impl Outbox {
         }
     }
 
-    pub fn write(&mut self, shard: ShardId, generation: u64, record: &Record) {
+    /// Says how many bytes the record takes.
+    pub fn write(&mut self, shard: ShardId, generation: u64, record: &Record) -> usize {
         let start = wire::append_piece(&mut self.batch, shard, &(generation, record));
         let bytes = self.batch.len() - start;
         self.open.long_bytes += if bytes > self.limits.message_bytes { bytes } else { 0 };
+        bytes
     }
 
     /// The batch that holds the latest write.

@@ -45,6 +45,10 @@ pub struct Limits {
     pub resent_changes: u64,
     /// Applied Raft entries kept for followers that lag.
     pub raft_entries: usize,
+    /// What those may take in all of a host's shards, unless they may be the last copies after damage.
+    pub raft_bytes: usize,
+    /// A start keeps every record that the store lacks in memory. Beyond this many bytes of them, checkpoints come early.
+    pub replayed_bytes: usize,
     /// Unagreed edits at which the leader settles an object, so that no claim has to carry more.
     pub unagreed_edits: usize,
     /// The largest delta that an offer carries. The leader fetches a larger one.
@@ -123,6 +127,8 @@ impl Default for Limits {
             early_changes: 8192,
             resent_changes: 4096,
             raft_entries: 2048,
+            raft_bytes: 64 << 20,
+            replayed_bytes: 128 << 20,
             unagreed_edits: 48,
             dead_origins: 3,
             offered_bytes: 32 << 10,
@@ -181,6 +187,8 @@ impl Limits {
             early_changes: 4,
             resent_changes: 3,
             raft_entries: 3,
+            raft_bytes: 4 << 10,
+            replayed_bytes: 64 << 10,
             unagreed_edits: 5,
             dead_origins: 0,
             collects_little: true,

@@ -739,6 +739,9 @@ impl Replica {
             return;
         }
         let (applied, most) = (self.group.applied(), cx.settings.limits.raft_entries as u64);
+        let beyond_memory = cx.max_raft_bytes_of_shard.and_then(|max_bytes| {
+            self.group.log().applied_bytes(applied).find(|(_, bytes)| *bytes > max_bytes)
+        });
         let needed_by = |seat: Seat| {
             let node = self.tenancy.node(seat);
             let source = self.sources.get(node);
@@ -753,9 +756,11 @@ impl Replica {
             let needed = source.map_or(0, |source| source.progress.copied).max(applied.saturating_sub(kept));
             let copying_to =
                 source.filter(|_| cx.reaches(node)).and_then(|source| source.progress.copying_to);
-            self.group.allowances[seat.index()]
+            let needed = self.group.allowances[seat.index()]
                 .keep_after(copying_to, applied, KEPT_FOR_CATCH_UP * most)
-                .map_or(needed, |index| index.min(needed))
+                .map_or(needed, |index| index.min(needed));
+            let may_be_last_copies = source.is_some_and(|source| source.progress.lacks_entries_it_had());
+            beyond_memory.filter(|_| !may_be_last_copies).map_or(needed, |(index, _)| index.max(needed))
         };
         // These entries and the rows of a peer, or of a disk that turns up, may be all that is left of what this store has lost.
         let spare = applied.saturating_sub(if self.damage.exists() { most } else { 0 });

@@ -23,6 +23,24 @@ impl LogAllowance {
     }
 }
 
+/// The most that one shard may keep, so that all fit in `budget` and only the largest lose any. `None` if they fit.
+pub fn fair_share(mut sizes: Vec<usize>, mut budget: usize) -> Option<usize> {
+    sizes.sort_unstable();
+    for (size, others) in sizes.iter().zip((1..=sizes.len()).rev()) {
+        if *size > budget / others {
+            return Some(budget / others);
+        }
+        budget -= size;
+    }
+    None
+}
+
+#[test]
+fn only_the_largest_logs_are_cut_and_all_then_fit() {
+    let share = |budget| fair_share(vec![50, 0, 10, 100], budget);
+    assert_eq!([160, 159, 110, 70, 0].map(share), [None, Some(99), Some(50), Some(30), Some(0)]);
+}
+
 #[test]
 fn a_copy_that_outlasted_the_log_is_followed_by_one_that_may_take_twice_as_long() {
     let mut allowance = LogAllowance::default();

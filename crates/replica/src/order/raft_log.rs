@@ -128,6 +128,16 @@ impl RaftLog {
         }
     }
 
+    /// The index of each entry up to `applied`, the newest first, with the memory that it and the newer ones take.
+    pub fn applied_bytes(&self, applied: u64) -> impl Iterator<Item = (u64, usize)> {
+        const BYTES_BESIDE_COMMAND: usize = 2 * size_of::<Logged>();
+        let count = (applied.saturating_sub(self.start.index) as usize).min(self.entries.len());
+        self.entries.range(..count).enumerate().rev().scan(0, |bytes, (at, (_, command))| {
+            *bytes += BYTES_BESIDE_COMMAND + command.len();
+            Some((self.start.index + 1 + at as u64, *bytes))
+        })
+    }
+
     /// A copy without the entries up to `applied`.
     pub fn after(&self, applied: u64) -> Self {
         let mut log = self.clone();
