@@ -54,6 +54,8 @@ pub enum Feature {
     Datagrams,
     /// Sessions erase lists and logs are renewed, while a reader follows the feed of receipts and the listing.
     Apps,
+    /// The cluster begins in the oldest format, and is mostly finalised in the storm. Each node learns that in its own time.
+    Upgrade,
 }
 
 impl Feature {
@@ -93,6 +95,8 @@ impl Feature {
             // An erase leaves the other operations less to be checked by, so these seeds run besides, in `tests/seeds.rs`.
             // Use `--with apps` after a change to outcomes, checkpoints or the log. See journal/erasing.md.
             Self::Apps => 0.0,
+            // CI runs these seeds besides. Use `--with upgrade` after a change that depends on the format.
+            Self::Upgrade => 0.0,
         }
     }
 
@@ -101,7 +105,11 @@ impl Feature {
         let mut aside = dice.aside();
         let is_on = |feature: &Self| {
             // One more throw would give every seed that once found a bug another run.
-            let dice = if matches!(feature, Self::Datagrams | Self::Apps) { &mut aside } else { &mut *dice };
+            let dice = if matches!(feature, Self::Datagrams | Self::Apps | Self::Upgrade) {
+                &mut aside
+            } else {
+                &mut *dice
+            };
             (dice.fraction() < feature.share()) | forced.contains(feature)
         };
         Self::value_variants().iter().copied().filter(is_on).collect()

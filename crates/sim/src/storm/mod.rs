@@ -14,6 +14,7 @@ use trellis_mesh::NodeId;
 
 use crate::dice::ms;
 use crate::failure::Checked;
+use crate::feature::Feature;
 use crate::world::{self, Hazard, Links, Trouble, TroubleId, World};
 
 pub enum Event {
@@ -21,6 +22,7 @@ pub enum Event {
     Strike(Kind, NodeId),
     GiveUpOn(NodeId),
     End(TroubleId),
+    Finalise,
 }
 
 /// When a node has just done something that the others do not know yet.
@@ -66,6 +68,10 @@ impl World {
             }
         }
         self.agenda.after(ms(0), world::Event::Storm(Event::Next));
+        if self.shape.has(Feature::Upgrade) && self.dice.chance(0.8) {
+            let after = self.dice.up_to(self.shape.storm);
+            self.agenda.after(after, world::Event::Storm(Event::Finalise));
+        }
     }
 
     pub fn end_storm(&mut self) -> Checked {
@@ -105,6 +111,10 @@ impl World {
             Event::Strike(kind, node) if self.storm.raging => self.strike(kind, node),
             Event::GiveUpOn(node) if self.storm.raging => {
                 self.give_up_on(node);
+                Ok(())
+            }
+            Event::Finalise => {
+                self.finalise();
                 Ok(())
             }
             Event::Next if self.storm.raging => {

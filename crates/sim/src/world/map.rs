@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use trellis_format::Formats;
 use trellis_map::{Change, ClusterMap, Progress, Refusal, Silences};
 use trellis_mesh::NodeId;
 use trellis_replica::ShardId;
@@ -61,6 +62,14 @@ impl World {
             self.publish(next);
         }
         Ok(())
+    }
+
+    /// Takes the cluster to the newest format.
+    pub fn finalise(&mut self) {
+        let newest = Formats::SUPPORTED.newest;
+        for change in [Change::RequireFormat(newest), Change::WriteFormat(newest)] {
+            self.change_map(&change).expect("every build supports it");
+        }
     }
 
     /// Names the successors that the plan wants. With `seat_them`, acts as if each had said that it has its copy,
