@@ -67,7 +67,7 @@ impl Replica {
         self.fragments.extend(state.fragments);
         self.fragments.note_reached(state.fragments_end);
         self.damage.restore(state.damage)?;
-        self.damage.stored_acceptance = StoredAcceptance::restored(state.accepted);
+        self.damage.stored_acceptance = StoredAcceptance::restored(state.accepted, state.raft.era);
         self.damage.note_former_have(&state.former_have);
         self.losses.merge(state.losses, state.loss_details);
         state.deadlines.iter().for_each(|(deadline, key)| self.deadlines.set(key, Some(*deadline)));

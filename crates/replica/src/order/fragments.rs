@@ -216,6 +216,12 @@ impl Fragments {
         links.into_iter().rev().filter_map(Link::entry).filter(|it| !it.is_placeholder()).collect()
     }
 
+    /// Whether the latest term is later than `era`, and was opened with all that there was to propose again.
+    pub fn were_recovered_since(&mut self, era: u64, log: &RaftLog) -> bool {
+        self.prune(log);
+        log.era > era && log.era >= log.hard.term && self.is_empty()
+    }
+
     /// Drops the links that the log has committed, and those that a later leader has recovered or done without.
     fn prune(&mut self, log: &RaftLog) {
         let committed = log.committed();

@@ -28,11 +28,13 @@ pub struct StoredAcceptance {
     latest: Option<Accepted>,
     /// It is from before this start, and has yet to take effect.
     is_suspended: bool,
+    /// The last term that had been opened at the checkpoint that this start found.
+    era: u64,
 }
 
 impl StoredAcceptance {
-    pub fn restored(latest: Option<Accepted>) -> Self {
-        Self { is_suspended: latest.is_some(), latest }
+    pub fn restored(latest: Option<Accepted>, era: u64) -> Self {
+        Self { is_suspended: latest.is_some(), latest, era }
     }
 
     /// For damage to the log after that checkpoint, which nobody has accepted.
@@ -107,7 +109,9 @@ impl Replica {
                 if stored.holes.is_some() {
                     self.accept_damage(cx);
                 }
-                if stored.entries {
+                // Resumed after it has done its work, it would have the next leader wait for every seat.
+                let era = self.damage.stored_acceptance.era;
+                if stored.entries && !self.fragments.were_recovered_since(era, self.group.log()) {
                     self.fragments.accept_loss();
                 }
                 self.standing.is_loss_accepted |= stored.history;
@@ -142,7 +146,7 @@ fn a_start_resumes_an_acceptance_only_for_the_same_holes_in_the_same_files() {
     ] {
         let mut after = with_holes(holes);
         after.cx.settings.files.0 += u64::from(is_copy);
-        after.replica().damage.stored_acceptance = StoredAcceptance::restored(stored.clone());
+        after.replica().damage.stored_acceptance = StoredAcceptance::restored(stored.clone(), 0);
         if has_gap {
             after.replica().note_forgotten();
         }
@@ -150,4 +154,19 @@ fn a_start_resumes_an_acceptance_only_for_the_same_holes_in_the_same_files() {
         assert_eq!(after.replica().damage.is_accepted(), is_resumed);
         assert_eq!(after.shard.replica.acceptance_to_store(&after.cx).is_some(), is_resumed);
     }
+}
+
+#[test]
+fn a_start_does_not_resume_an_acceptance_of_lost_entries_that_a_leader_has_since_carried_out() {
+    use crate::rig::{ME, Rig};
+    let is_resumed = |stored_era, era, term| {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        let stored = Accepted { files: rig.cx.settings.files, holes: None, entries: true, history: false };
+        rig.replica().damage.stored_acceptance = StoredAcceptance::restored(Some(stored), stored_era);
+        let log = rig.replica().group.log_mut();
+        (log.era, log.hard.term) = (era, term);
+        rig.shard.replica.tick_acceptance(&mut rig.cx);
+        rig.replica().fragments.is_accepted()
+    };
+    assert_eq!([is_resumed(2, 2, 2), is_resumed(2, 3, 4), is_resumed(2, 4, 4)], [true, true, false]);
 }
