@@ -68,7 +68,7 @@ impl Verified {
         }
         let grant = Arc::new(signer.open(credential, now_unix_millis).map_err(|bad| match bad {
             // The token may be sound, and its client would give up on `unauthenticated`.
-            BadCredential::NoKeysYet => crate::errors::closed(&bad.to_string()),
+            BadCredential::ProviderAway => crate::errors::closed(&bad.to_string()),
             _ => unauthenticated(&bad.to_string()),
         })?);
         *latest = (credential.len() <= MAX_KEPT_BYTES).then(|| (credential.into(), grant.clone()));

@@ -21,8 +21,10 @@ pub fn keep_fresh(provider: Arc<Provider>, folder: Arc<DataFolder>) -> Result<()
     }
     let source = provider.clone();
     let mut refresh = move || {
-        let jwks = source.fetch_keys()?;
-        let (keys, contents) = (source.take_keys(&jwks)?, [&*heading, &jwks].concat());
+        let fetched = source.fetch_keys().and_then(|jwks| Ok((source.take_keys(&jwks)?, jwks)));
+        source.set_current(fetched.is_ok());
+        let (keys, jwks) = fetched?;
+        let contents = [&*heading, &jwks].concat();
         if contents != saved {
             folder.replace_mirrored(FILE, &contents)?;
             saved = contents;

@@ -73,8 +73,8 @@ pub enum BadCredential {
         "the credential names a key that this node has not had from the identity provider; if that is new, try again in ten seconds"
     )]
     UnknownKey,
-    #[error("this node has not had any keys from the identity provider yet; ask another")]
-    NoKeysYet,
+    #[error("this node lacks the credential's key, and cannot reach the identity provider; ask another")]
+    ProviderAway,
     #[error("the identity provider's token lacks `{0}`, or has another than this cluster expects")]
     NotForUs(String),
 }

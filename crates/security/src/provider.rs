@@ -38,9 +38,11 @@ fn debians_authorities() -> PathBuf {
 
 pub struct Provider {
     settings: ProviderSettings,
-    /// `None` until it has had a set. Grants refer to these weakly, so a key that is dropped ends them.
-    keys: RwLock<Option<Vec<Arc<ProviderKey>>>>,
+    /// Grants refer to these weakly, so a key that is dropped ends them.
+    keys: RwLock<Vec<Arc<ProviderKey>>>,
     is_refresh_wanted: AtomicBool,
+    /// Whether the latest fetch brought a set. If not, a key that it lacks may well be published.
+    is_current: AtomicBool,
 }
 
 impl Provider {
@@ -50,7 +52,12 @@ impl Provider {
             !settings.issuer.is_empty() && !settings.audience.is_empty(),
             "an identity provider needs an `issuer` and an `audience`"
         );
-        let provider = Self { settings, keys: RwLock::default(), is_refresh_wanted: false.into() };
+        let provider = Self {
+            settings,
+            keys: RwLock::default(),
+            is_refresh_wanted: false.into(),
+            is_current: false.into(),
+        };
         provider.endpoint()?;
         Ok(provider)
     }
@@ -87,10 +94,15 @@ impl Provider {
         let set: Set = serde_json::from_slice(jwks).context("it is no JWKS")?;
         let mut keys = self.keys.write().expect("nothing panics while holding it");
         let kept = |key: ProviderKey| {
-            keys.iter().flatten().find(|old| ***old == key).cloned().unwrap_or_else(|| Arc::new(key))
+            keys.iter().find(|old| ***old == key).cloned().unwrap_or_else(|| Arc::new(key))
         };
         let published = set.keys.into_iter().filter_map(ProviderKey::for_signatures).map(kept).collect();
-        Ok(keys.insert(published).len())
+        *keys = published;
+        Ok(keys.len())
+    }
+
+    pub fn set_current(&self, is_current: bool) {
+        self.is_current.store(is_current, SeqCst);
     }
 
     pub fn want_refresh(&self) {
@@ -128,9 +140,13 @@ impl Provider {
     /// Several keys may share a `kid`, and a token that has none may be any key's.
     fn signer_of(&self, token: &SignedToken) -> Result<SignedBy, BadCredential> {
         let keys = self.keys.read().expect("nothing panics while holding it");
-        let keys = keys.as_ref().ok_or(BadCredential::NoKeysYet)?;
         let mut named = keys.iter().filter(|key| key.is_named_by(token)).peekable();
-        named.peek().ok_or(BadCredential::UnknownKey)?;
+        let is_current = self.is_current.load(SeqCst);
+        named.peek().ok_or(if is_current {
+            BadCredential::UnknownKey
+        } else {
+            BadCredential::ProviderAway
+        })?;
         named.find(|key| key.has_signed(token)).map(SignedBy::key).ok_or(BadCredential::NotGenuine)
     }
 }
