@@ -1,0 +1,18 @@
+# A household's debt grew without end, and stopped sockets
+
+A model testing the guards found two faces of it. Three idle readers of the feed kept their household from editing for as long as they waited (`guards-04`).
+And behind nginx, one household's flood hung another's calls (`guards-02`).
+
+Each refusal was charged to a bucket whose debt stops the household's sockets. That limits itself only if the refused request came through such a socket.
+The feed's rounds come from inside the node, a gateway's connection is not paused, and neither is a peer. So the debt grew, and a pooled connection that only the offender had used so far was never read again, whoever's request lay in it.
+
+- Only requests from a socket that can be paused add to that debt, and refusals add nothing beyond 250 ms.
+- A shard of a feed's round cost as much as an HTTP call, five times its work. It costs its work.
+- A reader's repeats wait for a bucket of their own, with a quarter of the allowance. A round ends at the first refusal for lack of allowance.
+
+With more than two idle readers of 1,024 shards in one household at one node, each now asks less often than four times a second.
+To wake readers only when there is a receipt would be better, but shards at other nodes would need a new message.
+
+The tests of admission had tried each source of load alone and directly. A unit test now floods through a gateway's account.
+
+A body that took over 10 s to arrive got the final `invalid`, though the node's own pace could be the cause. It gets `overloaded`.
