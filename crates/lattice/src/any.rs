@@ -136,6 +136,14 @@ impl Object for AnyObject {
         dispatch!(self, object => object.agree(delta), Self::Unknown(_) => Err(Malformed))
     }
 
+    fn needs_mending(&self) -> bool {
+        dispatch!(self, object => object.needs_mending(), Self::Unknown(_) => false)
+    }
+
+    fn mend(&mut self, turn: u64) {
+        dispatch!(self, object => object.mend(turn), Self::Unknown(_) => ())
+    }
+
     fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {
         dispatch!(self, object => object.difference(turn, seen, out), Self::Unknown(_) => false)
     }

@@ -153,6 +153,14 @@ impl<T: Ordered> Object for Edited<T> {
         self.items.join(delta, Point::Agreed, &Seen::NONE)
     }
 
+    fn needs_mending(&self) -> bool {
+        self.items.needs_mending()
+    }
+
+    fn mend(&mut self, turn: u64) {
+        self.items.mend(turn);
+    }
+
     fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {
         let is_possible = self.has_difference(turn, seen);
         if is_possible {

@@ -8,7 +8,7 @@ use crate::{Dot, EditId, EditRequest, Key, Purpose, RecentEdits, Seen, Token};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
 ///
-/// `merged` is everything that this replica has heard. `agreed` moves only by [`agree`](Self::agree),
+/// `merged` is everything that this replica has heard. `agreed` moves only by [`agree`](Self::agree), [`mend`](Self::mend),
 /// [`step`](Self::step), [`collect`](Self::collect) and [`retire`](Self::retire), which every replica calls in one
 /// order with the same bytes, so it passes through the same states everywhere,
 /// whatever `merged` holds.
@@ -91,6 +91,13 @@ pub trait Object: Clone + Send + 'static {
     fn merge(&mut self, delta: &[u8], retired: &Seen) -> Result<(), Malformed>;
     /// Joins a delta into both points. It must have been made since the last retirement.
     fn agree(&mut self, delta: &[u8]) -> Result<(), Malformed>;
+
+    /// Whether it may have edits that a build of format 4 has stored wrongly, and in which replicas may differ.
+    fn needs_mending(&self) -> bool {
+        false
+    }
+    /// Puts those right that are agreed, in the entry for `turn`. A quantity may change by that.
+    fn mend(&mut self, _turn: u64) {}
 
     /// Writes what a replica lacks that has merged `seen` and taken an earlier `turn`. Says false, and writes nothing,
     /// if only the whole object will do. That is never so while nothing is collected or retired.

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::binding::{NewBinding, Order};
 use super::pile::Pile;
 use super::row::{Age, Kind, MAX_PLACE, Row};
-use super::{Items, Part};
+use super::{Items, Part, order};
 use crate::token::Name;
 use crate::{Accepted, EditId, Point, Rejected, RequestId, Seen, Submission};
 
@@ -79,7 +79,8 @@ impl Items {
             (clock, saw) = (base, merged.iter().chain(ahead.iter()).collect());
         } else if let Some(answered) = &request.answered {
             let first = answered.answer.filter(|it| it.is_to(id)).ok_or(Rejected::NotItsAnswer)?;
-            base = first.base;
+            // A newer token has the places of the session's later adds, which a decrease must not pass.
+            (base, clock) = (first.base, clock.min(first.base));
             if first.saw_all {
                 (clock, saw) = (base, answered.saw.clone());
             }
@@ -119,9 +120,10 @@ impl Items {
             let is_covered = copies.iter().any(|it| it.3);
             copies.sort_unstable();
             copies.dedup_by_key(|it| it.0);
+            let passed = if is_in_after { token.clock.min(terms.clock) } else { token.clock };
             let role = match copies.iter().map(|it| it.1).max() {
-                Some(place) if place <= token.clock && is_covered => continue,
-                Some(place) if place <= token.clock => Role::Covered,
+                Some(place) if place <= passed && is_covered => continue,
+                Some(place) if place <= passed => Role::Covered,
                 Some(place) if is_in_after => {
                     clock = clock.max(place);
                     Role::Followed
@@ -192,14 +194,16 @@ impl Terms<'_> {
         item: &[u8],
         bound: Option<&'a Bound>,
     ) -> SmallVec<[Row<'a>; 1]> {
-        let (mut rows, mut own_increase) = (SmallVec::new(), None);
+        let (mut rows, mut own_increase) = (SmallVec::<[Row; 1]>::new(), None);
         for (index, part) in parts.iter().enumerate().filter(|(_, part)| part.item == item) {
             let replaces = |later: &Part| {
                 later.item == item
                     && later.kind.reaches(later.field, part.field)
                     && (part.kind != Kind::Remove || later.kind == Kind::Remove)
             };
-            if parts[index + 1..].iter().any(replaces) {
+            // A change by 0 is stored only so that its id is known. Behind an increase it would hold that down.
+            let is_idle = part.kind == Kind::Decrease && !part.takes() && own_increase.is_some();
+            if is_idle || parts[index + 1..].iter().any(replaces) {
                 continue;
             }
             let mut row = self.row(index, part);
@@ -220,6 +224,10 @@ impl Terms<'_> {
                 row.binding = binding.map(NewBinding::get).unwrap_or_default();
             }
             rows.push(row);
+        }
+        // A resent decrease rises above the edits that it follows, but the later adds of its batch keep their places.
+        if !order::are_parts_in_order(rows.iter()) {
+            order::settle(rows.iter_mut());
         }
         rows
     }

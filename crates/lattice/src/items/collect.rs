@@ -36,6 +36,7 @@ impl Items {
         if rows > MANY_ROWS
             || may_drop_any && (self.piles.has_long() || self.is_erasing())
             || left.sealed_in.is_some()
+            || self.needs_mending
         {
             Garbage::Much
         } else if rows > FEW_ROWS || left.bought > 0 || self.is_young_row_bought() || !left.awaited.is_empty()

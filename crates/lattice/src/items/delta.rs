@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::erased::Masks;
 use super::forgotten::Memory;
+use super::order::PartOrder;
 use super::row::{Age, Row, Rows, weight_of};
 use super::settled::Settled;
 use super::{Context, Items, OWN_FIELDS, check_item};
@@ -90,6 +91,7 @@ impl Items {
         let (settled, mut retirements) = (Settled::or_nothing(&self.settled), 0);
         let cx = Context { seen: &self.seen, retired: &self.retired, bought: &settled.bought };
         self.piles.extend(cx, item, |pile, out| {
+            let mut order = PartOrder::default();
             for (row, content, is_dead) in rows {
                 // A replica on an old or empty disk cannot refuse the repeat of a number whose row is long gone.
                 let is_late = matches!(row.age, Age::Numbered(..))
@@ -104,6 +106,7 @@ impl Items {
                 self.young = self.young.saturating_add(weight);
                 self.unagreed = self.unagreed.saturating_add(1);
                 self.clock = self.clock.max(row.place);
+                self.needs_mending |= !order.admits(&Row { is_spent, ..row });
                 retirements = retirements.max(row.binding.retirements());
                 self.index.iter_mut().for_each(|index| index.note(item, &row));
                 self.unreplicated.take_if(|record| !record.note(item, &row));

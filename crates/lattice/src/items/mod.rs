@@ -7,7 +7,7 @@
 //!
 //! - [`row`] is one copy, and its [`binding`] says what it has seen;
 //! - [`count`] is the rule that says what a pile shows, and [`long`] keeps that result up to date for a long one;
-//! - [`order`] keeps each edit before those that have seen it;
+//! - [`order`] keeps each edit before those that have seen it, and [`mend`] repairs the batches that lack that order;
 //! - [`accept`] takes or refuses a request, with the help of [`index`] and [`forgotten`], and [`bind`] makes its rows;
 //! - [`piles`] stores the rows, [`pile`] reads one item's, and [`shown`] spares a read the walk over them;
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
@@ -29,6 +29,7 @@ mod gaps;
 mod import;
 mod index;
 mod long;
+mod mend;
 mod order;
 mod pile;
 mod piles;
@@ -98,6 +99,8 @@ pub(crate) struct Items {
     unagreed: u32,
     /// The [weight](row::Packed::weight) of the rows that no cut has passed.
     young: u32,
+    /// Some copy may have its parts out of order.
+    needs_mending: bool,
     settled: Option<Box<Settled>>,
     retired: Retired,
     index: Option<Box<Index>>,
@@ -110,15 +113,16 @@ impl Items {
         let (clock, retired) = (reader.number_up_to(MAX_PLACE)?, Retired::read(&mut reader, &seen)?);
         let settled = Settled::read(&mut reader, seen.origins())?;
         let mut items = Self { seen, clock, retired, settled, ..Self::default() };
-        let (mut unagreed, mut young, mut retirements) = (0, 0, 0);
-        items.piles = Piles::decode(reader, items.context(), |packed, row| {
+        let (mut unagreed, mut young, mut retirements, mut needs_mending) = (0, 0, 0, false);
+        items.piles = Piles::decode(reader, items.context(), |packed, row, is_in_order| {
+            needs_mending |= !is_in_order;
             if !items.seen.agreed.has(row.dot) {
                 unagreed += 1;
                 retirements = retirements.max(row.binding.retirements());
             }
             young += if items.settled().passed.has(row.dot) { 0 } else { packed.weight() };
         })?;
-        (items.unagreed, items.young) = (unagreed, young);
+        (items.unagreed, items.young, items.needs_mending) = (unagreed, young, needs_mending);
         items.retired.note_named(retirements, &items.seen);
         if items.piles.has_long() {
             items.warm_up();

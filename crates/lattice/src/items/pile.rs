@@ -88,7 +88,7 @@ impl<'a> Pile<'a> {
     #[inline]
     pub fn summary_after(&self, mut new: Rows, max_rows: usize) -> Option<Summary> {
         let new = new.next().filter(|_| new.bytes.is_empty())?.read().ok()?;
-        if new.is_spent || order::held_by(&new).next().is_some() || self.cx.bought.has(new.dot) {
+        if new.is_spent || order::holds_any(&new) || self.cx.bought.has(new.dot) {
             return None;
         }
         for (at, old) in unpack(self.short).enumerate() {
@@ -149,8 +149,10 @@ impl<'a> Pile<'a> {
             counted.rows.extend_from_slice(on_trial);
             counted.fates.resize(counted.rows.len(), Fate::Spent);
             count::judge(self.cx, &counted.rows, &mut counted.fates);
-            if counted.rows.iter().any(|row| order::held_by(row).next().is_some()) {
-                order::settle(&mut counted.rows, &counted.fates);
+            // While nothing holds, nothing moves: each copy has its parts in order.
+            if counted.rows.iter().any(order::holds_any) {
+                let rows = counted.rows.iter_mut().zip(&counted.fates);
+                order::settle(rows.filter(|(_, fate)| **fate != Fate::Spent).map(|(row, _)| row));
             }
         }
         counted

@@ -11,6 +11,7 @@ use super::count::Context;
 use super::delta::check_row;
 use super::erased::is_mask;
 use super::long::{Long, Tally};
+use super::order::PartOrder;
 use super::pile::Pile;
 use super::row::{Packed, Row, Rows, unpack};
 use super::shown::{MAX_SHOWN_BYTES, Shown, put_item};
@@ -114,11 +115,11 @@ struct LongPiles {
 }
 
 impl Piles {
-    /// Shows `note` every row.
+    /// Shows `note` every row, and whether it has the earlier parts of its copy before it.
     pub fn decode(
         reader: Reader,
         cx: Context,
-        mut note: impl FnMut(Packed, &Row),
+        mut note: impl FnMut(Packed, &Row, bool),
     ) -> Result<Self, Malformed> {
         let (mut beside, mut without_long) = (Beside::default(), Vec::new());
         table::Rows(reader.0).check(|table::Row { name, body, .. }| {
@@ -127,8 +128,9 @@ impl Piles {
             }
             let (summary, bytes) = Summary::read(body)?;
             let rows = Rows { bytes, origins: cx.seen.origins() };
+            let mut order = PartOrder::default();
             rows.check(|packed, row| {
-                note(packed, row);
+                note(packed, row, order.admits(row));
                 if is_mask(name) && !(row.is_spent && cx.seen.agreed.has(row.dot)) {
                     return Err(Malformed);
                 }

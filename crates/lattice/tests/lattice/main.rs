@@ -1,5 +1,6 @@
 //! The objects, seen only through the `Object` trait.
 
+mod anything;
 mod hostile;
 mod imports;
 mod limits;

@@ -205,7 +205,7 @@ pub fn encode(parts: &[Part]) -> EditBytes {
 }
 
 /// What the caller expects who has seen everything.
-fn plain_result(mut shown: Shown, parts: &[Part]) -> Shown {
+pub fn plain_result(mut shown: Shown, parts: &[Part]) -> Shown {
     for &(item, op) in parts {
         shown.fields.retain(|(of, field), _| of != item || op != Op::Remove && op.field() != field);
         let quantity = shown.items.entry(item.into()).or_default();
@@ -577,6 +577,7 @@ impl World {
         };
         if let Some(answered) = &request.answered {
             base = Sight::of(answered).answer.unwrap().1;
+            clock = clock.min(base);
         }
         saw.join(&self.whole(&saw).meet(&self.log[replica.turn as usize].agreed));
         let mut places = Vec::<u64>::new();

@@ -14,7 +14,7 @@ use trellis_mesh::Health;
 use super::offer::{Attempt, Offer, Report};
 use crate::object::history::Recorded;
 use crate::object::visit::Visit;
-use crate::order::entry::{Command, Entry, Operation};
+use crate::order::entry::{Command, Entry, Flags, Operation};
 use crate::order::retiring::Retiring;
 use crate::repair::lineage::lineage_of;
 use crate::{RequestId, Seat, Seats};
@@ -313,18 +313,22 @@ impl<O: Object> Visit<'_, O> {
         let is_for_itself = entry.operations.is_empty() && entry.retires.is_none() && expires_at.is_none();
         self.cx.counters.settles += u64::from(is_for_itself && cut.is_none());
         self.cx.counters.collecting_entries += u64::from(is_for_itself && cut.is_some());
-        let (turn, covers_earlier_edits) =
-            (state.tail.max(self.slot.head.turn) + 1, state.foreign <= self.slot.head.turn);
+        let turn = state.tail.max(self.slot.head.turn) + 1;
+        let flags =
+            Flags { covers_earlier_edits: state.foreign <= self.slot.head.turn, mends: self.may_mend() };
         if !entry.offered_edits.is_empty() {
             state.foreign = turn;
         }
-        self.propose(state, Entry { turn, delta, covers_earlier_edits, cut, expires_at, ..entry });
+        self.propose(state, Entry { turn, delta, flags, cut, expires_at, ..entry });
     }
 
     pub(super) fn propose_again(&mut self, entry: Entry) {
         let mut state = std::mem::take(self.leader_state().expect("it leads"));
         state.foreign = state.foreign.max(entry.turn);
-        self.propose(&mut state, Entry { covers_earlier_edits: false, ..entry });
+        self.propose(
+            &mut state,
+            Entry { flags: Flags { covers_earlier_edits: false, ..entry.flags }, ..entry },
+        );
         self.slot.busy().leader = Some(state);
     }
 

@@ -47,7 +47,9 @@ impl<O: Object> Visit<'_, O> {
 
     /// The log's later records need the entry at once while they are replayed, and a repair may replace the object.
     pub fn needs_job(&self, entry: &Entry) -> bool {
-        let is_slow = (entry.cut.is_some() || entry.retires.is_some()) && self.is_too_large_to_collect_here()
+        let mends = entry.flags.mends && self.slot.object.needs_mending();
+        let is_slow = (entry.cut.is_some() || entry.retires.is_some() || mends)
+            && self.is_too_large_to_collect_here()
             || entry.delta.len() / BYTES_PER_EDIT >= self.cx.settings.limits.backlog_edits;
         is_slow
             && entry.turn == self.slot.head.turn + 1

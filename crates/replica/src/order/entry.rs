@@ -4,12 +4,13 @@
 //! Raft log, by a fetch, and lets checkpoints ignore the log's position.
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_lattice::{Cut, Key, Object, Point, Seen};
+use trellis_lattice::{Cut, Key, Malformed, Object, Point, Seen};
 
 use crate::claims::offer::{Attempt, Verdict};
 use crate::message::Message;
@@ -56,7 +57,7 @@ impl Command {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Entry {
     pub key: Key,
     pub turn: u64,
@@ -68,8 +69,7 @@ pub struct Entry {
     pub delta: Bytes,
     /// Deltas of what coordinators had beyond that.
     pub offered_edits: Vec<Bytes>,
-    /// No earlier entry has an edit that the delta leaves unseen. That matters only if one of those is [lost](crate::repair).
-    pub covers_earlier_edits: bool,
+    pub flags: Flags,
     /// Up to where the object is collected. It holds only together with that delta.
     pub cut: Option<Box<Cut>>,
     /// Dots to retire, if the next retirement's dot is among them.
@@ -77,6 +77,59 @@ pub struct Entry {
     /// The leader's clock, if [claims are due](crate::claims::deadlines) by it. They end before the operations.
     pub expires_at: Option<u64>,
     pub operations: SmallVec<[Operation; 1]>,
+}
+
+/// The fixtures of each format hold these words, so a flag that format 4 lacks shows only if it is set.
+impl fmt::Debug for Entry {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self {
+            key,
+            turn,
+            awaits,
+            withdraws,
+            delta,
+            offered_edits,
+            flags,
+            cut,
+            retires,
+            expires_at,
+            operations,
+        } = self;
+        let mut entry = formatter.debug_struct("Entry");
+        entry.field("key", key).field("turn", turn).field("awaits", awaits).field("withdraws", withdraws);
+        entry.field("delta", delta).field("offered_edits", offered_edits);
+        entry.field("covers_earlier_edits", &flags.covers_earlier_edits);
+        if flags.mends {
+            entry.field("mends", &true);
+        }
+        entry.field("cut", cut).field("retires", retires).field("expires_at", expires_at);
+        entry.field("operations", operations).finish()
+    }
+}
+
+/// One byte. Format 4 knows only the first of them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub struct Flags {
+    /// No earlier entry has an edit that the delta leaves unseen. That matters only if one of those is [lost](crate::repair).
+    pub covers_earlier_edits: bool,
+    /// The object is [mended](Object::mend) once it has agreed on the delta.
+    pub mends: bool,
+}
+
+impl TryFrom<u8> for Flags {
+    type Error = Malformed;
+
+    fn try_from(bits: u8) -> Result<Self, Malformed> {
+        let flags = Self { covers_earlier_edits: bits & 1 != 0, mends: bits & 2 != 0 };
+        (u8::from(flags) == bits).then_some(flags).ok_or(Malformed)
+    }
+}
+
+impl From<Flags> for u8 {
+    fn from(flags: Flags) -> Self {
+        Self::from(flags.covers_earlier_edits) | Self::from(flags.mends) << 1
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,7 +215,7 @@ impl Entry {
             withdraws,
             delta,
             offered_edits,
-            covers_earlier_edits: false,
+            flags: Flags::default(),
             cut,
             retires,
             expires_at: None,
@@ -207,6 +260,9 @@ impl Entry {
         // Bytes that are malformed are so at every replica, and change nothing at any.
         let is_agreed = object.agree(&self.delta).is_ok();
         self.offered_edits.iter().filter(|_| is_agreed).for_each(|delta| _ = object.agree(delta));
+        if self.flags.mends {
+            object.mend(self.turn);
+        }
         let cut = self.cut.as_ref().filter(|_| is_agreed);
         cut.inspect(|cut| object.collect(self.turn, cut));
         let retirements = object.seen(Point::Merged).retirements();

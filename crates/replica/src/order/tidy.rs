@@ -14,6 +14,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use trellis_format::FORMAT_5;
 use trellis_lattice::{Cut, Dot, Garbage, Key, Object, Origin, Point, Seen};
 use trellis_mesh::Health;
 
@@ -199,11 +200,17 @@ impl<O: Object> Visit<'_, O> {
         let is_churning = || self.slot.object.garbage() == Garbage::Much;
         // Only an entry takes the text out of a late copy of an erased edit.
         let has_late_copies = || self.slot.head.erased > 0 && unagreed > 0 && self.slot.object.is_erasing();
-        if (unagreed > limit || unagreed > limit / 3 && is_churning() || has_late_copies())
+        let needs_mending = self.slot.object.needs_mending() && self.may_mend();
+        if (unagreed > limit || unagreed > limit / 3 && is_churning() || has_late_copies() || needs_mending)
             && let Some(leader) = self.leader_state()
         {
             leader.wants_entry = true;
         }
+    }
+
+    /// Until then some replica may run a build that would go on counting the edits as they are.
+    pub fn may_mend(&self) -> bool {
+        self.cx.format() >= FORMAT_5
     }
 
     /// Called whenever the object has changed.

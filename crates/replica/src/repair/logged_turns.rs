@@ -183,7 +183,7 @@ impl<O: Object> Visit<'_, O> {
                 continue;
             }
             // A delta that builds on lost edits changes nothing. The cut and the retirement hold only with those edits.
-            let has_its_edits = self.agree_on_edits_of(&entry) && entry.covers_earlier_edits;
+            let has_its_edits = self.agree_on_edits_of(&entry) && entry.flags.covers_earlier_edits;
             self.slot.head.turn = entry.turn;
             if let Some(unix_micros) = entry.expires_at {
                 self.expire(unix_micros);

@@ -86,7 +86,7 @@ impl Update<'_, '_> {
         });
         steps.retain(|step| step.amount != 0);
         self.tally.line = Tree::from_sorted(&steps);
-        self.moved.extend(left.iter().filter(|it| it.is_lowered).map(|it| (it.dot, it.part)));
+        self.moved.extend(left.iter().filter(|it| it.is_lowered).map(|it| it.dot));
     }
 
     /// Has the decreases judged again that watch a dot whose increase may be spent, or up to which none is left.

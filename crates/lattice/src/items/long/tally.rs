@@ -22,8 +22,8 @@ pub(in crate::items) struct Tally {
     /// Each counting decrease under the last dot that it covers of one origin which has an increase for it. Each idle one
     /// under all its dots and [names](name_as_dot). It is judged again only when the increases up to such a dot come or go.
     pub(super) watching: Tree<Only<(Dot, Dot, u8)>>,
-    /// The rows that may [hold down](crate::items::order) each edit.
-    pub(super) holders: Tree<Only<(EditId, Dot, u8)>>,
+    /// The copies that may [hold down](crate::items::order) each edit.
+    pub(super) holders: Tree<Only<(EditId, Dot)>>,
     pub(super) sets: Tree<Set>,
     pub(super) line: Tree<Step, Effect>,
     pub(super) field_bytes: usize,
@@ -49,6 +49,14 @@ pub(super) fn group_of_field(field: &[u8]) -> Group {
 /// No row that comes has a dot of this origin.
 pub(super) fn name_as_dot(id: EditId) -> Dot {
     Dot { origin: Origin::RETIRED, number: id.0 }
+}
+
+/// The next in the order of a tree's keys.
+pub(super) fn next_dot(dot: Dot) -> Option<Dot> {
+    match dot.number.checked_add(1) {
+        Some(number) => Some(Dot { number, ..dot }),
+        None => Some(Dot { origin: Origin(dot.origin.0.checked_add(1)?), number: 0 }),
+    }
 }
 
 pub(super) type Key = (Group, Dot, u8);
@@ -240,10 +248,7 @@ impl Tally {
     pub(super) fn dots_of(&self, id: EditId) -> impl Iterator<Item = Dot> {
         let first_from =
             move |dot| self.copies.first_from((id, dot)).filter(|it| it.0.0 == id).map(|it| it.0.1);
-        successors(first_from(FIRST_DOT), move |dot| match dot.number.checked_add(1) {
-            Some(number) => first_from(Dot { number, ..*dot }),
-            None => first_from(Dot { origin: Origin(dot.origin.0.checked_add(1)?), number: 0 }),
-        })
+        successors(first_from(FIRST_DOT), move |dot| first_from(next_dot(*dot)?))
     }
 
     pub(super) fn entry_of(&self, row: &Row) -> Option<Standing> {

@@ -53,7 +53,7 @@ pub(super) struct Update<'t, 'a> {
     pub(super) tally: &'t mut Tally,
     pub(super) source: Source<'a>,
     /// The rows that have come or gone, while any row holds another down.
-    pub(super) moved: Vec<(Dot, u8)>,
+    pub(super) moved: Vec<Dot>,
     /// The decreases that must look for an increase that they saw.
     pub(super) unbacked: SmallVec<[(Dot, u8); 2]>,
     /// The first and the last of the sets that have come or gone.
@@ -240,7 +240,7 @@ impl<'t, 'a> Update<'t, 'a> {
     fn spend(&mut self, entry: Standing) {
         for copy in self.duplicates_of(entry).into_iter().flatten().chain([entry]) {
             self.set_fate(copy, Fate::Spent);
-            self.moved.extend((self.tally.holders.len() > 0).then_some((copy.dot, copy.part)));
+            self.note_moved(copy.dot);
             if copy.kind.is_increase() && self.tally.watching.len() > 0 {
                 let bare_through =
                     self.tally.first_increase(copy.dot.origin).map_or(u64::MAX, |it| it.number - 1);
