@@ -111,12 +111,12 @@ impl Watch {
         }
     }
 
-    /// Says whether the state is news.
+    /// Says whether the state is news. So is a new token: under the old one, a `remove` would not take what the list shows.
     async fn note(&mut self, shown: &Rendered) -> Result<bool, Error> {
         let Outline { token, list, unverified } =
             Outline::decode(shown.message()).map_err(|_| errors::unknown())?;
         let list_hash = self.caller.node.side_threads.run(list.len(), move || xxh3_64(&list)).await;
-        let is_news = (list_hash, unverified) != (self.list_hash, self.is_unverified);
+        let is_news = (&token, list_hash, unverified) != (&self.token, self.list_hash, self.is_unverified);
         (self.token, self.list_hash, self.is_unverified) = (token, list_hash, unverified);
         Ok(is_news)
     }
