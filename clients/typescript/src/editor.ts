@@ -1,20 +1,31 @@
 // A session's edits, each from the call to its answer.
 
-import { Failed, type Code } from "./errors.js";
-import type { Answered, Entry } from "./log.js";
+import { Failed, Oversize, type Code } from "./errors.js";
+import type { Answered } from "./log.js";
 import type { Answer } from "./wire.js";
 import { NOTHING_SENT, type Carried, type Past } from "./past.js";
-import { copyOf, isReplaced } from "./resending.js";
-import { FINAL, type Call, type Cluster, type EditCall } from "./retry.js";
-import { isSameChange, limitedToSeen, takes, toText, type Sealed } from "./sealed.js";
+import { copyOf, independent, isReplaced } from "./resending.js";
+import type { Call, Cluster, EditCall } from "./retry.js";
+import { MAX_AFTER, isSameChange, limitedToSeen, takes, toText, type Sealed } from "./sealed.js";
+import type { Entry } from "./unanswered.js";
 
 /** An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them. */
 const MAX_ROUNDS = 3;
 
 /** After these an edit would fail in the same way for ever, so the next call under its id starts afresh. */
 const startsAfresh = (code: Code): boolean => code === "stale_token" || code === "session_lost";
-/** A node will never take an edit that it has refused so, and yet would wait for it. It does not wait for an expired id. */
-const isNeverTaken = (code: Code): boolean => FINAL.has(code) && code !== "id_expired";
+/** No copy of an edit that is refused so can count, and yet a node would wait for it. It does not wait for an expired id. */
+const isNeverTaken = (failure: Failed): boolean =>
+  startsAfresh(failure.code) || ["invalid", "id_reused", "token_too_old"].includes(failure.code) || failure instanceof Oversize;
+/** A sealed edit may get past these as it is, with another credential or once the list has room. */
+const mayBeTakenLater = (code: Code): boolean => code === "forbidden" || code === "too_large";
+
+const notAfter = (edit: Sealed, spent: ReadonlySet<string>): Sealed => ({ ...edit, after: edit.after?.filter((id) => !spent.has(id)) });
+
+function asFailure(error: unknown): Failed {
+  if (error instanceof Failed) return error;
+  throw error;
+}
 
 export class Editor {
   constructor(
@@ -46,15 +57,15 @@ export class Editor {
     const { token: latest, sent } = await this.tokenToSend(stranded);
     const { answered, tokens } = this.past.log.toResend();
     const resent: Answered[] = [];
-    for (const old of answered.filter((entry) => !isReplaced(entry, answered))) {
-      try {
-        tokens.push((await this.#deliver(stranded.aside(copyOf(old, answered, resent, latest)))).token);
-        resent.push(old);
-      } catch (failure) {
-        if (!(failure instanceof Failed)) throw failure;
-        if (failure.code !== "id_expired" && !failure.unixMs) return false;
+    for (let left = answered.filter((entry) => !isReplaced(entry, answered)); left.length > 0; ) {
+      const together = independent(left);
+      left = left.filter((entry) => !together.includes(entry));
+      const send = async (old: Answered) => ({ old, end: await this.#deliver(stranded.aside(copyOf(old, answered, resent, latest))).catch(asFailure) });
+      for (const { old, end } of await Promise.all(together.map(send))) {
+        if (end instanceof Failed && end.code !== "id_expired" && !end.unixMs) return false;
         // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-        tokens.push(old.token);
+        tokens.push(end instanceof Failed ? old.token : end.token);
+        if (!(end instanceof Failed)) resent.push(old);
       }
     }
     if (resent.length > 0) this.past.resent(sent, tokens.join(","));
@@ -63,6 +74,8 @@ export class Editor {
 
   async #send(call: EditCall, isSealed: boolean): Promise<void> {
     const { past } = this;
+    call.own = past.token;
+    if (!isSealed) for (const entry of past.log.unanswered.before(call.edit).slice(0, -MAX_AFTER)) await this.#settle(call, entry);
     const knew = isSealed ? 0 : past.log.answers;
     [call.hasSeen, call.own] = [past.hasSeen && !isSealed, past.token];
     const carried = await this.tokenToSend(call).catch((failure: unknown) => {
@@ -74,13 +87,20 @@ export class Editor {
     // An answer stands only for the tokens that its request carried.
     const sent = call.edit.token === call.own ? carried.sent : NOTHING_SENT;
     const { token } = await this.#deliver(call).catch((failure: unknown) => {
-      if (failure instanceof Failed) this.#noteFailure(call, knew, failure.code);
+      if (failure instanceof Failed) this.#noteFailure(call, knew, failure, isSealed);
       if (failure instanceof Failed && failure.code === "session_lost") past.lose(sent);
       throw failure;
     });
     const edit = limitedToSeen(call.edit);
     if (takes(edit) !== "nothing") this.cluster.firstCopies.remember(edit);
     await past.answered(sent, token, false, { edit, knew });
+  }
+
+  /** For an unanswered edit that a new one has no room to name. */
+  async #settle(call: EditCall, { edit, doubt }: Entry): Promise<void> {
+    const failure = await this.#send(call.aside(limitedToSeen(edit), doubt), true).catch(asFailure);
+    if (failure && failure.code !== "id_expired" && !isNeverTaken(failure)) throw failure;
+    this.past.log.unanswered.pop(edit.id);
   }
 
   /** Gives a repeat the terms of its first copy, if those are known. */
@@ -93,7 +113,8 @@ export class Editor {
   }
 
   #bound(edit: Sealed, token: string): Sealed {
-    const after = this.past.log.idsBefore(edit);
+    const after = this.past.log.unanswered.before(edit).map((entry) => entry.edit.id);
+    if (after.length > MAX_AFTER) throw new Failed("too_large", `over ${MAX_AFTER} of the session's edits of this item have no answer; send those first`);
     return { ...edit, token, after: after.length > 0 ? after : undefined };
   }
 
@@ -101,9 +122,10 @@ export class Editor {
     return { ...edit, cluster: edit.cluster || this.cluster.discovery.current.id || undefined };
   }
 
-  #noteFailure(call: EditCall, knew: number, code: Code): void {
-    const [{ edit, doubt, mayHaveLanded }, { firstCopies }] = [call, this.cluster];
-    const isVoid = startsAfresh(code) || (!mayHaveLanded && isNeverTaken(code));
+  #noteFailure(call: EditCall, knew: number, failure: Failed, isSealed: boolean): void {
+    const [{ edit, doubt, mayHaveLanded }, { firstCopies }, { code }] = [call, this.cluster, failure];
+    const isTurnedDown = isNeverTaken(failure) || (mayBeTakenLater(code) && !isSealed);
+    const isVoid = startsAfresh(code) || (isTurnedDown && !mayHaveLanded);
     const isOpen = !isVoid && call.mayBeRepeat;
     if (isOpen) firstCopies.remember(edit);
     else if (startsAfresh(code) || code === "invalid") firstCopies.forget(edit);
@@ -112,32 +134,30 @@ export class Editor {
     if (first) call.handover = toText(this.#withCluster(first));
   }
 
-  /** Sends an edit and, if its node lacks those that it names, those first. `later` are the edits that wait for it. */
-  async #deliver(call: EditCall, later: readonly string[] = []): Promise<Answer> {
-    for (let round = 0; round < MAX_ROUNDS; round++) {
-      const named = (call.edit.after ?? []).filter((id) => !later.includes(id));
-      const earlier = named.flatMap((id) => this.past.log.get(id) ?? []);
-      if (earlier.length === 0) break;
+  /** Sends an edit and, if its node lacks those that it names, those first. */
+  async #deliver(call: EditCall): Promise<Answer> {
+    const { log } = this.past;
+    for (let round = 0; round < MAX_ROUNDS && call.edit.after?.some((id) => log.get(id)); round++) {
       try {
         return await this.cluster.sendEdit(call, this.path, "behind");
       } catch (failure) {
-        if (!(failure instanceof Failed && failure.isCurable("behind"))) throw failure;
+        if (!asFailure(failure).isCurable("behind")) throw failure;
       }
-      for (const entry of earlier) await this.#deliverBefore(call, entry, later);
+      await this.#deliverEarlier(call, log.neededBy(call.edit));
     }
     return this.cluster.sendEdit(call, this.path);
   }
 
-  async #deliverBefore(call: EditCall, earlier: Entry, later: readonly string[]): Promise<void> {
-    const aside = call.aside(limitedToSeen(earlier.edit), earlier.doubt);
-    try {
-      await this.#deliver(aside, [...later, call.id]);
-      call.node = aside.node;
-    } catch (failure) {
-      if (!(failure instanceof Failed)) throw failure;
-      if (isNeverTaken(failure.code) || failure.isCurable("behind")) {
-        call.edit = { ...call.edit, after: call.edit.after?.filter((id) => id !== aside.id) };
-      }
+  /** An id leaves an `after` only if its edit can never count. Any other change would alter what the later edit takes. */
+  async #deliverEarlier(call: EditCall, earlier: readonly Entry[]): Promise<void> {
+    const spent = new Set<string>();
+    for (const { edit, doubt } of earlier) {
+      if (performance.now() >= call.until) break;
+      const aside = call.aside(notAfter(limitedToSeen(edit), spent), doubt);
+      const end = await this.cluster.sendEdit(aside, this.path, "behind").catch(asFailure);
+      if (!(end instanceof Failed)) call.node = aside.node;
+      else if (isNeverTaken(end)) spent.add(aside.id);
     }
+    call.edit = notAfter(call.edit, spent);
   }
 }

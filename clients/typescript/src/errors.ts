@@ -81,3 +81,10 @@ export class Failed extends Error {
     return this.code === code && !this.unixMs;
   }
 }
+
+/** Unlike a full list's `too_large`, this one holds at every node and for ever. */
+export class Oversize extends Failed {
+  constructor() {
+    super("too_large", "a request takes at most 1 MiB; send less at once");
+  }
+}

@@ -35,8 +35,8 @@ type JsonFeed = Answer & Omit<Feed, "receipts"> & { receipts: { list: string; sh
 export async function feedPage(cluster: Cluster, { cursor, part = "", waitSeconds = 0 }: FeedOptions): Promise<Feed> {
   if (!Number.isInteger(waitSeconds) || waitSeconds < 0) throw new Refused("invalid", "give `waitSeconds` as a whole number");
   const waitMs = 1000 * waitSeconds;
-  const call = Object.assign(new Call(part, "read", performance.now() + cluster.deadlineMs + waitMs), { waitMs });
-  const asking = cluster.send<JsonFeed>(call, "/v1/receipts", { cursor, part, wait_s: waitSeconds }, "receipts");
+  const call = Object.assign(new Call(part, "read", performance.now() + cluster.deadlineMs + waitMs), { waitsUntil: performance.now() + waitMs });
+  const asking = cluster.send<JsonFeed>(call, "/v1/receipts", { cursor, part }, "receipts");
   const page = await asking.catch((failure: unknown) => Promise.reject(call.error(failure)));
   const receipts = page.receipts.map(({ list, shopper, outcome }) => ({
     list,

@@ -110,7 +110,7 @@ export class Session extends Subject {
    */
   async *watch({ signal }: { signal?: AbortSignal } = {}): AsyncGenerator<Shown, void> {
     const watch = this.follow<JsonShown & { token: string }>(signal);
-    for await (const event of watch.candidates()) if (watch.accepts(event)) yield toShown(event);
+    for await (const event of watch.candidates()) if (watch.shows(event)) yield toShown(event);
   }
 
   /** Opens this list's queue of edits in `store`, and sends them through this session. It needs no connection. */

@@ -1,21 +1,10 @@
 // The edits that a session may have to send again by itself.
 
-import { isAbout, itemsOf, type Sealed } from "./sealed.js";
+import type { Sealed } from "./sealed.js";
+import { Unanswered, type Entry } from "./unanswered.js";
 
-/** As many as `after` may name. */
-const MAX_UNANSWERED = 1000;
 const MAX_ANSWERED = 256;
 const MAX_KEPT_TOKENS = 64;
-
-export interface Entry {
-  edit: Sealed;
-  /** Its token covers the session's answers up to this number. */
-  knew: number;
-  /** The cluster in which it may have taken effect. */
-  doubt?: string;
-  /** No new edit names it, but one that was prepared before the refusal may. */
-  isRefused?: boolean;
-}
 
 interface Answer {
   number: number;
@@ -26,8 +15,7 @@ export type Answered = Entry & Answer;
 
 export class Log {
   answers = 1;
-  /** Oldest first. A later edit of the same item names them, and a node may ask for them. */
-  readonly #unanswered = new Map<string, Entry>();
+  unanswered = new Unanswered();
   /** In the order of their answers, until a majority is known to have them. */
   readonly #answered = new Map<string, Answered>();
   /**
@@ -42,47 +30,46 @@ export class Log {
     this.#kept = resumed ? [{ number: 1, token: resumed }] : [];
   }
 
-  noteResumed(token: string): void {
-    this.#kept.push({ number: ++this.answers, token });
-  }
-
-  /** The `after` of a new edit. */
-  idsBefore(edit: Sealed): string[] {
-    const [items, ids] = [itemsOf(edit), [] as string[]];
-    for (const [id, entry] of this.#unanswered) {
-      if (id === edit.id) break;
-      if (!entry.isRefused && isAbout(entry.edit, items)) ids.push(id);
-    }
-    return ids;
+  noteResumed(token: string, covered: string): void {
+    this.#kept = [...this.#kept.filter((kept) => kept.token !== covered), { number: ++this.answers, token }];
   }
 
   /** Notes an edit that is prepared, or whose call has failed. */
   noteUnanswered(entry: Entry): void {
-    const { id } = entry.edit;
-    const known = this.#unanswered.get(id);
-    if (known) {
-      const doubt = entry.doubt ?? known.doubt;
-      const kept = entry.isRefused ? known : { ...entry, knew: Math.max(entry.knew, known.knew) };
-      this.#unanswered.set(id, { ...kept, doubt, isRefused: entry.isRefused && doubt === undefined });
-    } else if (!entry.isRefused && !this.#answered.has(id)) {
-      this.#unanswered.set(id, entry);
-      if (this.#unanswered.size > MAX_UNANSWERED) popOldest(this.#unanswered);
-    }
+    if (!this.#answered.has(entry.edit.id)) this.unanswered.note(entry);
   }
 
   noteAnswer({ edit, knew }: Entry, token: string): void {
-    knew = Math.max(knew, this.#unanswered.get(edit.id)?.knew ?? 0);
-    this.#unanswered.delete(edit.id);
+    knew = Math.max(knew, this.unanswered.pop(edit.id)?.knew ?? 0);
     if (!this.#answered.has(edit.id)) this.#answered.set(edit.id, { edit, knew, number: ++this.answers, token });
     if (this.#answered.size > MAX_ANSWERED) {
-      const oldest = popOldest(this.#answered);
+      const oldest = this.#answered.values().next().value!;
+      this.#answered.delete(oldest.edit.id);
       this.#kept = [...this.#keptSince(oldest.knew), { number: oldest.number, token: oldest.token }];
     }
     if (this.#kept.length > MAX_KEPT_TOKENS) [this.#kept, this.#unknownUntil] = [[], this.answers];
   }
 
+  /** The known edits that a node must have before this one, each after those that it names itself. */
+  neededBy(edit: Sealed): Entry[] {
+    const [needed, met] = [[] as Entry[], new Set([edit.id])];
+    const step = (entry: Entry) => ({ entry, named: [...(entry.edit.after ?? [])].reverse() });
+    const path = [step({ edit, knew: 0 })];
+    for (let last = path.at(-1); last; last = path.at(-1)) {
+      const id = last.named.pop();
+      if (id === undefined) {
+        needed.push(path.pop()!.entry);
+      } else if (!met.has(id)) {
+        met.add(id);
+        const entry = this.get(id);
+        if (entry) path.push(step(entry));
+      }
+    }
+    return needed.slice(0, -1);
+  }
+
   get(id: string): Entry | undefined {
-    return this.#unanswered.get(id) ?? this.#answered.get(id);
+    return this.unanswered.get(id) ?? this.#answered.get(id);
   }
 
   /** The answered edits, and tokens for all others that the session has made. */
@@ -97,22 +84,16 @@ export class Log {
     for (const [id, { number, edit }] of this.#answered) {
       if (number > answers) break;
       this.#answered.delete(id);
-      for (const named of edit.after ?? []) this.#unanswered.delete(named);
+      for (const named of edit.after ?? []) this.unanswered.pop(named);
     }
   }
 
   clear(): void {
-    this.#unanswered.clear();
+    this.unanswered = new Unanswered();
     this.noteAgreed(this.answers);
   }
 
   #keptSince(answers: number): Answer[] {
     return this.#kept.filter(({ number }) => number > answers);
   }
-}
-
-function popOldest<E extends Entry>(entries: Map<string, E>): E {
-  const oldest = entries.values().next().value!;
-  entries.delete(oldest.edit.id);
-  return oldest;
 }

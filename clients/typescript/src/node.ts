@@ -1,10 +1,9 @@
 // One attempt at one node.
 
 import { plainId, type Clock } from "./clock.js";
-import { Failed } from "./errors.js";
+import { Failed, Oversize } from "./errors.js";
 import { Link } from "./link.js";
-import { settlesWithin } from "./waiting.js";
-import { Endpoint, believed, decode, linesOf, type Answer, type Body, type Fetch, type Identity } from "./wire.js";
+import { Endpoint, MAX_REQUEST_BYTES, believed, decode, linesOf, sizeOf, type Answer, type Body, type Fetch, type Identity } from "./wire.js";
 
 /** A node sends something on a watch every 15 seconds. */
 const WATCH_SILENCE_MS = 20_000;
@@ -32,6 +31,8 @@ export class Node extends Endpoint {
   /** The answer, which has a token, the field `expected`, and the id of the body if that has one. */
   async ask<A extends Answer>(path: string, fields: Body | undefined, expected: string, { timeoutMs, identity, staysUntil }: Terms): Promise<A> {
     const [body, until] = [fields && JSON.stringify(fields), performance.now() + timeoutMs];
+    // A gateway's own refusal of it would be a doubt, and the call would be repeated without end.
+    if (body && body.length > MAX_REQUEST_BYTES / 3 && sizeOf(body) > MAX_REQUEST_BYTES) throw new Oversize();
     const answer = await new Promise<Answer | Failed>((end) => this.#link.start({ path, body, identity, expected, until, staysUntil, end }));
     if (answer instanceof Failed) throw answer;
     const { id } = answer as Answer & Body;
@@ -43,47 +44,30 @@ export class Node extends Endpoint {
     this.#link.pings.probe();
   }
 
-  /**
-   * The server-sent events at `path`, and `undefined` whenever none has come for `patienceMs()`.
-   * They end when `stop` says so, or by throwing `Failed`.
-   */
-  async *events<A extends Answer>(path: string, terms: Terms, patienceMs: () => number, stop?: AbortSignal): AsyncGenerator<A | undefined> {
-    for await (const told of this.stream(path, undefined, terms, patienceMs, stop)) {
-      const event = told && believed(told.data, "list", told.isLabelled);
-      if (event instanceof Failed) throw event;
-      yield event as A | undefined;
-    }
-  }
-
-  /** The same, before they are believed. */
-  async *stream(path: string, body: string | undefined, terms: Terms, patienceMs: () => number, stop?: AbortSignal): AsyncGenerator<Told | undefined> {
+  /** The server-sent events at `path`, before they are believed. They end when `stop` says so, or by throwing `Failed`. */
+  async *events(path: string, body: string | undefined, terms: Terms, stop: AbortSignal): AsyncGenerator<Told> {
     const stream = new AbortController();
     const abort = () => stream.abort();
     const within = async <T>(ms: number, promise: Promise<T>) => {
       const timer = setTimeout(abort, ms);
       return promise.finally(() => clearTimeout(timer));
     };
-    stop?.addEventListener("abort", abort);
+    stop.addEventListener("abort", abort);
     try {
-      if (stop?.aborted) return;
+      if (stop.aborted) return;
       const { response, isLabelled } = await within(terms.timeoutMs, this.send(path, body, terms.identity, stream.signal));
       if (!response.ok || !response.body) throw believed(decode(await within(terms.timeoutMs, response.text())), "error", isLabelled);
       for (const lines = linesOf(response); ; ) {
-        const reading = within(WATCH_SILENCE_MS, lines.next());
-        while (!(await settlesWithin(patienceMs(), reading))) {
-          if (terms.staysUntil <= performance.now() && this.health.isSilent) throw this.unanswered("it answers no ping");
-          yield undefined;
-        }
-        const { done, value } = await reading;
+        const { done, value } = await within(WATCH_SILENCE_MS, lines.next());
         if (done) throw new Failed("unknown", `${this.url} ended the watch`);
         for (const line of value.filter((line) => line.startsWith("data:"))) {
           yield { data: decode(line.slice("data:".length)), isLabelled };
         }
       }
     } catch (error) {
-      if (!stop?.aborted) throw this.failure(error, stream.signal.aborted);
+      if (!stop.aborted) throw this.failure(error, stream.signal.aborted);
     } finally {
-      stop?.removeEventListener("abort", abort);
+      stop.removeEventListener("abort", abort);
       abort();
     }
   }

@@ -1,17 +1,23 @@
 // Edits that are stored first, and sent when a node is in reach. One task sends them in order, and then follows the list.
+//
+// Other tabs may change the store at any time. So every decision is made inside a step of the store, and the copy in
+// memory only feeds the view and wakes the task.
 
 import { canReplace } from "./discovery.js";
 import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
-import { Queue, check, type Entry, type FailedEdit } from "./queued.js";
+import { Queue, check, looksAlike, type Entry, type FailedEdit } from "./queued.js";
 import { FINAL, LONGEST_PAUSE_MS } from "./retry.js";
 import { itemsOf, oneOrBatch, spelledOut, takes, toText } from "./sealed.js";
+import { Seen } from "./seen.js";
 import type { Edit, JsonList, List } from "./shapes.js";
-import type { Store } from "./stores.js";
+import { changeIfDifferent, type Store } from "./stores.js";
 import type { Carrier } from "./subject.js";
-import { sleep } from "./waiting.js";
+import { settlesWithin, sleep, unlessAborted } from "./waiting.js";
 
 /** An id is drawn only this soon after some answer, so that it has the nodes' time and seldom waits long. */
 const CONTACT_LASTS_MS = 10_000;
+/** A store tells nobody of a change. */
+const REREAD_MS = 1000;
 
 export interface View {
   /** The last list that a node showed, with the edits that were queued since. */
@@ -31,11 +37,14 @@ export class Outbox {
   readonly #store: Store;
   readonly #closing = new AbortController();
   readonly #listeners = new Set<() => void>();
+  readonly #seen = new Seen();
+  /** The ids that the session may hold as unanswered. */
+  readonly #tried = new Set<string>();
   #state = new Queue();
   #stored = "";
   #view?: View;
+  #isViewCurrent = false;
   #problem?: string;
-  #resumed = "";
   #contactUntil = 0;
   #storing: Promise<unknown> = Promise.resolve();
 
@@ -46,39 +55,42 @@ export class Outbox {
   /** @internal Use `Session.outbox`. */
   static async open(name: string, carrier: Carrier, store: Store): Promise<Outbox> {
     const outbox = new Outbox(name, carrier, store);
-    await outbox.#update(() => {});
-    void outbox.#work();
+    await outbox.#update();
+    void outbox.#repeat(() => (outbox.#state.pending.length > 0 ? outbox.#sendFirst() : outbox.#followUntilQueued()));
+    void outbox.#repeat(() => outbox.#reread());
     return outbox;
   }
 
   /** Stores an edit, or a batch of them. Gives its number. */
   async queue(edit: Edit | readonly Edit[]): Promise<number> {
     try {
-      const [fields, seen] = [spelledOut(oneOrBatch(edit)), this.#state];
+      const [fields, viewed] = [spelledOut(oneOrBatch(edit)), this.#seen.viewed ?? this.#state];
       check(fields);
-      return (await this.#update((state) => state.push(fields, seen))).queued;
+      return (await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed)), viewed)).queued;
     } catch (error) {
       throw error instanceof Failed ? new Refused(error.code as RefusalCode, error.message) : error;
     }
   }
 
-  /** The same object until something changes. */
+  /** The same object until something changes. The caller's next edits take away only what it shows. */
   view(): View {
-    const state = this.#state;
-    const pending = () => new Set(state.pending.flatMap(({ edit }) => [...itemsOf(edit)]));
-    return (this.#view ??= { list: state.expected(), pending: pending(), failed: state.failed, problem: this.#problem });
+    this.#seen.viewed = this.#state;
+    return this.#currentView();
   }
 
   /** The view now, and again whenever it changes, until the outbox is closed or `signal` aborts. */
   async *watch({ signal }: { signal?: AbortSignal } = {}): AsyncGenerator<View, void> {
     let last: View | undefined;
-    while ((await this.#until(() => this.view() !== last, signal)) && !signal?.aborted) yield (last = this.view());
+    while ((await this.#until(() => this.#currentView() !== last, signal)) && !signal?.aborted) yield (last = this.view());
   }
 
   /** Waits until each edit so far is answered or has failed, so that a claim sees them. False if `signal` aborts first. */
   async flush({ signal }: { signal?: AbortSignal } = {}): Promise<boolean> {
-    await this.#storing;
-    const latest = this.#state.queued;
+    const reading = this.#update();
+    await settlesWithin(REREAD_MS, reading);
+    const state = await unlessAborted(reading, signal);
+    if (!state) return false;
+    const latest = state.queued;
     return this.#until(() => this.#state.pending.every(({ number }) => number > latest), signal);
   }
 
@@ -93,10 +105,24 @@ export class Outbox {
     this.#announce();
   }
 
-  async #work(): Promise<void> {
+  #currentView(): View {
+    if (this.#view && this.#isViewCurrent) return this.#view;
+    const state = this.#state;
+    const pending = new Set(state.pending.flatMap(({ edit }) => [...itemsOf(edit)]));
+    const view = { list: state.expected(), pending, failed: state.failed, problem: this.#problem };
+    this.#isViewCurrent = true;
+    return (this.#view = this.#view && looksAlike(view, this.#view) ? this.#view : view);
+  }
+
+  async #reread(): Promise<void> {
+    await sleep(REREAD_MS, this.#closing.signal);
+    if (!this.#closing.signal.aborted) await this.#update();
+  }
+
+  async #repeat(step: () => Promise<void>): Promise<void> {
     while (!this.#closing.signal.aborted) {
       try {
-        await (this.#state.pending.length > 0 ? this.#sendFirst() : this.#followUntilQueued());
+        await step();
       } catch (error) {
         this.#noteProblem(error);
         await sleep(LONGEST_PAUSE_MS, this.#closing.signal);
@@ -118,49 +144,50 @@ export class Outbox {
       return this.#noteFailure(entry, new Failed(error.last, error.reason));
     }
     this.#contactUntil = performance.now() + CONTACT_LASTS_MS;
-    const session = (this.#resumed = past.token);
+    const session = past.token;
     this.#report(undefined);
-    await this.#update((state) => state.noteAnswer(entry.number, session));
+    await this.#update((state) => state.noteAnswer(entry.id, session));
   }
 
   async #deliver(state: Queue, entry: Entry): Promise<void> {
-    const send = (entry: Entry) => this.#carrier.send(toText(state.sealed(this.#name, entry)));
+    const send = (entry: Entry) => this.#carrier.send(toText(state.sealed(this.#name, entry))).finally(() => this.#tried.add(entry.id));
     try {
       await send(entry);
     } catch (error) {
       if (!(error instanceof Unknown && error.last === "behind")) throw error;
       // An earlier page may have sent those to a node that is now out of reach.
-      for (const earlier of state.before(entry)) await send(earlier).catch(() => {});
+      for (const earlier of state.neededBy(entry)) await send(earlier).catch(() => {});
       await send(entry);
     }
   }
 
-  async #noteFailure({ number, token, edit, cluster }: Entry, failure: Failed): Promise<void> {
+  async #noteFailure({ id, token, edit, cluster }: Entry, failure: Failed): Promise<void> {
     const { code, message } = failure;
     const { current } = this.#carrier.cluster.discovery;
     const canStartAfresh = takes(edit) === "nothing" && (current.id === cluster.id ? token !== "" : canReplace(current, cluster));
-    if (code === "session_lost" && canStartAfresh) await this.#update((state) => state.startAfresh(number, current));
+    if (code === "session_lost" && canStartAfresh) await this.#update((state) => state.startAfresh(id, current));
     // A new credential cures the other.
-    else if (FINAL.has(code) && code !== "unauthenticated") await this.#update((state) => state.noteFailure(number, code, message));
+    else if (FINAL.has(code) && code !== "unauthenticated") await this.#update((state) => state.noteFailure(id, code, message));
     else throw failure;
   }
 
   async #followUntilQueued(): Promise<void> {
-    const [latest, following] = [this.#state.queued, new AbortController()];
-    const queued = this.#until(() => this.#state.queued !== latest, following.signal);
-    await Promise.race([queued, this.#follow(latest, following.signal)]).finally(() => following.abort());
+    const [{ writer, queued }, following] = [this.#state, new AbortController()];
+    const hasNews = () => this.#state.writer !== writer || this.#state.queued !== queued || this.#state.pending.length > 0;
+    await Promise.race([this.#until(hasNews, following.signal), this.#follow(following.signal)]).finally(() => following.abort());
   }
 
-  async #follow(latest: number, stop: AbortSignal): Promise<void> {
+  async #follow(stop: AbortSignal): Promise<void> {
     await this.#checkCluster();
     if (stop.aborted) return;
     const watch = this.#carrier.follow<{ list: JsonList; token: string }>(stop);
     for await (const event of watch.candidates((failure) => stop.aborted || this.#noteProblem(failure))) {
       if (stop.aborted) return;
+      // Also a list that looks the same: an edit under the older token would not take what the view shows.
       if (watch.accepts(event)) {
-        this.#resumed = event.token;
-        const { current } = this.#carrier.cluster.discovery;
-        await this.#update((state) => state.show(event, latest, current));
+        const [covered, { current }] = [this.#state, this.#carrier.cluster.discovery];
+        const state = await this.#update((state) => state.show(event, covered, current));
+        if (state.token !== event.token || state.entries.length > 0) return this.#report(undefined);
       }
       this.#report(undefined);
     }
@@ -176,24 +203,42 @@ export class Outbox {
     });
   }
 
-  /** Gives the new state. Changes are made in the order of the calls. */
-  #update(change: (state: Queue) => void): Promise<Queue> {
-    const updating = this.#storing.then(() => this.#storeAndTake(change));
+  /** Gives the new state. Changes are made in the order of the calls. `viewed` is given with one that queues an edit. */
+  #update(change?: (state: Queue) => void, viewed?: Queue): Promise<Queue> {
+    const updating = this.#storing.then(() => this.#storeAndTake(change, viewed));
     this.#storing = updating.catch(() => {});
     return updating;
   }
 
-  async #storeAndTake(change: (state: Queue) => void): Promise<Queue> {
-    let [state, stored] = [this.#state, this.#stored];
-    await this.#store.update(this.#name, (text) => {
-      change((state = Queue.parse(text)));
-      return (stored = JSON.stringify(state));
+  async #storeAndTake(change?: (state: Queue) => void, viewed?: Queue): Promise<Queue> {
+    let found = "";
+    const stored = await changeIfDifferent(this.#store, this.#name, (text) => {
+      found = this.#state.session;
+      if (text === this.#stored && !change) return text;
+      const state = Queue.parse(text);
+      found = state.session;
+      if (this.#stored && state.writer !== this.#state.writer) state.followOn(this.#state);
+      change?.(state);
+      return JSON.stringify(state);
     });
-    if (stored === this.#stored) return state;
-    if (!["", this.#resumed, this.#state.session].includes(state.session)) this.#carrier.past.resume(state.session);
-    [this.#state, this.#stored, this.#view] = [state, stored, undefined];
-    this.#announce();
-    return state;
+    if (found && found !== this.#state.session) this.#carrier.past.resume(found, this.#state.session);
+    if (stored !== this.#stored) {
+      [this.#state, this.#stored, this.#isViewCurrent] = [Queue.parse(stored), stored, false];
+      if (viewed) this.#seen.noteQueued(this.#state.entries.at(-1)!, viewed);
+      this.#seen.noteState(this.#state);
+      this.#announce();
+    }
+    this.#releaseSettled();
+    return this.#state;
+  }
+
+  /** Else the session's next edit of the item would send an edit that the view reports as failed. */
+  #releaseSettled(): void {
+    for (const id of this.#tried) {
+      if (this.#state.pending.some((entry) => entry.id === id)) continue;
+      this.#tried.delete(id);
+      this.#carrier.past.log.unanswered.retire(id);
+    }
   }
 
   /** False if the outbox is closed, or `stop` aborts, before the condition holds. */
@@ -218,7 +263,7 @@ export class Outbox {
 
   #report(problem: string | undefined): void {
     if (problem === this.#problem) return;
-    [this.#problem, this.#view] = [problem, undefined];
+    [this.#problem, this.#isViewCurrent] = [problem, false];
     this.#announce();
   }
 

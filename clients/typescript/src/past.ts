@@ -4,8 +4,9 @@
 // those, and the tokens of concurrent answers stay beside it. Each token has a mark, which rises, and a request
 // remembers the highest that it carried.
 
-import { Log, type Entry } from "./log.js";
+import { Log } from "./log.js";
 import { Order } from "./order.js";
+import type { Entry } from "./unanswered.js";
 
 export const NOTHING_SENT = 0;
 /**
@@ -46,9 +47,9 @@ export class Past {
     return [...this.#marks.keys()].join(",");
   }
 
-  /** Takes in what another session has seen. */
-  resume(tokens: string): void {
-    this.log.noteResumed(tokens);
+  /** Takes in what another session has seen. That includes `covered`, which may have been taken in before. */
+  resume(tokens: string, covered: string): void {
+    this.log.noteResumed(tokens, covered);
     this.resent(NOTHING_SENT, tokens);
   }
 

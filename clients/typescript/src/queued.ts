@@ -6,11 +6,10 @@
 import { randomHex, type Clock } from "./clock.js";
 import { NO_CLUSTER, type KnownCluster } from "./discovery.js";
 import { Failed, type Code } from "./errors.js";
-import { isAbout, itemsOf, limitedToSeen, partsOf, type Change, type Part, type Sealed } from "./sealed.js";
+import { MAX_AFTER, isAbout, itemsOf, limitedToSeen, partsOf, takes, type Change, type Part, type Sealed } from "./sealed.js";
 import { inOrder, toList, type JsonList, type List } from "./shapes.js";
 
-/** As many as `after` may name. */
-const MAX_ENTRIES = 1000;
+export const MAX_ENTRIES = MAX_AFTER;
 const MAX_FAILURES = 1000;
 
 export interface Entry {
@@ -24,6 +23,10 @@ export interface Entry {
   /** Drawn just before it is first sent. */
   id: string;
   isAnswered: boolean;
+  /** The numbers of its item's earlier entries that its view did not show. */
+  unseen?: number[];
+  /** How much of an item that it replaces it is expected to leave, since its view did not show that. */
+  spared?: [item: string, quantity: number][];
 }
 
 /** No node will take it any more. If an earlier copy went unanswered, that may have counted: the list tells. */
@@ -49,6 +52,8 @@ export class Queue {
   cluster = NO_CLUSTER;
   entries: Entry[] = [];
   failed: FailedEdit[] = [];
+  /** The latest entries that `shown` has replaced. An older view may still show them. */
+  done: [number: number, id: string][] = [];
 
   static parse(text: string | undefined): Queue {
     const queue: Queue = Object.assign(new Queue(), JSON.parse(text ?? "{}"));
@@ -60,13 +65,29 @@ export class Queue {
     return this.entries.filter((entry) => !entry.isAnswered);
   }
 
+  /** A copy that has other entries. */
+  with(entries: Entry[]): Queue {
+    return Object.assign(new Queue(), this, { entries });
+  }
+
   /** `seen` is the state that the caller was last shown. It alone says what the edit takes away. */
   push(edit: Change, seen: Queue): void {
     if (this.entries.length >= MAX_ENTRIES) throw new Failed("too_large", `the outbox holds ${MAX_ENTRIES} edits; wait until it has sent them`);
-    const present = new Set(this.entries.map(({ number }) => number));
-    const gone = about(edit, seen.entries).filter(({ number, isAnswered }) => isAnswered && !present.has(number));
-    const { token, cluster } = seen;
-    this.entries.push({ number: ++this.queued, edit, token, after: gone.map(({ id }) => id), cluster, id: "", isAnswered: false });
+    if (this.failed.length >= MAX_FAILURES) throw new Failed("too_large", `the outbox holds ${MAX_FAILURES} failed edits; dismiss them`);
+    const entry: Entry = { number: this.queued + 1, edit, token: this.token, after: [], cluster: this.cluster, id: "", isAnswered: false };
+    if (takes(edit) !== "nothing" && !looksAlike(look(seen.expected(), edit), look(this.expected(), edit))) this.#bind(entry, seen);
+    this.queued += 1;
+    this.entries.push(entry);
+  }
+
+  /** For a store that has been emptied since it held `lost`. Sent anew, an edit that another tab has sent would count twice. */
+  followOn(lost: Queue): void {
+    this.queued = Math.max(this.queued, lost.queued);
+    const [code, message] = ["session_lost", "the outbox's store was emptied before this edit was answered"] as const;
+    const unreported = lost.pending.filter(({ number }) => this.failed.every((failure) => failure.number !== number));
+    this.failed.push(...unreported.map(({ number, edit }) => ({ number, edit, code, message })));
+    if (this.token || this.entries.length > 0 || lost.entries.length > lost.pending.length) return;
+    [this.shown, this.token, this.session, this.cluster] = [lost.shown, lost.token, lost.token, lost.cluster];
   }
 
   nameFirst(clock: Clock, current: KnownCluster): void {
@@ -76,29 +97,42 @@ export class Queue {
     if (first) this.lastId = first.id ||= clock.newIdAfter(this.lastId);
   }
 
+  /** The entries that it names. */
   before(entry: Entry): Entry[] {
-    return about(entry.edit, this.entries).filter(({ number, cluster }) => number < entry.number && cluster.id === entry.cluster.id);
+    const earlier = about(entry.edit, this.entries).filter(({ number }) => number < entry.number && !entry.unseen?.includes(number));
+    return earlier.filter(({ cluster }) => cluster.id === entry.cluster.id);
+  }
+
+  /** The entries that a node may want before this one, oldest first. */
+  neededBy(entry: Entry): Entry[] {
+    const [needed, items] = [[] as Entry[], itemsOf(entry.edit)];
+    for (const other of [...this.entries].reverse()) {
+      if (other.number >= entry.number || other.cluster.id !== entry.cluster.id || !isAbout(other.edit, items)) continue;
+      needed.unshift(other);
+      for (const item of itemsOf(other.edit)) items.add(item);
+    }
+    return needed;
   }
 
   sealed(list: string, entry: Entry): Sealed {
-    const after = [...entry.after, ...this.before(entry).map(({ id }) => id)].slice(-MAX_ENTRIES);
+    const after = [...entry.after, ...this.before(entry).map(({ id }) => id)].slice(-MAX_AFTER);
     return limitedToSeen({ list, ...entry.edit, id: entry.id, token: entry.token, after, writer: this.writer, cluster: entry.cluster.id });
   }
 
-  noteAnswer(number: number, session: string): void {
-    for (const entry of this.#open(number)) [entry.isAnswered, this.session] = [true, session];
+  noteAnswer(id: string, session: string): void {
+    for (const entry of this.#open(id)) [entry.isAnswered, this.session] = [true, session];
   }
 
-  noteFailure(number: number, code: Code, message: string): void {
-    for (const entry of this.#open(number)) {
+  noteFailure(id: string, code: Code, message: string): void {
+    for (const entry of this.#open(id)) {
       this.entries = this.entries.filter((other) => other !== entry);
-      this.failed = [...this.failed, { number, edit: entry.edit, code, message }].slice(-MAX_FAILURES);
+      this.failed.push({ number: entry.number, edit: entry.edit, code, message });
     }
   }
 
   /** Frees an entry of what this cluster does not have. */
-  startAfresh(number: number, cluster: KnownCluster): void {
-    for (const entry of this.#open(number)) {
+  startAfresh(id: string, cluster: KnownCluster): void {
+    for (const entry of this.#open(id)) {
       entry.token = "";
       if (entry.cluster.id !== cluster.id) [entry.cluster, entry.after] = [cluster, []];
     }
@@ -108,23 +142,54 @@ export class Queue {
     this.failed = this.failed.filter((failure) => failure.number !== number);
   }
 
-  /** Takes a list that covers the first `queued` entries, unless there have been more. */
-  show({ list, token }: { list: JsonList; token: string }, queued: number, cluster: KnownCluster): void {
-    if (this.queued === queued) [this.shown, this.token, this.session, this.entries, this.cluster] = [list, token, token, [], cluster];
+  /** Takes a list that is known to cover an earlier state, unless the store has got further since. */
+  show({ list, token }: { list: JsonList; token: string }, covered: Queue, cluster: KnownCluster): void {
+    if (this.pending.length > 0 || this.writer !== covered.writer || this.queued !== covered.queued || this.session !== covered.session) return;
+    this.done = [...this.done, ...this.entries.map(({ number, id }): [number, string] => [number, id])].slice(-MAX_ENTRIES);
+    [this.shown, this.token, this.session, this.entries, this.cluster] = [list, token, token, [], cluster];
   }
 
   /** The list as it will be, if nobody else edits it. */
   expected(): List {
     const list = toList(this.shown);
-    for (const part of this.entries.flatMap(({ edit }) => partsOf(edit))) apply(list, part);
+    for (const { edit, spared = [] } of this.entries) {
+      for (const part of partsOf(edit)) apply(list, part);
+      for (const [item, quantity] of spared) apply(list, { op: "add", item, quantity });
+    }
     const items = inOrder([...list.items].filter(([, quantity]) => quantity > 0));
     const texts = [...list.itemFields].filter(([, fields]) => fields.size > 0);
     return { ...list, items, fields: inOrder(list.fields), itemFields: inOrder(texts.map(([item, fields]) => [item, inOrder(fields)])) };
   }
 
-  #open(number: number): Entry[] {
-    return this.pending.filter((entry) => entry.number === number);
+  /** Limits a new entry to a view that differs from the store in its items. */
+  #bind(entry: Entry, seen: Queue): void {
+    const [shown, present] = [about(entry.edit, seen.entries), about(entry.edit, this.entries)];
+    const gone = notAmong(present, shown);
+    const ids = new Map([...gone.filter(({ isAnswered }) => isAnswered).map(({ number, id }) => [number, id] as const), ...this.done]);
+    // One that has no id here has failed, unless `done` has had no room for it.
+    const isForgotten = this.done.length === MAX_ENTRIES && gone.some(({ number }) => !ids.has(number) && number < this.done[0]![0]);
+    if (isForgotten || shown.length > MAX_AFTER) throw new Failed("stale_token", "too much has been queued since the last view; look at the view again");
+    [entry.token, entry.cluster, entry.after] = [seen.token, seen.cluster, gone.flatMap(({ number }) => ids.get(number) ?? [])];
+    const unseen = notAmong(shown, present);
+    [entry.unseen, entry.spared] = [unseen.map(({ number }) => number), this.#spared(entry.edit, seen, unseen)];
   }
+
+  #spared(edit: Change, seen: Queue, unseen: Entry[]): [string, number][] {
+    const [now, then] = [this.with(notAmong(unseen, this.entries)).expected().items, seen.expected().items];
+    const replaced = new Set(partsOf(edit).flatMap(({ op, item }) => (op === "set" || op === "remove" ? [item!] : [])));
+    const left = new Queue().with(unseen);
+    left.shown.items = Object.fromEntries([...replaced].map((item) => [item, Math.max(0, (now.get(item) ?? 0) - (then.get(item) ?? 0))]));
+    return [...left.expected().items].filter(([item]) => replaced.has(item));
+  }
+
+  #open(id: string): Entry[] {
+    return this.pending.filter((entry) => entry.id === id);
+  }
+}
+
+export function looksAlike(one: unknown, other: unknown): boolean {
+  const spelled = (shown: unknown) => JSON.stringify(shown, (_, value) => (value instanceof Map || value instanceof Set ? [...value] : value));
+  return spelled(one) === spelled(other);
 }
 
 const FIELDS: Record<string, Record<string, string>> = {
@@ -150,6 +215,16 @@ export function check(edit: Change): void {
 function about(edit: Change, entries: Entry[]): Entry[] {
   const items = itemsOf(edit);
   return entries.filter((entry) => isAbout(entry.edit, items));
+}
+
+function notAmong(others: readonly Entry[], entries: readonly Entry[]): Entry[] {
+  const numbers = new Set(others.map(({ number }) => number));
+  return entries.filter(({ number }) => !numbers.has(number));
+}
+
+/** All that a list shows of an edit's items. */
+function look({ round, items, fields, itemFields }: List, edit: Change): unknown {
+  return [round, ...[...itemsOf(edit)].map((item) => [items.get(item), item ? itemFields.get(item) : fields])];
 }
 
 function apply(list: List, { op, item, quantity, by, field, text }: Part): void {

@@ -4,7 +4,7 @@
 // session has read, so it stays stranded if it has seen another's edit that is out of reach.
 
 import type { Answered } from "./log.js";
-import { isAbout, itemsOf, partsOf, type Part, type Sealed } from "./sealed.js";
+import { isAbout, itemsOf, partsOf, takes, type Part, type Sealed } from "./sealed.js";
 
 export function copyOf(old: Answered, answered: readonly Answered[], resent: readonly Answered[], latestToken: string): Sealed {
   const items = itemsOf(old.edit);
@@ -27,4 +27,15 @@ function hasSeen(later: Answered, earlier: Answered): boolean {
 function replaces(removal: Part, part: Part): boolean {
   if (removal.item !== part.item || removal.op === "add" || removal.op === "change") return false;
   return removal.op === "remove" || (part.op !== "remove" && removal.field === part.field);
+}
+
+/** Those that need not wait for an earlier one of them, and so can share a round trip. */
+export function independent(entries: readonly Answered[]): Answered[] {
+  const [edited, taken] = [new Set<string>(), new Set<string>()];
+  return entries.filter(({ edit }) => {
+    const isIncrease = takes(edit) === "nothing";
+    const isFree = !isAbout(edit, isIncrease ? taken : edited);
+    for (const item of itemsOf(edit)) for (const items of isIncrease ? [edited] : [edited, taken]) items.add(item);
+    return isFree;
+  });
 }

@@ -5,12 +5,12 @@
 import { Moment, plainId, type Clock } from "./clock.js";
 import type { Credentials } from "./credentials.js";
 import { Discovery, replaced } from "./discovery.js";
-import { Failed, Refused, Unknown, type Code } from "./errors.js";
+import { Failed, Oversize, Refused, Unknown, type Code } from "./errors.js";
 import { FirstCopies } from "./first-copies.js";
 import type { Node, Terms } from "./node.js";
 import { limitedToSeen, takes, type Sealed } from "./sealed.js";
 import { sleep } from "./waiting.js";
-import type { Answer, Body } from "./wire.js";
+import { IS_BROWSER, type Answer, type Body } from "./wire.js";
 
 export type Kind = "read" | "watch" | "edit" | "ordered";
 export type EditCall = Call & { edit: Sealed };
@@ -34,7 +34,7 @@ const LOCAL = new Set<Code>(["unknown", "no_majority", "behind", "no_replica", "
  * A browser sends a request again by itself if a connection closes before the answer, and tells nobody. So a refusal there
  * may be of a second copy. Only the `fetch` of Node.js is known not to.
  */
-const RESENDS_UNSEEN = typeof navigator !== "undefined" && !/^Node\.js/.test(navigator.userAgent);
+const RESENDS_UNSEEN = IS_BROWSER;
 /** Whichever node got the first copy refused that too. So it is with the `id_expired` of a majority. */
 const OF_EVERY_COPY = new Set<Code>(["invalid", "forbidden", "id_reused"]);
 /** A node answers within five seconds, if only with `unknown`. */
@@ -74,8 +74,8 @@ export class Call {
   own = "";
   /** Of an edit that has failed: the text by which another process can repeat it. */
   handover = "";
-  /** For how long the request asks its node to hold the answer back. */
-  waitMs = 0;
+  /** Of a poll: until when it asks its nodes to hold the answer back. */
+  waitsUntil = 0;
 
   constructor(
     readonly name: string,
@@ -90,6 +90,10 @@ export class Call {
 
   get inDoubt(): boolean {
     return this.doubt !== undefined;
+  }
+
+  get waitSecondsLeft(): number {
+    return Math.max(0, Math.ceil((this.waitsUntil - performance.now()) / 1000));
   }
 
   get mayHaveLanded(): boolean {
@@ -138,6 +142,7 @@ export class Call {
 
   /** The body for its next attempt. */
   copyOf(body: Body): Body {
+    if (!this.hasEffect) return this.waitsUntil ? { ...body, wait_s: this.waitSecondsLeft } : body;
     return { ...body, ...this.edit, id: this.id, op: undefined, list: undefined, counter: undefined, cluster: undefined };
   }
 }
@@ -173,7 +178,7 @@ export class Cluster {
     const attempts = new Attempts(this, call);
     for (;;) {
       const terms = await attempts.terms();
-      const [{ cluster }, copy] = [terms.identity, body && call.hasEffect ? call.copyOf(body) : body];
+      const [{ cluster }, copy] = [terms.identity, body && call.copyOf(body)];
       if (call.doubt && call.doubt !== cluster) throw replaced();
       const node = (call.node = attempts.node);
       try {
@@ -184,7 +189,7 @@ export class Cluster {
       } catch (failure) {
         if (!(failure instanceof Failed)) throw failure;
         if (call.kind === "edit" && (failure.code === "unknown" || failure.code === "disk_full")) node.health.noteEdit(true);
-        if (call.hasEffect) call.noteDoubt(failure.code, cluster);
+        if (call.hasEffect && !(failure instanceof Oversize)) call.noteDoubt(failure.code, cluster);
         if (failure.isCurable(yieldsOn)) throw failure;
         await attempts.failed(failure);
       }
@@ -222,7 +227,7 @@ export class Attempts {
     const { edit, hasSeen, isGiven, inDoubt } = this.call;
     const isBlind = edit && takes(edit) !== "nothing" && !(hasSeen || isGiven || inDoubt || edit.only_seen);
     const staysUntil = !mayLeave ? Infinity : isBlind ? performance.now() + UNSEEN_STAY_MS : 0;
-    return { timeoutMs: Math.max(1, Math.min(ATTEMPT_MS + this.call.waitMs, until - performance.now())), identity, staysUntil };
+    return { timeoutMs: Math.max(1, Math.min(ATTEMPT_MS + 1000 * this.call.waitSecondsLeft, until - performance.now())), identity, staysUntil };
   }
 
   /** Resolves when it is time to try `node`, or else throws the failure. */

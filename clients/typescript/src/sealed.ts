@@ -20,6 +20,7 @@ export type Sealed = Readonly<Change & Terms & { list?: string; counter?: string
 /** What an edit takes away: a decrease takes a part, and an edit that replaces what it has seen, all. */
 export type Takes = "nothing" | "part" | "all";
 
+export const MAX_AFTER = 1000;
 const PREFIX = "edit.";
 const NUMBERS = ["quantity", "by", "amount", "round", "for_s"];
 const OPS = ["add", "change", "set", "remove", "put", "unset", "batch"];

@@ -1,93 +1,108 @@
-// The streams of many lists, carried by one request to each node.
+// The streams of many lists, carried by as few requests to each node as hold their tokens.
 //
-// A request cannot be added to. So a list that opens a stream makes the request anew, with the latest token of every other.
+// A request cannot be added to. So a list that opens a stream makes the requests anew, with the latest token of every other.
 
 import { Failed } from "./errors.js";
 import type { Node, Terms } from "./node.js";
 import { ATTEMPT_MS } from "./retry.js";
-import { sleep } from "./waiting.js";
-import { believed, type Answer, type Identity } from "./wire.js";
+import { Stream, ownStream } from "./streams.js";
+import { IS_BROWSER, MAX_REQUEST_BYTES, believed, sizeOf, type Identity } from "./wire.js";
 
+export const MAX_LISTS = 1000;
 /** Streams that open within this time do so in one request. */
 const GATHER_MS = 10;
 /** A new request brings every list again. It must have time for that before it gives way to the next. */
 const GATHER_MS_PER_LIST = 1;
-/** The shares look after their own time, so a quiet request need not wake. */
-const QUIET_MS = 60_000;
+/** Over HTTP/1.1 a browser has six connections to a node, and calls need some. */
+const MAX_OWN_STREAMS = IS_BROWSER ? 1 : Infinity;
 
-/** One list's events. Only the latest is kept for a slow caller. */
 interface Share {
-  name: string;
+  list: string;
   token: string;
-  event?: Answer;
-  failure?: unknown;
-  waking?: AbortController;
+  stream: Stream;
 }
 
 export class SharedStream {
   readonly #shares = new Set<Share>();
   #identity: Identity = { cluster: "", credential: "" };
   #gathering?: ReturnType<typeof setTimeout>;
-  #reading?: AbortController;
+  #reading: AbortController[] = [];
 
-  /** It ends when `stop` says so, and so do all its shares. */
-  constructor(
-    readonly node: Node,
-    readonly stop: AbortSignal,
-  ) {
-    stop.addEventListener("abort", () => {
-      this.#reading?.abort();
-      for (const share of this.#shares) this.#leave(share);
-    });
-  }
+  constructor(readonly node: Node) {}
 
-  /** As `Node.events`. */
-  async *events<A extends Answer>(name: string, token: string, terms: Terms, patienceMs: () => number): AsyncGenerator<A | undefined> {
-    const share: Share = { name, token };
+  join(list: string, token: string, identity: Identity): Stream {
+    const share: Share = { list, token, stream: new Stream(this.node, () => this.#leave(share)) };
     this.#shares.add(share);
-    this.#identity = terms.identity;
-    this.#gathering ??= setTimeout(() => void this.#reopen(), GATHER_MS + GATHER_MS_PER_LIST * this.#shares.size);
-    try {
-      while (!this.stop.aborted) {
-        if (!share.event && !share.failure) await sleep(patienceMs(), (share.waking = new AbortController()).signal);
-        const { event, failure } = share;
-        share.event = undefined;
-        if (!event && failure) throw failure;
-        if (!event && terms.staysUntil <= performance.now() && this.node.health.isSilent) throw this.node.unanswered("it answers no ping");
-        yield event as A | undefined;
-      }
-    } finally {
-      this.#leave(share);
-    }
+    this.#identity = identity;
+    this.#gathering ??= setTimeout(() => this.#reopen(), GATHER_MS + GATHER_MS_PER_LIST * this.#shares.size);
+    return share.stream;
   }
 
-  #leave(share: Share, failure?: unknown): void {
-    share.failure ??= failure;
-    share.waking?.abort();
+  #leave(share: Share): void {
     this.#shares.delete(share);
-    if (this.#shares.size === 0) this.#reading?.abort();
+    if (this.#shares.size === 0) this.#stopReading();
+  }
+
+  #stopReading(): void {
+    for (const reading of this.#reading.splice(0)) reading.abort();
+  }
+
+  #reopen(): void {
+    this.#stopReading();
+    this.#gathering = undefined;
+    for (const shares of split(this.#shares)) void this.#read(shares);
+  }
+
+  async #read(shares: Share[]): Promise<void> {
+    const reading = new AbortController();
+    const stop = reading.signal;
+    this.#reading.push(reading);
+    while (shares.length > 0 && !stop.aborted) {
+      await this.#readOneRequest(shares, stop).catch((failure: unknown) => {
+        // A node refuses the whole request for one list's sake, and says which.
+        const isOfAList = failure instanceof Failed && (failure.code === "invalid" || failure.code === "forbidden");
+        const blamed = isOfAList && shares[Number(/^lists\[(\d+)\]/.exec(failure.message)?.[1])];
+        for (const { stream } of blamed ? [blamed] : shares) stream.fail(failure);
+      });
+      shares = shares.filter((share) => this.#shares.has(share));
+    }
   }
 
   /** A share that joins later gets nothing from this request, whose events do not cover its token. */
-  async #reopen(): Promise<void> {
-    this.#gathering = undefined;
-    this.#reading?.abort();
-    if (this.#shares.size === 0 || this.stop.aborted) return;
-    const { signal } = (this.#reading = new AbortController());
-    const shares = new Map(Array.from(this.#shares, (share) => [share.name, share]));
-    const body = JSON.stringify({ lists: Array.from(this.#shares, ({ name, token }) => ({ list: name, token })) });
+  async #readOneRequest(shares: readonly Share[], stop: AbortSignal): Promise<void> {
+    const byName = new Map(shares.map((share) => [share.list, share]));
+    const body = JSON.stringify({ lists: shares.map(({ list, token }) => ({ list, token })) });
     const terms = { timeoutMs: ATTEMPT_MS, identity: this.#identity, staysUntil: Infinity };
-    try {
-      for await (const told of this.node.stream("/v1/watch", body, terms, () => QUIET_MS, signal)) {
-        if (signal.aborted) return;
-        if (!told || !Array.isArray(told.data)) continue;
-        const [share, event] = [shares.get(told.data[0]), believed(told.data[1], "list", told.isLabelled)];
-        if (!share) continue;
-        if (event instanceof Failed) this.#leave(share, event);
-        else Object.assign(share, { event, token: event.token }).waking?.abort();
-      }
-    } catch (failure) {
-      for (const share of shares.values()) this.#leave(share, failure);
+    for await (const { data, isLabelled } of this.node.events("/v1/watch", body, terms, stop)) {
+      if (stop.aborted) return;
+      if (!Array.isArray(data)) continue;
+      const [share, event] = [byName.get(data[0]), believed(data[1], "list", isLabelled)];
+      if (share && !(event instanceof Failed)) share.token = event.token;
+      share?.stream.tell(event);
     }
   }
+}
+
+/** A request names each list once. */
+function split(shares: Iterable<Share>): Share[][] {
+  const requests: { shares: Map<string, Share>; size: number }[] = [];
+  for (const share of shares) {
+    const size = sizeOf(JSON.stringify([share.list, share.token]));
+    let request = requests.find((it) => !it.shares.has(share.list) && it.shares.size < MAX_LISTS && it.size + size <= MAX_REQUEST_BYTES / 2);
+    if (!request) requests.push((request = { shares: new Map(), size: 0 }));
+    request.shares.set(share.list, share);
+    request.size += size;
+  }
+  return requests.map((request) => [...request.shares.values()]);
+}
+
+const singles = new WeakMap<Node, { own: number; shared: SharedStream }>();
+
+/** For the watch of a single list, or of an outbox. */
+export function singleStream(node: Node, list: string, token: string, path: string, terms: Terms): Stream {
+  const open = singles.get(node) ?? { own: 0, shared: new SharedStream(node) };
+  singles.set(node, open);
+  if (open.own >= MAX_OWN_STREAMS) return open.shared.join(list, token, terms.identity);
+  open.own += 1;
+  return ownStream(node, path, terms, () => (open.own -= 1));
 }

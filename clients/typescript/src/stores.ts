@@ -8,6 +8,22 @@ export interface Store {
   update(key: string, change: (old: string | undefined) => string): Promise<void>;
 }
 
+/** Gives the new text. If that is the old one, it makes the step fail, so that a mere look costs no write. */
+export async function changeIfDifferent(store: Store, key: string, change: (old: string | undefined) => string): Promise<string> {
+  let [text, isSame] = ["", false];
+  try {
+    await store.update(key, (old) => {
+      isSame = false;
+      text = change(old);
+      if ((isSame = text === old)) throw new Error("the outbox is unchanged, so there is nothing to store");
+      return text;
+    });
+  } catch (error) {
+    if (!isSame) throw error;
+  }
+  return text;
+}
+
 const OUTBOXES = "outboxes";
 
 /** A browser's store. Any number of lists and tabs may share it. Give each signed-in user a name of their own. */

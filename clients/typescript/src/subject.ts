@@ -6,6 +6,7 @@ import type { Answer, Body } from "./wire.js";
 import { Past, type Carried } from "./past.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { checkNumbers, limitedToSeen, parse, spelledOut, type Sealed } from "./sealed.js";
+import { singleStream } from "./shared-streams.js";
 import { Watch, type Opening } from "./watch.js";
 
 /**
@@ -146,13 +147,13 @@ export abstract class Subject {
     return this.#call("read", id, {}, (call) => this.#ask<A>(call, request, expected));
   }
 
-  protected follow<E extends Answer & { list: unknown }>(stop?: AbortSignal, opening?: Opening<E>): Watch<E> {
-    const alone: Opening<E> = (node, token, terms, patienceMs) => node.events(`${this.#path}/watch${query(token)}`, terms, patienceMs, stop);
+  protected follow<E extends Answer & { list: unknown }>(stop?: AbortSignal, opening?: Opening): Watch<E> {
+    const alone: Opening = (node, token, terms) => singleStream(node, this.name, token, `${this.#path}/watch${query(token)}`, terms);
     return new Watch(this.#cluster, this.name, this.#past, (call) => this.#tokenToSend(call), opening ?? alone, stop);
   }
 
   /** A session's watch, on a stream that it shares with others. */
-  static follow<E extends Answer & { list: unknown }>(subject: Subject, stop: AbortSignal, opening: Opening<E>): Watch<E> {
+  static follow<E extends Answer & { list: unknown }>(subject: Subject, stop: AbortSignal, opening: Opening): Watch<E> {
     return subject.follow(stop, opening);
   }
 

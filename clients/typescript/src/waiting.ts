@@ -23,3 +23,13 @@ export function settlesWithin(ms: number, promise: Promise<unknown>): Promise<bo
     promise.then(settled, settled);
   });
 }
+
+/** `undefined` if `stop` says so first. */
+export function unlessAborted<T>(promise: Promise<T>, stop?: AbortSignal): Promise<T | undefined> {
+  return new Promise((resolve, reject) => {
+    const end = () => void sleep(0).then(() => resolve(undefined));
+    if (stop?.aborted) end();
+    stop?.addEventListener("abort", end);
+    promise.then(resolve, reject).finally(() => stop?.removeEventListener("abort", end));
+  });
+}

@@ -5,11 +5,12 @@
 // cannot be compared, only found equal. A list is therefore shown only if the session has had no other token since the
 // stream's last. Otherwise the stream is opened again, with the session's token.
 
-import { Failed } from "./errors.js";
+import { Failed, type Code } from "./errors.js";
 import type { Answer } from "./wire.js";
 import type { Node, Terms } from "./node.js";
 import { NOTHING_SENT, type Carried, type Past } from "./past.js";
 import { Attempts, FINAL, FIRST_PAUSE_MS, LONGEST_PAUSE_MS, type Call, type Cluster } from "./retry.js";
+import type { Stream } from "./streams.js";
 import { sleep } from "./waiting.js";
 
 /** How often a quiet watch asks whether its stream still covers the session. */
@@ -21,8 +22,7 @@ const MAX_OVERTAKEN_MS = 1000;
 
 type Event = Answer & { list: unknown; unverified?: boolean };
 
-/** Opens a stream at a node, as `Node.events` does. */
-export type Opening<E> = (node: Node, token: string, terms: Terms, patienceMs: () => number) => AsyncGenerator<E | undefined>;
+export type Opening = (node: Node, token: string, terms: Terms) => Stream;
 
 export class Watch<E extends Event> {
   /** Every later event of the stream covers the session's tokens up to this mark, and `#lastToken`. */
@@ -38,11 +38,11 @@ export class Watch<E extends Event> {
     readonly name: string,
     readonly past: Past,
     readonly toSend: (call: Call) => Promise<Carried>,
-    readonly opening: Opening<E>,
+    readonly opening: Opening,
     readonly stop?: AbortSignal,
   ) {}
 
-  /** The events of one stream after another. Each must be put to `accepts`. `onOutage` hears of each failure that it outlasts. */
+  /** The events of one stream after another. Each must be put to `shows` or `accepts`. `onOutage` hears of each failure that it outlasts. */
   async *candidates(onOutage?: (failure: unknown) => void): AsyncGenerator<E, void> {
     while (!this.stop?.aborted) {
       const call = this.cluster.begin(this.name, "watch");
@@ -57,22 +57,30 @@ export class Watch<E extends Event> {
     }
   }
 
-  /** Whether to show it. Await nothing between asking and showing, or an answer could come in between. */
+  /** Whether to hand it to the caller. Await nothing between asking and showing, or an answer could come in between. */
+  shows(event: E): boolean {
+    const last = this.#lastShown;
+    return this.accepts(event) && this.#lastShown !== last;
+  }
+
+  /** Lets the session see it, unless an answer has overtaken it. */
   accepts(event: E): boolean {
     const shown = JSON.stringify([event.list, event.unverified]);
-    const isNews = shown !== this.#lastShown;
-    const covers = this.past.watched(this.#covers, this.#lastToken, event.token, isNews);
+    const covers = this.past.watched(this.#covers, this.#lastToken, event.token, shown !== this.#lastShown);
     if (covers === undefined) return false;
     [this.#covers, this.#lastToken, this.#lastShown] = [covers, event.token, shown];
     this.#giveUpAt = this.#overtakenSince = Infinity;
-    return isNews;
+    return true;
+  }
+
+  isFinal(code: Code): boolean {
+    // The source of credentials may be out of reach for the same reason as the nodes.
+    return FINAL.has(code) && !(code === "unauthenticated" && this.cluster.credentials.canRenew);
   }
 
   /** Once it has shown a list, it fails only with a refusal that no node and no wait would change. */
   #outlasts(failure: unknown): boolean {
-    if (!(failure instanceof Failed) || !this.#lastShown) return false;
-    // The source of credentials may be out of reach for the same reason as the nodes.
-    return !FINAL.has(failure.code) || (failure.code === "unauthenticated" && this.cluster.credentials.canRenew);
+    return failure instanceof Failed && this.#lastShown !== "" && !this.isFinal(failure.code);
   }
 
   /** Returns once a stream that was served has ended, or has been overtaken. */
@@ -88,7 +96,7 @@ export class Watch<E extends Event> {
       const terms = await attempts.terms();
       [this.#covers, this.#lastToken, this.#giveUpAt] = [sent, "", Infinity];
       try {
-        const events = this.opening(attempts.node, token, terms, this.#patienceMs);
+        const events = this.opening(attempts.node, token, terms).events<E>(terms, this.#patienceMs, this.stop);
         return yield* this.#untilOvertaken(events);
       } catch (failure) {
         const mayPass = failure instanceof Failed && (!FINAL.has(failure.code) || failure.code === "unauthenticated");

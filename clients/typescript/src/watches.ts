@@ -2,14 +2,12 @@
 
 import { Refused, TrellisError } from "./errors.js";
 import type { Session } from "./lists.js";
-import { FINAL, LONGEST_PAUSE_MS, type Cluster } from "./retry.js";
+import { LONGEST_PAUSE_MS, type Cluster } from "./retry.js";
 import { toShown, type JsonShown, type Shown } from "./shapes.js";
-import { SharedStream } from "./shared-streams.js";
+import { MAX_LISTS, SharedStream } from "./shared-streams.js";
 import { Subject } from "./subject.js";
 import { sleep } from "./waiting.js";
 import type { Watch } from "./watch.js";
-
-const MAX_LISTS = 1000;
 
 /** A list's name, and its next state or the final refusal that has ended its watch. */
 export type News = { name: string; shown: Shown; error?: undefined } | { name: string; shown?: undefined; error: TrellisError };
@@ -28,7 +26,7 @@ export async function* followAll(cluster: Cluster, sessions: readonly Session[],
   if (open.size !== sessions.length || open.size > MAX_LISTS) throw new Refused("invalid", `watch up to ${MAX_LISTS} lists at once, and each of them once`);
   const following = new AbortController();
   const [stop, end] = [following.signal, () => following.abort()];
-  const streams = new Map(cluster.nodes.map((node) => [node, new SharedStream(node, stop)]));
+  const streams = new Map(cluster.nodes.map((node) => [node, new SharedStream(node)]));
   const ready: Followed[] = [];
   let wake = () => {};
   const waitFor = async (followed: Followed) => {
@@ -46,7 +44,7 @@ export async function* followAll(cluster: Cluster, sessions: readonly Session[],
     for (const session of signal?.aborted ? [] : sessions) {
       // A signal of its own, since Node.js warns of one that has many listeners.
       const own = AbortSignal.any([stop]);
-      const watch = Subject.follow<Event>(session, own, (node, ...rest) => streams.get(node)!.events(session.name, ...rest));
+      const watch = Subject.follow<Event>(session, own, (node, token, { identity }) => streams.get(node)!.join(session.name, token, identity));
       void waitFor({ watch, candidates: withoutEnd(watch) });
     }
     while (open.size > 0 && !signal?.aborted) {
@@ -57,7 +55,7 @@ export async function* followAll(cluster: Cluster, sessions: readonly Session[],
       }
       const { watch, event, error } = followed;
       if (event) {
-        if (watch.accepts(event)) yield { name: watch.name, shown: toShown(event) };
+        if (watch.shows(event)) yield { name: watch.name, shown: toShown(event) };
         void waitFor(followed);
       } else if (error instanceof TrellisError) {
         open.delete(watch.name);
@@ -77,7 +75,7 @@ async function* withoutEnd(watch: Watch<Event>): AsyncGenerator<Event, void> {
     try {
       yield* watch.candidates();
     } catch (error) {
-      if (!(error instanceof TrellisError) || FINAL.has(error.code)) throw error;
+      if (!(error instanceof TrellisError) || watch.isFinal(error.code)) throw error;
       await sleep(LONGEST_PAUSE_MS, watch.stop);
     }
   }

@@ -25,6 +25,9 @@ export interface Identity {
   credential: string;
 }
 
+export const MAX_REQUEST_BYTES = 1 << 20;
+export const IS_BROWSER = typeof navigator !== "undefined" && !/^Node\.js/.test(navigator.userAgent);
+
 /** How Node.js names failures to connect. A browser names none, so there every failure leaves a doubt. */
 const NEVER_SENT = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|(UND_ERR_)?CONNECT_TIMEOUT)$|CERT|^UNABLE_TO_VERIFY/;
 
@@ -120,6 +123,8 @@ export async function* linesOf(response: Response): AsyncGenerator<string[], voi
     yield lines;
   }
 }
+
+export const sizeOf = (text: string): number => new TextEncoder().encode(text).length;
 
 export function decode(text: string): unknown {
   try {

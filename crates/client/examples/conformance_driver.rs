@@ -224,7 +224,12 @@ async fn on_list(session: &Session, order: &Value) -> Result<Value, Error> {
             return with_options(edit_of(session, &edit), order).await.map(edited);
         }
         "batch" => return with_options(edit_of(session, &order["args"][0]), order).await.map(edited),
-        "prepare" => return Ok(with_options(edit_of(session, &order["args"][0]), order).prepare().into()),
+        "prepare" => {
+            return Ok(with_options(edit_of(session, &order["args"][0]), order)
+                .try_prepare()
+                .map_err(Error::Refused)?
+                .into());
+        }
         "send" => return session.send(first).await.map(edited),
         "read" if order["options"]["ordered"] == true => return session.read_ordered().await.map(shown),
         "read" => return session.read().await.map(shown),

@@ -99,8 +99,16 @@ impl Operation<Edited> {
     /// any number of times, and it counts once.
     ///
     /// The session's later edits of the item come after it, and send it if need be. So prepare only what you mean to send.
+    ///
+    /// An edit that [`Self::try_prepare`] would refuse gives a text that every node refuses.
     pub fn prepare(self) -> String {
-        sending::prepare(&self.session, self.call)
+        sending::prepare(&self.session, self.call).0
+    }
+
+    /// The same, but refused with `too_large` if over 1,000 of the session's edits of its items have no answer.
+    pub fn try_prepare(self) -> Result<String, trellis_api::Error> {
+        let (text, bound) = sending::prepare(&self.session, self.call);
+        bound.map(|()| text)
     }
 }
 

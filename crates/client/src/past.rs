@@ -41,9 +41,10 @@ impl Past {
         self.state().tokens.send().0
     }
 
-    pub fn resume(&self, token: &str) {
+    /// Takes in what another session has seen. That includes `covered`, which may have been taken in before.
+    pub fn resume(&self, token: &str, covered: &str) {
         let (mut log, mut state) = (self.log(), self.state());
-        log.note_resumed(token);
+        log.note_resumed(token, covered);
         state.tokens.join(token);
         state.has_seen = true;
     }

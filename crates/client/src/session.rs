@@ -59,7 +59,7 @@ impl Session {
             }
         }
         if !tokens.is_empty() {
-            self.past.resume(&tokens.join(","));
+            self.past.resume(&tokens.join(","), "");
         }
         self
     }

@@ -37,8 +37,13 @@ impl Client {
     }
 
     pub async fn receipts_via(&self, route: &Route, request: &FeedRequest) -> Result<Feed, Error> {
-        let ask = |channel| async move { lists_client(channel).get_receipts(request.clone()).await };
-        self.ask_any_node(route, &request.part, Duration::from_secs(request.wait_s.into()), ask).await
+        let wait = Duration::from_secs(request.wait_s.into());
+        let waits_until = Instant::now() + wait;
+        let ask = |channel| async move {
+            let wait_s = waits_until.saturating_duration_since(Instant::now()).as_secs_f64().ceil() as u32;
+            lists_client(channel).get_receipts(FeedRequest { wait_s, ..request.clone() }).await
+        };
+        self.ask_any_node(route, &request.part, wait, ask).await
     }
 
     /// It begins where a list of the name `near` would be served.

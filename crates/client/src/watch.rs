@@ -7,8 +7,9 @@
 
 use std::time::{Duration, Instant};
 
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tonic::{Response, Status, Streaming};
+use tonic::{Status, Streaming};
 use trellis_api::{ErrorCode, List, Shown, WatchRequest};
 
 use crate::dial::Channel;
@@ -41,10 +42,11 @@ pub struct Watch {
     overtaken_since: Option<Instant>,
     turn: Option<WatchTurn>,
     last_shown: Option<(Option<List>, bool)>,
+    gives_every_token: bool,
 }
 
 /// The mark of the tokens that a stream was asked for with, and the node's answer.
-type Asked = (Sent, Result<Streaming<Shown>, Status>);
+type Asked = (Sent, Result<Latest, Status>);
 
 struct Opening {
     connection: Connection,
@@ -67,10 +69,41 @@ impl<T> Drop for Task<T> {
     }
 }
 
+/// A stream that is read as its states come. Unread, it would fill the window of a connection that calls share, and a
+/// slow caller would get every old state.
+struct Latest {
+    state: watch::Receiver<Option<Shown>>,
+    reading: Task<Status>,
+}
+
+impl Latest {
+    fn of(mut states: Streaming<Shown>) -> Self {
+        let (latest, state) = watch::channel(None);
+        let reading = tokio::spawn(async move {
+            loop {
+                match states.message().await {
+                    Ok(Some(shown)) => _ = latest.send(Some(shown)),
+                    Ok(None) => return Ok(Status::unavailable("the node ended the watch")),
+                    Err(status) => return Ok(status),
+                }
+            }
+        });
+        Self { state, reading: Task(reading) }
+    }
+
+    /// Safe to cancel. It must not be called again once it has failed.
+    async fn next(&mut self) -> Result<Shown, Status> {
+        match self.state.changed().await {
+            Ok(()) => Ok(self.state.borrow_and_update().clone().unwrap_or_default()),
+            Err(_) => Err(self.reading.result().await.unwrap_or_else(|it| it.last().clone().into())),
+        }
+    }
+}
+
 struct Open {
     /// The client pings only its latest connection to a node. An earlier one may be dead without a sign.
     connection: Connection,
-    states: Streaming<Shown>,
+    states: Latest,
     /// Every later state on this stream covers the session's tokens up to this mark, and `last_token`.
     covers: Sent,
     last_token: String,
@@ -89,7 +122,13 @@ impl Watch {
             overtaken_since: None,
             turn: None,
             last_shown: None,
+            gives_every_token: false,
         }
+    }
+
+    /// Makes it give also a state that looks like the last.
+    pub(crate) fn with_every_token(self) -> Self {
+        Self { gives_every_token: true, ..self }
     }
 
     /// The next state of the list. It is never older than an answer that the session has had. Safe to cancel.
@@ -196,7 +235,7 @@ impl Watch {
         let task = tokio::spawn(async move {
             let (token, covers) = session.token_to_send(began + session.client.deadline).await?;
             let request = WatchRequest { list: session.list.to_string(), token };
-            Ok((covers, lists_client(channel).watch(request).await.map(Response::into_inner)))
+            Ok((covers, lists_client(channel).watch(request).await.map(|it| Latest::of(it.into_inner()))))
         });
         Opening { connection, began, task: Task(task) }
     }
@@ -214,17 +253,16 @@ impl Watch {
                 return Ok(None);
             }
         }
-        let Ok(message) = tokio::time::timeout(patience, open.states.message()).await else {
+        let Ok(message) = tokio::time::timeout(patience, open.states.next()).await else {
             return Ok(None);
         };
-        let shown =
-            match message.and_then(|shown| shown.ok_or(Status::unavailable("the node ended the watch"))) {
-                Ok(shown) => shown,
-                Err(status) => {
-                    let (link, covers) = (open.connection.link, open.covers);
-                    return Err(self.failed(link, covers, status));
-                }
-            };
+        let shown = match message {
+            Ok(shown) => shown,
+            Err(status) => {
+                let (link, covers) = (open.connection.link, open.covers);
+                return Err(self.failed(link, covers, status));
+            }
+        };
         let is_news =
             self.last_shown.as_ref().is_none_or(|last| (&last.0, last.1) != (&shown.list, shown.unverified));
         let Some(covers) = past.watched(open.covers, &open.last_token, &shown.token, is_news) else {
@@ -232,7 +270,7 @@ impl Watch {
         };
         (open.covers, open.last_token, open.overtaken_at) = (covers, shown.token.clone(), None);
         self.overtaken_since = None;
-        Ok(is_news.then(|| {
+        Ok((is_news || self.gives_every_token).then(|| {
             self.last_shown = Some((shown.list.clone(), shown.unverified));
             shown
         }))

@@ -2,8 +2,13 @@
 
 import asyncio
 import os
+import socket
 import ssl
 from collections.abc import AsyncIterator
+from contextlib import suppress
+from ipaddress import ip_address
+
+from .tasks import in_thread
 
 CONNECT_SECONDS = 2.0
 MAX_IDLE_CONNECTIONS = 32
@@ -77,10 +82,7 @@ class Pool:
             if (connection := self._idle.pop()).is_reusable():
                 return connection
             connection.close()
-        reader, loop = asyncio.StreamReader(), asyncio.get_running_loop()
-        connecting = loop.create_connection(lambda: asyncio.StreamReaderProtocol(reader), self._host, self._port, ssl=self._tls)
-        transport, _ = await asyncio.wait_for(connecting, CONNECT_SECONDS)
-        return Connection(transport, reader)
+        return await asyncio.wait_for(self._connect(), CONNECT_SECONDS)
 
     def give_back(self, connection: Connection) -> None:
         """Its response must have been read to the end."""
@@ -92,3 +94,23 @@ class Pool:
     def close_idle(self) -> None:
         while self._idle:
             self._idle.pop().close()
+
+    async def _connect(self) -> Connection:
+        *others, last = await self._addresses()
+        for address in others:
+            with suppress(OSError):
+                return await self._connect_to(address)
+        return await self._connect_to(last)
+
+    async def _addresses(self) -> list[str]:
+        with suppress(ValueError):
+            return [str(ip_address(self._host))]
+        found = await in_thread(lambda: socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM))
+        return [str(address[0]) for *_, address in found]
+
+    async def _connect_to(self, address: str) -> Connection:
+        reader, name = asyncio.StreamReader(), self._host if self._tls else None
+        transport, _ = await asyncio.get_running_loop().create_connection(
+            lambda: asyncio.StreamReaderProtocol(reader), address, self._port, ssl=self._tls, server_hostname=name
+        )
+        return Connection(transport, reader)

@@ -6,7 +6,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from .errors import Failed
-from .tasks import spawn
+from .tasks import in_thread, spawn
 
 Credential = str | Callable[[], str] | Callable[[], Awaitable[str]]
 """A fixed text, or a function that gives a fresh one."""
@@ -35,7 +35,7 @@ class Credentials:
 
     async def _fetch(self, refresh: Callable[[], str | Awaitable[str]]) -> None:
         # It may block.
-        given = await asyncio.to_thread(refresh)
+        given = await in_thread(refresh)
         self.current = _one_line(await given if inspect.isawaitable(given) else given)
 
 

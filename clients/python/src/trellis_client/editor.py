@@ -1,23 +1,26 @@
 """A session's edits, each from the call to its answer."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 
-from .errors import Failed
+from .errors import Failed, Oversize
 from .forks import PerProcess
-from .log import Entry
 from .past import NOTHING_SENT, Past
-from .resending import copy_of, is_replaced
-from .retry import FINAL, Call, Cluster
-from .sealed import TERMS, Edit, limited_to_seen, to_text, without
+from .resending import copy_of, independent, is_replaced
+from .retry import Call, Cluster
+from .sealed import MAX_AFTER, TERMS, Edit, limited_to_seen, to_text, without
+from .unanswered import Entry
 from .wire import Json
 
 # An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them.
 MAX_ROUNDS = 3
 # After these an edit would fail in the same way for ever, so the next call under its id starts afresh.
 STARTS_AFRESH = frozenset(["stale_token", "session_lost"])
-# A node will never take an edit that it has refused so, and yet would wait for it. It does not wait for an expired id.
-NEVER_TAKEN = FINAL - {"id_expired"}
+# No copy of an edit that is refused so can count, and yet a node would wait for it. It does not wait for an expired id.
+NEVER_TAKEN = STARTS_AFRESH | {"invalid", "id_reused", "token_too_old"}
+# A sealed edit may get past these as it is, with another credential or once the list has room.
+TAKEN_LATER = frozenset(["forbidden", "too_large"])
 
 
 class Editor:
@@ -56,23 +59,31 @@ class Editor:
         latest, sent = await self._token_to_send(stranded)
         answered, tokens = self._past.get().log.to_resend()
         resent: list[Entry] = []
-        for old in [entry for entry in answered if not is_replaced(entry, answered)]:
-            try:
-                tokens.append((await self._deliver(stranded.aside(copy_of(old, answered, resent, latest))))["token"])
-                resent.append(old)
-            except Failed as failure:
-                if failure.code != "id_expired" and not failure.unix_millis:
+        left = [entry for entry in answered if not is_replaced(entry, answered)]
+        while together := independent(left):
+            left = [entry for entry in left if all(entry is not other for other in together)]
+            sending = (self._deliver(stranded.aside(copy_of(old, answered, resent, latest))) for old in together)
+            for old, end in zip(together, await asyncio.gather(*sending, return_exceptions=True), strict=True):
+                if not isinstance(end, BaseException):
+                    tokens.append(end["token"])
+                    resent.append(old)
+                elif not isinstance(end, Failed):
+                    raise end
+                elif end.code == "id_expired" or end.unix_millis:
+                    # So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
+                    tokens.append(old.token)
+                else:
                     return False
-                # So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-                tokens.append(old.token)
         if resent:
             self._past.get().resent(sent, ",".join(tokens))
         return bool(resent)
 
     async def _send(self, past: Past, call: Call, is_sealed: bool) -> None:
-        knew = 0 if is_sealed else past.log.answers()
-        call.has_seen = past.has_seen and not is_sealed
         try:
+            if not is_sealed:
+                await self._make_room(past, call)
+            knew = 0 if is_sealed else past.log.answers()
+            call.has_seen = past.has_seen and not is_sealed
             call.own, mark = await self._token_to_send(call)
         except Failed:
             call.own, call.handover = past.token(), to_text(self._with_cluster(call.edit)) if is_sealed else ""
@@ -87,15 +98,25 @@ class Editor:
                 self._cluster.first_copies.remember(edit)
             await past.edit_answered(sent, token, edit, knew)
         except Failed as failure:
-            self._note_failure(call, knew, failure.code)
+            self._note_failure(call, knew, failure, is_sealed)
             if failure.code == "session_lost":
                 past.lose(sent)
             raise
         except asyncio.CancelledError:
             # A copy may be on its way, so the item's later edits must come after it.
             call.doubt = call.doubt or self._cluster.discovery.current().id
-            self._note_failure(call, knew, "unknown")
+            self._note_failure(call, knew, Failed("unknown", "cancelled"), is_sealed)
             raise
+
+    async def _make_room(self, past: Past, call: Call) -> None:
+        """Settles the oldest unanswered edits of a new edit's items, until it can name the rest."""
+        for entry in past.log.unanswered.before(call.edit)[:-MAX_AFTER]:
+            try:
+                await self._send(past, call.aside(limited_to_seen(entry.edit), entry.doubt), is_sealed=True)
+            except Failed as failure:
+                if failure.code != "id_expired" and not _is_never_taken(failure):
+                    raise
+                past.log.unanswered.pop(entry.edit["id"])
 
     def _recall(self, call: Call) -> bool:
         """Gives a repeat the terms of its first copy, if those are known."""
@@ -107,14 +128,18 @@ class Editor:
         return True
 
     def _bound(self, edit: Edit, token: str) -> Edit:
-        after = self._past.get().log.ids_before(edit)
+        after = [entry.edit["id"] for entry in self._past.get().log.unanswered.before(edit)]
+        if len(after) > MAX_AFTER:
+            raise Failed("too_large", f"over {MAX_AFTER} of the session's edits of this item have no answer; send those first")
         return {**edit, "token": token, **({"after": after} if after else {})}
 
     def _with_cluster(self, edit: Edit) -> Edit:
         return {**edit, "cluster": edit.get("cluster") or self._cluster.discovery.current().id}
 
-    def _note_failure(self, call: Call, knew: int, code: str) -> None:
-        is_void = code in STARTS_AFRESH or (not call.in_doubt and code in NEVER_TAKEN)
+    def _note_failure(self, call: Call, knew: int, failure: Failed, is_sealed: bool) -> None:
+        code = failure.code
+        is_turned_down = _is_never_taken(failure) or (code in TAKEN_LATER and not is_sealed)
+        is_void = code in STARTS_AFRESH or (is_turned_down and not call.in_doubt)
         is_open = not is_void and (call.in_doubt or call.is_given)
         if is_open:
             self._cluster.first_copies.remember(call.edit)
@@ -124,26 +149,39 @@ class Editor:
         if first := self._cluster.first_copies.get(call.edit):
             call.handover = to_text(self._with_cluster(first))
 
-    async def _deliver(self, call: Call, later: tuple[str, ...] = ()) -> Json:
-        """Sends an edit and, if its node lacks those that it names, those first. `later` are the edits that wait for it."""
+    async def _deliver(self, call: Call) -> Json:
+        """Sends an edit and, if its node lacks those that it names, those first."""
+        log = self._past.get().log
         for _ in range(MAX_ROUNDS):
-            named = (self._past.get().log.get(id) for id in call.edit.get("after", []) if id not in later)
-            if not (earlier := list(filter(None, named))):
+            if not any(map(log.get, call.edit.get("after", []))):
                 break
             try:
                 return await self._cluster.send_edit(call, self._path, yields_on="behind")
             except Failed as failure:
                 if not failure.is_curable("behind"):
                     raise
-            for entry in earlier:
-                await self._deliver_before(call, entry, later)
+            await self._deliver_earlier(call, log.needed_by(call.edit))
         return await self._cluster.send_edit(call, self._path)
 
-    async def _deliver_before(self, call: Call, earlier: Entry, later: tuple[str, ...]) -> None:
-        aside = call.aside(limited_to_seen(earlier.edit), earlier.doubt)
-        try:
-            await self._deliver(aside, (*later, call.id))
-            call.node = aside.node
-        except Failed as failure:
-            if failure.code in NEVER_TAKEN or failure.is_curable("behind"):
-                call.edit = {**call.edit, "after": [id for id in call.edit["after"] if id != aside.id]}
+    async def _deliver_earlier(self, call: Call, earlier: list[Entry]) -> None:
+        """An id leaves an `after` only if its edit can never count. Any other change would alter what the later edit takes."""
+        void: set[str] = set()
+        for entry in earlier:
+            if time.monotonic() >= call.until:
+                break
+            aside = call.aside(_not_after(limited_to_seen(entry.edit), void), entry.doubt)
+            try:
+                await self._cluster.send_edit(aside, self._path, yields_on="behind")
+                call.node = aside.node
+            except Failed as failure:
+                if _is_never_taken(failure):
+                    void.add(aside.id)
+        call.edit = _not_after(call.edit, void)
+
+
+def _is_never_taken(failure: Failed) -> bool:
+    return failure.code in NEVER_TAKEN or isinstance(failure, Oversize)
+
+
+def _not_after(edit: Edit, void: set[str]) -> Edit:
+    return {**edit, "after": [id for id in edit["after"] if id not in void]} if void and "after" in edit else edit

@@ -52,3 +52,10 @@ class Failed(TrellisError):
     def is_curable(self, code: str | None) -> bool:
         """Whether it has this code, and other edits can cure it. They cannot if it is about the age of the id."""
         return self.code == code and not self.unix_millis
+
+
+class Oversize(Failed):
+    """Unlike a full list's `too_large`, this one holds at every node and for ever."""
+
+    def __init__(self) -> None:
+        super().__init__("too_large", "a request takes at most 1 MiB; send less at once")

@@ -14,7 +14,7 @@ SILENCE_SECONDS = 20.0
 
 
 class Events:
-    """It reads only while it is asked for an event, so a slow caller holds the node back and gets a fresher list."""
+    """It reads only while it is asked for an event."""
 
     def __init__(self, endpoint: Endpoint, link: Link, path: str, body: str, identity: Identity, timeout: float) -> None:
         self._endpoint, self._link = endpoint, link
@@ -23,14 +23,10 @@ class Events:
         self._arrived: list[bytes] = []
         self._reading: asyncio.Task[None] | None = spawn(self._open(path, body, identity))
 
-    async def next(self, timeout: float, may_leave: bool) -> Json | None:
+    async def next(self, timeout: float) -> bytes | None:
         """`None` if nothing has come yet. The stream ends only by raising `Failed`."""
-        data = await self.next_data(timeout, may_leave)
-        return None if data is None else self.believed(decode(data))
-
-    async def next_data(self, timeout: float, may_leave: bool) -> bytes | None:
         if not self._arrived:
-            await self._wait(timeout, may_leave)
+            await self._wait(timeout)
         return self._arrived.pop(0) if self._arrived else None
 
     def believed(self, event: object) -> Json:
@@ -42,7 +38,7 @@ class Events:
         if self._connection:
             self._connection.close()
 
-    async def _wait(self, timeout: float, may_leave: bool) -> None:
+    async def _wait(self, timeout: float) -> None:
         if self._reading is None:
             self._reading, self._until = spawn(self._read()), time.monotonic() + SILENCE_SECONDS
         await asyncio.wait([self._reading], timeout=timeout)
@@ -58,8 +54,6 @@ class Events:
             self._endpoint.shun()
             self._link.pool.close_idle()
             raise self._unanswered("timed out")
-        if may_leave and self._endpoint.health.is_silent:
-            raise self._unanswered("it answers no ping")
 
     async def _open(self, path: str, body: str, identity: Identity) -> None:
         connection = self._connection = await self._link.pool.take()

@@ -1,5 +1,6 @@
 """The receipts of all lists."""
 
+import time
 from dataclasses import dataclass
 
 from .errors import Failed, Refused
@@ -30,9 +31,9 @@ async def feed_page(cluster: Cluster, cursor: str, part: str, wait_s: int) -> Fe
     if not isinstance(wait_s, int) or wait_s < 0:
         raise Refused("invalid", "give `wait_s` as a whole number of seconds")
     call = cluster.begin(part, "read")
-    call.wait, call.until = wait_s, call.until + wait_s
+    call.waits_until, call.until = time.monotonic() + wait_s, call.until + wait_s
     try:
-        page = await cluster.send(call, "/v1/receipts", {"cursor": cursor, "part": part, "wait_s": wait_s}, "receipts")
+        page = await cluster.send(call, "/v1/receipts", {"cursor": cursor, "part": part}, "receipts")
     except Failed as failure:
         raise call.error(failure) from None
     return Feed([_receipt(receipt) for receipt in page["receipts"]], page["cursor"], page["more"])

@@ -13,7 +13,7 @@ from .connection import BROKEN, Connection
 from .errors import Failed
 from .pings import TICK_SECONDS, Pings
 from .tasks import spawn
-from .wire import Endpoint, Identity, Json, believed, decode
+from .wire import Endpoint, Identity, Json, believed, decode, size_of
 
 MAX_SINGLE_REQUESTS = 4
 GATHERED_PATHS = ("/v1/lists/", "/v1/counters/")
@@ -27,7 +27,7 @@ MAX_BYTES_TOGETHER = 256 << 10
 class Attempt:
     path: str
     body: str
-    """JSON in ASCII. Empty for a GET."""
+    """JSON. Empty for a GET."""
     identity: Identity
     expected: str
     """A field that its answer has."""
@@ -87,7 +87,7 @@ class Link:
     async def _request(self, attempts: list[Attempt]) -> None:
         try:
             connection = await self.pool.take()
-        except BROKEN as error:
+        except Exception as error:  # noqa: BLE001 - Nothing else would end these attempts.
             self._endpoint.shun()
             return self._give_up(attempts, repr(error))
         is_whole, why = False, "its response was not the answer"
@@ -152,7 +152,7 @@ class Link:
 def _split(attempts: list[Attempt]) -> Iterator[list[Attempt]]:
     start = size = 0
     for index, attempt in enumerate(attempts):
-        size += (own := len(attempt.path) + len(attempt.body))
+        size += (own := len(attempt.path) + size_of(attempt.body))
         if index > start and (size > MAX_BYTES_TOGETHER or index - start == MAX_CALLS_TOGETHER):
             yield attempts[start:index]
             start, size = index, own

@@ -1,36 +1,16 @@
 """The edits that a session may have to send again by itself."""
 
-from dataclasses import dataclass, replace
-from itertools import takewhile
+from .sealed import Edit
+from .unanswered import Entry, Unanswered
 
-from .sealed import Edit, items_of
-
-# As many as `after` may name.
-MAX_UNANSWERED = 1000
 MAX_ANSWERED = 256
 MAX_KEPT_TOKENS = 64
-
-
-@dataclass(frozen=True)
-class Entry:
-    edit: Edit
-    knew: int = 0
-    """Its token covers the session's answers up to this number."""
-    doubt: str | None = None
-    """The cluster in which it may have taken effect."""
-    is_refused: bool = False
-    """No new edit names it, but one that was prepared before the refusal may."""
-    number: int = 0
-    """Of its answer."""
-    token: str = ""
-    """Of its answer."""
 
 
 class Log:
     def __init__(self, resumed: str) -> None:
         self._answers = 1
-        # Oldest first. A later edit of the same item names them, and a node may ask for them.
-        self._unanswered: dict[str, Entry] = {}
+        self.unanswered = Unanswered()
         # In the order of their answers, until a majority is known to have them.
         self._answered: dict[str, Entry] = {}
         # Tokens for the edits that it cannot send again, by the number of their answers: the one that the session was
@@ -42,45 +22,29 @@ class Log:
     def after_fork(self) -> "Log":
         inherited = Log("")
         inherited._answers, inherited._kept, inherited._unknown_until = self._answers, self._kept.copy(), self._unknown_until
-        inherited._unanswered, inherited._answered = self._unanswered.copy(), self._answered.copy()
+        inherited.unanswered, inherited._answered = self.unanswered.copy(), self._answered.copy()
         return inherited
 
     def answers(self) -> int:
         return self._answers
 
-    def note_resumed(self, tokens: str) -> None:
+    def note_resumed(self, tokens: str, covered: str) -> None:
         self._answers += 1
-        self._kept[self._answers] = tokens
-
-    def ids_before(self, edit: Edit) -> list[str]:
-        """The `after` of a new edit."""
-        if not self._unanswered:
-            return []
-        items = items_of(edit)
-        earlier = takewhile(lambda entry: entry.edit["id"] != edit["id"], self._unanswered.values())
-        return [entry.edit["id"] for entry in earlier if not entry.is_refused and items & items_of(entry.edit)]
+        self._kept = {number: token for number, token in self._kept.items() if token != covered} | {self._answers: tokens}
 
     def note_unanswered(self, new: Entry) -> None:
         """Notes an edit that is prepared, or whose call has failed."""
-        if (id := new.edit["id"]) in self._answered:
-            return
-        if known := self._unanswered.get(id):
-            doubt = known.doubt if new.doubt is None else new.doubt
-            kept = known if new.is_refused else replace(new, knew=max(new.knew, known.knew))
-            self._unanswered[id] = replace(kept, doubt=doubt, is_refused=new.is_refused and doubt is None)
-        elif not new.is_refused:
-            self._unanswered[id] = new
-        if len(self._unanswered) > MAX_UNANSWERED:
-            _pop_oldest(self._unanswered)
+        if new.edit["id"] not in self._answered:
+            self.unanswered.note(new)
 
     def note_answer(self, edit: Edit, knew: int, token: str) -> None:
-        if known := self._unanswered.pop(edit["id"], None):
+        if known := self.unanswered.pop(edit["id"]):
             knew = max(knew, known.knew)
         if edit["id"] not in self._answered:
             self._answers += 1
             self._answered[edit["id"]] = Entry(edit, knew, number=self._answers, token=token)
         if len(self._answered) > MAX_ANSWERED:
-            oldest = _pop_oldest(self._answered)
+            oldest = self._answered.pop(next(iter(self._answered)))
             self._kept = {**self._kept_since(oldest.knew), oldest.number: oldest.token}
         if len(self._kept) > MAX_KEPT_TOKENS:
             self._kept, self._unknown_until = {}, self._answers
@@ -89,8 +53,21 @@ class Log:
         """The answered edits, and tokens for all others that the session has made."""
         return [] if self._unknown_until else list(self._answered.values()), list(self._kept.values())
 
+    def needed_by(self, edit: Edit) -> list[Entry]:
+        """The known edits that a node must have before this one, each after those that it names itself."""
+        needed, met = [], {edit["id"]}
+        path = [(Entry(edit), iter(edit.get("after", [])))]
+        while path:
+            if (id := next((id for id in path[-1][1] if id not in met), None)) is None:
+                needed.append(path.pop()[0])
+                continue
+            met.add(id)
+            if entry := self.get(id):
+                path.append((entry, iter(entry.edit.get("after", []))))
+        return needed[:-1]
+
     def get(self, id: str) -> Entry | None:
-        return self._unanswered.get(id) or self._answered.get(id)
+        return self.unanswered.get(id) or self._answered.get(id)
 
     def note_agreed(self, answers: int) -> None:
         """An ordered operation has seen the answers up to this number, so a majority has those edits and all they name."""
@@ -100,14 +77,10 @@ class Log:
         for agreed in [entry.edit for entry in self._answered.values() if entry.number <= answers]:
             del self._answered[agreed["id"]]
             for id in agreed.get("after", []):
-                self._unanswered.pop(id, None)
+                self.unanswered.pop(id)
 
     def clear(self) -> None:
-        self._unanswered, self._answered, self._kept, self._unknown_until = {}, {}, {}, 0
+        self.unanswered, self._answered, self._kept, self._unknown_until = Unanswered(), {}, {}, 0
 
     def _kept_since(self, answers: int) -> dict[int, str]:
         return {number: token for number, token in self._kept.items() if number > answers}
-
-
-def _pop_oldest(entries: dict[str, Entry]) -> Entry:
-    return entries.pop(next(iter(entries)))

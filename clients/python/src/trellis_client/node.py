@@ -8,10 +8,10 @@ from contextlib import suppress
 
 from .clock import Clock, plain_id
 from .connection import BROKEN, Pool
-from .errors import Failed
+from .errors import Failed, Oversize
 from .events import Events
 from .link import Attempt, Link
-from .wire import Endpoint, Identity, Json, encode
+from .wire import MAX_REQUEST_BYTES, Endpoint, Identity, Json, encode, size_of
 
 
 class Node(Endpoint):
@@ -22,11 +22,10 @@ class Node(Endpoint):
 
     async def ask(self, path: str, body: Json | None, expected: str, timeout: float, identity: Identity, stay: float) -> Json:
         """The answer, which has a token, the field `expected`, and the id of the body if that has one."""
-        try:
-            link, text = self._link(), "" if body is None else encode(body)
-        except ValueError as error:
-            # It would spoil the calls that leave with it.
-            raise Failed("invalid", f"the call cannot be written as JSON ({error})") from error
+        link, text = self._link(), "" if body is None else encode(body)
+        if size_of(text) > MAX_REQUEST_BYTES:
+            # A gateway's own refusal of it would be a doubt, and the call would be repeated without end.
+            raise Oversize
         now = time.monotonic()
         attempt = Attempt(path, text, identity, expected, now + timeout, now + stay, link.loop.create_future())
         link.start(attempt)

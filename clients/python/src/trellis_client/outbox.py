@@ -1,4 +1,8 @@
-"""Edits that are stored first, and sent when a node is in reach. One task sends them in order, and then follows the list."""
+"""Edits that are stored first, and sent when a node is in reach. One task sends them in order, and then follows the list.
+
+Other processes may change the store at any time. So every decision is made inside a step of the store, and the copy in
+memory only feeds the view and wakes the task.
+"""
 
 import asyncio
 import time
@@ -13,14 +17,17 @@ from .past import Past
 from .queued import Entry, Queue
 from .retry import FINAL, LONGEST_PAUSE_SECONDS, Cluster
 from .sealed import items_of, one_or_batch, spelled_out, takes, to_text
+from .seen import Seen
 from .shapes import List, to_list
-from .stores import Store
-from .tasks import spawn
+from .stores import Store, change_if_different
+from .tasks import in_thread, spawn
 from .watch import Watch
 from .wire import Json
 
 # An id is drawn only this soon after some answer, so that it has the nodes' time and seldom waits long.
 CONTACT_LASTS_SECONDS = 10.0
+# A store tells nobody of a change.
+REREAD_SECONDS = 1.0
 # A new credential cures the other.
 NEVER_TAKEN = FINAL - {"unauthenticated"}
 
@@ -63,7 +70,10 @@ class AsyncOutbox:
 
     def __init__(self, name: str, carrier: Carrier, store: Store) -> None:
         self._name, self._carrier, self._store = name, carrier, store
-        self._state, self._resumed, self._contact_until = Queue(), "", 0.0
+        self._state, self._text, self._seen = Queue(), "", Seen()
+        self._contact_until = 0.0
+        # The ids that the session may hold as unanswered.
+        self._tried: set[str] = set()
         self._problem: str | None = None
         self._storing, self._changed = asyncio.Lock(), asyncio.Event()
         self._worker: asyncio.Task[None] | None = None
@@ -71,21 +81,22 @@ class AsyncOutbox:
     @staticmethod
     async def open(name: str, carrier: Carrier, store: Store) -> "AsyncOutbox":
         outbox = AsyncOutbox(name, carrier, store)
-        await outbox._update(lambda state: None)
-        outbox._worker = spawn(outbox._work())
+        await outbox._update(None)
+        outbox._worker = spawn(outbox._run())
         return outbox
 
     async def queue(self, edit: Json | Iterable[Json]) -> int:
         """Stores an edit such as `{"op": "add", "item": "milk"}`, or a batch of them. Gives its number."""
-        seen = self._state
+        viewed = self._seen.viewed or self._state
         try:
             queued.check(fields := spelled_out(one_or_batch(edit)))
-            return (await self._update(lambda state: state.push(fields, seen))).queued
+            return (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed)), viewed)).queued
         except Failed as failure:
             raise Refused(failure.code, failure.message) from None
 
     def view(self) -> View:
-        state = self._state
+        """The caller's next edits take away only what this shows."""
+        state = self._seen.viewed = self._state
         pending = frozenset(item for entry in state.pending() for item in items_of(entry.edit))
         return View(to_list(state.expected()), pending, [FailedEdit(**failure) for failure in state.failed], self._problem)
 
@@ -100,15 +111,18 @@ class AsyncOutbox:
 
     async def flush(self, timeout: float | None = None) -> bool:
         """Waits until each edit so far is answered or has failed, so that a claim sees them. False if time runs out."""
-        latest = self._state.queued
+        began = time.monotonic()
+        try:
+            latest = (await asyncio.wait_for(self._update(None), None if timeout is None else max(timeout, REREAD_SECONDS))).queued
+        except asyncio.TimeoutError:
+            return False
 
         def is_sent() -> bool:
             return all(entry.number > latest for entry in self._state.pending())
 
-        try:
-            await asyncio.wait_for(self._until(lambda: is_sent() or not self._worker), timeout)
-        except asyncio.TimeoutError:
-            pass
+        left = None if timeout is None else began + timeout - time.monotonic()
+        with suppress(asyncio.TimeoutError):
+            await asyncio.wait_for(self._until(lambda: is_sent() or not self._worker), left)
         return is_sent()
 
     async def dismiss(self, number: int) -> None:
@@ -129,10 +143,20 @@ class AsyncOutbox:
     async def __aexit__(self, *exception: object) -> None:
         await self.close()
 
+    async def _run(self) -> None:
+        await asyncio.gather(self._repeat(self._work), self._repeat(self._reread))
+
     async def _work(self) -> None:
+        await (self._send_first() if self._state.pending() else self._follow_until_queued())
+
+    async def _reread(self) -> None:
+        await asyncio.sleep(REREAD_SECONDS)
+        await self._update(None)
+
+    async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
         while True:
             try:
-                await (self._send_first() if self._state.pending() else self._follow_until_queued())
+                await step()
             except Exception as error:  # noqa: BLE001 - The caller's store may raise anything.
                 self._report(str(error) if isinstance(error, TrellisError) else repr(error))
                 await asyncio.sleep(LONGEST_PAUSE_SECONDS)
@@ -149,14 +173,15 @@ class AsyncOutbox:
             await self._deliver(state, entry)
         except Unknown as error:
             return await self._note_failure(entry, Failed(error.last, error.reason))
-        self._contact_until = time.monotonic() + CONTACT_LASTS_SECONDS
-        session = self._resumed = self._carrier.past.token()
-        self._problem = None
-        await self._update(lambda state: state.note_answer(entry.number, session))
+        self._contact_until, self._problem = time.monotonic() + CONTACT_LASTS_SECONDS, None
+        await self._update(partial(Queue.note_answer, id=entry.id, session=self._carrier.past.token()))
 
     async def _deliver(self, state: Queue, entry: Entry) -> None:
-        def send(entry: Entry) -> Awaitable[object]:
-            return self._carrier.send(to_text(state.sealed(self._name, entry)))
+        async def send(entry: Entry) -> None:
+            try:
+                await self._carrier.send(to_text(state.sealed(self._name, entry)))
+            finally:
+                self._tried.add(entry.id)
 
         try:
             await send(entry)
@@ -164,7 +189,7 @@ class AsyncOutbox:
             if error.last != "behind":
                 raise
             # An earlier process may have sent those to a node that is now out of reach.
-            for earlier in state.before(entry):
+            for earlier in state.needed_by(entry):
                 with suppress(Unknown):
                     await send(earlier)
             await send(entry)
@@ -173,15 +198,19 @@ class AsyncOutbox:
         cluster = self._carrier.cluster.discovery.current()
         can_start_afresh = bool(entry.token) if cluster.id == entry.cluster.id else cluster.can_replace(entry.cluster)
         if failure.code == "session_lost" and can_start_afresh and takes(entry.edit) == "nothing":
-            await self._update(lambda state: state.start_afresh(entry.number, cluster))
+            await self._update(lambda state: state.start_afresh(entry.id, cluster))
         elif failure.code in NEVER_TAKEN:
-            await self._update(lambda state: state.note_failure(entry.number, failure.code, failure.message))
+            await self._update(lambda state: state.note_failure(entry.id, failure.code, failure.message))
         else:
             raise failure
 
     async def _follow_until_queued(self) -> None:
-        latest = self._state.queued
-        tasks = [spawn(self._follow(latest)), spawn(self._until(lambda: self._state.queued != latest))]
+        began = self._state
+
+        def has_news() -> bool:
+            return (self._state.writer, self._state.queued) != (began.writer, began.queued) or bool(self._state.pending())
+
+        tasks = [spawn(self._follow()), spawn(self._until(has_news))]
         try:
             for task in (await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0]:
                 task.result()
@@ -189,13 +218,16 @@ class AsyncOutbox:
             for task in tasks:
                 task.cancel()
 
-    async def _follow(self, latest: int) -> None:
+    async def _follow(self) -> None:
         await self._check_cluster()
         with closing(self._carrier.follow()) as watch:
+            # Also a list that looks the same: an edit under the older token would not take what the view shows.
             while True:
-                event = await watch.next()
-                self._problem, self._resumed = None, event["token"]
-                await self._update(partial(Queue.show, event=event, queued=latest, cluster=self._carrier.cluster.discovery.current()))
+                if watch.accepts(event := await watch.candidate()):
+                    self._problem, cluster = None, self._carrier.cluster.discovery.current()
+                    state = await self._update(partial(Queue.show, event=event, covered=self._state, cluster=cluster))
+                    if state.token != event["token"] or state.entries:
+                        return
 
     async def _check_cluster(self) -> None:
         """It takes another cluster's list only once that has replaced its own."""
@@ -209,25 +241,49 @@ class AsyncOutbox:
             if failure.code != "session_lost":
                 raise
 
-    def _update(self, change: Callable[[Queue], None]) -> Awaitable[Queue]:
-        """Gives the new state. A write cannot be called back, so its result is taken even if nobody waits for it."""
-        return asyncio.shield(spawn(self._store_and_take(change)))
+    def _update(self, change: Callable[[Queue], None] | None, viewed: Queue | None = None) -> Awaitable[Queue]:
+        """Gives the new state. A write cannot be called back, so its result is taken even if nobody waits for it.
 
-    async def _store_and_take(self, change: Callable[[Queue], None]) -> Queue:
-        state = self._state
+        `viewed` is given with a change that queues an edit.
+        """
+        return asyncio.shield(spawn(self._store_and_take(change, viewed)))
+
+    async def _store_and_take(self, change: Callable[[Queue], None] | None, viewed: Queue | None) -> Queue:
+        found = ""
 
         def changed(text: str | None) -> str:
-            nonlocal state
-            change(state := Queue.parse(text))
+            nonlocal found
+            if text == self._text and not change:
+                found = self._state.session
+                return self._text
+            state = Queue.parse(text)
+            found = state.session
+            if self._text and state.writer != self._state.writer:
+                state.follow_on(self._state)
+            if change:
+                change(state)
             return state.text()
 
         async with self._storing:
-            await asyncio.to_thread(self._store.update, self._name, changed)
-            if state.session not in ("", self._resumed, self._state.session):
-                self._carrier.past.resume(state.session)
-            self._state = state
-        self._announce()
-        return state
+            text = await in_thread(lambda: change_if_different(self._store, self._name, changed))
+            if found not in ("", self._state.session):
+                self._carrier.past.resume(found, self._state.session)
+            if is_news := text != self._text:
+                self._state, self._text = Queue.parse(text), text
+                if viewed:
+                    self._seen.note_queued(self._state.entries[-1], viewed)
+                self._seen.note_state(self._state)
+            self._release_settled()
+        if change or is_news:
+            self._announce()
+        return self._state
+
+    def _release_settled(self) -> None:
+        """Else the session's next edit of the item would send an edit that the view reports as failed."""
+        settled = self._tried - {entry.id for entry in self._state.pending()}
+        self._tried -= settled
+        for id in settled:
+            self._carrier.past.log.unanswered.retire(id)
 
     async def _until(self, condition: Callable[[], bool]) -> None:
         while not condition():

@@ -49,9 +49,9 @@ class Past:
     def token(self) -> str:
         return ",".join(self._marks)
 
-    def resume(self, tokens: str) -> None:
-        """Takes in what another session has seen."""
-        self.log.note_resumed(tokens)
+    def resume(self, tokens: str, covered: str) -> None:
+        """Takes in what another session has seen. That includes `covered`, which may have been taken in before."""
+        self.log.note_resumed(tokens, covered)
         self.resent(NOTHING_SENT, tokens)
 
     def forget(self) -> None:

@@ -7,16 +7,15 @@ list and applied on top of it. Each change is one atomic step of the store, so s
 import copy
 import json
 import secrets
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from .clock import Clock
 from .discovery import KnownCluster
 from .errors import Failed
-from .sealed import Edit, items_of, limited_to_seen, parts_of
+from .sealed import MAX_AFTER, Edit, items_of, limited_to_seen, parts_of, takes
 from .wire import Json
 
-# As many as `after` may name.
-MAX_ENTRIES = 1000
+MAX_ENTRIES = MAX_AFTER
 MAX_FAILURES = 1000
 
 
@@ -32,6 +31,10 @@ class Entry:
     id: str = ""
     """Drawn just before it is first sent."""
     is_answered: bool = False
+    unseen: list[int] = field(default_factory=list)
+    """The numbers of its item's earlier entries that its view did not show."""
+    spared: dict[str, int] = field(default_factory=dict)
+    """How much of an item that it replaces it is expected to leave, since its view did not show that."""
 
 
 @dataclass
@@ -50,6 +53,8 @@ class Queue:
     """Of `shown`, or else of the first edit that was sent. New entries are meant for it."""
     entries: list[Entry] = field(default_factory=list)
     failed: list[Json] = field(default_factory=list)
+    done: list[tuple[int, str]] = field(default_factory=list)
+    """The numbers and ids of the latest entries that `shown` has replaced. An older view may still show them."""
 
     @staticmethod
     def parse(text: str | None) -> "Queue":
@@ -66,10 +71,23 @@ class Queue:
         """`seen` is the state that the caller was last shown. It alone says what the edit takes away."""
         if len(self.entries) >= MAX_ENTRIES:
             raise Failed("too_large", f"the outbox holds {MAX_ENTRIES} edits; wait until it has sent them")
-        present = {entry.number for entry in self.entries}
-        after = [entry.id for entry in _about(edit, seen.entries) if entry.number not in present and entry.is_answered]
+        if len(self.failed) >= MAX_FAILURES:
+            raise Failed("too_large", f"the outbox holds {MAX_FAILURES} failed edits; dismiss them")
+        entry = Entry(self.queued + 1, edit, self.token, [], self.cluster)
+        if takes(edit) != "nothing" and _look(seen.expected(), edit) != _look(self.expected(), edit):
+            self._bind(entry, seen)
         self.queued += 1
-        self.entries.append(Entry(self.queued, edit, seen.token, after, seen.cluster))
+        self.entries.append(entry)
+
+    def follow_on(self, lost: "Queue") -> None:
+        """For a store that has been emptied since it held `lost`. Sent anew, an edit that another process has sent would count twice."""
+        self.queued = max(self.queued, lost.queued)
+        message, reported = "the outbox's store was emptied before this edit was answered", [it["number"] for it in self.failed]
+        for entry in lost.pending():
+            if entry.number not in reported:
+                self.failed.append({"number": entry.number, "edit": entry.edit, "code": "session_lost", "message": message})
+        if not (self.token or self.entries) and lost.entries == lost.pending():
+            self.shown, self.token, self.session, self.cluster = lost.shown, lost.token, lost.token, lost.cluster
 
     def name_first(self, clock: Clock, current: KnownCluster) -> None:
         self.cluster = self.cluster if self.cluster.id else current
@@ -78,25 +96,36 @@ class Queue:
             entry.id = self.last_id = entry.id or clock.new_id_after(self.last_id)
 
     def before(self, entry: Entry) -> list[Entry]:
-        return _about(entry.edit, [other for other in self.entries if other.number < entry.number and other.cluster.id == entry.cluster.id])
+        """The entries that it names."""
+        earlier = [other for other in self.entries if other.number < entry.number and other.number not in entry.unseen]
+        return _about(entry.edit, [other for other in earlier if other.cluster.id == entry.cluster.id])
+
+    def needed_by(self, entry: Entry) -> list[Entry]:
+        """The entries that a node may want before this one, oldest first."""
+        needed, items = [], items_of(entry.edit)
+        for other in reversed(self.entries):
+            if other.number < entry.number and other.cluster.id == entry.cluster.id and items & items_of(other.edit):
+                needed.append(other)
+                items |= items_of(other.edit)
+        return needed[::-1]
 
     def sealed(self, name: str, entry: Entry) -> Edit:
-        after = (entry.after + [earlier.id for earlier in self.before(entry)])[-MAX_ENTRIES:]
+        after = (entry.after + [earlier.id for earlier in self.before(entry)])[-MAX_AFTER:]
         terms = {"id": entry.id, "token": entry.token, "after": after, "writer": self.writer, "cluster": entry.cluster.id}
         return limited_to_seen({"list": name, **entry.edit, **terms})
 
-    def note_answer(self, number: int, session: str) -> None:
-        for entry in self._open(number):
+    def note_answer(self, id: str, session: str) -> None:
+        for entry in self._open(id):
             entry.is_answered, self.session = True, session
 
-    def note_failure(self, number: int, code: str, message: str) -> None:
-        for entry in self._open(number):
+    def note_failure(self, id: str, code: str, message: str) -> None:
+        for entry in self._open(id):
             self.entries.remove(entry)
-            self.failed = [*self.failed, {"number": number, "edit": entry.edit, "code": code, "message": message}][-MAX_FAILURES:]
+            self.failed.append({"number": entry.number, "edit": entry.edit, "code": code, "message": message})
 
-    def start_afresh(self, number: int, cluster: KnownCluster) -> None:
+    def start_afresh(self, id: str, cluster: KnownCluster) -> None:
         """Frees an entry of what this cluster does not have."""
-        for entry in self._open(number):
+        for entry in self._open(id):
             entry.token = ""
             if entry.cluster.id != cluster.id:
                 entry.cluster, entry.after = cluster, []
@@ -104,11 +133,13 @@ class Queue:
     def dismiss(self, number: int) -> None:
         self.failed = [failure for failure in self.failed if failure["number"] != number]
 
-    def show(self, event: Json, queued: int, cluster: KnownCluster) -> None:
-        """Takes a list that covers the first `queued` entries, unless there have been more."""
-        if self.queued == queued:
-            self.shown, self.token, self.session, self.entries = event["list"], event["token"], event["token"], []
-            self.cluster = cluster
+    def show(self, event: Json, covered: "Queue", cluster: KnownCluster) -> None:
+        """Takes a list that is known to cover an earlier state, unless the store has got further since."""
+        if self.pending() or (self.writer, self.queued, self.session) != (covered.writer, covered.queued, covered.session):
+            return
+        self.done = [*self.done, *((entry.number, entry.id) for entry in self.entries)][-MAX_ENTRIES:]
+        self.shown, self.token, self.session, self.entries = event["list"], event["token"], event["token"], []
+        self.cluster = cluster
 
     def expected(self) -> Json:
         """The list as it will be, if nobody else edits it."""
@@ -116,12 +147,36 @@ class Queue:
         for entry in self.entries:
             for part in parts_of(entry.edit):
                 _apply(expected, part)
+            for item, quantity in entry.spared.items():
+                _apply(expected, {"op": "add", "item": item, "quantity": quantity})
         items = {item: quantity for item, quantity in sorted(expected["items"].items()) if quantity > 0}
         item_fields = {item: dict(sorted(texts.items())) for item, texts in sorted(expected["item_fields"].items()) if texts}
         return {**expected, "items": items, "fields": dict(sorted(expected["fields"].items())), "item_fields": item_fields}
 
-    def _open(self, number: int) -> list[Entry]:
-        return [entry for entry in self.pending() if entry.number == number]
+    def _bind(self, entry: Entry, seen: "Queue") -> None:
+        """Limits a new entry to a view that differs from the store in its items."""
+        shown, present = _about(entry.edit, seen.entries), _about(entry.edit, self.entries)
+        shown_numbers, present_numbers = ({other.number for other in entries} for entries in (shown, present))
+        gone = [other for other in shown if other.number not in present_numbers]
+        ids = {other.number: other.id for other in gone if other.is_answered} | dict(self.done)
+        # One that has no id here has failed, unless `done` has had no room for it.
+        is_forgotten = len(self.done) == MAX_ENTRIES and any(it.number not in ids and it.number < self.done[0][0] for it in gone)
+        if is_forgotten or len(shown) > MAX_AFTER:
+            raise Failed("stale_token", "too much has been queued since the last view; look at the view again")
+        entry.token, entry.cluster, entry.after = seen.token, seen.cluster, [ids[it.number] for it in gone if it.number in ids]
+        entry.unseen = sorted(present_numbers - shown_numbers)
+        entry.spared = self._spared(entry, seen)
+
+    def _spared(self, entry: Entry, seen: "Queue") -> dict[str, int]:
+        unseen = [other for other in self.entries if other.number in entry.unseen]
+        now, then = replace(self, entries=[it for it in self.entries if it not in unseen]).expected()["items"], seen.expected()["items"]
+        replaced = {part["item"] for part in parts_of(entry.edit) if part["op"] in ("set", "remove")}
+        added = {item: max(0, now.get(item, 0) - then.get(item, 0)) for item in replaced}
+        left = Queue(shown={"items": added}, entries=unseen).expected()["items"]
+        return {item: left[item] for item in sorted(replaced & left.keys())}
+
+    def _open(self, id: str) -> list[Entry]:
+        return [entry for entry in self.pending() if entry.id == id]
 
 
 def check(edit: Json) -> None:
@@ -152,6 +207,12 @@ def _typed(stored: Json) -> Json:
 def _about(edit: Json, entries: list[Entry]) -> list[Entry]:
     items = items_of(edit)
     return [entry for entry in entries if items & items_of(entry.edit)]
+
+
+def _look(shown: Json, edit: Json) -> object:
+    """All that a list shows of an edit's items."""
+    fields = {**shown["item_fields"], "": shown["fields"]}
+    return shown["round"], {item: (shown["items"].get(item), fields.get(item)) for item in items_of(edit)}
 
 
 def _apply(shown: Json, part: Json) -> None:

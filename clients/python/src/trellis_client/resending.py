@@ -4,8 +4,8 @@ Each copy says `answered`, and so gets a token in which it stands for the first.
 session has read, so it stays stranded if it has seen another's edit that is out of reach.
 """
 
-from .log import Entry
-from .sealed import Edit, items_of, parts_of
+from .sealed import Edit, items_of, parts_of, takes
+from .unanswered import Entry
 from .wire import Json
 
 
@@ -14,6 +14,20 @@ def copy_of(old: Entry, answered: list[Entry], resent: list[Entry], latest_token
     after = [id for id in old.edit.get("after", []) if id not in answered_ids]
     after += [entry.edit["id"] for entry in resent if _has_seen(old, entry) and items & items_of(entry.edit)]
     return {**old.edit, "answered": f"{old.token},{latest_token}", **({"after": after} if items else {})}
+
+
+def independent(entries: list[Entry]) -> list[Entry]:
+    """Those that need not wait for an earlier one of them, and so can share a round trip."""
+    edited: set[str] = set()
+    taken: set[str] = set()
+    found = []
+    for entry in entries:
+        items, is_increase = items_of(entry.edit), takes(entry.edit) == "nothing"
+        if not items & (taken if is_increase else edited):
+            found.append(entry)
+        edited |= items
+        taken |= set() if is_increase else items
+    return found
 
 
 def is_replaced(old: Entry, answered: list[Entry]) -> bool:

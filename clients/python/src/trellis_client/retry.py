@@ -75,12 +75,15 @@ class Call:
     """Of an edit: the session's token when it was made."""
     handover: str = ""
     """Of an edit that has failed: the text by which another process can repeat it."""
-    wait: float = 0.0
-    """For how long the request asks its node to hold the answer back."""
+    waits_until: float = 0.0
+    """Of a poll: until when it asks its nodes to hold the answer back."""
 
     @property
     def in_doubt(self) -> bool:
         return self.doubt is not None
+
+    def wait_left(self) -> int:
+        return max(0, math.ceil(self.waits_until - time.monotonic()))
 
     def may_be_repeat(self) -> bool:
         return self.in_doubt or self.is_given
@@ -130,6 +133,8 @@ class Cluster:
                 raise replaced()
             if body is not None and call.kind != "read":
                 body = {**body, **without(call.edit, NOT_IN_BODY), "id": call.id}
+            if body is not None and call.waits_until:
+                body = {**body, "wait_s": call.wait_left()}
             try:
                 answer = await node.ask(path, body, expected, attempts.timeout(), identity, attempts.stay())
             except Failed as failure:
@@ -190,7 +195,7 @@ class Attempts:
         return UNSEEN_STAY_SECONDS if is_blind and takes(call.edit) != "nothing" else 0.0
 
     def timeout(self) -> float:
-        return max(0.001, min(ATTEMPT_SECONDS + self._call.wait, self._call.until - time.monotonic()))
+        return max(0.001, min(ATTEMPT_SECONDS + self._call.wait_left(), self._call.until - time.monotonic()))
 
     async def failed(self, failure: Failed) -> None:
         """Returns when it is time to try `self.node`, or else raises the failure."""

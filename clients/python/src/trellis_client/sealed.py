@@ -28,6 +28,7 @@ OPS = ("add", "change", "set", "remove", "put", "unset", "batch")
 AMOUNTS = ("quantity", "by", "amount")
 EDIT_FIELDS = frozenset(["op", "item", "field", "text", "edits", *AMOUNTS])
 NOT_IN_BODY = ("list", "counter", "op", "cluster")
+MAX_AFTER = 1000
 TERMS = ("id", "token", "after", "only_seen", "writer", "cluster")
 
 

@@ -15,6 +15,29 @@ class Store(Protocol):
         """
 
 
+def change_if_different(store: Store, key: str, change: Callable[[str | None], str]) -> str:
+    """Gives the new text. If that is the old one, it makes the step fail, so that a mere look costs no write."""
+    new, is_same = "", False
+
+    def changed(old: str | None) -> str:
+        nonlocal new, is_same
+        is_same = False
+        if is_same := (new := change(old)) == old:
+            raise _Unchanged
+        return new
+
+    try:
+        store.update(key, changed)
+    except Exception:
+        if not is_same:
+            raise
+    return new
+
+
+class _Unchanged(Exception):
+    pass
+
+
 class SqliteStore:
     """A table in an SQLite file. Any number of lists and processes may share it."""
 

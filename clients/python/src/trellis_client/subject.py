@@ -9,12 +9,13 @@ from urllib.parse import quote, urlencode
 from .editor import Editor
 from .errors import Failed, Refused
 from .forks import PerProcess
-from .log import Entry
 from .node import Node
 from .past import Past
 from .retry import Call, Cluster, Kind
 from .sealed import Edit, check_amounts, limited_to_seen, parse, spelled_out
-from .watch import Opening, Stream, Watch
+from .streams import Stream, own_stream
+from .unanswered import Entry
+from .watch import Opening, Watch
 from .wire import Identity, Json
 
 Sync = Literal["reachable", "all", "session"]
@@ -112,7 +113,7 @@ class Subject:
 
     def _follow(self, opening: Opening | None = None) -> Watch:
         def alone(node: Node, token: str, timeout: float, identity: Identity) -> Stream:
-            return node.events(f"{self._path}/watch{_query(token)}", timeout, identity)
+            return own_stream(node, f"{self._path}/watch{_query(token)}", timeout, identity)
 
         return Watch(self._cluster, self.name, self._past.get(), self._token_to_send, opening or alone)
 

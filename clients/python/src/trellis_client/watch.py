@@ -12,7 +12,6 @@ import time
 from collections.abc import Awaitable, Callable
 
 from .errors import Failed
-from .events import Events
 from .node import Node
 from .past import NOTHING_SENT, Past
 from .retry import (
@@ -23,7 +22,7 @@ from .retry import (
     Call,
     Cluster,
 )
-from .shared_streams import Share
+from .streams import Stream
 from .wire import Identity, Json
 
 # How often a quiet watch asks whether its stream still covers the session.
@@ -33,7 +32,6 @@ CATCH_UP_SECONDS = 0.05
 # A session whose answers never pause would overtake every new stream. After this long they are made to wait.
 MAX_OVERTAKEN_SECONDS = 1.0
 
-Stream = Events | Share
 Opening = Callable[[Node, str, float, Identity], Stream]
 """Opens a stream at a node, with a token and a timeout."""
 
@@ -53,7 +51,13 @@ class Watch:
         self._last_shown: object = None
 
     async def next(self) -> Json:
-        """Once it has shown a list, it fails only with a refusal that no node and no wait would change."""
+        """The next list that looks different."""
+        while not self.shows(event := await self.candidate()):
+            pass
+        return event
+
+    async def candidate(self) -> Json:
+        """Once it has had a list, it fails only with a refusal that no node and no wait would change."""
         while True:
             call = self._cluster.begin(self._name, "watch")
             try:
@@ -62,18 +66,27 @@ class Watch:
             except Failed as failure:
                 if failure.code == "session_lost":
                     self._past.lose(self._covers)
-                # The source of credentials may be out of reach for the same reason as the nodes.
-                may_pass = failure.code == "unauthenticated" and self._cluster.credentials.can_renew()
-                if self._last_shown is None or (failure.code in FINAL and not may_pass):
+                if self._last_shown is None or self.is_final(failure.code):
                     raise call.error(failure) from None
                 await asyncio.sleep(LONGEST_PAUSE_SECONDS)
 
-    def take_back(self) -> bool:
-        """For a list that has waited to be shown: whether an answer has overtaken it meanwhile. If so, another will come."""
-        is_overtaken = not self._past.is_covered(self._covers, self._last_token)
-        if is_overtaken:
-            self._last_shown = ()
-        return is_overtaken
+    def is_final(self, code: str) -> bool:
+        # The source of credentials may be out of reach for the same reason as the nodes.
+        return code in FINAL and not (code == "unauthenticated" and self._cluster.credentials.can_renew())
+
+    def shows(self, event: Json) -> bool:
+        """Whether to hand the latest candidate to the caller. Await nothing between asking and handing it over."""
+        last = self._last_shown
+        return self.accepts(event) and self._last_shown != last
+
+    def accepts(self, event: Json) -> bool:
+        """Lets the session see the latest candidate, unless an answer has overtaken that."""
+        shown = event["list"], event.get("unverified")
+        if (covers := self._past.watched(self._covers, self._last_token, event["token"], shown != self._last_shown)) is None:
+            return False
+        self._covers, self._last_token, self._last_shown = covers, event["token"], shown
+        self._overtaken_since = math.inf
+        return True
 
     def close(self) -> None:
         if self._events:
@@ -117,12 +130,5 @@ class Watch:
             if not (event := await events.next(patience, self._may_leave)):
                 continue
             self._was_served = True
-            shown = event["list"], event.get("unverified")
-            is_news = shown != self._last_shown
-            if (covers := past.watched(self._covers, self._last_token, event["token"], is_news)) is None:
-                continue
-            self._covers, self._last_token = covers, event["token"]
-            give_up_at = self._overtaken_since = math.inf
-            if is_news:
-                self._last_shown = shown
+            if past.is_covered(self._covers, self._last_token, event["token"]):
                 return event

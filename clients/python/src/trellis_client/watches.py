@@ -6,7 +6,7 @@ from collections.abc import AsyncGenerator, Sequence
 from .errors import Refused, TrellisError
 from .lists import AsyncSession
 from .node import Node
-from .retry import FINAL, LONGEST_PAUSE_SECONDS, Cluster
+from .retry import LONGEST_PAUSE_SECONDS, Cluster
 from .shapes import Shown, to_shown
 from .shared_streams import SharedStream
 from .tasks import spawn
@@ -39,7 +39,8 @@ async def follow_all(cluster: Cluster, sessions: Sequence[AsyncSession]) -> Asyn
             if isinstance(event := waits.pop(name).result(), TrellisError):
                 yield name, event
                 continue
-            if not watches[name].take_back():
+            # Only now may the session see it: its edits take what it has seen.
+            if watches[name].shows(event):
                 yield name, to_shown(event)
             wait_for(name)
     finally:
@@ -56,8 +57,8 @@ def _follow(session: AsyncSession, streams: dict[Node, SharedStream]) -> Watch:
 async def _next(watch: Watch) -> Json | TrellisError:
     while True:
         try:
-            return await watch.next()
+            return await watch.candidate()
         except TrellisError as error:
-            if error.code in FINAL:
+            if watch.is_final(error.code):
                 return error
         await asyncio.sleep(LONGEST_PAUSE_SECONDS)

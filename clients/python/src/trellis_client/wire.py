@@ -20,7 +20,9 @@ Json = dict[str, Any]
 # The answers that are about no single list.
 WITHOUT_TOKEN = ("names", "receipts")
 
-encode = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
+MAX_REQUEST_BYTES = 1 << 20
+
+_to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False, ensure_ascii=False).encode
 
 
 class Identity(NamedTuple):
@@ -62,7 +64,7 @@ class Endpoint:
         if identity.credential:
             lines.append(f"Authorization: Bearer {identity.credential}")
         if body:
-            lines += ["Content-Type: application/json", f"Content-Length: {len(body)}"]
+            lines += ["Content-Type: application/json", f"Content-Length: {size_of(body)}"]
         status = await connection.request("\r\n".join([*lines, "Accept-Encoding: identity", "", body]).encode())
         self.health.heard(asked.age())
         echo, millis = connection.headers.get("trellis-request"), connection.headers.get("trellis-time", "")
@@ -86,6 +88,20 @@ class Endpoint:
     def shun(self) -> None:
         self.health.shun()
         self.cluster = ""
+
+
+def encode(body: object) -> str:
+    try:
+        text = _to_json(body)
+        size_of(text)
+    except ValueError as error:
+        # It would spoil the calls that leave with it.
+        raise Failed("invalid", f"the call cannot be written as JSON ({error})") from error
+    return text
+
+
+def size_of(text: str) -> int:
+    return len(text) if text.isascii() else len(text.encode())
 
 
 def decode(text: bytes) -> object:

@@ -1,22 +1,20 @@
 //! The edits that a session may have to send again by itself.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use trellis_api::request::Call;
 
+use super::unanswered::{Unanswered, UnansweredEdits};
 use crate::terms::Generation;
 use crate::{CallExt, call};
 
-/// As many as `after` may name.
-const MAX_UNANSWERED: usize = 1000;
 const MAX_ANSWERED: usize = 256;
 const MAX_KEPT_TOKENS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Log {
-    /// Oldest first. A later edit of the same item names them, and a node may ask for them.
-    unanswered: VecDeque<Unanswered>,
+    pub unanswered: UnansweredEdits,
     /// In the order of their answers, until a majority is known to have them.
     answered: VecDeque<Answered>,
     answers: u64,
@@ -32,14 +30,6 @@ pub(crate) struct Entry {
     pub edit: Arc<Call>,
     /// Its token covers the session's answers up to this number.
     pub knew: u64,
-}
-
-#[derive(Clone)]
-pub(crate) struct Unanswered {
-    pub entry: Entry,
-    pub doubt: Option<Generation>,
-    /// No new edit names it, but one that was prepared before the refusal may.
-    pub is_refused: bool,
 }
 
 #[derive(Clone)]
@@ -64,41 +54,16 @@ impl Log {
         self.answers
     }
 
-    /// The `after` of a new edit.
-    pub fn ids_before(&self, edit: &Call) -> Vec<String> {
-        let items = super::items(edit);
-        let earlier = self.unanswered.iter().take_while(|it| it.entry.edit.id() != edit.id());
-        earlier
-            .filter(|it| !it.is_refused && it.entry.is_about(&items))
-            .map(|it| it.entry.id().into())
-            .collect()
-    }
-
     /// Notes an edit that is prepared, or whose call has failed.
     pub fn note_unanswered(&mut self, new: Unanswered) {
-        if self.answered.iter().any(|it| it.entry.id() == new.entry.id()) {
-            return;
-        }
-        match self.unanswered.iter_mut().find(|it| it.entry.id() == new.entry.id()) {
-            Some(known) => {
-                known.doubt = new.doubt.or(known.doubt);
-                known.is_refused = new.is_refused && known.doubt.is_none();
-                if !new.is_refused {
-                    known.entry = Entry { knew: known.entry.knew.max(new.entry.knew), ..new.entry };
-                }
-            }
-            None if new.is_refused => {}
-            None => self.unanswered.push_back(new),
-        }
-        if self.unanswered.len() > MAX_UNANSWERED {
-            self.unanswered.pop_front();
+        if self.answered.iter().all(|it| it.entry.id() != new.entry.id()) {
+            self.unanswered.note(new);
         }
     }
 
     pub fn note_answer(&mut self, mut entry: Entry, token: &str) {
-        if let Some(at) = self.unanswered.iter().position(|it| it.entry.id() == entry.id()) {
-            entry.knew = entry.knew.max(self.unanswered[at].entry.knew);
-            self.unanswered.remove(at);
+        if let Some(known) = self.unanswered.remove(entry.id()) {
+            entry.knew = entry.knew.max(known.entry.knew);
         }
         if self.answered.iter().all(|it| it.entry.id() != entry.id()) {
             self.answers += 1;
@@ -112,7 +77,8 @@ impl Log {
         }
     }
 
-    pub fn note_resumed(&mut self, token: &str) {
+    pub fn note_resumed(&mut self, token: &str, covered: &str) {
+        self.kept.retain(|(_, kept)| kept != covered);
         self.answers += 1;
         self.keep(self.answers, token.into());
     }
@@ -131,11 +97,36 @@ impl Log {
         self.unknown_until.is_none().then(|| (self.answered.iter().cloned().collect(), kept.collect()))
     }
 
+    pub fn knows_any(&self, ids: &[String]) -> bool {
+        ids.iter().any(|id| self.get(id).is_some())
+    }
+
+    /// The ids of the known edits that a node must have before this one, each after those that it names itself.
+    pub fn needed_by(&self, edit: &Call) -> Vec<String> {
+        let own = edit.id().unwrap_or_default();
+        let (mut needed, mut met) = (Vec::new(), HashSet::from([own]));
+        let mut path = vec![(own, call::after(edit).iter())];
+        while let Some((id, named)) = path.last_mut() {
+            match named.find(|id| met.insert(id)) {
+                Some(id) => path.extend(self.get(id).map(|(it, _)| (it.id(), call::after(&it.edit).iter()))),
+                None => {
+                    needed.push((*id).to_owned());
+                    path.pop();
+                }
+            }
+        }
+        needed.pop();
+        needed
+    }
+
+    fn get(&self, id: &str) -> Option<(&Entry, Option<Generation>)> {
+        let answered = || self.answered.iter().find(|it| it.entry.id() == id).map(|it| (&it.entry, None));
+        self.unanswered.get(id).map(|it| (&it.entry, it.doubt)).or_else(answered)
+    }
+
     /// A copy of this edit for a node that lacks it, and the cluster in which it is in doubt.
     pub fn copy_of(&self, id: &str) -> Option<(Call, Option<Generation>)> {
-        let unanswered = self.unanswered.iter().map(|it| (&it.entry, it.doubt));
-        let answered = self.answered.iter().map(|it| (&it.entry, None));
-        let (entry, doubt) = unanswered.chain(answered).find(|(entry, _)| entry.id() == id)?;
+        let (entry, doubt) = self.get(id)?;
         let mut copy = Call::clone(&entry.edit);
         call::limit_to_seen(&mut copy);
         Some((copy, doubt))
@@ -146,7 +137,9 @@ impl Log {
         self.kept.retain(|(number, _)| *number > answers);
         self.unknown_until.take_if(|number| *number <= answers);
         for agreed in self.answered.drain(..self.answered.partition_point(|it| it.number <= answers)) {
-            self.unanswered.retain(|it| call::after(&agreed.entry.edit).iter().all(|id| id != it.entry.id()));
+            for id in call::after(&agreed.entry.edit) {
+                self.unanswered.remove(id);
+            }
         }
     }
 

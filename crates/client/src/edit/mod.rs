@@ -9,6 +9,7 @@ pub(crate) mod order;
 pub(crate) mod resending;
 pub(crate) mod sealed;
 pub(crate) mod sending;
+pub(crate) mod unanswered;
 
 use std::borrow::Cow;
 

@@ -23,7 +23,7 @@ pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
     while !left.is_empty() {
         let together = take_independent(&mut left);
         let copies = together.iter().map(|old| copy_of(old, &answered, &resent, &latest));
-        let ends = join_all(copies.map(|copy| deliver(session, copy, terms.aside(None), &[]))).await;
+        let ends = join_all(copies.map(|copy| deliver(session, copy, terms.aside(None)))).await;
         for (old, ended) in together.into_iter().zip(ends) {
             match ended.result {
                 Ok(answer) => {
@@ -44,14 +44,19 @@ pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
     !resent.is_empty()
 }
 
-/// Takes those that share no item with an earlier one, and so can share a round trip.
+/// Takes those that need not wait for an earlier one, and so can share a round trip.
 fn take_independent<'a>(edits: &mut Vec<&'a Answered>) -> Vec<&'a Answered> {
-    let mut earlier = HashSet::new();
+    let (mut edited, mut taken) = (HashSet::new(), HashSet::new());
     let is_independent = |edit: &mut &Answered| {
         let items = super::items(&edit.entry.edit);
-        let is_first = items.iter().all(|item| !earlier.contains(item));
-        earlier.extend(items);
-        is_first
+        let is_increase = call::takes(&edit.entry.edit) == call::Takes::Nothing;
+        let awaited = if is_increase { &taken } else { &edited };
+        let is_free = items.iter().all(|item| !awaited.contains(item));
+        if !is_increase {
+            taken.extend(items.clone());
+        }
+        edited.extend(items);
+        is_free
     };
     edits.extract_if(.., is_independent).collect()
 }

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use prost::Message;
 use trellis_api::ErrorCode;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 
 use super::first_copies::FirstCopy;
-use super::log::{Entry, Unanswered};
+use super::log::Entry;
 use super::sealed::{self, Sealed};
+use super::unanswered::{MAX_AFTER, Unanswered};
 use crate::call::{self, Takes};
 use crate::client::{Ended, stopped};
 use crate::terms::Terms;
@@ -17,17 +19,20 @@ use crate::{CallExt, Error, Sent, Session, retry};
 
 /// An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them.
 const MAX_ROUNDS: usize = 3;
+const MAX_REQUEST_BYTES: usize = 1 << 20;
 
-/// Seals an edit with what the session has seen so far.
-pub(crate) fn prepare(session: &Session, mut edit: Call) -> String {
+/// Seals an edit with what the session has seen so far. One that names too many others is not the session's.
+pub(crate) fn prepare(session: &Session, mut edit: Call) -> (String, Result<(), trellis_api::Error>) {
     Terms::new(&edit, Instant::now()).name(&mut edit, &session.client.clock);
     let knew = session.past.log().answers();
-    bind(session, &mut edit, session.token());
+    let bound = bind(session, &mut edit, session.token());
     call::limit_to_seen(&mut edit);
     let cluster = session.client.cluster().id;
     let text = sealed::to_text(&edit, &cluster);
-    adopt(session, Sealed { edit, cluster }, knew);
-    text
+    if bound.is_ok() {
+        adopt(session, Sealed { edit, cluster }, knew);
+    }
+    (text, bound)
 }
 
 /// Makes a sealed edit one of the session's own, which later edits of its item come after.
@@ -41,10 +46,33 @@ fn if_known(cluster: String) -> Option<Arc<str>> {
     (!cluster.is_empty()).then(|| cluster.into())
 }
 
-fn bind(session: &Session, edit: &mut Call, token: String) {
+fn bind(session: &Session, edit: &mut Call, token: String) -> Result<(), trellis_api::Error> {
     *edit.token_mut() = token;
-    let after = session.past.log().ids_before(edit);
+    let after = session.past.log().unanswered.before(edit);
     call::set_after(edit, after);
+    if call::after(edit).len() > MAX_AFTER {
+        let why =
+            format!("over {MAX_AFTER} of the session's edits of this item have no answer; send those first");
+        return Err(trellis_api::Error::new(ErrorCode::TooLarge, why));
+    }
+    Ok(())
+}
+
+/// Settles the oldest unanswered edits of a new edit's items, until it can name the rest.
+async fn make_room(session: &Session, edit: &Call, terms: &Terms) -> Result<(), Error> {
+    let earlier = session.past.log().unanswered.before(edit);
+    for id in &earlier[..earlier.len().saturating_sub(MAX_AFTER)] {
+        let Some((copy, doubt)) = session.past.log().copy_of(id) else { continue };
+        let terms = Terms { is_given: true, ..terms.aside(doubt) };
+        if let Err(error) = Box::pin(send(session, copy.clone(), true, terms)).await
+            && error.last().code() != ErrorCode::IdExpired
+            && !is_never_taken(&copy, error.last().code())
+        {
+            return Err(Error::without_effect(error.last().clone()));
+        }
+        session.past.log().unanswered.remove(id);
+    }
+    Ok(())
 }
 
 /// `sealed_for` is the cluster of an edit that is already sealed.
@@ -89,16 +117,23 @@ async fn send(
             call::limit_to_seen(&mut edit);
         }
     }
-    let knew = if is_sealed { 0 } else { session.past.log().answers() };
-    terms.has_seen = !is_sealed && session.past.has_seen();
     let cluster = terms.cluster.clone();
     let ready = async {
         if let Some(id) = &cluster {
             reach(session, id, terms.deadline).await?;
         }
-        session.token_to_send(terms.deadline).await
+        if !is_sealed {
+            make_room(session, &edit, &terms).await?;
+        }
+        let knew = if is_sealed { 0 } else { session.past.log().answers() };
+        let has_seen = !is_sealed && session.past.has_seen();
+        let (own, sent) = session.token_to_send(terms.deadline).await?;
+        if !is_sealed {
+            bind(session, &mut edit, own.clone()).map_err(Error::Refused)?;
+        }
+        Ok::<_, Error>((own, sent, knew, has_seen))
     };
-    let (own, sent) = match ready.await {
+    let (own, sent, knew, has_seen) = match ready.await {
         Ok(carried) => carried,
         Err(error) if terms.is_given => {
             let error = error.under_given_id(edit.id().unwrap_or_default());
@@ -107,12 +142,10 @@ async fn send(
         }
         Err(error) => return Err(error),
     };
-    if !is_sealed {
-        bind(session, &mut edit, own.clone());
-    }
+    terms.has_seen = has_seen;
     // An answer stands only for the tokens that its request carried.
     let sent = if edit.token() == own { sent } else { Sent::default() };
-    let Ended { call: mut edit, result, trail } = deliver(session, edit, terms, &[]).await;
+    let Ended { call: mut edit, result, trail } = deliver(session, edit, terms).await;
     match result {
         Ok(answer) => {
             call::limit_to_seen(&mut edit);
@@ -125,9 +158,12 @@ async fn send(
         }
         Err(error) => {
             let (edit, code) = (Arc::new(edit), error.last().code());
+            // A sealed edit may get past these as it is, with another credential or once the list has room.
+            let is_turned_down = is_never_taken(&edit, code)
+                || !is_sealed && matches!(code, ErrorCode::Forbidden | ErrorCode::TooLarge);
             // After these it would fail in the same way for ever, so the next call under its id starts afresh.
             let is_void = matches!(code, ErrorCode::StaleToken | ErrorCode::SessionLost)
-                || trail.doubt.is_none() && retry::is_final(code) && code != ErrorCode::IdExpired;
+                || trail.doubt.is_none() && is_turned_down;
             let is_open = !is_void && error.code() == ErrorCode::Unknown;
             if is_open {
                 session.client.first_copies().remember(edit.clone(), cluster);
@@ -165,12 +201,10 @@ fn handing_over(session: &Session, mut error: Error, own: String, first: Option<
     error
 }
 
-/// Sends an edit and, if its node lacks those that it names, those first. `later` are the edits that wait for it.
-pub(super) async fn deliver(session: &Session, mut edit: Call, mut terms: Terms, later: &[String]) -> Ended {
+/// Sends an edit and, if its node lacks those that it names, those first.
+pub(super) async fn deliver(session: &Session, mut edit: Call, mut terms: Terms) -> Ended {
     for _ in 0..MAX_ROUNDS {
-        let named = call::after(&edit).iter().filter(|id| !later.contains(id));
-        let earlier: Vec<_> = named.filter_map(|id| session.past.log().copy_of(id)).collect();
-        if earlier.is_empty() {
+        if !session.past.log().knows_any(call::after(&edit)) {
             break;
         }
         let ended = session.submit(Terms { yields_on: Some(ErrorCode::Behind), ..terms.clone() }, edit).await;
@@ -178,25 +212,41 @@ pub(super) async fn deliver(session: &Session, mut edit: Call, mut terms: Terms,
             return ended;
         }
         (edit, terms.trail) = (ended.call, ended.trail);
-        let later = [later, &[edit.id().unwrap_or_default().to_owned()]].concat();
-        for (copy, doubt) in earlier {
-            let ended = Box::pin(deliver(session, copy, terms.aside(doubt), &later)).await;
-            match ended.result {
-                Ok(_) => terms.trail.link = ended.trail.link,
-                Err(error) if blocks_later_edits(error.last()) => {
-                    let others = call::after(&edit).iter().filter(|id| Some(id.as_str()) != ended.call.id());
-                    let others = others.cloned().collect();
-                    call::set_after(&mut edit, others);
-                }
-                Err(_) => {}
-            }
-        }
+        deliver_earlier(session, &mut edit, &mut terms).await;
     }
     session.submit(terms, edit).await
 }
 
-/// Whether the node will never take that edit, and yet would wait for it. It does not wait for an expired id.
-fn blocks_later_edits(refusal: &trellis_api::Error) -> bool {
-    retry::is_final(refusal.code()) && refusal.code() != ErrorCode::IdExpired
-        || retry::is_curable(refusal, ErrorCode::Behind)
+/// An id leaves an `after` only if its edit can never count. Any other change would alter what the later edit takes.
+async fn deliver_earlier(session: &Session, edit: &mut Call, terms: &mut Terms) {
+    let (earlier, mut void) = (session.past.log().needed_by(edit), Vec::new());
+    for id in earlier {
+        if Instant::now() >= terms.deadline {
+            break;
+        }
+        let Some((mut copy, doubt)) = session.past.log().copy_of(&id) else { continue };
+        strike(&mut copy, &void);
+        let ended =
+            session.submit(Terms { yields_on: Some(ErrorCode::Behind), ..terms.aside(doubt) }, copy).await;
+        match ended.result {
+            Ok(_) => terms.trail.link = ended.trail.link,
+            Err(error) if is_never_taken(&ended.call, error.last().code()) => void.push(id),
+            Err(_) => {}
+        }
+    }
+    strike(edit, &void);
+}
+
+fn strike(edit: &mut Call, void: &[String]) {
+    let after = call::after(edit).iter().filter(|id| !void.contains(id)).cloned().collect();
+    call::set_after(edit, after);
+}
+
+/// Whether no copy of an edit that is refused so can count, and yet a node would wait for it. It does not wait for an
+/// expired id.
+fn is_never_taken(edit: &Call, code: ErrorCode) -> bool {
+    use ErrorCode::*;
+    let bytes = || super::parts(edit).iter().map(Message::encoded_len).sum::<usize>();
+    matches!(code, Invalid | IdReused | StaleToken | TokenTooOld | SessionLost)
+        || code == TooLarge && bytes() > MAX_REQUEST_BYTES
 }

@@ -1,20 +1,30 @@
 //! Edits that are stored first, and sent when a node is in reach.
+//!
+//! Other processes may change the store at any time. So every decision is made inside a step of the store, and the copy
+//! in memory only feeds the view and wakes the sender.
 
+mod preview;
 mod queue;
+mod seen;
 mod sender;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::sync::{self, Arc, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use prost::Message;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
-use trellis_api::{BatchEdit, List};
+use trellis_api::{BatchEdit, ErrorCode, List};
 
 use crate::Session;
 pub use queue::FailedEdit;
 use queue::Queue;
+use seen::Seen;
+
+/// A store tells nobody of a change.
+const REREAD: Duration = Duration::from_secs(1);
 
 /// Makes the new value of a key from its old one.
 pub type Change<'a> = &'a mut dyn FnMut(Option<&[u8]>) -> io::Result<Vec<u8>>;
@@ -45,7 +55,9 @@ pub struct View {
 pub struct Outbox {
     shared: Arc<Shared>,
     changes: watch::Receiver<State>,
-    _sender: Arc<JoinSet<()>>,
+    /// What `next` gave last.
+    last: Option<View>,
+    _tasks: Arc<JoinSet<()>>,
 }
 
 #[derive(Default)]
@@ -58,42 +70,63 @@ struct Shared {
     session: Session,
     store: Arc<Mutex<dyn Store>>,
     state: watch::Sender<State>,
+    seen: sync::Mutex<Seen>,
+    /// The ids that the session may hold as unanswered.
+    tried: sync::Mutex<BTreeSet<String>>,
 }
 
 impl Outbox {
     pub(crate) async fn open(session: Session, store: impl Store) -> io::Result<Self> {
         let (state, mut changes) = watch::channel(State::default());
-        let shared = Arc::new(Shared { session, store: Arc::new(Mutex::new(store)), state });
+        let (store, seen, tried) = (Arc::new(Mutex::new(store)), Default::default(), Default::default());
+        let shared = Arc::new(Shared { session, store, state, seen, tried });
         shared.update(|_| {}).await?;
         changes.mark_changed();
-        let mut sender = JoinSet::new();
-        sender.spawn(sender::work(shared.clone()));
-        Ok(Self { shared, changes, _sender: sender.into() })
+        let mut tasks = JoinSet::new();
+        tasks.spawn(sender::work(shared.clone()));
+        tasks.spawn(shared.clone().keep_reading());
+        Ok(Self { shared, changes, last: None, _tasks: tasks.into() })
     }
 
     /// Stores up to 100 [edits](crate::edit), which will all show or none. Gives their number.
-    /// It fails if the store does, or with [`io::ErrorKind::QuotaExceeded`] if the queue is full.
+    /// It fails if the store does, with [`io::ErrorKind::QuotaExceeded`] if the queue is full, or with
+    /// [`io::ErrorKind::InvalidInput`] if the last view is too old to tell what the edits should take away.
     pub async fn queue(&self, edits: impl IntoIterator<Item = BatchEdit>) -> io::Result<u64> {
-        let (edits, seen) = (Vec::from_iter(edits), self.shared.queue());
-        let full = |error| io::Error::new(io::ErrorKind::QuotaExceeded, error);
-        Ok(self.shared.try_update(move |queue| queue.push(&edits, &seen).map_err(full)).await?.queued)
+        let viewed = lock(&self.shared.seen).viewed.clone();
+        let viewed = viewed.unwrap_or_else(|| self.shared.queue());
+        let (edits, shared, queued_on) = (Vec::from_iter(edits), self.shared.clone(), Some(viewed.clone()));
+        let push = move |queue: &mut Queue| {
+            let seen = lock(&shared.seen).with_own(&viewed);
+            queue.push(&edits, &seen).map_err(|error| match error.code() {
+                ErrorCode::TooLarge => io::Error::new(io::ErrorKind::QuotaExceeded, error),
+                _ => io::Error::new(io::ErrorKind::InvalidInput, error),
+            })
+        };
+        Ok(self.shared.try_update(push, queued_on).await?.queued)
     }
 
+    /// The caller's next edits take away only what this shows.
     pub fn view(&self) -> View {
         let State { queue, problem } = &*self.changes.borrow();
+        lock(&self.shared.seen).viewed = Some(queue.clone());
         let pending = queue.pending().flat_map(|entry| &entry.edits).map(|part| part.item().into()).collect();
         View { list: queue.expected(), pending, failed: queue.failed.clone(), problem: problem.clone() }
     }
 
     /// The view at once, and after that whenever it has changed. Safe to cancel.
     pub async fn next(&mut self) -> View {
-        self.changes.changed().await.expect("the outbox holds the sending half");
-        self.view()
+        loop {
+            self.changes.changed().await.expect("the outbox holds the sending half");
+            let view = self.view();
+            if self.last.as_ref() != Some(&view) {
+                return self.last.insert(view).clone();
+            }
+        }
     }
 
-    /// Waits until each edit so far is answered or has failed, so that a claim sees them. Safe to cancel.
+    /// Waits until each edit in the store is answered or has failed, so that a claim sees them. Safe to cancel.
     pub async fn flush(&self) {
-        let latest = self.shared.queue().queued;
+        let latest = self.shared.read().await.queued;
         self.shared.until(|queue| queue.pending().all(|entry| entry.number > latest)).await;
     }
 
@@ -116,40 +149,101 @@ impl Shared {
         self.state.send_if_modified(|state| std::mem::replace(&mut state.problem, problem) != state.problem);
     }
 
+    /// Outlasts a store that fails.
+    async fn read(self: &Arc<Self>) -> Arc<Queue> {
+        loop {
+            match self.update(|_| {}).await {
+                Ok(queue) => return queue,
+                Err(error) => self.report(Some(error.to_string())),
+            }
+            tokio::time::sleep(REREAD).await;
+        }
+    }
+
+    async fn keep_reading(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(REREAD).await;
+            self.read().await;
+        }
+    }
+
     async fn update(
         self: &Arc<Self>,
         change: impl Fn(&mut Queue) + Send + 'static,
     ) -> io::Result<Arc<Queue>> {
-        self.try_update(move |queue| {
+        let change = move |queue: &mut Queue| {
             change(queue);
             Ok(())
-        })
-        .await
+        };
+        self.try_update(change, None).await
     }
 
     /// Gives the new state. A write cannot be called back, so its result is taken even if nobody waits for it.
+    /// `viewed` is given with a change that queues an edit.
     async fn try_update(
         self: &Arc<Self>,
         change: impl Fn(&mut Queue) -> io::Result<()> + Send + 'static,
+        viewed: Option<Arc<Queue>>,
     ) -> io::Result<Arc<Queue>> {
         let (shared, store) = (self.clone(), self.store.clone().lock_owned().await);
         let storing = tokio::task::spawn_blocking(move || {
-            let (mut queue, mut found) = (Queue::default(), String::new());
-            store.update(&shared.session.list, &mut |stored| {
-                queue = Queue::decode(stored.unwrap_or_default())?;
+            let (last, mut queue, mut found) = (shared.queue(), Queue::default(), String::new());
+            change_if_different(&*store, &shared.session.list, &mut |stored| {
+                queue = Queue::parse(stored)?;
                 found.clone_from(&queue.session);
+                queue.follow_on(&last);
                 change(&mut queue).map(|()| queue.encode_to_vec())
             })?;
             // Another process has left it there.
-            if !found.is_empty() && found != shared.queue().session {
-                shared.session.past.resume(&found);
+            if !found.is_empty() && found != last.session {
+                shared.session.past.resume(&found, &last.session);
             }
-            let queue = Arc::new(queue);
-            shared
-                .state
-                .send_if_modified(|state| std::mem::replace(&mut state.queue, queue.clone()) != queue);
-            Ok(queue)
+            shared.release_settled(&queue);
+            Ok(if queue == *last { last } else { shared.take(queue.into(), viewed) })
         });
         storing.await?
     }
+
+    fn take(&self, queue: Arc<Queue>, viewed: Option<Arc<Queue>>) -> Arc<Queue> {
+        self.state.send_modify(|state| {
+            let mut seen = lock(&self.seen);
+            if let Some(viewed) = viewed {
+                seen.note_queued(&queue, &viewed);
+            }
+            seen.note_state(&queue);
+            state.queue = queue.clone();
+        });
+        queue
+    }
+
+    /// Else the session's next edit of the item would send an edit that the view reports as failed.
+    fn release_settled(&self, queue: &Queue) {
+        lock(&self.tried).retain(|id| {
+            let is_pending = queue.open(id).is_some();
+            if !is_pending {
+                self.session.past.log().unanswered.retire(id);
+            }
+            is_pending
+        });
+    }
+}
+
+/// If the new value is the old one, it makes the step fail, so that a mere look costs no write.
+fn change_if_different(store: &dyn Store, key: &str, change: Change<'_>) -> io::Result<()> {
+    let mut is_same = false;
+    let result = store.update(key, &mut |old| {
+        is_same = false;
+        let new = change(old)?;
+        is_same = old == Some(&new);
+        if is_same {
+            Err(io::Error::other("the outbox is unchanged, so there is nothing to store"))
+        } else {
+            Ok(new)
+        }
+    });
+    if is_same { Ok(()) } else { result }
+}
+
+fn lock<T>(mutex: &sync::Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

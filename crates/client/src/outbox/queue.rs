@@ -7,14 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use prost::Message;
 use trellis_api::request::Call;
-use trellis_api::{BatchEdit, BatchRequest, ErrorCode, Field, Item, ItemField, List, Op, Shown};
+use trellis_api::{BatchEdit, BatchRequest, ErrorCode, Item, List, Op, Shown};
 
-use crate::call;
+use super::preview::{expected, look};
+use crate::call::{self, Takes};
 use crate::clock::Clock;
 use crate::discovery::KnownCluster;
+use crate::edit::unanswered::MAX_AFTER;
 
-/// As many as `after` may name.
-const MAX_ENTRIES: usize = 1000;
+pub(super) const MAX_ENTRIES: usize = MAX_AFTER;
 const MAX_FAILURES: usize = 1000;
 
 #[derive(Clone, PartialEq, Message)]
@@ -31,14 +32,37 @@ pub(super) struct Entry {
     after: Vec<String>,
     /// Drawn just before it is first sent.
     #[prost(string, tag = "5")]
-    id: String,
+    pub id: String,
     #[prost(bool, tag = "6")]
     is_answered: bool,
     #[prost(message, required, tag = "7")]
     pub cluster: KnownCluster,
+    /// The numbers of its item's earlier entries that its view did not show.
+    #[prost(uint64, repeated, tag = "8")]
+    unseen: Vec<u64>,
+    /// How much of an item that it replaces it is expected to leave, since its view did not show that.
+    #[prost(message, repeated, tag = "9")]
+    pub spared: Vec<Item>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Done {
+    #[prost(uint64, tag = "1")]
+    number: u64,
+    #[prost(string, tag = "2")]
+    id: String,
 }
 
 impl Entry {
+    fn to_call(&self, list: &str) -> BatchRequest {
+        let Self { edits, token, id, after, .. } = self.clone();
+        BatchRequest { list: list.into(), edits, id, token, after, ..Default::default() }
+    }
+
+    pub fn takes_nothing(&self) -> bool {
+        call::takes(&Call::Batch(self.to_call(""))) == Takes::Nothing
+    }
+
     fn shares_an_item_with(&self, edits: &[BatchEdit]) -> bool {
         self.edits.iter().any(|own| edits.iter().any(|other| own.item() == other.item()))
     }
@@ -60,7 +84,7 @@ pub(super) struct Queue {
     #[prost(string, tag = "1")]
     writer: String,
     #[prost(message, required, tag = "2")]
-    shown: Shown,
+    pub shown: Shown,
     /// Covers `shown` and the answered entries.
     #[prost(string, tag = "3")]
     pub session: String,
@@ -68,7 +92,7 @@ pub(super) struct Queue {
     #[prost(uint64, tag = "4")]
     pub queued: u64,
     #[prost(message, repeated, tag = "5")]
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
     #[prost(message, repeated, tag = "6")]
     pub failed: Vec<FailedEdit>,
     /// A writer's ids must rise even if the clock is set back, or a node could take a new one for expired.
@@ -77,9 +101,25 @@ pub(super) struct Queue {
     /// Of `shown`, or else of the first edit that was sent. New entries are meant for it.
     #[prost(message, required, tag = "8")]
     pub cluster: KnownCluster,
+    /// The latest entries that `shown` has replaced. An older view may still show them.
+    #[prost(message, repeated, tag = "9")]
+    done: Vec<Done>,
 }
 
 impl Queue {
+    pub fn parse(stored: Option<&[u8]>) -> Result<Self, prost::DecodeError> {
+        let mut queue = Self::decode(stored.unwrap_or_default())?;
+        if queue.writer.is_empty() {
+            queue.writer = format!("{:032x}", rand::random::<u128>());
+        }
+        Ok(queue)
+    }
+
+    /// Whether it has the same edits as an earlier state had, and all are answered.
+    pub fn is_idle_since(&self, earlier: &Queue) -> bool {
+        (&self.writer, self.queued) == (&earlier.writer, earlier.queued) && self.pending().next().is_none()
+    }
+
     pub fn pending(&self) -> impl Iterator<Item = &Entry> {
         self.entries.iter().filter(|entry| !entry.is_answered)
     }
@@ -90,17 +130,82 @@ impl Queue {
             let why = format!("the outbox holds {MAX_ENTRIES} edits; wait until it has sent them");
             return Err(trellis_api::Error::new(ErrorCode::TooLarge, why));
         }
-        if self.writer.is_empty() {
-            self.writer = format!("{:032x}", rand::random::<u128>());
+        if self.failed.len() >= MAX_FAILURES {
+            let why = format!("the outbox holds {MAX_FAILURES} failed edits; dismiss them");
+            return Err(trellis_api::Error::new(ErrorCode::TooLarge, why));
         }
-        let present: BTreeSet<_> = self.entries.iter().map(|entry| entry.number).collect();
-        let gone = seen.entries.iter().filter(|entry| entry.is_answered && !present.contains(&entry.number));
-        let after = gone.filter(|entry| entry.shares_an_item_with(edits)).map(|it| it.id.clone()).collect();
-        self.queued += 1;
-        let (number, edits, token) = (self.queued, edits.into(), seen.shown.token.clone());
-        let cluster = seen.cluster.clone();
-        self.entries.push(Entry { number, edits, token, after, cluster, ..Entry::default() });
+        let (number, token, cluster) = (self.queued + 1, self.shown.token.clone(), self.cluster.clone());
+        let mut entry = Entry { number, edits: edits.into(), token, cluster, ..Entry::default() };
+        if !entry.takes_nothing() && look(seen.expected(), edits) != look(self.expected(), edits) {
+            self.bind(&mut entry, seen)?;
+        }
+        self.queued = number;
+        self.entries.push(entry);
         Ok(())
+    }
+
+    /// Limits a new entry to a view that differs from the store in its items.
+    fn bind(&self, entry: &mut Entry, seen: &Queue) -> Result<(), trellis_api::Error> {
+        let [shown, present] = [seen, self].map(|queue| {
+            let about = queue.entries.iter().filter(|it| it.shares_an_item_with(&entry.edits));
+            BTreeMap::from_iter(about.map(|it| (it.number, it)))
+        });
+        let mut is_too_much = shown.len() > MAX_AFTER;
+        for gone in shown.values().filter(|it| !present.contains_key(&it.number)) {
+            let done = self.done.iter().find(|it| it.number == gone.number).map(|it| &it.id);
+            match done.or(gone.is_answered.then_some(&gone.id)) {
+                Some(id) => entry.after.push(id.clone()),
+                // It has failed, unless `done` has had no room for it.
+                None => is_too_much |= self.done.len() == MAX_ENTRIES && gone.number < self.done[0].number,
+            }
+        }
+        if is_too_much {
+            let why = "too much has been queued since the last view; look at the view again";
+            return Err(trellis_api::Error::new(ErrorCode::StaleToken, why));
+        }
+        (entry.token, entry.cluster) = (seen.shown.token.clone(), seen.cluster.clone());
+        entry.unseen = present.into_keys().filter(|number| !shown.contains_key(number)).collect();
+        entry.spared = self.spared(entry, seen);
+        Ok(())
+    }
+
+    fn spared(&self, entry: &Entry, seen: &Queue) -> Vec<Item> {
+        let (unseen, others): (Vec<_>, Vec<_>) =
+            self.entries.iter().cloned().partition(|it| entry.unseen.contains(&it.number));
+        let is_replaced = |item: &Item| {
+            entry.edits.iter().any(|it| matches!(it.op(), Op::Set | Op::Remove) && it.item() == item.name)
+        };
+        let (mut added, then) = (expected(&self.shown, &others), seen.expected());
+        added.items.retain(is_replaced);
+        for item in &mut added.items {
+            let known = then.items.iter().find(|it| it.name == item.name).map_or(0, |it| it.quantity);
+            item.quantity = (item.quantity - known).max(0);
+        }
+        let left = expected(&Shown { list: Some(added), ..Shown::default() }, &unseen);
+        left.items.into_iter().filter(is_replaced).collect()
+    }
+
+    /// Carries on from the `last` state that a process knew, if the store has been emptied since. Its pending edits fail:
+    /// sent anew, one that another process has sent would count twice.
+    pub fn follow_on(&mut self, last: &Queue) {
+        if last.writer.is_empty() || last.writer == self.writer {
+            return;
+        }
+        self.queued = self.queued.max(last.queued);
+        let why = "the outbox's store was emptied before this edit was answered";
+        for Entry { number, edits, .. } in last.pending().cloned() {
+            if self.failed.iter().all(|it| it.number != number) {
+                let error = trellis_api::Error::new(ErrorCode::SessionLost, why);
+                self.failed.push(FailedEdit { number, edits, error });
+            }
+        }
+        if self.shown.token.is_empty()
+            && self.entries.is_empty()
+            && last.entries.iter().all(|it| !it.is_answered)
+        {
+            (self.shown, self.session) = (last.shown.clone(), last.shown.token.clone());
+            self.cluster.clone_from(&last.cluster);
+        }
     }
 
     pub fn name_first(&mut self, clock: &Clock, current: &KnownCluster) {
@@ -117,44 +222,53 @@ impl Queue {
         }
     }
 
-    pub fn before(&self, entry: &Entry) -> Vec<&Entry> {
-        let earlier = self.entries.iter().take_while(|other| other.number < entry.number);
-        earlier
-            .filter(|other| other.cluster.id == entry.cluster.id && other.shares_an_item_with(&entry.edits))
-            .collect()
+    /// The entries that a node may want before this one, oldest first.
+    pub fn needed_by(&self, entry: &Entry) -> Vec<&Entry> {
+        let mut items = BTreeSet::from_iter(entry.edits.iter().map(BatchEdit::item));
+        let mut needed = Vec::new();
+        for other in self.earlier(entry).rev() {
+            if other.edits.iter().any(|part| items.contains(part.item())) {
+                items.extend(other.edits.iter().map(BatchEdit::item));
+                needed.push(other);
+            }
+        }
+        needed.reverse();
+        needed
+    }
+
+    fn earlier<'a>(&'a self, entry: &Entry) -> impl DoubleEndedIterator<Item = &'a Entry> {
+        self.entries
+            .iter()
+            .filter(|other| other.number < entry.number && other.cluster.id == entry.cluster.id)
     }
 
     pub fn sealed(&self, list: &str, entry: &Entry) -> Call {
-        let Entry { edits, token, mut after, id, .. } = entry.clone();
-        after.extend(self.before(entry).iter().map(|earlier| earlier.id.clone()));
-        after.drain(..after.len().saturating_sub(MAX_ENTRIES));
-        let (list, writer) = (list.into(), self.writer.clone());
-        let mut edit =
-            Call::Batch(BatchRequest { list, edits, id, token, after, writer, ..Default::default() });
+        let mut request = BatchRequest { writer: self.writer.clone(), ..entry.to_call(list) };
+        let is_named =
+            |it: &&Entry| it.shares_an_item_with(&entry.edits) && !entry.unseen.contains(&it.number);
+        request.after.extend(self.earlier(entry).filter(is_named).map(|earlier| earlier.id.clone()));
+        request.after.drain(..request.after.len().saturating_sub(MAX_AFTER));
+        let mut edit = Call::Batch(request);
         call::limit_to_seen(&mut edit);
         edit
     }
 
-    pub fn note_answer(&mut self, number: u64, session: &str) {
-        if let Some(at) = self.open(number) {
+    pub fn note_answer(&mut self, id: &str, session: &str) {
+        if let Some(at) = self.open(id) {
             (self.entries[at].is_answered, self.session) = (true, session.into());
         }
     }
 
-    pub fn note_failure(&mut self, number: u64, error: &trellis_api::Error) {
-        if let Some(at) = self.open(number) {
-            self.failed.push(FailedEdit {
-                number,
-                edits: self.entries.remove(at).edits,
-                error: error.clone(),
-            });
-            self.failed.drain(..self.failed.len().saturating_sub(MAX_FAILURES));
+    pub fn note_failure(&mut self, id: &str, error: &trellis_api::Error) {
+        if let Some(at) = self.open(id) {
+            let Entry { number, edits, .. } = self.entries.remove(at);
+            self.failed.push(FailedEdit { number, edits, error: error.clone() });
         }
     }
 
     /// Frees an entry of what this cluster does not have.
-    pub fn start_afresh(&mut self, number: u64, cluster: &KnownCluster) {
-        if let Some(entry) = self.open(number).map(|at| &mut self.entries[at]) {
+    pub fn start_afresh(&mut self, id: &str, cluster: &KnownCluster) {
+        if let Some(entry) = self.open(id).map(|at| &mut self.entries[at]) {
             entry.token.clear();
             if entry.cluster.id != cluster.id {
                 (entry.cluster, entry.after) = (cluster.clone(), Vec::new());
@@ -162,51 +276,22 @@ impl Queue {
         }
     }
 
-    /// Takes a list that covers the first `queued` entries, unless there have been more.
-    pub fn show(&mut self, shown: &Shown, queued: u64, cluster: &KnownCluster) {
-        if self.queued == queued {
+    /// Takes a list that is known to cover an earlier state, unless the store has got further since.
+    pub fn show(&mut self, shown: &Shown, covered: &Queue, cluster: &KnownCluster) {
+        if self.is_idle_since(covered) && self.session == covered.session {
+            self.done.extend(self.entries.drain(..).map(|Entry { number, id, .. }| Done { number, id }));
+            self.done.drain(..self.done.len().saturating_sub(MAX_ENTRIES));
             self.cluster.clone_from(cluster);
-            (self.shown, self.session, self.entries) = (shown.clone(), shown.token.clone(), Vec::new());
+            (self.shown, self.session) = (shown.clone(), shown.token.clone());
         }
     }
 
     /// The list as it will be, if nobody else edits it.
     pub fn expected(&self) -> List {
-        let list = self.shown.list.clone().unwrap_or_default();
-        let mut items: BTreeMap<_, _> = list.items.iter().map(|it| (&*it.name, it.quantity)).collect();
-        let own = list.fields.iter().map(|it| ((None, &*it.name), &*it.text));
-        let of_items = list.item_fields.iter().map(|it| ((Some(&*it.item), &*it.name), &*it.text));
-        let mut texts: BTreeMap<_, _> = own.chain(of_items).collect();
-        for part in self.entries.iter().flat_map(|entry| &entry.edits) {
-            let (quantity, key) =
-                (items.entry(part.item()).or_default(), (part.item.as_deref(), part.field()));
-            match part.op() {
-                Op::Add => *quantity = quantity.saturating_add(part.quantity.unwrap_or(1)),
-                Op::Change => *quantity = quantity.saturating_add(part.by()).max(0),
-                Op::Set => *quantity = part.quantity(),
-                Op::Remove => {
-                    *quantity = 0;
-                    texts.retain(|(item, _), _| *item != Some(part.item()));
-                }
-                Op::Put => _ = texts.insert(key, part.text()),
-                Op::Unset => _ = texts.remove(&key),
-                Op::Unspecified => {}
-            }
-        }
-        let shown = items.into_iter().filter(|(_, quantity)| *quantity > 0);
-        let items = shown.map(|(name, quantity)| Item { name: name.into(), quantity }).collect();
-        let (mut fields, mut item_fields) = (Vec::new(), Vec::new());
-        for ((item, name), text) in texts {
-            let (name, text) = (name.into(), text.into());
-            match item {
-                None => fields.push(Field { name, text }),
-                Some(item) => item_fields.push(ItemField { item: item.into(), name, text }),
-            }
-        }
-        List { items, fields, item_fields, ..list }
+        expected(&self.shown, &self.entries)
     }
 
-    fn open(&self, number: u64) -> Option<usize> {
-        self.entries.iter().position(|entry| entry.number == number && !entry.is_answered)
+    pub fn open(&self, id: &str) -> Option<usize> {
+        self.entries.iter().position(|entry| entry.id == id && !entry.is_answered)
     }
 }

@@ -5,11 +5,10 @@ use std::time::{Duration, Instant};
 
 use trellis_api::ErrorCode;
 
-use super::Shared;
 use super::queue::{Entry, Queue};
-use crate::call::{self, Takes};
+use super::{Shared, lock};
 use crate::edit::sending;
-use crate::{Error, Session, retry};
+use crate::{Error, retry};
 
 /// An id is drawn only this soon after some answer, so that it has the nodes' time and seldom waits long.
 const CONTACT_LASTS: Duration = Duration::from_secs(10);
@@ -24,7 +23,7 @@ pub(super) async fn work(shared: Arc<Shared>) {
         let has_pending = queue.pending().next().is_some();
         let result = match has_pending {
             true => send_first(&shared, contact.is_some_and(|at| at.elapsed() < CONTACT_LASTS)).await,
-            false => follow_until_queued(&shared, queue.queued).await,
+            false => follow_until_queued(&shared, &queue).await,
         };
         if has_pending {
             contact = result.is_ok().then(Instant::now);
@@ -44,14 +43,13 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
     let (clock, cluster) = (session.client.clock.clone(), session.client.cluster());
     let queue = shared.update(move |queue| queue.name_first(&clock, &cluster)).await?;
     let Some(entry) = queue.pending().next() else { return Ok(()) };
-    let (number, result) = (entry.number, deliver(session, &queue, entry).await);
+    let (id, result) = (entry.id.clone(), deliver(shared, &queue, entry).await);
     let Err(error) = result.map_err(|error| error.last().clone()) else {
         let token = session.token();
         shared.report(None);
-        shared.update(move |queue| queue.note_answer(number, &token)).await?;
+        shared.update(move |queue| queue.note_answer(&id, &token)).await?;
         return Ok(());
     };
-    let needs_no_token = call::takes(&queue.sealed(&session.list, entry)) == Takes::Nothing;
     let cluster = session.client.cluster();
     let can_start_afresh = if cluster.id == entry.cluster.id {
         !entry.token.is_empty()
@@ -59,26 +57,32 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
         cluster.can_replace(&entry.cluster)
     };
     match error.code() {
-        ErrorCode::SessionLost if needs_no_token && can_start_afresh => {
-            shared.update(move |queue| queue.start_afresh(number, &cluster)).await?
+        ErrorCode::SessionLost if entry.takes_nothing() && can_start_afresh => {
+            shared.update(move |queue| queue.start_afresh(&id, &cluster)).await?
         }
         // A new credential cures the other.
         code if retry::is_final(code) && code != ErrorCode::Unauthenticated => {
-            shared.update(move |queue| queue.note_failure(number, &error)).await?
+            shared.update(move |queue| queue.note_failure(&id, &error)).await?
         }
         _ => return Err(error.into()),
     };
     Ok(())
 }
 
-async fn deliver(session: &Session, queue: &Queue, entry: &Entry) -> Result<(), Error> {
+async fn deliver(shared: &Shared, queue: &Queue, entry: &Entry) -> Result<(), Error> {
     let send = |entry: &Entry| {
-        sending::perform(session.clone(), queue.sealed(&session.list, entry), Some(entry.cluster.id.clone()))
+        let (session, id) = (&shared.session, entry.id.clone());
+        let sending = sending::perform(
+            session.clone(),
+            queue.sealed(&session.list, entry),
+            Some(entry.cluster.id.clone()),
+        );
+        async move { sending.await.inspect_err(|_| _ = lock(&shared.tried).insert(id)) }
     };
     match send(entry).await {
         Err(error) if error.last().code() == ErrorCode::Behind => {
             // An earlier process may have sent those to a node that is now out of reach.
-            for earlier in queue.before(entry) {
+            for earlier in queue.needed_by(entry) {
                 let _ = send(earlier).await;
             }
             send(entry).await.map(drop)
@@ -87,24 +91,35 @@ async fn deliver(session: &Session, queue: &Queue, entry: &Entry) -> Result<(), 
     }
 }
 
-async fn follow_until_queued(shared: &Arc<Shared>, latest: u64) -> Result<(), Problem> {
+async fn follow_until_queued(shared: &Arc<Shared>, began: &Queue) -> Result<(), Problem> {
     tokio::select! {
-        result = follow(shared, latest) => result,
-        () = shared.until(|queue| queue.queued != latest) => Ok(()),
+        result = follow(shared) => result,
+        () = shared.until(|queue| !queue.is_idle_since(began)) => Ok(()),
     }
 }
 
-async fn follow(shared: &Arc<Shared>, latest: u64) -> Result<(), Problem> {
+async fn follow(shared: &Arc<Shared>) -> Result<(), Problem> {
     let client = &shared.session.client;
     // It takes another cluster's list only once that has replaced its own.
     match client.require_cluster(&shared.queue().cluster.id).await {
         Err(error) if error.code() == ErrorCode::SessionLost => {}
         result => result?,
     }
-    let mut watch = shared.session.watch();
+    // Also a list that looks the same: an edit under the older token would not take what the view shows.
+    let mut watch = shared.session.watch().with_every_token();
+    let mut changes = shared.state.subscribe();
     loop {
-        let (shown, cluster) = (watch.next().await?, client.cluster());
-        shared.update(move |queue| queue.show(&shown, latest, &cluster)).await?;
+        // The session has taken in this state before the watch compares a list with it.
+        let covered = changes.borrow_and_update().queue.clone();
+        let shown = tokio::select! {
+            shown = watch.next() => shown?,
+            _ = changes.changed() => continue,
+        };
+        let (token, cluster) = (shown.token.clone(), client.cluster());
+        let queue = shared.update(move |queue| queue.show(&shown, &covered, &cluster)).await?;
         shared.report(None);
+        if queue.shown.token != token || !queue.entries.is_empty() {
+            return Ok(());
+        }
     }
 }
