@@ -49,6 +49,7 @@ fn accept(list: &mut AnyObject, origin: u64, request: &EditRequest) -> Change {
         request,
         token,
         ahead: &Seen::NONE,
+        hidden: &Default::default(),
         unsalvaged: &[],
         lacks_object: false,
         old_ids_before: 0,

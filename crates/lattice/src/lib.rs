@@ -16,6 +16,7 @@ mod points;
 mod prefetch;
 pub mod register;
 mod request;
+mod spans;
 mod table;
 mod token;
 mod version;
@@ -28,6 +29,7 @@ pub use key::Key;
 pub use object::{Accepted, Cut, Garbage, Lacked, Malformed, Object, Point, Rejected, Submission};
 pub use prefetch::{Purpose, prefetch};
 pub use request::{EditId, EditRequest, RequestId, Writer};
+pub use spans::Span;
 pub use token::{Recent, RecentEdits, Token};
 pub use version::{Dot, Frontier, Origin, Seen};
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::list::InDoubt;
-use crate::token::Name;
+use crate::token::{ItemFilter, Name, SeenWhole};
 use crate::{Dot, EditId, EditRequest, Key, Purpose, RecentEdits, Seen, Token};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
@@ -209,6 +209,8 @@ pub struct Submission<'a> {
     pub token: &'a Token,
     /// The dots that the edit may have seen, and that the object lacks.
     pub ahead: &'a Seen,
+    /// Those of them that the replica itself has had, which damage hides.
+    pub hidden: &'a Seen,
     /// Edits that the replica has taken, and cannot merge until its peers have filled a hole before them.
     pub unsalvaged: &'a [EditId],
     /// The replica has lost its disk and could not get the object, so a removal takes only what its token covers.
@@ -220,9 +222,13 @@ pub struct Submission<'a> {
 }
 
 /// What the answer's token must [note](Token::note_edit) of an edit that is taken, now or earlier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Accepted {
     pub(crate) name: Name,
+    pub(crate) items: ItemFilter,
+    pub(crate) seen_whole: Vec<SeenWhole>,
+    /// Of a repeat: the dot of a copy that the object has.
+    pub(crate) copy: Option<Dot>,
     /// The clock above which its increases are placed.
     pub(crate) base: u64,
     /// The token had seen all that the object had.
@@ -249,7 +255,7 @@ pub enum Rejected {
     LacksEarlierEdit,
     /// Edits that it has not seen would change its result.
     StaleToken,
-    /// It says `only_seen`, and its token lacks edits that are being summed with others.
+    /// It says `only_seen`, and its token lacks edits that are being summed with others, or cannot tell which are its own.
     TokenTooOld,
     /// Its `answered` is not the token of its own answer.
     NotItsAnswer,

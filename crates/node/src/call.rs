@@ -124,6 +124,7 @@ impl Call {
 pub struct Rules<'a> {
     pub seal: &'a Seal,
     pub now_unix_millis: u64,
+    pub format: trellis_format::Format,
 }
 
 impl Rules<'_> {
@@ -200,7 +201,7 @@ impl Rules<'_> {
 
     fn call(&self, key: Key, token: &str, action: Action) -> Result<Call, Error> {
         let mut call = Call::new(key, Token::default(), action);
-        match self.seal.open(&call.key, token) {
+        match self.seal.open(&call.key, token, self.format) {
             Err(BadToken::OtherHistory) if call.may_have_outcome() => call.lost = Some(Lost::LookingUp),
             opened => call.session = opened.map_err(|bad| bad_token("token", bad))?,
         }
@@ -218,7 +219,8 @@ impl Rules<'_> {
         if after.len() > MAX_AFTER {
             return Err(invalid(format!("give `after` at most {MAX_AFTER} ids, not {}", after.len())));
         }
-        let answered = (!answered.is_empty()).then(|| self.seal.open(&key, answered).map(Box::new));
+        let answered =
+            (!answered.is_empty()).then(|| self.seal.open(&key, answered, self.format).map(Box::new));
         let request = EditRequest {
             edit,
             id: (!id.is_empty() || number == 0).then(|| self.id(id)).transpose()?,
@@ -409,9 +411,13 @@ mod tests {
     const NOW: u64 = 1_800_000_000_000;
 
     fn check(request: request::Call) -> Result<Call, ErrorCode> {
-        Rules { seal: &Seal::new(&[1; 16], &Default::default()), now_unix_millis: NOW }
-            .check(&request)
-            .map_err(|error| error.code())
+        Rules {
+            seal: &Seal::new(&[1; 16], &Default::default()),
+            now_unix_millis: NOW,
+            format: trellis_format::FORMAT_5,
+        }
+        .check(&request)
+        .map_err(|error| error.code())
     }
 
     fn add(change: impl FnOnce(&mut AddRequest)) -> Result<Call, ErrorCode> {

@@ -92,7 +92,11 @@ impl Node {
     /// for a client, use [`guard::Caller::door`].
     pub fn door(&self) -> Door<'_> {
         let (clock, is_closed) = (self.clock(), *self.phase.borrow() >= Phase::Draining);
-        let rules = Rules { seal: &self.seal, now_unix_millis: clock.wall_micros / 1000 };
+        let rules = Rules {
+            seal: &self.seal,
+            now_unix_millis: clock.wall_micros / 1000,
+            format: self.map.borrow().format.written,
+        };
         Door { node: self, rules, grant: None, is_closed }
     }
 

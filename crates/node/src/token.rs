@@ -14,6 +14,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use siphasher::sip::SipHasher24;
 use smallvec::SmallVec;
+use trellis_format::{FORMAT_5, Format};
 use trellis_lattice::{Key, Token};
 use trellis_map::{Charter, ClusterId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -81,14 +82,18 @@ impl Seal {
     }
 
     /// The join of any number of tokens with commas between them, if all are ours and about this object.
-    pub fn open(&self, key: &Key, tokens: &str) -> Result<Token, BadToken> {
+    pub fn open(&self, key: &Key, tokens: &str, format: Format) -> Result<Token, BadToken> {
         if tokens.is_empty() {
             return Ok(Default::default());
         }
         let mut opened = tokens.split(',').map(|token| self.open_one(key, token));
         let mut joined = opened.next().ok_or(BadToken::Invalid)??;
-        for next in opened {
-            joined.join(&next?);
+        let others: Vec<_> = opened.collect::<Result<_, _>>()?;
+        if !others.is_empty() {
+            if format >= FORMAT_5 {
+                joined.extend();
+            }
+            joined.join_all(&others);
         }
         Ok(joined)
     }
@@ -166,9 +171,9 @@ mod tests {
         for later in
             [seal_of(2, 1, None), seal_of(1, 2, None), seal_of(1, 2, Some(1)), seal_of(2, 2, Some(1))]
         {
-            assert_eq!(later.open(&key, &token), Err(BadToken::OtherHistory));
+            assert_eq!(later.open(&key, &token, FORMAT_5), Err(BadToken::OtherHistory));
         }
-        assert_eq!(seal_of(2, 2, Some(3)).open(&key, &token), Err(BadToken::Invalid));
+        assert_eq!(seal_of(2, 2, Some(3)).open(&key, &token, FORMAT_5), Err(BadToken::Invalid));
     }
 
     #[test]
@@ -176,10 +181,13 @@ mod tests {
         let (seal, key) = (seal_of(1, 1, None), Key::new('l', "home"));
         let mut earlier = seal.clone();
         earlier.head[0] = VERSION - 1;
-        assert_eq!(seal.open(&key, &text(&earlier, &key, &Frontier::default())), Err(BadToken::OtherHistory));
+        assert_eq!(
+            seal.open(&key, &text(&earlier, &key, &Frontier::default()), FORMAT_5),
+            Err(BadToken::OtherHistory)
+        );
         let mut lost = Vec::new();
         seal.lost_token(&key).write_text(&mut lost);
-        assert_eq!(seal.open(&key, str::from_utf8(&lost).unwrap()), Err(BadToken::OtherHistory));
+        assert_eq!(seal.open(&key, str::from_utf8(&lost).unwrap(), FORMAT_5), Err(BadToken::OtherHistory));
     }
 
     fn frontiers() -> impl Strategy<Value = Frontier> {
@@ -194,8 +202,9 @@ mod tests {
             let (seal, key) = (seal_of(1, 1, None), Key::new('l', "home"));
             let both = format!("{},{}", text(&seal, &key, &a), text(&seal, &key, &b));
             let mut joined = Token::from(a);
+            joined.extend();
             joined.join(&b.into());
-            prop_assert_eq!(seal.open(&key, &both), Ok(joined));
+            prop_assert_eq!(seal.open(&key, &both, FORMAT_5), Ok(joined));
         }
 
         #[test]
@@ -206,11 +215,11 @@ mod tests {
             let token = text(&seal, &key, &frontier);
             let at = at.index(token.len());
             let changed = format!("{}{other}{}", &token[..at], &token[at + 1..]);
-            prop_assert!(changed == token || seal.open(&key, &changed) == Err(BadToken::Invalid));
-            prop_assert_eq!(seal.open(&key, &token[..at.max(1)]), Err(BadToken::Invalid));
-            prop_assert_eq!(seal.open(&Key::new('l', "work"), &token), Err(BadToken::Invalid));
+            prop_assert!(changed == token || seal.open(&key, &changed, FORMAT_5) == Err(BadToken::Invalid));
+            prop_assert_eq!(seal.open(&key, &token[..at.max(1)], FORMAT_5), Err(BadToken::Invalid));
+            prop_assert_eq!(seal.open(&Key::new('l', "work"), &token, FORMAT_5), Err(BadToken::Invalid));
             let forger = Seal { head: seal.head, ..seal_of(2, 1, None) };
-            prop_assert_eq!(seal.open(&key, &text(&forger, &key, &frontier)), Err(BadToken::Invalid));
+            prop_assert_eq!(seal.open(&key, &text(&forger, &key, &frontier), FORMAT_5), Err(BadToken::Invalid));
         }
     }
 }

@@ -125,6 +125,7 @@ pub fn change_that_adds(item: &str) -> Vec<u8> {
         request,
         token: &Default::default(),
         ahead: &Seen::NONE,
+        hidden: &Default::default(),
         unsalvaged: &[],
         lacks_object: false,
         old_ids_before: 0,

@@ -10,7 +10,7 @@ use super::forgotten::Memory;
 use super::pile::Pile;
 use super::row::{Age, Kind, Row};
 use super::{ITEM_OVERHEAD, Items, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS};
-use crate::{Accepted, EditId, EditRequest, Origin, Point, Rejected, RequestId, Submission};
+use crate::{Accepted, Dot, EditId, EditRequest, Origin, Point, Rejected, RequestId, Submission};
 
 /// One edit of a request, whose names and amounts are within their bounds.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +48,8 @@ impl Items {
         let mut terms = self.terms(submission, parts)?;
         if let Some(base) = self.recognise(&terms, parts)? {
             self.complete_copies(&terms, parts, change)?;
-            return Ok(Accepted { base, saw_all: false, is_repeat: true, ..terms.accepted });
+            let copy = self.dot_of_a_copy(terms.id, parts);
+            return Ok(Accepted { base, copy, saw_all: false, is_repeat: true, ..terms.accepted });
         }
         terms.unverified = self.check_order(submission)?;
         if let Age::Numbered(writer, _) = terms.age
@@ -59,7 +60,15 @@ impl Items {
         }
         let start = change.len();
         self.write_change(&terms, parts, change).inspect_err(|_| change.truncate(start))?;
-        Ok(terms.accepted)
+        Ok(Accepted { seen_whole: self.seen_whole(&terms, parts), ..terms.accepted })
+    }
+
+    fn dot_of_a_copy(&self, id: EditId, parts: &[Part]) -> Option<Dot> {
+        let (cx, mut items) = (self.context(), parts.iter().map(|it| it.item));
+        let masked = |item| Masks::of(&self.piles, cx, item).dots_of(id);
+        items.find_map(|item| {
+            self.piles.get(cx, item).rows_with(id).map(|it| it.dot).chain(masked(item)).next()
+        })
     }
 
     /// An edit that a stranded session sends again names all its earlier ones. A copy that is here may know some of
@@ -91,8 +100,8 @@ impl Items {
 
     /// For a repeat, the clock above which it was placed. None for an edit that is to be taken.
     fn recognise(&self, terms: &Terms, parts: &[Part]) -> Result<Option<u64>, Rejected> {
-        let (Submission { request, token, .. }, Accepted { name, base, .. }) =
-            (terms.submission, terms.accepted);
+        let (Submission { request, token, .. }, &Accepted { name, base, .. }) =
+            (terms.submission, &terms.accepted);
         if self.has_row_with(terms.id) {
             let body = terms.row(0, &parts[0]).body(parts[0].item);
             let copies = |part: &Part| {
@@ -173,6 +182,9 @@ impl Items {
             let bound = pile.filter(|_| needs_binding).map(|pile| self.bind(terms, item, pile, takes));
             let rows = terms.rows(parts, item, bound.as_ref());
             if let Some(pile) = pile {
+                if takes {
+                    self.check_blur(terms, item, pile, &rows)?;
+                }
                 if takes && !terms.accepted.was_current && !terms.accepted.saw_all {
                     self.check_token(terms, pile, &rows)?;
                 }

@@ -14,8 +14,8 @@ use super::binding::{NewBinding, Order};
 use super::pile::Pile;
 use super::row::{Age, Kind, MAX_PLACE, Row};
 use super::{Items, Part, order};
-use crate::token::Name;
-use crate::{Accepted, EditId, Point, Rejected, RequestId, Seen, Submission};
+use crate::token::{ItemFilter, Name, OwnEdits};
+use crate::{Accepted, Dot, EditId, Point, Rejected, RequestId, Seen, Submission};
 
 /// An edit goes this much higher for each earlier one whose place nobody here knows. That one then seldom has to move.
 const ROOM_FOR_UNKNOWN_EDIT: u64 = 1 << 24;
@@ -28,8 +28,10 @@ pub(super) struct Terms<'a> {
     batch: u32,
     pub accepted: Accepted,
     /// What its takers have seen by dots, and the lowest place for them.
-    saw: Seen,
+    pub saw: Seen,
     clock: u64,
+    /// The session's edits beyond `saw`.
+    pub own: Option<&'a OwnEdits>,
     /// Those in its `after` that only this replica would refuse.
     pub unverified: Vec<EditId>,
 }
@@ -59,7 +61,7 @@ impl Items {
         submission: &'a Submission,
         parts: &[Part],
     ) -> Result<Terms<'a>, Rejected> {
-        let Submission { request, token, ahead, lacks_object, .. } = *submission;
+        let Submission { request, token, ahead, hidden, lacks_object, .. } = *submission;
         let (id, merged) = (request.edit_id(), self.seen(Point::Merged));
         let age = match (request.id, request.writer) {
             (Some(id), writer) => Age::of_id(id, writer),
@@ -75,29 +77,50 @@ impl Items {
             base = base.saturating_add(unknown * ROOM_FOR_UNKNOWN_EDIT).min(MAX_PLACE);
             clock = base;
         }
+        let mut own = token.own();
         if saw_all {
-            (clock, saw) = (base, merged.iter().chain(ahead.iter()).collect());
+            // The answer of format 4 covers the token's whole frontier, and says that the edit has seen it.
+            let beyond = if token.is_extended() { hidden } else { ahead };
+            (clock, saw) = (base, merged.iter().chain(beyond.iter()).chain(saw.iter()).collect());
         } else if let Some(answered) = &request.answered {
             let first = answered.answer.filter(|it| it.is_to(id)).ok_or(Rejected::NotItsAnswer)?;
             // A newer token has the places of the session's later adds, which a decrease must not pass.
             (base, clock) = (first.base, clock.min(first.base));
             if first.saw_all {
-                (clock, saw) = (base, answered.saw.clone());
+                (clock, saw, own) = (base, answered.saw.clone(), answered.own());
             }
         }
         // The retired edits were agreed here before they were retired, and the token has all that was agreed by then.
         if saw.retirements() > merged.retirements() {
             saw.join(self.seen(Point::Agreed));
         }
-        saw.retain(|dot| !dot.is_edit() || self.seen.merged.get(dot.origin) > 0 || ahead.get(dot.origin) > 0);
+        saw.retain(|dot| !dot.is_edit() || self.knows_origin(ahead, dot));
 
         let batch = if parts.len() > 1 { (xxh3_64(&request.edit) as u32).max(1) } else { 0 };
         let name = Name { id, item: Name::ANY_ITEM, body: 0 };
         let (was_current, is_resent) = (token.saw.covers(merged), request.answered.is_some());
-        let accepted = Accepted { name, base, was_current, saw_all, is_resent, is_repeat: false };
-        let mut terms = Terms { submission, id, age, batch, accepted, saw, clock, unverified: Vec::new() };
+        let mut items = ItemFilter::default();
+        parts.iter().for_each(|part| items.join(ItemFilter::of(Name::hash_of_item(part.item))));
+        let accepted = Accepted {
+            name,
+            items,
+            seen_whole: Vec::new(),
+            copy: None,
+            base,
+            was_current,
+            saw_all,
+            is_resent,
+            is_repeat: false,
+        };
+        let mut terms =
+            Terms { submission, id, age, batch, accepted, saw, clock, own, unverified: Vec::new() };
         terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
         Ok(terms)
+    }
+
+    /// Otherwise it is retired, and has no row left.
+    pub(super) fn knows_origin(&self, ahead: &Seen, dot: Dot) -> bool {
+        self.seen.merged.get(dot.origin) > 0 || ahead.get(dot.origin) > 0
     }
 
     /// Whether neither this replica nor the token has the edit.
@@ -110,12 +133,12 @@ impl Items {
         let in_token = token.names().filter(|it| [hash, Name::ANY_ITEM].contains(&it.item)).map(|it| it.id);
         let in_after = request.after.iter().map(|id| EditId::from(*id));
         let [mut of_adds, mut of_takers] = <[SmallVec<[(EditId, Role); 8]>; 2]>::default();
-        let mut clock = terms.clock;
+        let (mut clock, saw) = (terms.clock, self.saw_of(terms, item));
         let named = in_token.map(|id| (id, false)).chain(in_after.map(|id| (id, true)));
         for (id, is_in_after) in named.filter(|it| it.0 != terms.id) {
             let mut copies = SmallVec::<[_; 4]>::from_iter(
                 pile.rows_with(id)
-                    .map(|row| (row.part, row.place, row.kind == Kind::Decrease, terms.saw.has(row.dot))),
+                    .map(|row| (row.part, row.place, row.kind == Kind::Decrease, saw.has(row.dot))),
             );
             let is_covered = copies.iter().any(|it| it.3);
             copies.sort_unstable();
@@ -147,9 +170,12 @@ impl Items {
                 .map(|last| names.partition_point(|it| it.1 <= last));
             Order { awaited, followed, held, clock: if held > followed { token.clock } else { 0 } }
         });
+        let is_named = |id| of_takers.iter().any(|it| it.0 == id);
+        let spans = if takes { self.spans_of(terms, item, pile, is_named) } else { Vec::new() };
         let binding = |own: Option<EditId>| {
-            let names = of_takers.iter().map(|it| it.0).chain(own);
-            NewBinding::new(terms.saw.iter(), names, ahead.iter().filter(|it| it.is_edit()), order)
+            let (names, awaits) =
+                (of_takers.iter().map(|it| it.0).chain(own), ahead.iter().filter(Dot::is_edit));
+            NewBinding::with_spans(saw.iter(), names, awaits, order, spans.iter().copied())
         };
         Bound {
             of_adds: NewBinding::new(

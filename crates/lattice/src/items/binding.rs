@@ -2,11 +2,12 @@
 
 use smallvec::SmallVec;
 
+use crate::spans::{read_spans, write_spans};
 use crate::wire::{Origins, Put, Reader};
-use crate::{Dot, EditId, Malformed};
+use crate::{Dot, EditId, Malformed, Span};
 
-/// Four sized parts, read only when they are needed: the dots that it saw, the ids that it names, the dots that it awaits,
-/// and its [`Order`]. Empty parts at the end are left out.
+/// Sized parts, read only when they are needed: the dots that it saw, the ids that it names, the dots that it awaits,
+/// its [`Order`], and from format 5 on the spans that it saw. Empty parts at the end are left out.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Binding<'a> {
     bytes: &'a [u8],
@@ -35,8 +36,18 @@ impl NewBinding {
         awaits: impl Iterator<Item = Dot>,
         order: Order,
     ) -> Self {
+        Self::with_spans(saw, names, awaits, order, [].into_iter())
+    }
+
+    pub fn with_spans(
+        saw: impl Iterator<Item = Dot>,
+        names: impl Iterator<Item = EditId>,
+        awaits: impl Iterator<Item = Dot>,
+        order: Order,
+        spans: impl Iterator<Item = Span>,
+    ) -> Self {
         let mut bytes = SmallVec::new();
-        write(&mut bytes, Origins::default(), saw, names, awaits, order);
+        write(&mut bytes, Origins::default(), saw, names, awaits, order, spans);
         Self(bytes)
     }
 
@@ -49,6 +60,17 @@ impl<'a> Binding<'a> {
     #[inline]
     pub fn new(bytes: &'a [u8], origins: Origins<'a>) -> Self {
         Self { bytes, origins }
+    }
+
+    /// It keeps its other parts.
+    pub fn with(
+        &self,
+        saw: impl Iterator<Item = Dot>,
+        names: impl Iterator<Item = EditId>,
+        awaits: impl Iterator<Item = Dot>,
+        order: Order,
+    ) -> NewBinding {
+        NewBinding::with_spans(saw, names, awaits, order, self.spans())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -66,6 +88,9 @@ impl<'a> Binding<'a> {
         if !reader.0.is_empty() {
             reader.sized()?;
         }
+        if !reader.0.is_empty() {
+            read_spans(reader.sized()?, self.origins).try_for_each(|span| span.map(drop))?;
+        }
         reader.finish()
     }
 
@@ -73,6 +98,12 @@ impl<'a> Binding<'a> {
     #[inline]
     pub fn saw(&self) -> impl Iterator<Item = Dot> + use<'a> {
         self.dots(0)
+    }
+
+    /// Its session's own edits beyond that vector.
+    #[inline]
+    pub fn spans(&self) -> impl Iterator<Item = Span> + use<'a> {
+        read_spans(self.part(4), self.origins).flatten()
     }
 
     /// The edits that it covers whatever dots their copies have.
@@ -111,7 +142,7 @@ impl<'a> Binding<'a> {
         } else if self.reads_the_same_under(origins) {
             out.put(self.bytes);
         } else {
-            write(out, origins, self.saw(), self.names(), self.awaits(), self.order());
+            write(out, origins, self.saw(), self.names(), self.awaits(), self.order(), self.spans());
         }
     }
 
@@ -135,6 +166,7 @@ fn write(
     names: impl Iterator<Item = EditId>,
     awaits: impl Iterator<Item = Dot>,
     Order { awaited, followed, held, clock }: Order,
+    spans: impl Iterator<Item = Span>,
 ) {
     let (mut part, mut skipped) = (SmallVec::<[u8; 128]>::new(), 0);
     let mut end = |part: &mut SmallVec<[u8; 128]>| {
@@ -153,6 +185,8 @@ fn write(
     end(&mut part);
     if held > 0 {
         [awaited as u64, followed as u64, held as u64, clock].into_iter().for_each(|it| part.put_number(it));
-        end(&mut part);
     }
+    end(&mut part);
+    write_spans(&mut part, origins, spans);
+    end(&mut part);
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-use super::binding::{Binding, NewBinding, Order};
+use super::binding::{Binding, Order};
 use super::count::{Context, Fate};
 use super::erased::is_mask;
 use super::forgotten::{Forgotten, Memory};
@@ -228,7 +228,7 @@ impl Pass<'_> {
                 (row.binding.names().skip(order.awaited), Order { awaited: lacking.len(), ..order });
             let names = lacking.into_iter().chain(came).chain(rest).filter(|id| *id != EditId::SUM);
             let names = names.chain(summed.is_named_by(pile.cx, &row).then_some(EditId::SUM));
-            let binding = NewBinding::new(row.binding.saw(), names, self.awaited(&row, agreed), order);
+            let binding = row.binding.with(row.binding.saw(), names, self.awaited(&row, agreed), order);
             Row { binding: binding.get(), ..row }.write(out, origins);
         }
         summed.merge_into(out, origins);

@@ -41,7 +41,9 @@ impl Context<'_> {
 
     #[inline]
     pub fn covers(&self, binding: Binding, row: &Row) -> bool {
-        row.dot.number <= self.reach(binding, row.dot.origin) || binding.names().any(|id| id == row.id)
+        row.dot.number <= self.reach(binding, row.dot.origin)
+            || binding.names().any(|id| id == row.id)
+            || binding.spans().any(|span| span.has(row.dot))
     }
 
     /// Whether the row is spent whatever other rows there are.

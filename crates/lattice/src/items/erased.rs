@@ -14,7 +14,7 @@ use super::count::{Context, Fate};
 use super::pile::{Judged, Pile};
 use super::piles::Piles;
 use super::row::{Row, unpack};
-use crate::{EditId, Point, Seen};
+use crate::{Dot, EditId, Point, Seen};
 
 /// No text has this byte.
 const MASK_MARK: u8 = 0xfe;
@@ -56,6 +56,10 @@ impl<'a> Masks<'a> {
     /// Whether an edit with this id and [body](Row::body) is among them.
     pub fn has(&self, id: EditId, body: u32) -> bool {
         self.pile.rows_with(id).any(|it| it.batch == body.max(1))
+    }
+
+    pub fn dots_of(&self, id: EditId) -> impl Iterator<Item = Dot> + use<'a> {
+        self.pile.rows_with(id).map(|it| it.dot)
     }
 
     pub fn kill(&self, row: &Row) -> bool {

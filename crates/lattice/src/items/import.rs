@@ -75,7 +75,7 @@ impl Items {
         let dots = row.binding.saw().filter(|dot| dot.is_edit() || is_ours);
         let saw: Seen = dots.chain(other.retired.stood_for(named)).collect();
         let names = row.binding.names().map(|id| if id == EditId::SUM { sum_id } else { id });
-        NewBinding::new(saw.iter(), names, row.binding.awaits().filter(Dot::is_edit), row.binding.order())
+        row.binding.with(saw.iter(), names, row.binding.awaits().filter(Dot::is_edit), row.binding.order())
     }
 }
 

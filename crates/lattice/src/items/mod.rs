@@ -9,6 +9,7 @@
 //! - [`count`] is the rule that says what a pile shows, and [`long`] keeps that result up to date for a long one;
 //! - [`order`] keeps each edit before those that have seen it, and [`mend`] repairs the batches that lack that order;
 //! - [`accept`] takes or refuses a request, with the help of [`index`] and [`forgotten`], and [`bind`] makes its rows;
+//! - [`unread`] binds it to the edits that its session has made since it last read;
 //! - [`piles`] stores the rows, [`pile`] reads one item's, and [`shown`] spares a read the walk over them;
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
 //! - [`import`] takes rows from another history;
@@ -41,6 +42,7 @@ mod shown;
 mod sum;
 mod tree;
 mod unmerged;
+mod unread;
 mod unreplicated;
 
 pub(crate) use accept::{Part, Parts};

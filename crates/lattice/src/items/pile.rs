@@ -9,7 +9,7 @@ use super::long::{Long, Source, Tally};
 use super::order;
 use super::piles::Summary;
 use super::row::{Kind, Packed, Row, Rows, unpack};
-use crate::{EditId, Point, Seen};
+use crate::{EditId, Point, Seen, Span};
 
 pub(super) type Judged<'a> = SmallVec<[(Row<'a>, Fate); 16]>;
 
@@ -37,6 +37,12 @@ impl<'a> Pile<'a> {
         let origins = self.short.origins;
         self.short
             .chain(self.long.into_iter().flat_map(move |long| long.runs.between(origins, &NOTHING, None)))
+    }
+
+    pub fn within(&self, span: Span) -> impl Iterator<Item = Row<'a>> + use<'a> {
+        let (origins, long) = (self.short.origins, self.long);
+        let long = span.with_shadows().filter_map(move |it| Some(long?.runs.within(origins, it))).flatten();
+        unpack(self.short.filter(move |row| span.has(row.dot)).chain(long))
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row<'a>> {

@@ -7,7 +7,6 @@
 //! names, because a removal from before the retirement may still turn up, and it stays in the inner vectors
 //! that rows and deltas go by. A removal that has seen its retirement has seen its dots.
 
-use super::binding::NewBinding;
 use super::count::Fate;
 use super::row::Row;
 use super::{Context, Items};
@@ -175,7 +174,7 @@ impl Items {
                 };
                 let saw = row.binding.saw().map(known).filter(|dot| !idle.has(*dot));
                 let awaits = row.binding.awaits().filter(|dot| !idle.has(*dot));
-                let binding = NewBinding::new(saw, row.binding.names(), awaits, row.binding.order());
+                let binding = row.binding.with(saw, row.binding.names(), awaits, row.binding.order());
                 Row { binding: binding.get(), ..row }.write(out, cx.seen.origins());
             }
             true

@@ -5,12 +5,11 @@
 //! and replicas would differ for good if a copy turned up after all. Under a fresh dot it would escape the removals whose
 //! sessions had seen it. So it is merged under its [shadow](Dot::shadow), which whoever saw the dot has seen too.
 
-use super::binding::NewBinding;
 use super::delta::{check_items, for_each_item, put_part, read_change};
 use super::row::{Row, unpack};
 use crate::points::Points;
 use crate::wire::Reader;
-use crate::{Dot, Malformed, Origin, Seen};
+use crate::{Dot, Malformed, Origin, Seen, Span};
 
 /// Words a change of one `author` for a `new_author`. The rows that it gives show the same whoever that is.
 ///
@@ -19,9 +18,10 @@ pub fn shadow_of_change(change: &[u8], author: &Seen, new_author: &Seen) -> Resu
     let (old, new, mut shadow): (Vec<Origin>, Vec<Origin>, _) =
         (author.origins(), new_author.origins(), Vec::new());
     for (item, row, _) in read_change(Row::NEXT_DOT, &old, change)? {
-        let awaits: Seen = row.binding.awaits().chain(row.binding.saw()).filter(Dot::is_edit).collect();
+        let saw = row.binding.saw().chain(row.binding.spans().map(Span::last_dot));
+        let awaits: Seen = row.binding.awaits().chain(saw).filter(Dot::is_edit).collect();
         let binding =
-            NewBinding::new(row.binding.saw(), row.binding.names(), awaits.iter(), row.binding.order());
+            row.binding.with(row.binding.saw(), row.binding.names(), awaits.iter(), row.binding.order());
         put_part(&mut shadow, item, &Row { binding: binding.get(), ..row }, &new);
     }
     Ok(shadow)

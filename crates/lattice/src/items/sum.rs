@@ -14,7 +14,7 @@ use super::count::{self, Context, Fate};
 use super::pile::{Counted, Pile};
 use super::row::{Kind, Packed, Row, Rows};
 use crate::wire::Origins;
-use crate::{Cut, Dot, EditId, Origin, Point, Seen};
+use crate::{Cut, Dot, EditId, Origin, Point, Seen, Span};
 
 /// For each origin.
 const MAX_SUBTOTALS: usize = 8;
@@ -38,9 +38,11 @@ enum Role {
 #[derive(Default)]
 pub(super) struct Summed {
     rows: Vec<(Row<'static>, Seen)>,
-    /// The copies of the increases that were just summed: each origin's first dot, and their ids.
-    increases: Option<(BTreeMap<Origin, u64>, BTreeSet<EditId>)>,
+    /// The copies of the increases that were just summed: each origin's numbers, and their ids.
+    increases: Option<(Numbers, BTreeSet<EditId>)>,
 }
+
+type Numbers = BTreeMap<Origin, BTreeSet<u64>>;
 
 /// Sums what is sealed, and seals more. The rows that it replaces are spent.
 pub(super) fn step(pile: Pile, rows: &mut [(Row, Fate)], turn: u64, cut: &Cut, passed: &Seen) -> Summed {
@@ -140,24 +142,27 @@ impl Summed {
             self.add(made(Role::Subtotal, dot, Kind::Add, place, amount));
         }
 
-        let (mut firsts, mut ids) = (BTreeMap::new(), BTreeSet::new());
+        let (mut numbers, mut ids) = (Numbers::new(), BTreeSet::new());
         spend(rows, start, |row| {
             if row.kind.is_increase() {
-                firsts
-                    .entry(row.dot.origin)
-                    .and_modify(|it| *it = row.dot.number.min(*it))
-                    .or_insert(row.dot.number);
+                numbers.entry(row.dot.origin).or_default().insert(row.dot.number);
                 ids.insert(row.id);
             }
         });
         rows.iter_mut().filter(|(row, _)| row.kind == Kind::Seal).for_each(|(_, fate)| *fate = Fate::Spent);
-        self.increases = Some((firsts, ids));
+        self.increases = Some((numbers, ids));
     }
 
     /// A decrease names the sum if it saw an increase in it.
     pub fn is_named_by(&self, cx: Context, Row { kind, binding, .. }: &Row) -> bool {
-        let Some((firsts, ids)) = &self.increases else { return binding.names().any(|id| id == EditId::SUM) };
-        let by_dot = || firsts.iter().any(|(origin, first)| cx.reach(*binding, *origin) >= *first);
+        let Some((numbers, ids)) = &self.increases else {
+            return binding.names().any(|id| id == EditId::SUM);
+        };
+        let saw = numbers.keys().map(|&origin| Span { origin, after: 0, last: cx.reach(*binding, origin) });
+        let has_any = |Span { origin, after, last }| {
+            numbers.get(&origin).and_then(|it| it.range(after + 1..).next()).is_some_and(|it| *it <= last)
+        };
+        let by_dot = || saw.chain(binding.spans().flat_map(Span::with_shadows)).any(has_any);
         *kind == Kind::Decrease && (by_dot() || binding.names().any(|id| ids.contains(&id)))
     }
 

@@ -39,7 +39,7 @@ impl Submission<'_> {
         let was_answered = self.token.names().any(|it| it.id == self.request.edit_id());
         self.request.must_be_fresh()
             && !was_answered
-            && !self.token.saw.has(dot)
+            && !self.token.has_seen(dot)
             && rows(unmerged).any(is_in_the_way)
     }
 }

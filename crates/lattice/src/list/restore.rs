@@ -186,6 +186,7 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
             request,
             token,
             ahead: &Seen::NONE,
+            hidden: &Default::default(),
             unsalvaged: &[],
             lacks_object: false,
             old_ids_before: 0,

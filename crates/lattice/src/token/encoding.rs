@@ -1,22 +1,33 @@
 //! A token's bytes. Every request and answer carries one, so what equals the frontier is left out.
 
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use super::{Answer, MAX_OWN, MAX_SHOWN, Name, Role, Token};
+use super::{Answer, Extension, ItemFilter, MAX_OWN, MAX_SHOWN, Name, Named, Role, SeenWhole, Token};
 use crate::items::MAX_PLACE;
+use crate::spans::{read_spans, write_spans};
 use crate::wire::{Origins, Put, Reader};
-use crate::{EditId, Frontier, Malformed, Origin};
+use crate::{Dot, EditId, Frontier, Malformed, Origin, Seen};
 
 const SAW_DIFFERS: u8 = 1;
 const OTHERS_DIFFER: u8 = 2;
 const HAS_UNREAD_OTHERS: u8 = 4;
 const IS_ANSWER: u8 = 8;
 const SAW_ALL: u8 = 16;
+/// Comes first in an extended token. Format 4 never writes these flags.
+const EXTENDED: u8 = SAW_ALL;
 /// A count is above them.
 const FLAG_BITS: u8 = 5;
 /// The low bits of a name's item hold its role.
 const ROLE_BITS: u16 = 3;
 const NAME_BYTES: usize = 12;
+
+/// The parts that an extension has.
+const HAS_OWN_EDITS: u8 = 1;
+const HAS_UNREAD_DOTS: u8 = 2;
 
 impl Token {
     pub fn write(&self, out: &mut impl Put) {
@@ -30,6 +41,9 @@ impl Token {
             (SAW_ALL, self.answer.is_some_and(|it| it.saw_all)),
         ];
         let flags: u8 = flags.iter().map(|(flag, is_set)| flag * u8::from(*is_set)).sum();
+        if self.is_extended() {
+            out.put_byte(EXTENDED);
+        }
         out.put_byte(flags | self.undisturbed << FLAG_BITS);
         out.put_number(self.frontier.turn);
         out.put_seen(seen);
@@ -41,19 +55,22 @@ impl Token {
             out.put(&answer.id.to_le_bytes());
             out.put_number(answer.base);
         }
-        let mut bytes = [[0; NAME_BYTES]; MAX_OWN];
-        for names in self.names.chunks(MAX_OWN) {
-            for ((name, role), bytes) in names.iter().zip(&mut bytes) {
-                bytes[..8].copy_from_slice(&name.id.0.to_le_bytes());
-                bytes[8..10].copy_from_slice(&(name.item | *role as u16).to_le_bytes());
-                bytes[10..].copy_from_slice(&name.body.to_le_bytes());
+        self.extension.iter().for_each(|it| it.write(out, Origins(&origins)));
+        for Named { name, role, dot } in &self.names {
+            let mut bytes = [0; NAME_BYTES];
+            bytes[..8].copy_from_slice(&name.id.0.to_le_bytes());
+            bytes[8..10].copy_from_slice(&(name.item | *role as u16).to_le_bytes());
+            bytes[10..].copy_from_slice(&name.body.to_le_bytes());
+            out.put(&bytes);
+            if self.is_extended() {
+                write_near(out, seen, *dot);
             }
-            out.put(bytes[..names.len()].as_flattened());
         }
     }
 
     pub fn read(bytes: &[u8]) -> Result<Self, Malformed> {
-        let mut reader = Reader(bytes);
+        let is_extended = bytes.first() == Some(&EXTENDED);
+        let mut reader = Reader(&bytes[is_extended.into()..]);
         let flags = reader.byte()?;
         let has = |flag: u8| flags & flag != 0;
         let frontier = Frontier { turn: reader.number()?, seen: reader.seen()? };
@@ -72,20 +89,142 @@ impl Token {
             }),
             false => None,
         };
+        let extension = is_extended.then(|| Extension::read(&mut reader, Origins(&origins)).map(Box::new));
+        let extension = extension.transpose()?;
         // With room for the edit that it may come with.
         let count = (reader.0.len() / NAME_BYTES).min(MAX_OWN + MAX_SHOWN);
         let mut names = Vec::with_capacity(count + count.min(1));
-        for _ in 0..count {
+        while !reader.0.is_empty() && (is_extended || names.len() < count) {
             let (id, item) = (EditId(reader.fixed()?), u16::from_le_bytes(reader.array()?));
             let role = [Role::Shown, Role::Own, Role::Unread, Role::Resent][usize::from(item & ROLE_BITS)];
-            names.push((
-                Name { id, item: item & !ROLE_BITS, body: u16::from_le_bytes(reader.array()?) },
-                role,
-            ));
+            let name = Name { id, item: item & !ROLE_BITS, body: u16::from_le_bytes(reader.array()?) };
+            let dot = if is_extended { read_near(&mut reader, &frontier.seen)? } else { None };
+            names.push(Named { name, role, dot });
         }
         reader.finish()?;
         let (has_unread_others, undisturbed) = (has(HAS_UNREAD_OTHERS), flags >> FLAG_BITS);
-        Ok(Self { frontier, saw, clock, names, others, has_unread_others, answer, undisturbed })
+        Ok(Self { frontier, saw, clock, names, others, has_unread_others, answer, undisturbed, extension })
+    }
+}
+
+/// A dot that the vector has takes its origin's index, and its distance from that origin's last.
+fn write_near(out: &mut impl Put, seen: &Seen, dot: Option<Dot>) {
+    let Some(dot) = dot else { return out.put_byte(0) };
+    match seen.iter().enumerate().find(|(_, last)| last.origin == dot.origin && dot <= *last) {
+        Some((at, last)) => {
+            [at as u64 + 2, last.number - dot.number].into_iter().for_each(|it| out.put_number(it))
+        }
+        None => {
+            out.put_byte(1);
+            Origins::default().put_dot(out, dot);
+        }
+    }
+}
+
+fn read_near(reader: &mut Reader, seen: &Seen) -> Result<Option<Dot>, Malformed> {
+    match reader.number()? {
+        0 => Ok(None),
+        1 => Origins::default().read_dot(reader).map(Some),
+        at => {
+            let last = seen.iter().nth(at as usize - 2).ok_or(Malformed)?;
+            Ok(Some(Dot { number: last.number - reader.number_up_to(last.number)?, ..last }))
+        }
+    }
+}
+
+impl Extension {
+    fn write(&self, out: &mut impl Put, origins: Origins) {
+        let Self { own, unread_others } = self;
+        let parts = [(HAS_OWN_EDITS, !own.is_empty()), (HAS_UNREAD_DOTS, !unread_others.is_empty())];
+        out.put_byte(parts.iter().map(|(flag, is_set)| flag * u8::from(*is_set)).sum());
+        if !own.is_empty() {
+            let mut spans = SmallVec::<[u8; 64]>::new();
+            write_spans(&mut spans, origins, own.spans.iter());
+            out.put_sized(&spans);
+            origins.put_seen(out, &own.blurred);
+            out.put(&own.items.0.to_le_bytes());
+            out.put_number(own.whole.len() as u64);
+            for SeenWhole { item, seen } in &own.whole {
+                out.put(&item.to_le_bytes());
+                origins.put_seen(out, seen);
+            }
+        }
+        if !unread_others.is_empty() {
+            origins.put_seen(out, unread_others);
+        }
+    }
+
+    fn read(reader: &mut Reader, origins: Origins) -> Result<Self, Malformed> {
+        let (parts, mut extension) = (reader.byte()?, Self::default());
+        if parts & HAS_OWN_EDITS != 0 {
+            let spans: Vec<_> = read_spans(reader.sized()?, origins).collect::<Result<_, _>>()?;
+            extension.own.blurred = origins.read_seen(reader)?;
+            extension.own.extend(spans, ItemFilter(reader.fixed()?));
+            for _ in 0..reader.number()? {
+                extension
+                    .own
+                    .note_whole(SeenWhole { item: reader.fixed()?, seen: origins.read_seen(reader)? });
+            }
+        }
+        if parts & HAS_UNREAD_DOTS != 0 {
+            extension.unread_others = origins.read_seen(reader)?;
+        }
+        Ok(extension)
+    }
+}
+
+/// Between nodes, an extended token is an empty one of format 4 with this count, and then its bytes.
+const EXTENDED_COUNT: u8 = u8::MAX;
+
+#[derive(Serialize, Deserialize)]
+struct OfFormat4(#[serde(with = "Token")] Token);
+
+impl Serialize for Token {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !self.is_extended() {
+            return Self::serialize(self, serializer);
+        }
+        let mut bytes = SmallVec::<[u8; 256]>::new();
+        self.write(&mut bytes);
+        (OfFormat4(Self { undisturbed: EXTENDED_COUNT, ..Self::default() }), &bytes[..]).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Token {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, OfEitherFormat)
+    }
+}
+
+struct OfEitherFormat;
+
+impl<'de> Visitor<'de> for OfEitherFormat {
+    type Value = Token;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a token")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Token, A::Error> {
+        let OfFormat4(token) = parts.next_element()?.ok_or_else(|| Error::custom(Malformed))?;
+        if token.undisturbed != EXTENDED_COUNT {
+            return Ok(token);
+        }
+        let bytes: SmallVec<[u8; 256]> = parts.next_element()?.unwrap_or_default();
+        Token::read(&bytes).map_err(Error::custom)
+    }
+}
+
+/// The fixtures of format 4 hold this text, which has no extension.
+impl fmt::Debug for Token {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut fields = f.debug_struct("Token");
+        fields.field("frontier", &self.frontier).field("saw", &self.saw).field("clock", &self.clock);
+        fields.field("names", &self.names).field("others", &self.others);
+        fields.field("has_unread_others", &self.has_unread_others).field("answer", &self.answer);
+        fields.field("undisturbed", &self.undisturbed);
+        self.extension.iter().for_each(|it| _ = fields.field("extension", it));
+        fields.finish()
     }
 }
 

@@ -1,63 +1,54 @@
 //! What a session knows of one object.
 //!
 //! A token says two things that must be kept apart. Its `frontier` is what a replica needs before it may serve the
-//! session. `saw` and the names are what the session's edits may take. An edit's answer moves the frontier to all that its
-//! replica had. If it moved `saw` too, the session's next removal would take adds that it was never shown.
+//! session. `saw`, its [own](own) edits and the [names](names) are what the session's edits may take. An edit's answer moves
+//! the frontier to all that its replica had. If it moved `saw` too, the session's next removal would take adds that it was
+//! never shown.
 
 mod encoding;
+mod names;
+mod own;
 
+use names::{MAX_OWN, Named, Role};
+pub(crate) use names::{MAX_SHOWN, Name};
+pub use names::{Recent, RecentEdits};
+pub(crate) use own::{ItemFilter, OwnEdits, SeenWhole};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::items::{MAX_PLACE, name_of_change};
-use crate::{Accepted, Dot, EditId, Frontier, Seen};
+use crate::{Accepted, Dot, EditId, Frontier, Seen, Span};
 
-const MAX_OWN: usize = 8;
 /// It shares a byte with the flags.
 const MAX_UNDISTURBED: u8 = 7;
-pub(crate) const MAX_SHOWN: usize = 24;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The derived functions are for format 4's form. [`encoding`] has the traits.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Token {
     pub frontier: Frontier,
     pub(crate) saw: Seen,
     /// No edit under `frontier` or `saw` has a higher place.
     pub(crate) clock: u64,
-    /// Oldest first. An edit that reached two replicas has two dots, and only its name covers both.
-    names: Vec<(Name, Role)>,
+    /// Oldest first.
+    names: Vec<Named>,
     /// What it would need of `frontier` if it had made no edit itself.
     others: Seen,
-    /// `saw` has passed others' edits that some replica may lack, without a read that has put them in `others`.
+    /// In format 4, all of `saw` stands for [`Extension::unread_others`].
     has_unread_others: bool,
     /// Only the token of an edit's answer has this.
     pub(crate) answer: Option<Answer>,
     /// Since so many of its own last edits, it has seen none of another session's.
     undisturbed: u8,
+    #[serde(skip)]
+    extension: Option<Box<Extension>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Name {
-    pub id: EditId,
-    /// A hash of its item, or [`Name::ANY_ITEM`].
-    pub item: u16,
-    /// A hash of all that it does, which tells a repeat from a reused id.
-    pub body: u16,
-}
-
-impl Name {
-    /// Of a batch.
-    pub const ANY_ITEM: u16 = 0;
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Role {
-    /// Another's edit, which `saw` covers and some replica may lack.
-    Shown,
-    Own,
-    /// The session's own edit, which only its name covers.
-    Unread,
-    /// The same of its new copy, though another token's `saw` may cover the first.
-    Resent,
+/// What a token has from format 5 on.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Extension {
+    own: OwnEdits,
+    /// Others' edits that `saw` has passed and some replica may lack, until a read puts them in `others`.
+    unread_others: Seen,
 }
 
 /// What a second copy of an edit needs in order to mean the same as the one that was answered.
@@ -75,17 +66,6 @@ impl Answer {
     }
 }
 
-/// A copy of an edit that some replica may lack.
-#[derive(Clone, Copy, Debug)]
-pub struct Recent {
-    pub(crate) dot: Dot,
-    pub(crate) name: Name,
-    /// None if it leaves nothing that a later edit could take.
-    pub(crate) place: Option<u64>,
-}
-
-pub type RecentEdits = SmallVec<[Recent; 4]>;
-
 impl From<Frontier> for Token {
     /// Of a session that was shown all that, and knows no places or names.
     fn from(frontier: Frontier) -> Self {
@@ -94,18 +74,55 @@ impl From<Frontier> for Token {
 }
 
 impl Token {
+    /// Gives it the form of format 5. No node of format 4 reads that, or the rows that are bound to it.
+    pub fn extend(&mut self) {
+        self.extension.get_or_insert_default();
+    }
+
+    pub fn is_extended(&self) -> bool {
+        self.extension.is_some()
+    }
+
+    /// What its edits may take is this vector, its [spans](Self::spans) and its [names](Self::named_ids).
+    pub fn saw(&self) -> &Seen {
+        &self.saw
+    }
+
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        self.own().into_iter().flat_map(|own| own.spans.iter())
+    }
+
+    pub fn clock(&self) -> u64 {
+        self.clock
+    }
+
+    /// Of an edit's answer: the clock above which that edit was placed.
+    pub fn base_of_its_edit(&self) -> Option<u64> {
+        self.answer.map(|it| it.base)
+    }
+
+    pub(crate) fn own(&self) -> Option<&OwnEdits> {
+        self.extension.as_ref().map(|it| &it.own).filter(|it| !it.is_empty())
+    }
+
+    /// Whether its edits take that copy by its dot.
+    pub(crate) fn has_seen(&self, dot: Dot) -> bool {
+        self.saw.has(dot) || self.own().is_some_and(|own| own.spans.around(dot).is_some())
+    }
+
     /// Every dot that an edit under it may have seen.
     pub fn dots(&self) -> impl Iterator<Item = Dot> {
-        self.frontier.seen.iter().chain(self.saw.iter().filter(|dot| !self.frontier.seen.has(*dot)))
+        self.frontier.seen.iter().chain(self.dots_seen().filter(|dot| !self.frontier.seen.has(*dot)))
     }
 
     /// Of an edit's answer: what that edit had seen beyond its own token.
     pub fn dots_seen_by_its_edit(&self) -> impl Iterator<Item = Dot> {
-        self.saw.iter().filter(|_| self.answer.is_some_and(|it| it.saw_all))
+        self.dots_seen().filter(|_| self.answer.is_some_and(|it| it.saw_all))
     }
 
-    pub(crate) fn names(&self) -> impl Iterator<Item = Name> {
-        self.names.iter().map(|(name, _)| *name)
+    fn dots_seen(&self) -> impl Iterator<Item = Dot> {
+        let blurred = self.own().into_iter().flat_map(|own| own.blurred.iter());
+        self.saw.iter().chain(self.spans().map(Span::last_dot)).chain(blurred)
     }
 
     /// Whether it has seen no more of that edit's items than the edit had. A copy that is bound to it then means the same.
@@ -129,61 +146,84 @@ impl Token {
         if std::mem::take(&mut self.has_unread_others) {
             self.others.join(&self.saw);
         }
-        let others = self.frontier.seen.iter().map(|last| self.last_of_others(last, recent)).collect();
-        self.others = others;
-        self.names.retain(|(_, role)| *role != Role::Shown);
-        self.saw.clone_from(&self.frontier.seen);
-        self.names.iter_mut().for_each(|(_, role)| *role = Role::Own);
+        if let Some(extension) = &mut self.extension {
+            self.others.join(&std::mem::take(&mut extension.unread_others));
+        }
+        let of_others = |last: Dot| match self.last_new_of_others(last, recent) {
+            Some(number) => Dot { number: number.max(self.others.get(last.origin)), ..last },
+            None => last,
+        };
+        self.others = self.frontier.seen.iter().map(of_others).collect();
+        self.names.retain(|it| it.role != Role::Shown);
+        self.see_frontier();
         self.name_shown(recent);
     }
 
-    /// The token that comes with `stale_token`: it has seen all that the object has.
+    /// The token that comes with `stale_token`. It has seen all that the object has, and all that was blurred.
     pub fn refresh(&mut self, frontier: &Frontier, clock: u64, recent: &[Recent]) {
         self.cover(frontier, clock);
-        self.has_unread_others |= recent.iter().any(|it| !self.saw.has(it.dot) && !self.is_own(it.name.id));
-        self.saw.join(&frontier.seen);
-        self.undisturbed = 0;
-        self.name_shown(recent);
+        self.see(&frontier.seen, recent);
+        if let Some(extension) = &mut self.extension {
+            self.saw.join(&extension.own.blurred);
+            extension.unread_others.join(&extension.own.blurred);
+        }
+        self.shorten();
     }
 
     /// The same for a change that the object has yet to get back. The frontier leaves it out, since it may turn out to be lost.
     pub fn refresh_by_unmerged(&mut self, dot: Dot, change: &[u8]) {
         if let Some(name) = name_of_change(change).filter(|_| !self.saw.has(dot)) {
             self.saw.add(dot);
-            if self.names().all(|it| it.id != name.id) && self.count(Role::Shown) < MAX_SHOWN {
-                self.add_name(name, Role::Shown);
+            if self.names().all(|it| it.id != name.id) {
+                self.add_name(Named { name, role: Role::Shown, dot: self.is_extended().then_some(dot) });
             }
+            self.shorten();
         }
     }
 
     /// For the answer to an edit, from an object that has come so far with it. `recent` is seldom called.
+    ///
+    /// `made` has the dot that the request has added to the object, if any, and no other edit of the object.
     pub fn note_edit(
         &mut self,
-        Accepted { name, base, was_current, saw_all, is_resent, is_repeat }: Accepted,
+        Accepted { name, items, seen_whole, copy, base, was_current, saw_all, is_resent, is_repeat }: Accepted,
+        made: Option<Span>,
         frontier: &Frontier,
         clock: u64,
         recent: impl FnOnce() -> RecentEdits,
     ) {
         self.cover(frontier, clock);
-        if was_current {
-            self.saw.join(&frontier.seen);
-        }
         let is_named = self.names().any(|it| it.id == name.id);
         self.undisturbed = match is_named {
             true if !is_resent && self.is_own(name.id) => self.undisturbed,
             false if !is_resent && !is_repeat => self.undisturbed.saturating_add(1).min(MAX_UNDISTURBED),
             _ => 0,
         };
-        let role = if is_resent { Role::Resent } else { Role::Unread };
-        self.add_name(name, if self.saw.covers(&self.frontier.seen) { Role::Own } else { role });
-        if saw_all || self.count(Role::Unread) + self.count(Role::Resent) > MAX_OWN {
-            self.refresh(frontier, clock, &recent());
-            self.see_frontier();
+        if let Some(extension) = &mut self.extension {
+            extension.own.extend(made.into_iter().chain(copy.map(Span::of)), items);
+            seen_whole.into_iter().for_each(|it| extension.own.note_whole(it));
+            extension.own.spans.move_into(&mut self.saw);
+            let dot = if is_repeat { copy } else { made.map(Span::last_dot) };
+            self.add_name(Named { name, role: Role::Own, dot });
+        } else {
+            if was_current {
+                self.saw.join(&frontier.seen);
+            }
+            let role = if is_resent { Role::Resent } else { Role::Unread };
+            let role = if self.saw.covers(&self.frontier.seen) { Role::Own } else { role };
+            self.add_name(Named { name, role, dot: None });
+        }
+        if saw_all || self.is_too_full_for_format_4() {
+            self.see(&frontier.seen, &recent());
             self.undisturbed = saw_all.into();
-        } else if self.saw.covers(&self.frontier.seen) {
+        }
+        if self.saw.covers(&self.frontier.seen)
+            || self.is_too_full_for_format_4()
+            || saw_all && !self.is_extended()
+        {
             self.see_frontier();
         }
-        self.trim_names();
+        self.shorten();
         self.answer = Some(Answer { id: name.id.0 as u16, base, saw_all });
     }
 
@@ -197,20 +237,47 @@ impl Token {
     }
 
     pub fn join(&mut self, other: &Self) {
+        self.join_all([other]);
+    }
+
+    /// The answers to concurrent edits fill each other's gaps. So no span is dropped before all have come.
+    pub fn join_all<'a>(&mut self, others: impl IntoIterator<Item = &'a Self>) {
+        let (mut spans, mut last) = (Vec::new(), None);
+        for other in others {
+            spans.extend(other.spans());
+            self.join_but_for_spans(last.insert(other));
+        }
+        let has_seen_more = spans.iter().any(|it: &Span| !self.has_seen(it.last_dot()));
+        self.answer.iter_mut().for_each(|answer| answer.saw_all &= !has_seen_more);
+        self.extension.iter_mut().for_each(|it| it.own.spans.extend(spans.drain(..)));
+        if last.is_some_and(|last| !self.spans().all(|it| last.has_seen(it.last_dot()))) {
+            self.undisturbed = 0;
+        }
+        self.shorten();
+    }
+
+    fn join_but_for_spans(&mut self, other: &Self) {
         let role_under = |role: Role, saw: &Seen, of: &Frontier| match saw.covers(&of.seen) {
             true => role.min(Role::Own),
             false => role,
         };
-        self.names.iter_mut().for_each(|(_, role)| *role = role_under(*role, &other.saw, &self.frontier));
-        for (name, role) in &other.names {
-            self.add_name(*name, role_under(*role, &self.saw, &other.frontier));
+        if let Some(theirs) = &other.extension {
+            let ours = self.extension.get_or_insert_default();
+            ours.own.blurred.join(&theirs.own.blurred);
+            ours.own.items.join(theirs.own.items);
+            theirs.own.whole.iter().for_each(|it| ours.own.note_whole(it.clone()));
+            ours.unread_others.join(&theirs.unread_others);
+        }
+        self.names.iter_mut().for_each(|it| it.role = role_under(it.role, &other.saw, &self.frontier));
+        for named in &other.names {
+            self.add_name(Named { role: role_under(named.role, &self.saw, &other.frontier), ..*named });
         }
         self.frontier.join(&other.frontier);
         self.others.join(&other.others);
         self.clock = self.clock.max(other.clock);
         self.has_unread_others |= other.has_unread_others;
         let mut has_grown = self.saw.join(&other.saw);
-        if self.count(Role::Unread) + self.count(Role::Resent) > MAX_OWN {
+        if self.is_too_full_for_format_4() {
             (self.has_unread_others, has_grown) = (true, true);
             self.see_frontier();
         }
@@ -220,90 +287,45 @@ impl Token {
         self.undisturbed = if adds_nothing { other.undisturbed } else { 0 };
     }
 
+    /// That format has no spans. It can keep more of the session's edits covered only by covering others' too.
+    fn is_too_full_for_format_4(&self) -> bool {
+        !self.is_extended() && self.count(Role::Unread) + self.count(Role::Resent) > MAX_OWN
+    }
+
+    /// Covers all that an object has, though the session is not shown it.
+    fn see(&mut self, seen: &Seen, recent: &[Recent]) {
+        let new = |last: Dot| Some(Dot { number: self.last_new_of_others(last, recent)?, ..last });
+        let new = Seen::from_iter(seen.iter().filter_map(new));
+        match &mut self.extension {
+            Some(extension) => _ = extension.unread_others.join(&new),
+            None => self.has_unread_others |= !new.is_empty(),
+        }
+        self.saw.join(seen);
+        self.undisturbed = 0;
+        self.name_shown(recent);
+    }
+
     /// This also drops the origins that the frontier has retired.
     fn see_frontier(&mut self) {
         self.saw.clone_from(&self.frontier.seen);
-        self.names.iter_mut().for_each(|(_, role)| *role = Role::Own.min(*role));
+        self.names.iter_mut().for_each(|it| it.role = Role::Own.min(it.role));
+        self.extension.iter_mut().for_each(|it| it.own = OwnEdits::default());
     }
 
-    /// How much of an origin the session would need, up to `last`, without the edits that it made since it last read.
-    fn last_of_others(&self, last: Dot, recent: &[Recent]) -> Dot {
-        let shown = recent.iter().filter(|it| it.dot.origin == last.origin && it.dot <= last);
-        if shown.clone().next().is_none() {
-            return last;
-        }
-        let new = shown.filter(|it| !self.saw.has(it.dot) && !self.is_own(it.name.id));
-        Dot { number: new.map(|it| it.dot.number).fold(self.others.get(last.origin), u64::max), ..last }
+    fn shorten(&mut self) {
+        self.extension.iter_mut().for_each(|it| it.own.shorten(&mut self.saw));
+        self.trim_names();
     }
 
-    fn own_names(&self) -> impl DoubleEndedIterator<Item = &Name> {
-        self.names.iter().filter(|(_, role)| *role != Role::Shown).map(|(name, _)| name)
-    }
-
-    fn is_own(&self, id: EditId) -> bool {
-        self.own_names().any(|name| name.id == id)
-    }
-
-    fn count(&self, role: Role) -> usize {
-        self.names.iter().filter(|it| it.1 == role).count()
-    }
-
-    /// Names the newest that `saw` covers, as far as there is room beside those that it names already.
-    fn name_shown(&mut self, recent: &[Recent]) {
-        let room = MAX_SHOWN.saturating_sub(self.count(Role::Shown));
-        if recent.is_empty() || room == 0 {
-            return;
-        }
-        let mut named = IdFilter::default();
-        self.names().for_each(|name| named.add(name.id));
-        let is_named = |id| named.may_have(id) && self.names().any(|name| name.id == id);
-        let is_new = |it: &&Recent| it.place.is_some() && self.saw.has(it.dot) && !is_named(it.name.id);
-        let mut new: SmallVec<[_; MAX_SHOWN]> = recent.iter().filter(is_new).collect();
-        new.sort_unstable_by_key(|it| (it.place, it.dot));
-        new.dedup_by_key(|it| it.name.id);
-        let newest = &new[new.len().saturating_sub(room)..];
-        self.names.reserve(newest.len());
-        for &&Recent { name, .. } in newest {
-            match named.may_have(name.id) {
-                true => self.add_name(name, Role::Shown),
-                false => self.names.push((name, Role::Shown)),
-            }
-            named.add(name.id);
-        }
-    }
-
-    fn add_name(&mut self, name: Name, role: Role) {
-        match self.names.iter_mut().find(|(known, _)| known.id == name.id) {
-            Some((_, known)) if role.max(*known) == Role::Resent => *known = Role::Resent,
-            // One role says that it is the session's, and the other that `saw` covers it.
-            Some((_, known)) if *known != role => *known = Role::Own,
-            Some(_) => {}
-            None => self.names.push((name, role)),
-        }
-    }
-
-    /// Drops the oldest that `saw` covers.
-    fn trim_names(&mut self) {
-        let shown = self.count(Role::Shown);
-        let mut excess =
-            [shown.saturating_sub(MAX_SHOWN), (self.names.len() - shown).saturating_sub(MAX_OWN), 0, 0];
-        self.names.retain(|(_, role)| {
-            let left = &mut excess[*role as usize];
-            std::mem::replace(left, left.saturating_sub(1)) == 0
-        });
-    }
-}
-
-/// A Bloom filter, which spares most searches through a token's names. An id is a hash already.
-#[derive(Default)]
-struct IdFilter([u64; 4]);
-
-impl IdFilter {
-    fn add(&mut self, id: EditId) {
-        self.0[id.0 as usize / 64 % 4] |= 1 << (id.0 % 64);
-    }
-
-    fn may_have(&self, id: EditId) -> bool {
-        self.0[id.0 as usize / 64 % 4] & 1 << (id.0 % 64) != 0
+    /// Of an origin's edits up to `last` that some replica may lack, the last that is new to the session, or else 0.
+    /// None if there are no such edits.
+    fn last_new_of_others(&self, last: Dot, recent: &[Recent]) -> Option<u64> {
+        let listed = recent.iter().filter(|it| it.dot.origin == last.origin);
+        let shown = listed.clone().filter(|it| it.dot <= last);
+        let oldest = shown.clone().map(|it| it.dot).min()?;
+        let new = shown.filter(|it| !self.has_seen(it.dot) && !self.is_own(it.name.id));
+        // A run of the session's own may have crowded the others out.
+        let run = self.own().filter(|_| listed.count() >= MAX_SHOWN).and_then(|own| own.spans.around(oldest));
+        Some(new.map(|it| it.dot.number).fold(run.map_or(0, |it| it.after), u64::max))
     }
 }

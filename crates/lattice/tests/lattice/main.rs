@@ -10,5 +10,6 @@ mod replica;
 mod search;
 mod shapes;
 mod stories;
+mod tokens;
 mod verdicts;
 mod world;

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Deserialize;
-use trellis_lattice::{Dot, EditId, Frontier, Seen, Token};
+use trellis_lattice::{Dot, EditId, Seen, Span, Token};
 
 use crate::replica::Shown;
 
@@ -44,25 +43,26 @@ impl Op {
 pub type Part = (&'static str, Op);
 
 /// What a token says that its session has seen.
-#[derive(Deserialize)]
 pub struct Sight {
-    _frontier: Frontier,
     pub saw: Seen,
+    pub spans: Vec<Span>,
     pub clock: u64,
-    names: Vec<(EditId, u16, u16, u8)>,
-    _others: (Seen, bool),
-    /// The second is the clock above which the answered edit was placed.
-    pub answer: Option<(u16, u64, bool)>,
+    names: Vec<EditId>,
 }
 
 impl Sight {
     pub fn of(token: &Token) -> Self {
-        postcard::from_bytes(&postcard::to_extend(token, Vec::new()).unwrap()).unwrap()
+        let (spans, names) = (token.spans().collect(), token.named_ids().collect());
+        Self { saw: token.saw().clone(), spans, clock: token.clock(), names }
     }
 
     pub fn names(&self) -> impl Iterator<Item = EditId> {
-        self.names.iter().map(|it| it.0)
+        self.names.iter().copied()
     }
+}
+
+pub fn is_in(spans: &[Span], dot: Dot) -> bool {
+    spans.iter().any(|it| it.origin == dot.origin && it.after < dot.number && dot.number <= it.last)
 }
 
 /// One accepted copy of a request.
@@ -72,6 +72,7 @@ pub struct Copy {
     pub dot: Dot,
     pub parts: Vec<Part>,
     pub saw: Seen,
+    pub spans: Vec<Span>,
     pub names: Vec<EditId>,
     /// Those in its `after` that neither its token nor its replica had.
     pub lacked: Vec<EditId>,
@@ -113,7 +114,10 @@ impl<'a> Oracle<'a> {
             return edit.part < part;
         }
         by.names.contains(&edit.id())
-            || edit.copies.iter().any(|it| by.saw.has(it.dot) || retired.has(it.dot))
+            || edit
+                .copies
+                .iter()
+                .any(|it| by.saw.has(it.dot) || is_in(&by.spans, it.dot) || retired.has(it.dot))
     }
 
     /// Each edit goes at its lowest copy, or as much lower as it takes to come before all that have seen it.

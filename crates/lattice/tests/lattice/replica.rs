@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use trellis_lattice::list::{self, Edit};
 use trellis_lattice::{
     Accepted, AnyObject, Cut, Dot, EditRequest, Frontier, Key, Object, Origin, Point, Rejected, RequestId,
-    Seen, Submission, Token, counter,
+    Seen, Span, Submission, Token, counter,
 };
 
 #[derive(Clone)]
@@ -20,6 +20,9 @@ pub struct Replica {
     pub everywhere: Seen,
     pub old_ids_before: u64,
     pub is_unverified: bool,
+    pub is_of_format_4: bool,
+    /// The dot that the last request has added, with the numbers since the one before.
+    pub made: Option<Span>,
 }
 
 /// A change as it travels.
@@ -99,6 +102,8 @@ impl Replica {
             everywhere: none,
             old_ids_before: 0,
             is_unverified: false,
+            is_of_format_4: false,
+            made: None,
         }
     }
 
@@ -152,6 +157,7 @@ impl Replica {
         request: &EditRequest,
         token: &Token,
     ) -> Result<(Accepted, Option<Sent>), Rejected> {
+        let token = &self.taken_in(token.clone());
         let seen = token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
         let ahead = &seen.filter(|dot| !self.have.has(*dot)).collect();
         let (old_ids_before, is_unverified, mut change) =
@@ -160,6 +166,7 @@ impl Replica {
             request,
             token,
             ahead,
+            hidden: &Default::default(),
             unsalvaged: &[],
             lacks_object: false,
             old_ids_before,
@@ -168,6 +175,7 @@ impl Replica {
         let accepted = self.object.prepare(&submission, &mut change)?;
         let dot = Dot { origin: self.origin, number: self.have.get(self.origin) + 2 };
         let sent = (!change.is_empty()).then(|| Sent { dot, author: self.frontier(), change });
+        self.made = sent.as_ref().map(|_| Span { after: self.have.get(self.origin), ..Span::of(dot) });
         sent.iter().for_each(|sent| self.apply(sent));
         Ok((accepted, sent))
     }
@@ -217,17 +225,29 @@ impl Replica {
         entry
     }
 
-    pub fn token_of_edit(&mut self, mut token: Token, request: &EditRequest, accepted: Accepted) -> Token {
+    fn taken_in(&self, mut token: Token) -> Token {
+        if !self.is_of_format_4 {
+            token.extend();
+        }
+        token
+    }
+
+    /// For the last request.
+    pub fn token_of_edit(&mut self, token: Token, request: &EditRequest, accepted: Accepted) -> Token {
+        let mut token = self.taken_in(token);
         if let Some(answered) = &request.answered {
             token.let_go_of_copies(answered);
             self.shorten(&mut token);
         }
         let (frontier, clock) = (self.frontier(), self.object.clock());
-        token.note_edit(accepted, &frontier, clock, || self.object.unreplicated_edits(&self.everywhere));
+        token.note_edit(accepted, self.made, &frontier, clock, || {
+            self.object.unreplicated_edits(&self.everywhere)
+        });
         travelled(&token)
     }
 
-    pub fn fresh_token(&mut self, mut token: Token) -> Token {
+    pub fn fresh_token(&mut self, token: Token) -> Token {
+        let mut token = self.taken_in(token);
         token.refresh(
             &self.frontier(),
             self.object.clock(),
@@ -237,7 +257,8 @@ impl Replica {
     }
 
     /// None if the replica is behind the token.
-    pub fn read(&mut self, mut token: Token) -> Option<Token> {
+    pub fn read(&mut self, token: Token) -> Option<Token> {
+        let mut token = self.taken_in(token);
         (self.turn >= token.frontier.turn && self.have.covers(&token.frontier.seen)).then(|| {
             self.shorten(&mut token);
             token.show(
@@ -258,5 +279,6 @@ impl Replica {
 fn travelled(token: &Token) -> Token {
     let back = Token::read(&written(|out| token.write(out))).unwrap();
     assert_eq!(back, *token);
+    assert_eq!(postcard::from_bytes(&postcard::to_extend(token, Vec::new()).unwrap()).as_ref(), Ok(token));
     back
 }

@@ -149,6 +149,54 @@ fn script(seed: u64) -> (World, Vec<Step>) {
     (world, steps)
 }
 
+/// Sessions seldom read, and edit the same few items between each other's edits, so their tokens are full of gaps.
+fn unread_runs(seed: u64) -> (World, Vec<Step>) {
+    use Manner::*;
+    let r = &mut SmallRng::seed_from_u64(seed);
+    let world = World::new(list::KIND, 3, 3, *[2, 256, 256].choose(r).unwrap());
+    let items: &[_] = if r.random() { &["milk"] } else { &["milk", "eggs"] };
+    let mix =
+        Mix { kind: list::KIND, items, removals: *[1, 4, 10].choose(r).unwrap(), has_fields: r.random() };
+    let rare = [(); 8].map(|()| r.random_range(0..2));
+    let weights: Vec<u32> =
+        [30, r.random_range(1..20), r.random_range(0..6)].into_iter().chain(rare).collect();
+    let (mut steps, mut made, roaming) = (vec![], 0, r.random_range(0..4));
+    for _ in 0..r.random_range(15..70) {
+        let (at, millis) = (r.random_range(0..3), 50 + made as u64);
+        match *Vec::from_iter(0..weights.len()).choose_weighted(r, |it| weights[*it]).unwrap() {
+            session @ (0 | 1) => {
+                let parts = (0..*[1, 1, 1, 1, 3].choose(r).unwrap()).map(|_| mix.part(r)).collect();
+                let manner = if r.random_ratio(1, 30) {
+                    Plain
+                } else {
+                    *[Sealed, Queued, Numbered].choose(r).unwrap()
+                };
+                let (at, heard) =
+                    (Some(if r.random_ratio(roaming, 8) { at } else { 0 }), r.random_ratio(15, 16));
+                steps.push(Step::Edit { session, parts, millis, manner, at, heard });
+                made += 1;
+            }
+            2 => steps.push(Step::Pass {
+                from: r.random_range(0..3),
+                to: at,
+                way: Way::Changes(r.random_range(1..20)),
+            }),
+            3 if made > 0 => {
+                let (request, newer_token) = (r.random_range(0..made), r.random_ratio(1, 4));
+                steps.push(Step::Copy { request, at, heard: r.random(), newer_token })
+            }
+            4 => steps.push(Step::Pass { from: r.random_range(0..3), to: at, way: Way::Fetch }),
+            5 => steps.push(Step::Resend { session: 0, at }),
+            6 => steps.push(Step::Read { session: r.random_range(0..2), at }),
+            7 => steps.push(Step::Restart { at }),
+            8 => steps.extend([Step::Age(millis), Step::Heal, Step::Collect { at }]),
+            9 => steps.push(Step::Agree { at, checkout: r.random_ratio(1, 4) }),
+            _ => steps.push(Step::Heal),
+        }
+    }
+    (world, steps)
+}
+
 fn run(world: &World, steps: &[Step]) -> Result<Met, String> {
     let mut world = world.clone();
     steps.iter().try_for_each(|step| world.step(step))?;
@@ -176,9 +224,9 @@ fn shrink(world: &World, mut steps: Vec<Step>) -> Vec<Step> {
     steps
 }
 
-fn search(history: fn(u64) -> (World, Vec<Step>)) -> Met {
+fn search(history: fn(u64) -> (World, Vec<Step>), histories: u64) -> Met {
     const THREADS: u64 = 4;
-    let histories = std::env::var("HISTORIES").map_or(20_000, |it| it.parse().unwrap());
+    let histories = std::env::var("HISTORIES").map_or(histories, |it| it.parse().unwrap());
     let (met, failures) = (Mutex::new(Met::new()), Mutex::new(Vec::new()));
     let try_seed = |seed| {
         let (world, steps) = history(seed);
@@ -209,7 +257,7 @@ fn search(history: fn(u64) -> (World, Vec<Step>)) -> Met {
 
 #[test]
 fn random_histories_show_what_the_oracle_says() {
-    let met = search(history);
+    let met = search(history, 20_000);
     assert!(met.len() == 13 && met.values().all(|times| *times > 200), "too tame: {met:#?}");
 }
 
@@ -238,7 +286,13 @@ fn the_histories_that_have_found_bugs_show_what_the_oracle_says() {
 
 #[test]
 fn a_sessions_edits_keep_their_order_whichever_copies_a_replica_has() {
-    let met = search(script);
+    let met = search(script, 20_000);
+    assert!(met["a resent copy"] > 200 && met["an exact view of a long item"] > 200, "too tame: {met:#?}");
+}
+
+#[test]
+fn a_session_that_does_not_read_takes_its_own_edits_and_no_others() {
+    let met = search(unread_runs, 3000);
     assert!(met["a resent copy"] > 200 && met["an exact view of a long item"] > 200, "too tame: {met:#?}");
 }
 

@@ -101,6 +101,20 @@ fn concurrent_edits_merge_as_the_guarantees_say() {
 }
 
 #[test]
+fn a_removal_takes_all_its_sessions_unread_edits_and_none_of_those_between_them() {
+    tell(&[
+        ("a0+1 a0r B0+5 9#a0o a0x 0:5", 5),
+        ("a0+1 B0+5 a0+1 20#a0o B0+5 a0+1 20#a0o a0x 0:10", 10),
+        // At a replica that has none of them.
+        ("a0+1 B0+5 a0+1 20#a0o B0+5 a0+1 20#a0o a1x", 10),
+        ("B0+5 40#a0+1 B0+5 20#a0o a1=2", 12),
+        // The decrease lives as long as its session's add, and no longer.
+        ("B0+5 a0+3 20#a0o a1-1", 7),
+        ("B0+5 c0r 40#B0+1 a0+3 20#a0o a1-1 0>1 1:47 c0x", 42),
+    ]);
+}
+
+#[test]
 fn a_decrease_dies_with_what_it_decreased() {
     tell(&[
         ("a0+5 * b1r b1-1 $0 a0+1", 1),

@@ -9,7 +9,7 @@ use trellis_lattice::{
     counter,
 };
 
-use crate::oracle::{self, Copy, Op, Oracle, Part, Sight};
+use crate::oracle::{self, Copy, Op, Oracle, Part, Sight, is_in};
 use crate::promises;
 use crate::replica::{Entry, Replica, Sent, Shown, id};
 
@@ -125,7 +125,6 @@ struct Session {
     /// The requests that it has made or been shown, and the most that its token can fairly cover.
     knew: BTreeSet<usize>,
     may_take: BTreeSet<usize>,
-    unread: BTreeSet<usize>,
     unanswered: BTreeSet<usize>,
     /// With the tokens of their first answers.
     answered: BTreeMap<usize, Token>,
@@ -458,7 +457,11 @@ impl World {
         let (saw, mut rows) = (self.whole(&sight.saw), self.facts.iter().filter(|it| have.has(it.copy.dot)));
         let is_covered = |index: usize| {
             let mut copies = self.facts.iter().filter(|it| it.request == index && have.has(it.copy.dot));
-            copies.any(|it| saw.has(it.copy.dot) || sight.names().any(|id| id == it.copy.id))
+            copies.any(|it| {
+                saw.has(it.copy.dot)
+                    || is_in(&sight.spans, it.copy.dot)
+                    || sight.names().any(|id| id == it.copy.id)
+            })
         };
         let is_right = rows.all(|it| !sent.contains(&it.request) || is_covered(it.request));
         demand!(is_right, "the answers to a resend cover only copies that are out of reach");
@@ -564,7 +567,7 @@ impl World {
             clock = base;
         }
         if request.is_first_copy {
-            (saw, clock) = (replica.have.iter().chain(then.token.dots()).collect(), base);
+            (saw, clock) = (replica.have.iter().chain(sight.saw.iter()).collect(), base);
         }
         let lowest =
             |id: &EditId, nth| here().filter(|it| it.id == *id).map(|it: &Copy| it.places[nth]).min();
@@ -576,7 +579,7 @@ impl World {
             })
         };
         if let Some(answered) = &request.answered {
-            base = Sight::of(answered).answer.unwrap().1;
+            base = answered.base_of_its_edit().unwrap();
             clock = clock.min(base);
         }
         saw.join(&self.whole(&saw).meet(&self.log[replica.turn as usize].agreed));
@@ -601,6 +604,7 @@ impl World {
             dot,
             parts: parts.clone(),
             saw,
+            spans: sight.spans.clone(),
             names: sight.names().chain(after).collect(),
             lacked,
             places,
@@ -611,11 +615,14 @@ impl World {
     fn hear(&mut self, index: usize, sent: &Request, at: usize, token: Token) -> Verdict {
         let mut now = std::mem::take(&mut self.sessions[sent.session]);
         now.token.join(&token);
-        now.knew.insert(index);
+        // A number that has no row left is spent everywhere, or summed. There is nothing for a token to cover.
+        let mut cuts = self.log[..=self.replicas[at].turn as usize].iter().flat_map(|it| &it.entry.cut);
+        let is_collected =
+            sent.request.id.is_none() && cuts.any(|cut| self.under(&cut.seen).contains(&index));
+        now.knew.extend((!is_collected).then_some(index));
         now.may_take.extend(sent.then.may_take.iter().chain([&index]));
-        now.unread.extend(sent.then.unread.iter().chain([&index]));
-        if sent.request.is_first_copy || now.unread.len() > 8 {
-            now.may_take.extend(self.under(&self.whole(&now.token.frontier.seen)));
+        if sent.request.is_first_copy {
+            now.may_take.extend(self.under(&self.replicas[at].have));
         }
         if now.unanswered.remove(&index) && self.under(&self.replicas[at].have).contains(&index) {
             now.answered.insert(index, token);
@@ -628,7 +635,7 @@ impl World {
         if let Some(token) = self.replicas[at].read(self.sessions[session].token.clone()) {
             let (shown, now) = (self.under(&self.replicas[at].have), &mut self.sessions[session]);
             demand!(now.knew.is_subset(&shown), "a read lacks an edit of its session");
-            (now.token, now.unread, now.may_take, now.knew) = (token, BTreeSet::new(), shown.clone(), shown);
+            (now.token, now.may_take, now.knew) = (token, shown.clone(), shown);
         }
         self.check_token(session)
     }
@@ -637,6 +644,7 @@ impl World {
     fn check_token(&self, session: usize) -> Verdict {
         let (session, sight) = (&self.sessions[session], Sight::of(self.token(session)));
         let mut covered = self.under(&self.whole(&sight.saw));
+        covered.extend(self.facts.iter().filter(|it| is_in(&sight.spans, it.copy.dot)).map(|it| it.request));
         let highest = |index: &usize| {
             let copies = self.facts.iter().filter(|it| it.request == *index);
             copies.filter_map(|it| it.copy.places.iter().max()).min().copied()
@@ -785,14 +793,17 @@ impl World {
             let names = Vec::from_iter(sight.names().chain(after).chain(resent.flat_map(|it| it.1.clone())));
             // A repeat with a newer token has seen what that covers.
             let has_one_token = edit.copies.iter().all(|it| it.clock == sight.clock);
-            if has_one_token { (self.whole(&sight.saw), names) } else { Default::default() }
+            if has_one_token { (self.whole(&sight.saw), sight.spans, names) } else { Default::default() }
         }));
         promises::quantities(&Vec::from_iter(edits.iter().map(|it| it.op)), |later, earlier| {
-            let ((saw, names), later, earlier) = (&sights[later], edits[later], edits[earlier]);
+            let ((saw, spans, names), later, earlier) = (&sights[later], edits[later], edits[earlier]);
             match later.id() == earlier.id() {
                 _ if later.op.is_increase() == earlier.op.is_increase() => false,
                 true => earlier.part < later.part,
-                false => names.contains(&earlier.id()) || earlier.copies.iter().any(|it| saw.has(it.dot)),
+                false => {
+                    names.contains(&earlier.id())
+                        || earlier.copies.iter().any(|it| saw.has(it.dot) || is_in(spans, it.dot))
+                }
             }
         })
     }

@@ -329,6 +329,7 @@ mod tests {
                 request: &trellis_lattice::EditRequest { edit, id, ..Default::default() },
                 token: &Token::default(),
                 ahead: &Seen::NONE,
+                hidden: &Default::default(),
                 unsalvaged: &[],
                 lacks_object: false,
                 old_ids_before: 0,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{Accepted, Dot, Object, Origin, Rejected, Seen, Submission, id_of_change};
+use trellis_lattice::{Accepted, Dot, Object, Origin, Rejected, Seen, Span, Submission, id_of_change};
 use trellis_mesh::Lane;
 
 use super::stream::Change;
@@ -89,16 +89,31 @@ impl<O: Object> Visit<'_, O> {
         if let Err(refusal) = self.may_take_edit() {
             return self.refuse(&caller, refusal);
         }
+        self.extend_token(&mut caller.token);
+        let before = self.slot.seen().get(self.replica.origin);
         let answer = match self.take_edit(&caller, edit) {
-            Ok(accepted) => Answer::Edited {
-                token: self.token_of_edit(std::mem::take(&mut caller.token), &edit.request, accepted),
-            },
+            Ok(accepted) => {
+                let (token, made) = (std::mem::take(&mut caller.token), self.made_since(before));
+                Answer::Edited { token: self.token_of_edit(token, &edit.request, accepted, made) }
+            }
             Err(rejected) => match self.refusal_of(&edit.request, rejected) {
                 Some(refusal) => return self.refuse(&caller, refusal),
                 None => Answer::Stale { token: self.fresh_token(std::mem::take(&mut caller.token)) },
             },
         };
         self.answer(&caller, answer);
+    }
+
+    /// The dot that this replica has just made, if any, with the numbers since its last for this object.
+    fn made_since(&self, before: u64) -> Option<Span> {
+        let span = Span {
+            origin: self.replica.origin,
+            after: before,
+            last: self.slot.seen().get(self.replica.origin),
+        };
+        // A hole may hide others' edits between the two.
+        let is_in_hole = self.replica.is_unusable(&self.slot.key);
+        (span.last > before).then(|| if is_in_hole { Span::of(span.last_dot()) } else { span })
     }
 
     fn may_take_edit(&mut self) -> Result<(), Refusal> {
@@ -116,12 +131,9 @@ impl<O: Object> Visit<'_, O> {
     ) -> Result<Accepted, Rejected> {
         // This replica has seen the unsalvaged edits too, though its object does not show them yet.
         // They stay out of the token, which their loss would spoil.
-        let seen =
-            caller.token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
-        let (mut ahead, mut unsalvaged) =
-            (Seen::from_iter(seen.filter(|dot| !self.can_show(*dot))), Vec::new());
+        let (mut hidden, mut unsalvaged) = (Seen::NONE, Vec::new());
         for change in self.unsalvaged() {
-            ahead.add(change.dot);
+            hidden.add(change.dot);
             unsalvaged.extend(id_of_change(change.payload));
         }
         // A hole hides what this replica has seen of the object, but the shard's version vector still covers it.
@@ -132,8 +144,11 @@ impl<O: Object> Visit<'_, O> {
             && self.slot.object.takes_away(&request.edit)
         {
             let have = self.replica.streams.have();
-            have.iter().filter(|dot| !self.slot.seen().has(*dot)).for_each(|dot| _ = ahead.add(dot));
+            have.iter().filter(|dot| !self.slot.seen().has(*dot)).for_each(|dot| _ = hidden.add(dot));
         }
+        let seen =
+            caller.token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
+        let ahead = Seen::from_iter(seen.filter(|dot| !self.can_show(*dot)).chain(hidden.iter()));
         let may_be_old = is_in_hole || !self.is_verified(caller) && self.slot.verified.is_none();
         // A disk that may be old must refuse whatever may be forgotten. Any other follows no leap that a region disputes.
         let now = if may_be_old { self.cx.clock.wall_micros } else { self.cx.expiry.stamp(&self.cx.clock) };
@@ -141,6 +156,7 @@ impl<O: Object> Visit<'_, O> {
             request,
             token: &caller.token,
             ahead: &ahead,
+            hidden: &hidden,
             unsalvaged: &unsalvaged,
             lacks_object: *lacks_object && !is_in_hole,
             old_ids_before: self.old_ids_before(now),

@@ -1,6 +1,7 @@
 //! The tokens of answers. Each covers the request's.
 
-use trellis_lattice::{Accepted, Object, Point, RecentEdits};
+use trellis_format::FORMAT_5;
+use trellis_lattice::{Accepted, Object, Point, RecentEdits, Span};
 
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -16,6 +17,7 @@ impl<O: Object> Visit<'_, O> {
     pub(super) fn show_to(&mut self, mut token: Token, frontier: &Frontier, clock: u64) -> Token {
         // The object may have been retired while the request waited.
         self.shorten(&mut token.frontier);
+        self.extend_token(&mut token);
         token.show(frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
         token
     }
@@ -38,13 +40,14 @@ impl<O: Object> Visit<'_, O> {
         mut token: Token,
         request: &EditRequest,
         accepted: Accepted,
+        made: Option<Span>,
     ) -> Token {
         if let Some(answered) = &request.answered {
             token.let_go_of_copies(answered);
             self.shorten(&mut token.frontier);
         }
         let (frontier, clock) = (self.lasting_frontier(), self.slot.object.clock());
-        token.note_edit(accepted, &frontier, clock, || self.unreplicated_edits());
+        token.note_edit(accepted, made, &frontier, clock, || self.unreplicated_edits());
         token
     }
 
@@ -52,6 +55,12 @@ impl<O: Object> Visit<'_, O> {
         token.refresh(&self.lasting_frontier(), self.slot.object.clock(), &self.unreplicated_edits());
         self.unsalvaged().for_each(|it| token.refresh_by_unmerged(it.dot, it.payload));
         token
+    }
+
+    pub(super) fn extend_token(&self, token: &mut Token) {
+        if self.cx.format() >= FORMAT_5 {
+            token.extend();
+        }
     }
 
     fn unreplicated_edits(&mut self) -> RecentEdits {

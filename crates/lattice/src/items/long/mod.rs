@@ -6,6 +6,7 @@
 mod bulk;
 mod order;
 mod runs;
+mod spans;
 mod tally;
 mod update;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::items::count::Context;
 use crate::items::row::{Packed, Row, Rows, unpack};
 use crate::wire::Origins;
-use crate::{Dot, Origin, Seen};
+use crate::{Dot, Origin, Seen, Span};
 
 const CHUNK_BYTES: usize = 512;
 
@@ -64,6 +64,12 @@ impl Runs {
             let last = through.map_or(u64::MAX, |seen| seen.get(*origin));
             rows_after(chunks, origins, after.get(*origin)).take_while(move |row| row.dot.number <= last)
         })
+    }
+
+    pub fn within<'a>(&'a self, origins: Origins<'a>, span: Span) -> impl Iterator<Item = Packed<'a>> {
+        let run = self.runs.iter().find(|(origin, _)| *origin == span.origin);
+        rows_after(run.map_or(&[], |(_, chunks)| chunks), origins, span.after)
+            .take_while(move |row| row.dot.number <= span.last)
     }
 
     /// The bytes of the rows that `seen` does not cover, a chunk at a time.

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Source;
+use super::spans::BySpan;
 use crate::items::count::{Effect, Fate};
 use crate::items::row::{Kind, Row};
 use crate::items::tree::{Entry, Only, Total, Tree};
@@ -19,6 +20,7 @@ pub(in crate::items) struct Tally {
     /// All the removals together, for the rows that are yet to come.
     pub(super) removed: Tree<Removed>,
     pub(super) removed_by_name: Tree<Only<(EditId, Group)>>,
+    pub(super) by_span: BySpan,
     /// Each counting decrease under the last dot that it covers of one origin which has an increase for it. Each idle one
     /// under all its dots and [names](name_as_dot). It is judged again only when the increases up to such a dot come or go.
     pub(super) watching: Tree<Only<(Dot, Dot, u8)>>,
@@ -204,7 +206,7 @@ impl Tally {
         let removals =
             self.removed.heap_bytes() + self.removed_by_name.heap_bytes() + self.holders.heap_bytes();
         let replay = self.watching.heap_bytes() + self.sets.heap_bytes() + self.line.heap_bytes();
-        self.copies.heap_bytes() + self.standing.heap_bytes() + removals + replay
+        self.copies.heap_bytes() + self.standing.heap_bytes() + self.by_span.heap_bytes() + removals + replay
     }
 
     /// How many it has taken.

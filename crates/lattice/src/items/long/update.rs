@@ -109,6 +109,7 @@ impl<'t, 'a> Update<'t, 'a> {
             self.unbacked.extend((copy.fate == Fate::Idle).then_some((copy.dot, copy.part)));
         }
         self.note_order(row);
+        self.wake_by_span(row);
         if is_watched && self.tally.first_increase(row.dot.origin).is_none() {
             self.wake(row.dot, u64::MAX);
             self.wake(Dot { origin: row.dot.origin.original(), ..row.dot }, u64::MAX);
@@ -182,6 +183,7 @@ impl<'t, 'a> Update<'t, 'a> {
             takes(group, row.dot.origin)
                 || row.dot.origin.is_shadow() && takes(group, row.dot.origin.original())
                 || removed_by_name.get((row.id, group)).is_some()
+                || self.tally.by_span.takes(group, row)
         })
     }
 
@@ -198,7 +200,8 @@ impl<'t, 'a> Update<'t, 'a> {
                 .update((group, dot.origin), |old| Some(Removed::with(old, group, dot, removal.id)));
         }
         let own: SmallVec<[Dot; 1]> = self.tally.dots_of(removal.id).chain([removal.dot]).collect();
-        self.spend_through(groups, |origin| cx.reach(binding, origin), &own);
+        self.spend_through(groups.clone(), |origin| cx.reach(binding, origin), &own);
+        self.remove_by_spans(removal, group, &groups, &own);
         for id in binding.names().filter(|id| *id != removal.id) {
             self.tally.removed_by_name.insert(Only((id, group)));
             let named = self.tally.rows_with(self.source, id);
@@ -237,7 +240,7 @@ impl<'t, 'a> Update<'t, 'a> {
     }
 
     /// Spends all copies of an edit.
-    fn spend(&mut self, entry: Standing) {
+    pub(super) fn spend(&mut self, entry: Standing) {
         for copy in self.duplicates_of(entry).into_iter().flatten().chain([entry]) {
             self.set_fate(copy, Fate::Spent);
             self.note_moved(copy.dot);
@@ -281,6 +284,7 @@ impl<'t, 'a> Update<'t, 'a> {
             named.find(|row| row.kind.is_increase() && self.tally.entry_of(row).is_some()).map(|row| row.dot)
         };
         let backer = by_dot.max().map(|(_, dot)| dot).or_else(by_name);
+        let backer = backer.or_else(|| self.backer_by_span(&bindings, dot, part));
         let mut watch = |watched| self.tally.watching.insert(Only((watched, dot, part)));
         match backer {
             Some(backer) => watch(backer),

@@ -1,0 +1,118 @@
+//! The part of a [tally](super::Tally) for rows that cover [spans](crate::Span) of dots.
+
+use std::ops::RangeInclusive;
+
+use super::tally::{FIRST_DOT, Group, INCREASES, after};
+use super::update::Update;
+use crate::items::binding::Binding;
+use crate::items::row::Row;
+use crate::items::tree::{Entry, Only, Tree};
+use crate::{Dot, EditId, Span};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct BySpan {
+    /// What removals cover, for the rows that are yet to come. Spans overlap, so each is cut into aligned blocks.
+    removed: Tree<Block>,
+    /// No block has as many bits.
+    bits: u8,
+    /// Each idle decrease, under the last dot of each of its spans.
+    idle: Tree<Only<(Dot, Dot, u8)>>,
+}
+
+/// The dots that differ from its first only in so many low bits.
+#[derive(Clone, Copy, Debug)]
+struct Block {
+    key: (Group, Dot, u8),
+    /// None if several edits take it. A set may cover its own first copy, and must not take that.
+    by: Option<EditId>,
+}
+
+impl Entry for Block {
+    type Key = (Group, Dot, u8);
+
+    fn key(&self) -> Self::Key {
+        self.key
+    }
+}
+
+impl BySpan {
+    pub fn heap_bytes(&self) -> usize {
+        self.removed.heap_bytes() + self.idle.heap_bytes()
+    }
+
+    pub fn takes(&self, group: Group, row: &Row) -> bool {
+        let first = |bits: u8| Dot { number: row.dot.number >> bits << bits, ..row.dot };
+        let mut blocks = (0..self.bits).filter_map(|bits| self.removed.get((group, first(bits), bits)));
+        blocks.any(|block| block.by != Some(row.id))
+    }
+
+    fn remove(&mut self, group: Group, Span { origin, mut after, last }: Span, by: EditId) {
+        while after < last {
+            let bits = (after + 1).trailing_zeros().min((last - after).ilog2()) as u8;
+            let key = (group, Dot { origin, number: after + 1 }, bits);
+            self.removed.update(key, |old| {
+                Some(Block { key, by: old.is_none_or(|it| it.by == Some(by)).then_some(by) })
+            });
+            (after, self.bits) = (after + (1 << bits), self.bits.max(bits + 1));
+        }
+    }
+}
+
+fn first_dot(span: Span) -> Dot {
+    Dot { origin: span.origin, number: span.after + 1 }
+}
+
+impl Update<'_, '_> {
+    /// The removal is filed under `group`, and takes from `groups`, but for the rows at the `spared` dots.
+    pub(super) fn remove_by_spans(
+        &mut self,
+        removal: &Row,
+        group: Group,
+        groups: &RangeInclusive<Group>,
+        spared: &[Dot],
+    ) {
+        for span in removal.binding.spans().flat_map(Span::with_shadows) {
+            self.tally.by_span.remove(group, span, removal.id);
+            let start_of = |group| (group, first_dot(span), 0);
+            let mut from = Some(start_of(*groups.start()));
+            while let Some(entry) = from.and_then(|it| self.tally.standing.first_from(it)) {
+                let key @ (group, dot, _) = entry.key();
+                from = if !groups.contains(&group) {
+                    None
+                } else if dot < first_dot(span) {
+                    Some(start_of(group))
+                } else if dot > span.last_dot() {
+                    group.checked_add(1).map(start_of)
+                } else {
+                    if !spared.contains(&dot) {
+                        self.spend(entry);
+                    }
+                    Some(after(key))
+                };
+            }
+        }
+    }
+
+    /// A standing increase within the spans of a decrease's copies. If there is none, the decrease waits for one.
+    pub(super) fn backer_by_span(&mut self, copies: &[Binding], dot: Dot, part: u8) -> Option<Dot> {
+        let spans = || copies.iter().flat_map(Binding::spans).flat_map(Span::with_shadows);
+        let backer = spans().find_map(|span| {
+            let first = self.tally.standing.first_from((INCREASES, first_dot(span), 0))?;
+            (first.kind.is_increase() && first.dot <= span.last_dot()).then_some(first.dot)
+        });
+        if backer.is_none() {
+            spans().for_each(|span| self.tally.by_span.idle.insert(Only((span.last_dot(), dot, part))));
+        }
+        backer
+    }
+
+    /// Has the decreases judged again that may have waited for this row.
+    pub(super) fn wake_by_span(&mut self, row: &Row) {
+        let idle = &mut self.tally.by_span.idle;
+        let is_due = |it: &Only<(Dot, Dot, u8)>| row.kind.is_increase() && it.0.0.origin == row.dot.origin;
+        while let Some(Only(key)) = idle.first_from((row.dot, FIRST_DOT, 0)).filter(is_due) {
+            idle.remove(key);
+            self.unbacked.push((key.1, key.2));
+        }
+    }
+}
