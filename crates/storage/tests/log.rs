@@ -99,6 +99,7 @@ impl Life {
                     self.owed.retain(|(of, number)| of.map_or(!all, |of| of != host || *number >= before));
                     Ok(())
                 }
+                9 if random.random_ratio(1, 2) => log.renew().map(drop),
                 9 => log.seal(),
                 10 if random.random_ratio(1, 8) => {
                     let used = log.disk_mut().used();
@@ -239,6 +240,27 @@ proptest! {
         let (mut log, readings) = recover(disk, 1);
         prop_assert!(readings.iter().all(|reading| *reading == DAMAGE));
         commit(&mut log, 0, [1]);
+    }
+}
+
+#[test]
+fn a_loss_of_power_at_any_call_of_a_renewal_is_no_damage() {
+    for seed in 0..40 {
+        for calls in 0.. {
+            let mut disk = SimulatedDisk::new(seed);
+            disk.garble_unchanged_bytes();
+            let (mut log, _) = recover_with_parity(disk);
+            commit(&mut log, 0, 1..=seed);
+            log.disk_mut().fail_after(calls);
+            let has_ended = log.renew().and_then(|_| log.renew()).is_ok();
+            let mut disk = log.into_disk();
+            disk.lose_power();
+            disk.mend();
+            assert_eq!(recover_with_parity(disk).1, replayed(1..=seed), "seed {seed}, after {calls} calls");
+            if has_ended {
+                break;
+            }
+        }
     }
 }
 

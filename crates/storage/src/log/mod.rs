@@ -165,11 +165,7 @@ impl<D: Disk> Log<D> {
             write_found_no_room: false,
         };
         // Both slots, so that they have their room before the disk fills up.
-        if log.write_tail()? & log.write_tail()? {
-            log.disk.sync_names()?;
-            log.head.has_whole_tail = true;
-            log.head.save(&mut log.disk)?;
-        }
+        log.replace_tail()?;
         log.measure_room()?;
         Ok(log)
     }
@@ -346,6 +342,21 @@ impl<D: Disk> Log<D> {
         if unless_out_of_room(self.disk.write(&segment.name, offset, &bytes))?.is_some() {
             segment.length = segment.length.max(offset + bytes.len() as u64);
             self.disk.sync(&segment.name)?;
+        }
+        Ok(())
+    }
+
+    /// Writes both slots. A start takes a torn slot for proof of a commit beyond the other, which holds only for the slot that
+    /// a commit writes. So the head says meanwhile that the tail is not whole, and itself says where the log ends.
+    fn replace_tail(&mut self) -> Result<(), LogError> {
+        self.head.reached = self.synced_end;
+        if std::mem::take(&mut self.head.has_whole_tail) {
+            self.head.save(&mut self.disk)?;
+        }
+        if self.write_tail()? & self.write_tail()? {
+            self.disk.sync_names()?;
+            self.head.has_whole_tail = true;
+            self.head.save(&mut self.disk)?;
         }
         Ok(())
     }

@@ -27,8 +27,7 @@ impl<D: Disk> Log<D> {
         self.written_end += self.queued.frame_bytes();
         self.disk.sync(&self.segments.written.back().expect("a segment has begun").name)?;
         self.synced_end = self.written_end;
-        self.write_tail()?;
-        self.write_tail()?;
+        self.replace_tail()?;
         // A host that has fallen quiet would keep the copy of its last batch for good.
         for (host, _) in self.needs.iter().enumerate().filter(|(_, needs)| needs.batches.is_empty()) {
             self.last_batches.note(host, &[]);
