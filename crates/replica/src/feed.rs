@@ -185,11 +185,12 @@ impl Replica {
     pub fn begin_feed_page(&mut self, cx: &mut Context, ticket: Ticket, from: FeedFrom) {
         // One that is cut off would say "nothing new" for as long as that lasts, while the receipts expire elsewhere.
         if !self.has_every_object() || !self.has_majority(cx) {
-            return cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
+            return cx.outbox.turn_away(ticket, Refusal::NotHere);
         }
         let (now_unix_millis, after) = (cx.expiry.stamp(&cx.clock) / 1000, from.after);
         if now_unix_millis.saturating_sub(after.unix_millis) > receipts::LIFE_MILLIS - SLACK_MILLIS {
-            return cx.outbox.answer(ticket, Answer::Refused(Refusal::CursorExpired));
+            let (batch, deadline) = (cx.outbox.newest(), cx.now() + REQUEST_LIFE);
+            return cx.outbox.answer_after(batch, deadline, ticket, Answer::Refused(Refusal::CursorExpired));
         }
         let mut scan = FeedScan {
             ticket,
@@ -226,7 +227,7 @@ impl Replica {
 
     fn answer_feed_page(&mut self, cx: &mut Context, scan: FeedScan, deadline: std::time::Duration) {
         if scan.has_met_a_hole || scan.setbacks != self.setbacks || !self.has_every_object() {
-            return cx.outbox.answer(scan.ticket, Answer::Refused(Refusal::NotHere));
+            return cx.outbox.turn_away(scan.ticket, Refusal::NotHere);
         }
         if scan.writes == self.feed.writes {
             self.feed.stored_through = self.feed.stored_through.into_iter().chain(scan.stored_through).min();

@@ -104,7 +104,7 @@ impl Replica {
     pub fn end_names_page(&self, cx: &mut Context, scan: NameScan) {
         let Some(deadline) = cx.outbox.end_scan(scan.ticket) else { return };
         if scan.has_met_a_hole || scan.setbacks != self.setbacks || !self.has_every_object() {
-            return cx.outbox.answer(scan.ticket, Answer::Refused(Refusal::NotHere));
+            return cx.outbox.turn_away(scan.ticket, Refusal::NotHere);
         }
         cx.outbox.answer_after(scan.written_in, deadline, scan.ticket, scan.into_answer());
     }
@@ -113,7 +113,7 @@ impl Replica {
 impl<O: Object> Shard<O> {
     pub fn begin_names_page(&self, cx: &mut Context, ticket: Ticket, prefix: &Key, from: &Key) {
         if !self.replica.has_every_object() {
-            return cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
+            return cx.outbox.turn_away(ticket, Refusal::NotHere);
         }
         let from = from.max(prefix);
         let unstored =

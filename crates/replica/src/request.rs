@@ -190,3 +190,29 @@ pub enum Refusal {
     /// The feed may have dropped receipts that follow the cursor.
     CursorExpired,
 }
+
+impl Refusal {
+    /// Whether it says only that this replica cannot serve the request now. Any other tells of the object, as `IdExpired`
+    /// does, so a crash could take it back if it left before the sync.
+    pub(crate) fn is_passing(self) -> bool {
+        matches!(
+            self,
+            Self::NotHere
+                | Self::Overloaded
+                | Self::CacheFull
+                | Self::StoreBehind
+                | Self::LogBehind
+                | Self::LinkFull
+                | Self::ListMemory
+                | Self::TimedOut
+                | Self::NoMajority
+                | Self::NotAllHeard
+                | Self::SessionUnreachable
+                | Self::Behind
+                | Self::UnverifiedId { .. }
+                | Self::LacksEarlierEdit
+                | Self::DiskFull
+                | Self::Damaged
+        )
+    }
+}

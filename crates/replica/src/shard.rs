@@ -16,7 +16,7 @@ use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
 use crate::spread::stream::Change;
-use crate::{Action, Answer, BatchId, Refusal, Request, Seats, ShardId, ShardStatus};
+use crate::{Action, BatchId, Refusal, Request, Seats, ShardId, ShardStatus};
 
 /// How often a shard with nothing waiting looks after its peers, its log and its checkpoint.
 const CHORES_EVERY: Duration = Duration::from_millis(100);
@@ -106,13 +106,13 @@ impl<O: Object> Shard<O> {
         }
         self.last_input = cx.now();
         if self.replica.tenancy.seat.is_none() {
-            cx.outbox.answer(ticket, Answer::Refused(Refusal::NotHere));
+            cx.outbox.turn_away(ticket, Refusal::NotHere);
         } else if let Action::Names(from) = &action {
             self.begin_names_page(cx, ticket, &key, &from.key);
         } else if !may_overfill && !cx.can_load_for_client() && self.cache.get(&key).is_none() {
             let is_behind = cx.parked_tasks >= cx.settings.limits.parked_tasks;
             let refusal = if is_behind { Refusal::StoreBehind } else { Refusal::CacheFull };
-            cx.outbox.answer(ticket, Answer::Refused(refusal));
+            cx.outbox.turn_away(ticket, refusal);
         } else {
             self.run(cx, &key, Task::request(ticket, session, action, cx.now()));
         }

@@ -301,6 +301,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn decide(&mut self, offered: &mut Offered) {
+        offered.gather.on_taken_through(self.slot.head.turn);
         let (now, agreed) = (self.cx.now(), self.slot.object.seen(Point::Agreed));
         match offered.gather.decide(now, |dot| self.includes(agreed, dot)) {
             Some(Decision::Confirm { at, late }) => {

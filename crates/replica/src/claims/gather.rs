@@ -71,6 +71,12 @@ impl Gather {
         }
     }
 
+    /// A fetch may carry the object past an entry that the leader has settled. What is agreed then includes later entries'
+    /// edits, so a confirmation would call a witness heard whose edit the step lacked.
+    pub fn on_taken_through(&mut self, turn: u64) {
+        self.tentative.take_if(|it| it.turn <= turn);
+    }
+
     /// When [`decide`](Self::decide) will stop waiting for reports, if they are all that it waits for.
     pub fn cutoff(&self) -> Option<Duration> {
         self.tentative.is_some().then_some(self.cutoff)
@@ -173,6 +179,15 @@ mod tests {
         assert_eq!(decide(&mut gather, 180), Some(Decision::Confirm { at: AT, late: Seats::first(2) }));
         gather.on_report(Seat(0), &edits(6));
         assert_eq!((decide(&mut gather, 181), gather.heard(|dot| dot.number <= 5)), (None, Seats::NONE));
+    }
+
+    #[test]
+    fn an_entry_whose_turn_is_taken_is_not_judged_by_what_later_ones_have_agreed_on() {
+        let mut gather = gather();
+        gather.on_report(Seat(0), &edits(6));
+        gather.on_report(Seat(1), &Seen::NONE);
+        gather.on_taken_through(1);
+        assert_eq!(gather.decide(Duration::ZERO, |_| true), None);
     }
 
     #[test]

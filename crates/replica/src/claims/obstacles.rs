@@ -42,7 +42,7 @@ impl<O: Object> Visit<'_, O> {
             return Some(Next::Wait);
         }
         if let Some(step) = &ask.step {
-            match self.judge_id(ask.id) {
+            match self.judge_id(ask.id, &ask.caller.token) {
                 Judgement::Recorded(Recorded::Yes(outcome)) => {
                     return Some(Next::Answer(self.repeat(ask, outcome)));
                 }

@@ -388,7 +388,7 @@ impl<O: Object> Host<O> {
         let found =
             self.index_of(request.shard).and_then(|at| Some((at, self.shards.get_mut(at)?.as_mut()?)));
         let Some((at, shard)) = found else {
-            return self.cx.outbox.answer(request.ticket, Answer::Refused(Refusal::NotHere));
+            return self.cx.outbox.turn_away(request.ticket, Refusal::NotHere);
         };
         if matches!(request.action, Action::Read) && shard.read_at_once(&mut self.cx, &mut request) {
             return;

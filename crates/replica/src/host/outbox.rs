@@ -17,7 +17,7 @@ use super::paging::{Paging, Topic};
 use super::queues::Queues;
 use crate::disk::record::Record;
 use crate::message::Message;
-use crate::{Answer, Job, JobKind, Limits, ShardId, Ticket, wire};
+use crate::{Answer, Job, JobKind, Limits, Refusal, ShardId, Ticket, wire};
 
 /// A frame costs as much as dozens of changes, and nobody waits for live ones, so they go out this often.
 const LIVE_EVERY: Duration = Duration::from_millis(10);
@@ -204,13 +204,19 @@ impl Outbox {
         (self.live.bytes > 0).then_some(self.next_live)
     }
 
-    pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
+    fn answer(&mut self, ticket: Ticket, answer: Answer) {
         self.ready.answers.push((ticket, answer));
     }
 
-    /// Answers once `batch` is on disk, or with `Unknown` if that takes beyond `deadline`.
+    /// For a request that has not reached its object.
+    pub fn turn_away(&mut self, ticket: Ticket, refusal: Refusal) {
+        assert!(refusal.is_passing(), "invariant: what tells of an object waits for the sync");
+        self.answer(ticket, Answer::Refused(refusal));
+    }
+
+    /// Answers once `batch` is on disk, or with `Unknown` if that takes beyond `deadline`. A passing refusal does not wait.
     pub fn answer_after(&mut self, batch: BatchId, deadline: Duration, ticket: Ticket, answer: Answer) {
-        if self.is_synced(batch) {
+        if self.is_synced(batch) || matches!(answer, Answer::Refused(refusal) if refusal.is_passing()) {
             return self.answer(ticket, answer);
         }
         let gate = self.waiting.iter_mut().find(|(after, _)| *after >= batch);
@@ -418,7 +424,7 @@ mod tests {
     fn an_answer_that_a_stalled_log_keeps_past_its_deadline_becomes_unknown() {
         let mut outbox = outbox();
         let batch = write(&mut outbox);
-        outbox.answer_after(batch, DEADLINE, Ticket(7), Answer::Refused(crate::Refusal::NotFound));
+        outbox.answer_after(batch, DEADLINE, Ticket(7), Answer::Refused(Refusal::NotFound));
         flush(&mut outbox);
         outbox.expire(DEADLINE / 2);
         assert!(flush(&mut outbox).answers.is_empty());

@@ -14,7 +14,7 @@ use crate::disk::job::{Job, Loaded, Work, object_key};
 use crate::host::context::Context;
 use crate::spread::listing::Mark;
 use crate::store::{Store, Table};
-use crate::{Answer, Map, Presence, Refusal, ShardId, Ticket};
+use crate::{Map, Presence, Refusal, ShardId, Ticket};
 
 const EVICTION_LOOKS: usize = 64;
 /// A job's reads follow each other, and a node takes a long job for a stalled disk. It would then ail for as long
@@ -224,7 +224,7 @@ impl<O: Object> Cache<O> {
         let Some(tasks) = self.parked.remove(key) else { return Vec::new() };
         cx.parked_tasks -= tasks.len();
         if let Some(tickets) = refused(cx, &tasks, stored_bytes) {
-            tickets.into_iter().for_each(|it| cx.outbox.answer(it, Answer::Refused(Refusal::ListMemory)));
+            tickets.into_iter().for_each(|it| cx.outbox.turn_away(it, Refusal::ListMemory));
             cx.note_eviction();
             return Vec::new();
         }
@@ -245,7 +245,7 @@ impl<O: Object> Cache<O> {
             tasks.retain(|task| match task.caller() {
                 Some(caller) if caller.deadline() <= now => {
                     cx.parked_tasks -= 1;
-                    cx.outbox.answer(caller.ticket, Answer::Refused(Refusal::TimedOut));
+                    cx.outbox.turn_away(caller.ticket, Refusal::TimedOut);
                     false
                 }
                 _ => true,

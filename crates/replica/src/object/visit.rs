@@ -215,6 +215,6 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn refuse(&mut self, caller: &Caller, refusal: Refusal) {
-        self.cx.outbox.answer(caller.ticket, Answer::Refused(refusal));
+        self.answer(caller, Answer::Refused(refusal));
     }
 }

@@ -11,6 +11,8 @@
 //! Stores drop old outcomes when it suits them, so one replica may lack an outcome that another still has. Before it says
 //! `IdExpired`, a second barrier makes every replica *withhold* that outcome. And a replica shows so old an outcome only
 //! behind a barrier of its own, which brings it any such word.
+//!
+//! It does the same for a caller whose token has a turn that it lacks, since that turn may have erased the outcome.
 
 use std::time::Duration;
 
@@ -21,7 +23,7 @@ use crate::object::history::Recorded;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::spread::read::Wants;
-use crate::{Answer, Frontier, IdTimes, Outcome, Refusal, RequestId, receipts};
+use crate::{Answer, Frontier, IdTimes, Outcome, Refusal, RequestId, Token, receipts};
 
 #[derive(Clone, Copy)]
 pub struct Barrier {
@@ -85,7 +87,7 @@ impl Barrier {
 /// What this replica alone can tell of an id.
 pub enum Judgement {
     Recorded(Recorded),
-    /// It may be so old that another replica may have dropped it, and said `IdExpired`.
+    /// A turn that this replica lacks may have erased it. Or it is so old that another replica may have dropped it, and said `IdExpired`.
     MayBeWithheld(Outcome),
     /// It has no outcome here, and must not run.
     TooOld,
@@ -100,7 +102,16 @@ pub struct Passed {
 }
 
 impl<O: Object> Visit<'_, O> {
-    pub fn judge_id(&mut self, id: RequestId) -> Judgement {
+    pub fn judge_id(&mut self, id: RequestId, token: &Token) -> Judgement {
+        match self.judge_id_by_age(id) {
+            Judgement::Recorded(Recorded::Yes(outcome)) if token.frontier.turn > self.slot.head.turn => {
+                Judgement::MayBeWithheld(outcome)
+            }
+            judgement => judgement,
+        }
+    }
+
+    fn judge_id_by_age(&mut self, id: RequestId) -> Judgement {
         if receipts::round_of_alias(id).is_some() {
             return Judgement::Recorded(self.recorded(id));
         }
@@ -152,7 +163,7 @@ impl<O: Object> Visit<'_, O> {
             return false;
         }
         let barrier = passed.map(|passed| passed.barrier);
-        let (judgement, repeat) = (self.judge_id(id), barrier.and_then(|it| it.repeat));
+        let (judgement, repeat) = (self.judge_id(id, &caller.token), barrier.and_then(|it| it.repeat));
         let mut needed = Barrier::first(id, &judgement, repeat);
         needed.withholds = needed.expires
             && barrier.is_some()
@@ -215,8 +226,8 @@ fn an_id_is_not_called_new_if_the_source_of_this_copy_may_have_dropped_its_outco
     rig.slot.head.forgotten = IdTimes::of(0..1000);
     rig.slot.head.used_ids = crate::object::used_ids::UsedIds::through(2000 << 16);
     let id = |millis: u128| RequestId((millis << 80).to_be_bytes());
-    assert!(matches!(rig.visit().judge_id(id(999)), Judgement::TooOld));
-    assert!(matches!(rig.visit().judge_id(id(1000)), Judgement::Recorded(Recorded::No)));
+    assert!(matches!(rig.visit().judge_id_by_age(id(999)), Judgement::TooOld));
+    assert!(matches!(rig.visit().judge_id_by_age(id(1000)), Judgement::Recorded(Recorded::No)));
 }
 
 #[test]
@@ -243,6 +254,6 @@ fn an_old_outcome_is_withheld_once_a_replica_that_may_lack_it_has_expired_its_id
         (operation.id, operation.step) = (barrier.own_id(RequestId([7; 16])), None);
         operation.expires = barrier.expired_times();
         rig.visit().take_entry(&entry);
-        assert_eq!(matches!(rig.visit().judge_id(id), Judgement::TooOld), withholds);
+        assert_eq!(matches!(rig.visit().judge_id_by_age(id), Judgement::TooOld), withholds);
     }
 }

@@ -201,3 +201,18 @@ fn a_brief_claim_that_was_offered_twice_has_seen_its_item() {
     ",
     );
 }
+
+#[test]
+fn an_id_is_called_expired_only_once_that_is_on_the_disk() {
+    tell(
+        "
+        with 1 regions
+        ann@west add milk 1  -> ok
+        wait 500
+        stall west
+        ann@west claim milk aged 7200  -> unknown
+        mend west
+        ann@west again       -> id_expired
+    ",
+    );
+}

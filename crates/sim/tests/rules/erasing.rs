@@ -59,3 +59,22 @@ fn an_erased_remove_still_takes_the_add_that_it_saw_behind_a_cut() {
     ",
     );
 }
+
+#[test]
+fn a_replica_that_lacks_an_erase_shows_no_earlier_outcome_to_its_token() {
+    tell(
+        "
+        ann@west add milk 1      -> ok
+        ann@west checkout 0      -> won, milk 1
+        wait 1000
+        cut east
+        wait 3000
+        bob@east receipt 0       -> ok
+        bob@west erase session   -> erased
+        bob@east outcome ann     -> no_majority
+        bob@east receipt 0       -> no_majority
+        heal
+        bob@east receipt 0       -> outcome_erased | no_majority
+    ",
+    );
+}
