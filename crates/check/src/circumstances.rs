@@ -13,6 +13,7 @@ pub struct Circumstances {
     uncertainty_us: u64,
     pub zero_us: u64,
     pub node_clocks_skewed: bool,
+    most_clocks_wrong_since_us: u64,
     no_replica_excused: bool,
     shards_move: bool,
     pub outcome_memory_us: u64,
@@ -111,6 +112,7 @@ impl Circumstances {
             uncertainty_us: setup.clock_uncertainty_us,
             zero_us: setup.zero_us,
             node_clocks_skewed: setup.node_clocks_skewed,
+            most_clocks_wrong_since_us: setup.most_clocks_wrong_since_us.unwrap_or(u64::MAX),
             no_replica_excused: setup.no_replica_excused,
             shards_move: setup.shards_move,
             outcome_memory_us: setup.outcome_memory_us.unwrap_or(OUTCOME_MEMORY_US),
@@ -132,6 +134,10 @@ impl Circumstances {
     /// Whether the one moment surely came before the other.
     pub fn precedes(&self, earlier_us: u64, later_us: u64) -> bool {
         self.latest(earlier_us) < later_us
+    }
+
+    pub fn were_most_clocks_wrong_by(&self, us: u64) -> bool {
+        !self.precedes(us, self.most_clocks_wrong_since_us)
     }
 
     /// An id is as old as the time in it says, or as its first sending if that is earlier. Counted from 1970.

@@ -1,12 +1,16 @@
 //! `trellis receipts`: prints the feed, and keeps its place in a file.
 //!
-//! The cursor is saved only after its receipts have been written. So a run that is killed repeats some, and skips none.
+//! The cursor is saved only once its receipts are on a file's disk, or have been read from a pipe. So a run that is killed
+//! repeats some, and skips none.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use trellis_client::api::FeedRequest;
 
 use crate::target::Target;
@@ -32,6 +36,11 @@ pub struct ReceiptsArgs {
 pub fn run(args: &ReceiptsArgs) -> Result<()> {
     let (addresses, access) = (args.target.addresses()?, args.target.access()?);
     let cursor = args.cursor.as_deref().map(load).transpose()?.unwrap_or_default();
+    let output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    ensure!(
+        args.cursor.is_none() || !output.metadata()?.file_type().is_socket(),
+        "standard output is a socket, so nothing tells when the cursor may move past a receipt; append it to a file, or use a pipe"
+    );
     let mut request =
         FeedRequest { cursor, part: args.part.clone(), wait_s: if args.follow { WAIT_SECONDS } else { 0 } };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -46,7 +55,9 @@ pub fn run(args: &ReceiptsArgs) -> Result<()> {
             };
             let lines: String =
                 page.receipts.iter().map(|it| json::printable(&json::fed_receipt(it)) + "\n").collect();
-            match std::io::stdout().write_all(lines.as_bytes()) {
+            let written = (&output).write_all(lines.as_bytes());
+            match written.and_then(|()| if args.cursor.is_some() { await_delivery(&output) } else { Ok(()) })
+            {
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
                 written => written?,
             }
@@ -59,6 +70,25 @@ pub fn run(args: &ReceiptsArgs) -> Result<()> {
             request.cursor = page.cursor;
         }
     })
+}
+
+/// Returns once what was written is on the disk of a file, or has been taken out of a pipe.
+fn await_delivery(output: &File) -> std::io::Result<()> {
+    const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 5_000_000 };
+    let kind = output.metadata()?.file_type();
+    if kind.is_file() {
+        output.sync_data()?;
+    }
+    let mut has_reader = true;
+    while kind.is_fifo() && rustix::io::ioctl_fionread(output)? > 0 {
+        if !has_reader {
+            return Err(ErrorKind::BrokenPipe.into());
+        }
+        has_reader = rustix::io::retry_on_intr(|| {
+            poll(&mut [PollFd::new(output, PollFlags::ERR)], Some(&LOOK_EVERY))
+        })? == 0;
+    }
+    Ok(())
 }
 
 fn load(path: &Path) -> Result<String> {

@@ -30,6 +30,16 @@ pub fn is_erasure(key: &Key, operation: &[u8]) -> bool {
         && list::Operation::decode(operation) == Ok(list::Operation::Erase)
 }
 
+/// Whether the operation is a claim that ends by itself.
+pub fn is_timed(key: &Key, operation: &[u8]) -> bool {
+    use list::Operation::{Claim, ClaimAll};
+    key.kind() == Some(list::KIND)
+        && matches!(
+            list::Operation::decode(operation),
+            Ok(Claim { for_s: Some(_), .. } | ClaimAll { for_s: Some(_), .. })
+        )
+}
+
 macro_rules! dispatch {
     ($self:ident, $object:ident => $known:expr, $unknown:pat => $refusal:expr) => {
         match $self {

@@ -22,7 +22,7 @@ mod token;
 mod version;
 mod wire;
 
-pub use any::{AnyObject, is_erasure, round_of_receipt};
+pub use any::{AnyObject, is_erasure, is_timed, round_of_receipt};
 pub use deadlines::Deadlines;
 pub use items::{changes_of_delta, id_of_change, seen_of_delta, shadow_of_change};
 pub use key::Key;

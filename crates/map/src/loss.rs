@@ -46,7 +46,7 @@ impl ClusterMap {
     }
 
     /// The shards that were given up by a later loss than the one of this epoch.
-    fn given_up_since(&self, epoch: u64) -> Vec<ShardId> {
+    pub fn given_up_since(&self, epoch: u64) -> Vec<ShardId> {
         self.shard_ids().filter(|&shard| self.last_loss_of(shard) > epoch).collect()
     }
 

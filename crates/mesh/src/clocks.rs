@@ -77,6 +77,7 @@ impl ClockRule {
             wall_micros: at(wall),
             passed_micros: at(bounds.passed),
             unpassed_micros: at(bounds.unpassed),
+            latest_micros: at(bounds.latest),
             // A machine that was suspended reads the rule before the next vote. Its own clock may be corrected by then.
             passed_everywhere_micros: bounds.passed_everywhere.map_or(0, |passed| at(passed.min(own))),
         }

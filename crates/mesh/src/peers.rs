@@ -162,6 +162,8 @@ pub struct Clock {
     /// Unix microseconds that the clocks of a majority of regions have not passed, or 0 if too few are known.
     /// Two majorities share a region, so no node has expired anything by a later time.
     pub unpassed_micros: u64,
+    /// The same, but the last votes of regions that are out of reach count too. So a fast minority raises it less often.
+    pub latest_micros: u64,
 }
 
 #[test]

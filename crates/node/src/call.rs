@@ -116,7 +116,11 @@ impl Call {
             _ if self.asks_for_receipt() => None,
             Action::Edit(EditRequest { id, .. }) => id,
             Action::Order { id, .. } | Action::Outcome { id } => Some(id),
-            Action::Read | Action::OrderedRead | Action::Names(_) | Action::Feed(_) => None,
+            Action::Read
+            | Action::OrderedRead
+            | Action::Names(_)
+            | Action::Feed(_)
+            | Action::FeedSince(..) => None,
         }
     }
 }

@@ -70,6 +70,13 @@ pub fn session_lost() -> Error {
     Error::new(ErrorCode::SessionLost, message)
 }
 
+pub fn cursor_from_before_a_loss() -> Error {
+    Error::new(
+        ErrorCode::IdExpired,
+        "the cursor is from before `trellis accept-loss`, so it would skip receipts; leave it out to start at the oldest kept",
+    )
+}
+
 pub fn outcome_erased() -> Error {
     let message =
         "the operation ran, and its list has since been erased with its outcomes; do not send it again";

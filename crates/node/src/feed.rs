@@ -13,6 +13,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use trellis_api::{Error, ErrorCode, FeedRequest, Overload};
+use trellis_format::{FORMAT_5, Format};
 use trellis_lattice::list::KIND;
 use trellis_lattice::{Key, Token};
 use trellis_replica::{Action, FeedCursor, FeedFrom, ShardId};
@@ -92,6 +93,11 @@ struct Reader<'a> {
     scope: u64,
     /// The shards' answers that hold the receipts found.
     charged: Vec<Part>,
+    /// Unless a page says that there are more, it has every receipt that was decided before this.
+    began: Instant,
+    format: Format,
+    /// The epoch of the last loss that was accepted. A shard's log may go back then, and use its indexes again.
+    last_loss: u64,
 }
 
 /// Times are whole minutes, counted back from the latest, so that a shard takes about five bytes.
@@ -113,21 +119,28 @@ impl<'a> Reader<'a> {
             invalid("give `part` as \"K/N\", with whole numbers and K from 1 to N; or leave it out")
         })?;
         let start = FeedCursor::at_oldest(caller.node.clock().wall_micros / 1000);
+        let is_of_part = |shard: &u32| shard % parts == nth % parts;
         let mut reader = Self {
             caller,
-            shards: (0..all).filter(|it| it % parts == nth % parts).map(|it| (ShardId(it), start)).collect(),
+            shards: (0..all).filter(is_of_part).map(|it| (ShardId(it), start)).collect(),
             next: 0,
             charged: Vec::new(),
-            scope: hash(0, &(map.charter.id, all, nth % parts, parts, &prefixes)),
+            began: Instant::now(),
+            format: map.format.written,
+            last_loss: map.last_loss,
+            scope: xxh3_64_with_seed(&encode(&(map.charter.id, all, nth % parts, parts, &prefixes)), 0),
             prefixes: prefixes.into_iter().map(|prefix| Key::new(KIND, prefix)).collect(),
         };
         if !cursor.is_empty() {
-            reader.resume(cursor).ok_or_else(|| {
+            let knew_of = reader.resume(cursor).ok_or_else(|| {
                 invalid(
                     "the cursor is damaged, or of another part, other prefixes, or a cluster that has been restored \
                      since; send the last one of this part, or none to start at the oldest receipt",
                 )
             })?;
+            if map.given_up_since(knew_of).iter().any(|shard| is_of_part(&shard.0)) {
+                return Err(errors::cursor_from_before_a_loss());
+            }
         }
         Ok(reader)
     }
@@ -176,7 +189,12 @@ impl<'a> Reader<'a> {
 
     fn ask(&self, at: usize) -> Result<impl Future<Output = (usize, ShardAnswer)> + use<>, Error> {
         let ((shard, after), door) = (self.shards[at], self.caller.door());
-        let action = Action::Feed(Box::new(FeedFrom { shard, after, prefixes: self.prefixes.clone() }));
+        let from = Box::new(FeedFrom { shard, after, prefixes: self.prefixes.clone() });
+        let action = if self.format < FORMAT_5 {
+            Action::Feed(from)
+        } else {
+            Action::FeedSince(from, self.began.elapsed())
+        };
         let call = door.admit(Ok(Call::new(self.prefixes[0].clone(), Token::default(), action)))?;
         let answer = door::until(self.caller.deadline, door.submit(call, &self.caller.account));
         Ok(async move {
@@ -190,20 +208,33 @@ impl<'a> Reader<'a> {
         let latest_minute = self.shards.iter().map(|(_, it)| minute(it)).max().unwrap_or(0);
         let shards = self.shards.iter().map(|(_, it)| (it.index, latest_minute - minute(it))).collect();
         let cursor = Cursor { next: self.next, latest_minute, shards };
-        URL_SAFE_NO_PAD.encode(encode(&(hash(self.scope, &cursor), cursor)))
+        // A node of format 4 takes no cursor that ends in a loss.
+        let last_loss = if self.format < FORMAT_5 { Vec::new() } else { encode(&self.last_loss) };
+        URL_SAFE_NO_PAD.encode([encode(&(self.sum(&cursor, &last_loss), cursor)), last_loss].concat())
     }
 
-    fn resume(&mut self, text: &str) -> Option<()> {
+    fn sum(&self, cursor: &Cursor, last_loss: &[u8]) -> u64 {
+        xxh3_64_with_seed(&[&encode(cursor), last_loss].concat(), self.scope)
+    }
+
+    /// Gives the epoch up to which the cursor knows of losses.
+    fn resume(&mut self, text: &str) -> Option<u64> {
         let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
         let ((sum, cursor), rest): ((u64, Cursor), _) = postcard::take_from_bytes(&bytes).ok()?;
         let fits = cursor.shards.len() == self.shards.len() && cursor.next < self.shards.len().max(1);
-        (fits && rest.is_empty() && sum == hash(self.scope, &cursor)).then_some(())?;
+        (fits && sum == self.sum(&cursor, rest)).then_some(())?;
+        let knew_of = match postcard::from_bytes(rest) {
+            Ok(last_loss) => last_loss,
+            Err(_) if self.format < FORMAT_5 => u64::MAX,
+            // A cursor of format 4 names none, but the epoch of a loss is its Unix microsecond.
+            Err(_) => cursor.latest_minute.saturating_mul(MILLIS_A_MINUTE * 1000),
+        };
         for ((_, own), (index, minutes_back)) in self.shards.iter_mut().zip(cursor.shards) {
             let unix_millis = cursor.latest_minute.checked_sub(minutes_back)?.checked_mul(MILLIS_A_MINUTE)?;
             *own = FeedCursor { index, unix_millis };
         }
         self.next = cursor.next;
-        Some(())
+        Some(knew_of)
     }
 }
 
@@ -215,8 +246,4 @@ fn parse_part(part: &str) -> Option<(u32, u32)> {
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("it can be written to memory")
-}
-
-fn hash(seed: u64, value: &impl Serialize) -> u64 {
-    xxh3_64_with_seed(&encode(value), seed)
 }

@@ -88,6 +88,10 @@ pub enum Message<'a> {
 
     /// From the leader: it knows the fates of the entries up to this index. All that withdraws one is in its log, which ends here.
     Decided(u64, LogEnd),
+
+    /// Since format 5. Each with the asker's uptime. See [`proof`](crate::feed::proof).
+    AskLogEnd(Duration),
+    LogEnd(Digest, Duration, LogEnd),
 }
 
 impl Message<'_> {

@@ -9,8 +9,8 @@ use trellis_lattice::{Key, round_of_receipt};
 use crate::{Outcome, RequestId};
 
 pub const PROMISED_MILLIS: u64 = 24 * 3600 * 1000;
-/// How much longer a receipt is stored than other outcomes. An id may be nearly expired when it runs, so this is the
-/// whole day, and some time for a reader of [the feed](crate::feed) who begins with the oldest.
+/// How much longer a receipt is stored than other outcomes. It is the whole day,
+/// and some time for a reader of [the feed](crate::feed) who begins with the oldest.
 pub const LIFE_MILLIS: u64 = PROMISED_MILLIS + 3600 * 1000;
 
 /// No UUIDv7 begins so. Its time is 0, so no object takes it for newer than its stored outcomes.
@@ -27,6 +27,11 @@ pub fn round_of_alias(id: RequestId) -> Option<u64> {
 }
 
 impl Outcome {
+    /// The Unix millisecond from which a receipt's day counts. Its id may have been old when it ran, as after an outage.
+    pub fn receipt_millis(&self) -> u64 {
+        self.id.unix_millis().max(self.stamp / 1000)
+    }
+
     /// Only a receipt has one.
     pub(crate) fn alias(&self, key: &Key) -> Option<RequestId> {
         round_of_receipt(key, &self.bytes).map(alias)

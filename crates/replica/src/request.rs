@@ -59,6 +59,8 @@ pub enum Action {
     Outcome {
         id: RequestId,
     },
+    /// Since format 5. As `Feed`, for a page that began so long ago. It need not have receipts that were decided since.
+    FeedSince(Box<crate::FeedFrom>, std::time::Duration),
 }
 
 impl Action {

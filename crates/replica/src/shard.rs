@@ -100,10 +100,6 @@ impl<O: Object> Shard<O> {
 
     pub fn request(&mut self, cx: &mut Context, request: Request, may_overfill: bool) {
         let Request { ticket, key, session, action, .. } = request;
-        // A reader of the feed asks every shard all the time, and must not keep the quiet ones awake.
-        if let Action::Feed(from) = action {
-            return self.replica.begin_feed_page(cx, ticket, *from);
-        }
         self.last_input = cx.now();
         if self.replica.tenancy.seat.is_none() {
             cx.outbox.turn_away(ticket, Refusal::NotHere);
@@ -193,6 +189,8 @@ impl<O: Object> Shard<O> {
                 | Message::Paging(_)
                 | Message::Probe(..)
                 | Message::Probed(..)
+                | Message::AskLogEnd(_)
+                | Message::LogEnd(..)
                 | Message::AskLinks(_)
                 | Message::Links(_)
                 | Message::Offer(_)

@@ -16,6 +16,7 @@
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
 //! | `NAME@NODE claim ITEM under NAME` | a claim under the id of that session's last claim |
 //! | `given-up NAME…` | an accepted loss may have taken the outcome of each one's last claim, and of no other. The story then ends without a check of its history |
+//! | `feed NODE ends\|fails\|ends-or-fails` | a new reader's first page there has every receipt that was answered; it gets none, or not the last |
 //! | `stamps rise` | each outcome that the story was told has a higher stamp than the one before |
 //! | a request without `->` | is sent, and the story goes on without its answer |
 //! | `NAME -> ANSWER`, `NAME -> waiting` | the answer to that request; none has come yet |
@@ -232,15 +233,13 @@ impl Teller {
             }
             _ => {}
         }
-        let (mut said, token) = retell(answer);
-        if line.split_whitespace().nth(1) == Some("again") {
-            // Who was heard is no part of an outcome: a repeated answer may vouch for fewer regions.
-            said.truncate(said.find(", unheard").unwrap_or(said.len()));
-        }
+        let (said, token) = retell(answer);
         if let Some(token) = token {
             self.sessions.entry(name.into()).or_default().0 = token;
         }
-        let is_expected = expected.split(" | ").any(|one| one == said);
+        let is_repeat = line.split_whitespace().nth(1) == Some("again");
+        let is_expected =
+            expected.split(" | ").any(|one| one == said || is_repeat && names_more_unheard(&said, one));
         demand!(is_expected, "the story went otherwise", "{line}\nbut it was: {said}");
         Ok(())
     }
@@ -379,6 +378,16 @@ impl Teller {
             ["gone", text, nodes @ ..] => {
                 let nodes = nodes.iter().map(|name| self.node(name)).collect::<Checked<Vec<_>>>()?;
                 return self.world.demand_absence(&nodes, &[text]);
+            }
+            ["feed", node, end @ ("ends" | "fails" | "ends-or-fails")] => {
+                let has_ended =
+                    self.world.read_feed_at(self.node(node)?, &mut Default::default(), ShardId(0))?;
+                demand!(
+                    end.contains(if has_ended { "ends" } else { "fails" }),
+                    "the story went otherwise",
+                    "{words:?}"
+                );
+                return Ok(());
             }
             ["rest"] => return self.world.demand_rest(),
             ["heal"] => return self.world.heal().and_then(|()| self.pass_everything()),
@@ -596,6 +605,13 @@ impl Teller {
 
 fn decree(world: &mut World, change: Change) -> Checked {
     world.change_map(&change).map_err(|refusal| nonsense(&refusal.to_string()))
+}
+
+/// Who was heard is no part of an outcome, and a repeat may vouch for fewer regions. It never vouches for more.
+fn names_more_unheard(said: &str, expected: &str) -> bool {
+    let [(said, named), (expected, due)] =
+        [said, expected].map(|it| it.split_once(", unheard ").unwrap_or((it, "")));
+    said == expected && due.split_whitespace().all(|region| named.split(' ').any(|it| it == region))
 }
 
 /// An answer in a story's words, and its token.

@@ -177,6 +177,7 @@ fn clock(uptime: Duration) -> Clock {
         wall_micros: micros,
         passed_micros: micros,
         passed_everywhere_micros: micros,
+        latest_micros: micros,
         unpassed_micros: micros,
     }
 }

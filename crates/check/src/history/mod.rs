@@ -92,6 +92,9 @@ pub struct Setup {
     /// The nodes' clocks may at some time have differed by more than half the shortest round trip,
     /// so stamps need not follow real time across lists.
     pub node_clocks_skewed: bool,
+    /// From then on, the clocks of most regions may have been wrong. Nothing else excuses a timed claim that ends early.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub most_clocks_wrong_since_us: Option<u64>,
     /// Nodes may have been asked to stop, or for lists that they do not hold, with nothing in the history to say so.
     pub no_replica_excused: bool,
     /// Shards may have moved, so a request that was passed on may have ended at a node that was still copying its list.
@@ -117,6 +120,8 @@ impl Setup {
         self.clock_uncertainty_us = self.clock_uncertainty_us.max(other.clock_uncertainty_us);
         self.zero_us = self.zero_us.max(other.zero_us);
         self.node_clocks_skewed |= other.node_clocks_skewed;
+        self.most_clocks_wrong_since_us =
+            shorter(self.most_clocks_wrong_since_us, other.most_clocks_wrong_since_us);
         self.no_replica_excused |= other.no_replica_excused;
         self.shards_move |= other.shards_move;
         self.outcome_memory_us = shorter(self.outcome_memory_us, other.outcome_memory_us);

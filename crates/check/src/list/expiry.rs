@@ -24,7 +24,7 @@ impl<'a> TimedClaim<'a> {
     }
 
     pub fn may_have_ended_for(&self, witness: &Attempt, run: &Circumstances) -> bool {
-        run.node_clocks_skewed
+        run.were_most_clocks_wrong_by(witness.answered_us)
             || !run.precedes(witness.answered_us + CLOCK_ERROR_US, self.sent_us + self.lasts_us)
     }
 

@@ -52,14 +52,14 @@ pub fn of_call(call: &Call) -> u64 {
         Action::Outcome { .. } => LOOKUP,
         // A seek in the store. What it then reads is charged afterwards.
         Action::Names(_) => 150,
-        Action::Feed(_) => FEED_OF_SHARD,
+        Action::Feed(_) | Action::FeedSince(..) => FEED_OF_SHARD,
     }
 }
 
 /// The most that it adds to its list. Even a lookup or an ordered read leaves a new list on the disk.
 pub fn stored_bytes(call: &Call) -> Option<usize> {
     match &call.action {
-        Action::Read | Action::Names(_) | Action::Feed(_) => None,
+        Action::Read | Action::Names(_) | Action::Feed(_) | Action::FeedSince(..) => None,
         Action::Edit(request) => Some(
             STORED_ROW_BYTES * usize::from(call.parts) + request.edit.len() + size_of_val(&*request.after),
         ),

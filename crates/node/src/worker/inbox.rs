@@ -408,7 +408,7 @@ impl Inboxes {
     fn route(&self, tag: u64, call: Call) -> (usize, Tagged) {
         let shard = match &call.action {
             trellis_replica::Action::Names(from) => from.shard,
-            trellis_replica::Action::Feed(from) => from.shard,
+            trellis_replica::Action::Feed(from) | trellis_replica::Action::FeedSince(from, _) => from.shard,
             _ => ShardId(trellis_api::shard_of(call.key.name(), self.shards)),
         };
         (shard.host(self.inboxes.len()), Tagged { tag, shard, list: xxh3_64(call.key.as_bytes()), call })

@@ -51,7 +51,7 @@ impl Waits {
             Action::Order { .. } => 2,
             Action::OrderedRead => 3,
             Action::Outcome { .. } => 4,
-            Action::Names(_) | Action::Feed(_) => return,
+            Action::Names(_) | Action::Feed(_) | Action::FeedSince(..) => return,
         }];
         let micros = wait.as_micros() as u64;
         histogram.counts[Self::BOUNDS_MICROS.iter().take_while(|&&bound| bound < micros).count()] += 1;

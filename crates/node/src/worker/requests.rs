@@ -77,7 +77,7 @@ impl Worker {
             Action::Read | Action::Edit { .. } => Awaits::Disk,
             Action::Order { .. } | Action::OrderedRead | Action::Outcome { .. } => Awaits::Peers,
             // Like those, it may wait for long, and must not crowd out edits.
-            Action::Names(_) | Action::Feed(_) => Awaits::Peers,
+            Action::Names(_) | Action::Feed(_) | Action::FeedSince(..) => Awaits::Peers,
         }
     }
 
@@ -100,7 +100,7 @@ impl Worker {
         if call.may_take_effect() && self.host.backlog_exceeds(max_unsynced) {
             return Err(Overload::LogBehind);
         }
-        let is_polled = call.awaits_change || matches!(call.action, Action::Feed(_));
+        let is_polled = call.awaits_change || matches!(call.action, Action::Feed(_) | Action::FeedSince(..));
         let is_own_call = !is_polled && self.replies.is_single(reply);
         let units = cost::of_call(call) + if is_own_call { cost::CALL } else { 0 };
         account.try_work(units, self.now).inspect_err(|_| {

@@ -19,6 +19,7 @@ use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::order::entry::Operation;
 use crate::order::lookup::Barrier;
+use crate::order::operation::Doubts;
 use crate::{Answer, Frontier, Outcome, Refusal, RequestId, Seat, Seats, SyncLevel, Token, View};
 
 /// How long after a request its step may be expected from Raft.
@@ -56,8 +57,6 @@ struct Offered {
     gather: Gather,
     /// The cutoff for which the host has been asked to wake.
     alarm: Duration,
-    /// They count as heard only if all are. See [`earlier_edits`](crate::life::earlier_edits).
-    lacking_earlier_edits: Seats,
     /// When its first entry was confirmed, if that was with every witness.
     confirmed: Option<Duration>,
 }
@@ -172,14 +171,6 @@ impl<O: Object> Visit<'_, O> {
         self.slot.busy().asks = asks;
     }
 
-    /// The seats that may have acknowledged edits which no report will name.
-    fn unspoken_for(&self, witnesses: Seats) -> Seats {
-        let own = self.replica.tenancy.seat.filter(|_| self.awaits_salvage());
-        let unspoken = self.replica.undrained().or(own.into_iter().collect());
-        let hears_all = witnesses.minus(unspoken).covers(self.replica.tenancy.seats());
-        if hears_all { unspoken } else { unspoken.or(self.replica.lacking_earlier_edits()) }
-    }
-
     /// Answers from the record.
     pub(super) fn repeat(&mut self, ask: &Ask, outcome: Outcome) -> Answer {
         self.cx.counters.ordered_repeated += 1;
@@ -204,6 +195,7 @@ impl<O: Object> Visit<'_, O> {
         let leader_gathers = !witnesses.is_empty() && (is_contended || !self.replica.keeps_up_with_log());
         // The leader then waits for edits that have further to come than these. Each offer would repeat hundreds of them.
         let leaves_edits_out = leader == me || leader_gathers && is_contended;
+        let (unheard, harmed) = self.unheard_and_harmed(speakers);
         let offer = Offer {
             key: self.slot.key.clone(),
             operation: Operation {
@@ -212,11 +204,10 @@ impl<O: Object> Visit<'_, O> {
                 asker: me,
                 time: self.cx.expiry.stamp(&self.cx.clock),
                 brief: ask.brief,
-                unheard: if_gathering(
-                    self.replica.tenancy.seats().minus(speakers).or(self.unspoken_for(speakers)),
-                ),
+                unheard: if_gathering(unheard),
                 step: ask.step.clone(),
                 expires: ask.barrier.map(Barrier::expired_times).unwrap_or_default(),
+                doubts: Doubts { harmed: if_gathering(harmed), latest_time: 0 },
             },
             term: self.replica.group.term(),
             frontier: self.slot.frontier(Point::Merged),
@@ -252,7 +243,6 @@ impl<O: Object> Visit<'_, O> {
             at: now,
             gather: Gather::new(due, self.cx.lateness.grace()),
             alarm: Duration::ZERO,
-            lacking_earlier_edits: if_gathering(self.replica.lacking_earlier_edits()),
             confirmed: None,
         }));
     }
@@ -393,9 +383,8 @@ impl<O: Object> Visit<'_, O> {
         };
         let mut offers = ask.offered.as_deref().into_iter().chain(&ask.given_up);
         let own = offers.find(|it| Some(it.offer.operation.attempt) == attempt);
-        let unheard = unheard.minus(own.map_or(Seats::NONE, heard));
-        let offered = own.or(ask.offered.as_deref()).filter(|_| !unheard.is_empty());
-        let unheard = offered.map_or(unheard, |it| unheard.or(it.lacking_earlier_edits));
+        let recorded = outcome.as_ref().map_or(unheard, |it| it.unheard);
+        let unheard = own.map_or(recorded, |it| it.offer.operation.named_beside(unheard.minus(heard(it))));
         match ask.barrier {
             Some(barrier) => self.on_barrier_passed(ask.caller, barrier, agreed),
             None => self.answer(&ask.caller, answer(&ask, outcome, unheard, view, token)),

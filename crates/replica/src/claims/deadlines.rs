@@ -4,14 +4,19 @@
 //! in an entry, and every replica ends what is due by that time, as a step with a position of its own. So a wrong clock
 //! moves that step, and cannot make two holders.
 //!
+//! But a claim that ends early is won again. So its time counts from the latest that it may be by the vote of the regions,
+//! and is up by the [earliest](crate::host::passed_time). While most clocks are right, the rest can only make it late.
+//!
 //! An object with a deadline may be on disk, and any replica may come to lead. So each keeps every object's first deadline
 //! in [`Replica::deadlines`]. A visit brings that up to date, and a checkpoint stores it with the objects.
 
-use trellis_lattice::Object;
+use trellis_format::FORMAT_5;
+use trellis_lattice::{Object, is_timed};
 
 use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
+use crate::order::operation::Operation;
 use crate::replica::Replica;
 
 const MAX_A_TICK: usize = 256;
@@ -20,28 +25,41 @@ const WAKE_AHEAD_MICROS: u64 = 6_000_000;
 
 impl Replica {
     pub fn has_deadline_soon(&self, cx: &Context) -> bool {
-        self.deadlines.first().is_some_and(|it| it <= now(cx) + WAKE_AHEAD_MICROS)
+        self.deadlines.first().is_some_and(|it| it <= cx.passed_micros() + WAKE_AHEAD_MICROS)
             && self.group.leading_term().is_some()
     }
 
     /// Only at the leader.
     pub fn tick_deadlines(&mut self, cx: &Context) {
         if self.deadlines.first().is_some() && cx.can_load() {
-            self.tasks
-                .extend(self.deadlines.due(now(cx)).take(MAX_A_TICK).map(|key| (key.clone(), Task::Expire)));
+            self.tasks.extend(
+                self.deadlines
+                    .due(cx.passed_micros())
+                    .take(MAX_A_TICK)
+                    .map(|key| (key.clone(), Task::Expire)),
+            );
         }
     }
 }
 
-fn now(cx: &Context) -> u64 {
-    cx.expiry.stamp(&cx.clock)
-}
-
 impl<O: Object> Visit<'_, O> {
+    /// The operation as the leader proposes it. None for a timed claim until a majority's clocks have been heard.
+    pub(super) fn with_start_time(&self, offered: &Operation) -> Option<Operation> {
+        let mut operation = offered.clone();
+        if offered.step.as_ref().is_some_and(|step| is_timed(&self.slot.key, step)) {
+            let latest = Some(self.cx.clock.latest_micros).filter(|micros| *micros > 0)?;
+            // Where the stamp must carry it, a fast clock may leave the list's stamps ahead.
+            let has_room = self.cx.format() >= FORMAT_5;
+            let time = if has_room { &mut operation.doubts.latest_time } else { &mut operation.time };
+            *time = latest.max(*time);
+        }
+        Some(operation)
+    }
+
     /// The time for an entry made here, if anything is due by it.
     pub fn expiry_time(&self) -> Option<u64> {
         let deadline = self.slot.object.deadline()?;
-        Some(now(self.cx)).filter(|now| deadline <= *now)
+        Some(self.cx.passed_micros()).filter(|now| deadline <= *now)
     }
 
     /// An entry that is in flight may end the claim. If not, a later tick comes back to it.

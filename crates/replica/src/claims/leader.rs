@@ -134,7 +134,8 @@ impl<O: Object> Visit<'_, O> {
             return;
         };
         // The entry speaks for all that is merged here. A coordinator with unsalvaged edits names itself as unheard.
-        let unsalvaged: Seen = self.unmerged_dots().filter(|_| !offer.operation.unheard.has(me)).collect();
+        let unsalvaged: Seen =
+            self.unmerged_dots().filter(|_| !offer.operation.named_unheard().has(me)).collect();
         let own = (offer.hears_leader && !unsalvaged.is_empty()).then_some((me, unsalvaged));
         let now = self.cx.now();
         if let Some(tally) = self.tally(offer.operation.attempt).filter(|tally| tally.offer.is_none()) {
@@ -202,15 +203,15 @@ impl<O: Object> Visit<'_, O> {
             // A long entry is not taken before the one that is to be withdrawn.
             let may_go = is_free && (state.long <= turn || withdraws.is_some()) && (goes_alone || !is_paced);
             let Some(unheard) = self.gather(tally, offer, timeouts).filter(|_| may_go) else { return true };
+            let Some(operation) = self.with_start_time(&offer.operation) else { return true };
             let is_new = self.is_new(state, offer, &together);
             if is_new == Some(true) {
                 self.cx.counters.gathers_cut_short += u64::from(!unheard.is_empty());
                 let mut alone = Entry { awaits, withdraws, ..Entry::new(self.slot.key.clone(), 0) };
                 let entry = if goes_alone { &mut alone } else { &mut together };
-                entry.operations.push(Operation {
-                    unheard: offer.operation.unheard.or(unheard),
-                    ..offer.operation.clone()
-                });
+                entry
+                    .operations
+                    .push(Operation { unheard: offer.operation.unheard.or(unheard), ..operation });
                 let lacked = offer.edits.iter().filter(|_| !self.has_all(&offer.frontier.seen));
                 entry.offered_edits.extend(lacked.map(|(_, delta)| delta.clone()));
                 if goes_alone {

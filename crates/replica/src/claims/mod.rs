@@ -18,7 +18,7 @@
 pub mod acks;
 pub mod contention;
 pub mod coordinator;
-mod deadlines;
+pub mod deadlines;
 mod gather;
 pub mod lateness;
 pub mod leader;
@@ -30,4 +30,5 @@ mod settling;
 mod shedding;
 pub mod takeover;
 pub mod undecided;
+pub mod unheard;
 mod witness;

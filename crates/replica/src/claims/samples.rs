@@ -17,6 +17,7 @@ pub fn entry(turn: u64) -> Entry {
         brief: false,
         unheard: Seats::NONE,
         step: None,
+        doubts: Default::default(),
     };
     Entry { operations: [operation].into(), ..Entry::new(Key::new(list::KIND, "list"), turn) }
 }

@@ -172,12 +172,17 @@ pub struct Founding {
     pub index: u64,
     pub have: Seen,
     deadlines: Vec<(u64, Key)>,
-    receipts: u64,
 }
 
 impl Founding {
     pub fn new(shard: ShardId, regions: usize, index: u64) -> Self {
-        Self { shard, regions, index, have: Seen::default(), deadlines: Vec::new(), receipts: 0 }
+        Self { shard, regions, index, have: Seen::default(), deadlines: Vec::new() }
+    }
+
+    /// The old indexes mean nothing in the new log. The feed gives the oldest receipts first, or a reader would have to get
+    /// through them all before those expire. Any `index` keeps each list in order; the backup's Unix second spreads them best.
+    fn index_by_stamp(&self, stamp: u64) -> u64 {
+        (self.index / 2 + stamp / 1000).saturating_sub(self.index.saturating_mul(1000)).clamp(1, self.index)
     }
 
     /// The horizon gives the shard's base, so it must be stored last.
@@ -198,14 +203,8 @@ impl Founding {
                 }])
             }
             Item::Outcome(key, kept) => {
-                // The old indexes mean nothing in the new log. Outcomes come by position, so each list keeps its order.
-                self.receipts += u64::from(kept.outcome.alias(&key).is_some());
-                Ok(outcome_rows(
-                    self.shard,
-                    &key,
-                    &Kept { index: self.receipts.clamp(1, self.index), ..kept },
-                )
-                .collect())
+                let index = self.index_by_stamp(kept.outcome.stamp);
+                Ok(outcome_rows(self.shard, &key, &Kept { index, ..kept }).collect())
             }
             Item::Retired(retired) => {
                 self.have.join(&retired);

@@ -426,7 +426,8 @@ impl<O: Object> Shard<O> {
                 *newest =
                     (*newest).max((slot.head.position > 0).then_some(slot.head.used_ids.newest() >> 16));
                 if slot.object.round() > 0 {
-                    let expires = newest.map(|millis| millis + receipts::LIFE_MILLIS);
+                    let expires =
+                        newest.map(|millis| millis.max(slot.head.stamp / 1000) + receipts::LIFE_MILLIS);
                     self.replica.checkpoints.newest_receipt =
                         self.replica.checkpoints.newest_receipt.max(expires);
                 }

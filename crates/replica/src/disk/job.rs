@@ -206,7 +206,7 @@ impl<'a> OutcomeRow<'a> {
 /// Each starts with the time by which it expires.
 pub fn outcome_rows(shard: ShardId, key: &Key, kept: &Kept) -> impl Iterator<Item = Row> + use<> {
     let (Outcome { id, position, .. }, alias) = (&kept.outcome, kept.outcome.alias(key));
-    let millis = id.unix_millis() + alias.map_or(0, |_| receipts::LIFE_MILLIS);
+    let millis = alias.map_or(id.unix_millis(), |_| kept.outcome.receipt_millis() + receipts::LIFE_MILLIS);
     let mut value = Vec::with_capacity(72 + kept.outcome.bytes.len());
     value.extend_from_slice(&millis.to_be_bytes());
     wire::append(&mut value, kept);

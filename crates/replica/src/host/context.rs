@@ -15,6 +15,7 @@ use super::long_objects::LongObjects;
 use super::notices::Notices;
 use super::outbox::Outbox;
 use super::paging::download::Downloads;
+use super::passed_time::PassedTime;
 use super::queues::JAMMED;
 use crate::claims::lateness::Lateness;
 use crate::disk::pace::CheckpointPace;
@@ -52,6 +53,7 @@ pub struct Context {
     /// At this start. A shard that seems new may then have lost all its records.
     pub log_had_a_hole: bool,
     pub expiry: Expiry,
+    pub(super) passed_time: PassedTime,
     pub alarms: Alarms,
     pub lateness: Lateness,
     pub outbox: Outbox,
@@ -106,6 +108,7 @@ impl Context {
             departed: Default::default(),
             log_had_a_hole: false,
             expiry: Expiry::new(settings.outcome_life, clock.uptime),
+            passed_time: PassedTime::default(),
             alarms: Alarms::default(),
             lateness: Lateness::default(),
             outbox: Outbox::new(&settings.limits, rng.random()),
@@ -156,6 +159,11 @@ impl Context {
             number: xxhash_rust::xxh3::xxh3_64(&self.settings.seed.to_le_bytes()),
             files: self.settings.files,
         }
+    }
+
+    /// A Unix microsecond that is not ahead while the clocks of most regions are right. It is 0 until those have been heard.
+    pub fn passed_micros(&self) -> u64 {
+        self.passed_time.micros().min(self.expiry.stamp(&self.clock))
     }
 
     pub fn since(&self, then: Duration) -> Duration {

@@ -361,6 +361,7 @@ mod tests {
                     passed_micros,
                     passed_everywhere_micros,
                     unpassed_micros: passed_micros,
+                    latest_micros: passed_micros,
                 });
             }
         }

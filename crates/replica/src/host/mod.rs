@@ -8,11 +8,13 @@ mod alarms;
 mod backup;
 pub mod context;
 mod expiry;
+mod feed;
 pub mod import;
 pub mod long_objects;
 pub mod notices;
 pub mod outbox;
 pub mod paging;
+mod passed_time;
 pub mod prefetch;
 pub mod queues;
 mod replay_window;
@@ -80,6 +82,7 @@ pub struct Host<O> {
     received_bytes: Vec<u64>,
     /// The batch by which every shard had been founded.
     founded_by: Option<BatchId>,
+    feed_requests: feed::FeedRequests,
     scrubber: Scrubber,
     replay_window: replay_window::ReplayWindow,
     log_so_far: LogSoFar,
@@ -115,6 +118,7 @@ impl<O: Object> Host<O> {
             malformed: Vec::new(),
             received_bytes: Vec::new(),
             founded_by: None,
+            feed_requests: Default::default(),
             scrubber: Scrubber::default(),
             replay_window: Default::default(),
             log_so_far: LogSoFar::Nothing,
@@ -242,6 +246,7 @@ impl<O: Object> Host<O> {
         self.cx.steady_uptime += step.min(self.cx.settings.limits.max_clock_step());
         self.cx.clock = clock;
         self.cx.expiry.advance(clock);
+        self.cx.passed_time.advance(clock);
     }
 
     pub fn set_peers(&mut self, peers: Peers) {
@@ -385,6 +390,12 @@ impl<O: Object> Host<O> {
     }
 
     fn take_request(&mut self, mut request: Request, may_overfill: bool) {
+        // A reader of the feed asks every shard all the time, and must not keep the quiet ones awake.
+        match request.action {
+            Action::Feed(from) => return self.take_feed_request(request.ticket, *from, Duration::ZERO),
+            Action::FeedSince(from, age) => return self.take_feed_request(request.ticket, *from, age),
+            _ => {}
+        }
         let found =
             self.index_of(request.shard).and_then(|at| Some((at, self.shards.get_mut(at)?.as_mut()?)));
         let Some((at, shard)) = found else {
@@ -489,6 +500,12 @@ impl<O: Object> Host<O> {
                 Message::Probed(lane, sent) => {
                     let now = self.cx.now();
                     self.cx.outbox.queues.came_back(from, lane, sent, now);
+                }
+                Message::AskLogEnd(asked) => {
+                    self.with_quiet(id, |replica, cx| replica.on_ask_log_end(cx, from, asked))
+                }
+                Message::LogEnd(lives, asked, end) => {
+                    self.with_quiet(id, |replica, cx| replica.on_log_end(cx, from, lives, asked, end))
                 }
                 Message::Paging(paging) => self.cx.on_paging(from, id, paging),
                 Message::List(pull, query) if self.holds_nothing_of(id) && !matches!(query, Query::End) => {
@@ -599,6 +616,7 @@ impl<O: Object> Host<O> {
         self.pull();
         self.shrink_cache();
         self.flush_shards();
+        self.advance_feed_requests();
     }
 
     /// Holes at the same place in a majority's logs could otherwise take a quiet shard's last claims without a trace.
@@ -752,6 +770,13 @@ impl<O: Object> Host<O> {
 
     fn with<T>(&mut self, id: ShardId, work: impl FnOnce(&mut Shard<O>, &mut Context) -> T) -> Option<T> {
         self.with_index(self.index_of(id)?, work)
+    }
+
+    /// For work that leaves nothing for the shard's flush to do, and does not keep it awake.
+    fn with_quiet(&mut self, id: ShardId, work: impl FnOnce(&mut crate::replica::Replica, &mut Context)) {
+        if let Some(shard) = self.index_of(id).and_then(|at| self.shards.get_mut(at)?.as_mut()) {
+            work(&mut shard.replica, &mut self.cx);
+        }
     }
 
     fn with_index<T>(&mut self, at: usize, work: impl FnOnce(&mut Shard<O>, &mut Context) -> T) -> Option<T> {

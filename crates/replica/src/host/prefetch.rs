@@ -41,7 +41,11 @@ pub enum Input {
 impl Input {
     pub fn of_request(action: &Action) -> Self {
         match action {
-            Action::Read | Action::Outcome { .. } | Action::Names(_) | Action::Feed(_) => Self::Read,
+            Action::Read
+            | Action::Outcome { .. }
+            | Action::Names(_)
+            | Action::Feed(_)
+            | Action::FeedSince(..) => Self::Read,
             Action::Edit { .. } => Self::Edit,
             Action::Order { .. } | Action::OrderedRead => Self::Order,
         }

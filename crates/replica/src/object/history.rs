@@ -102,10 +102,11 @@ impl History {
         self.recent.iter().map(|kept| &kept.outcome).rfind(|outcome| outcome.alias(key) == Some(alias))
     }
 
-    /// Whether the store may hold an unexpired outcome beyond `position`.
-    pub fn needs_store_beyond(&self, position: u64, forgotten: &IdTimes, has_receipts: bool) -> bool {
-        let slack = EXPIRY_SLACK_MILLIS + if has_receipts { receipts::LIFE_MILLIS } else { 0 };
-        self.stored_through > position && (self.stored_newest_id >> 16) + slack >= forgotten.first_gap()
+    /// Whether the store may hold an unexpired outcome beyond `position`. An object with receipts gives its last stamp.
+    pub fn needs_store_beyond(&self, position: u64, forgotten: &IdTimes, stamp: Option<u64>) -> bool {
+        let newest = self.stored_newest_id >> 16;
+        let expires = stamp.map_or(newest, |stamp| newest.max(stamp / 1000) + receipts::LIFE_MILLIS);
+        self.stored_through > position && expires + EXPIRY_SLACK_MILLIS >= forgotten.first_gap()
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -96,7 +96,7 @@ impl<O: Object> Visit<'_, O> {
             Action::Order { id, operation, sync, brief } => {
                 self.ask(caller, Some((id, operation)), sync, brief)
             }
-            Action::Names(_) | Action::Feed(_) => {
+            Action::Names(_) | Action::Feed(_) | Action::FeedSince(..) => {
                 unreachable!("it is about no one object, so the shard answers it")
             }
             Action::OrderedRead => self.ask(caller, None, SyncLevel::Reachable, false),

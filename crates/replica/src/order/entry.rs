@@ -12,14 +12,14 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trellis_lattice::{Cut, Key, Malformed, Object, Point, Seen};
 
-use crate::claims::offer::{Attempt, Verdict};
+pub use super::operation::Operation;
+use crate::claims::offer::Verdict;
 use crate::message::Message;
 use crate::object::fingerprint::Fingerprint;
 use crate::object::history::Kept;
-use crate::object::slot::Head;
 use crate::object::visit::Visit;
 use crate::repair::lineage::lineage_of;
-use crate::{IdTimes, Outcome, RequestId, Seat, Seats, wire};
+use crate::{Outcome, RequestId, Seats, wire};
 
 const SEEK_TURN_EVERY: Duration = Duration::from_secs(1);
 
@@ -129,38 +129,6 @@ impl TryFrom<u8> for Flags {
 impl From<Flags> for u8 {
     fn from(flags: Flags) -> Self {
         Self::from(flags.covers_earlier_edits) | Self::from(flags.mends) << 1
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Operation {
-    pub attempt: Attempt,
-    pub id: RequestId,
-    pub asker: Seat,
-    /// The asker's clock.
-    pub time: u64,
-    pub brief: bool,
-    /// The seats whose edits it may not have seen.
-    pub unheard: Seats,
-    /// None for an ordered read.
-    pub step: Option<Bytes>,
-    /// Of a [barrier](super::lookup) that expires the ids from these times. Otherwise empty.
-    pub expires: IdTimes,
-}
-
-impl Operation {
-    /// Expires the ids that it names, and returns its step, unless its own id has expired.
-    pub fn admit(&self, head: &mut Head) -> Option<&Bytes> {
-        head.expired.join(&self.expires);
-        head.forgotten.join(&self.withheld_times());
-        self.step.as_ref().filter(|_| !head.expired.contains(self.id.unix_millis()))
-    }
-
-    /// Of a barrier whose asker may have dropped the outcome of the id that it expires. Such a barrier takes its own id
-    /// from the same millisecond. A field for it would make the logs of earlier versions unreadable.
-    fn withheld_times(&self) -> IdTimes {
-        let millis = self.id.unix_millis();
-        IdTimes::of(millis..millis + u64::from(self.expires.contains(millis)))
     }
 }
 
@@ -383,12 +351,12 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn step(&mut self, operation: &Operation, step: &[u8]) -> Outcome {
         let slot = &mut *self.slot;
-        slot.object.set_time(operation.time);
+        slot.object.set_time(operation.start_time());
         let bytes = self.cx.bytes(|out| slot.object.step(step, out).unwrap_or(()));
         if trellis_lattice::is_erasure(&self.slot.key, step) {
             self.note_erase(self.slot.head.position + 1);
         }
-        self.record(operation.id, Fingerprint::of(step), operation.time, operation.unheard, bytes)
+        self.record(operation.id, Fingerprint::of(step), operation.time, operation.named_unheard(), bytes)
     }
 
     /// Each position has an outcome, even if no client is to get it. This id is no UUIDv7, so none can name it.

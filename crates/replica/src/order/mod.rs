@@ -12,6 +12,7 @@ pub mod fragments;
 pub mod group;
 pub mod log_allowance;
 pub mod lookup;
+pub mod operation;
 pub mod raft_log;
 pub mod retiring;
 pub mod silent_leader;

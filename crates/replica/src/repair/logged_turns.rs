@@ -246,7 +246,7 @@ impl<O: Object> Visit<'_, O> {
         let Some(step) = step.filter(|_| !is_in_row) else { return };
         let stored = outcome.map(|it| &it.bytes[..]);
         if stored.is_some() || !(has_its_edits && slot.object.is_futile(step)) {
-            slot.object.set_time(operation.time);
+            slot.object.set_time(operation.start_time());
             // Bytes that are malformed changed nothing the first time either.
             _ = slot.object.restore_step(step, stored, &mut restoration.in_doubt);
         }

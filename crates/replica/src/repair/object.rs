@@ -553,7 +553,8 @@ impl<O: Object> Visit<'_, O> {
         let (damage, unspread) = (&self.replica.damage, &self.replica.unspread_edits);
         let is_in_hand = |dot: Dot| damage.logged_edits.contains(&dot) || damage.census.has_found(dot);
         let may_be_missing = |&Dot { origin, number }: &Dot| {
-            let mut in_doubt = self.saved_through(origin) + 1..=number.min(unspread.unnamed_through(origin));
+            let mut in_doubt =
+                self.saved_through(origin).saturating_add(1)..=number.min(unspread.unnamed_through(origin));
             in_doubt.any(|number| !is_in_hand(Dot { origin, number }))
         };
         let case = damage.case.iter().filter(|_| !damage.objects[&self.slot.key].is_intact);

@@ -152,7 +152,8 @@ impl<O: Object> Visit<'_, O> {
         let mut run = stored.unwrap_or(Run { after: position, through: position, outcomes: Vec::new() });
         run.after = position;
         run.outcomes.retain(|kept| kept.outcome.position > position);
-        if history.needs_store_beyond(run.through, self.cx.expiry.forgotten(), self.slot.object.round() > 0) {
+        let stamp = (self.slot.object.round() > 0).then_some(self.slot.head.stamp);
+        if history.needs_store_beyond(run.through, self.cx.expiry.forgotten(), stamp) {
             return (run.through > position).then_some(run);
         }
         let mut bytes: usize = run.outcomes.iter().map(wire::size).sum();

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use trellis_format::FORMAT_5;
 use trellis_lattice::{Key, list, round_of_receipt};
+use trellis_mesh::NodeId;
 use trellis_replica::{Action, Answer, FeedCursor, FeedFrom, NamesFrom, Outcome, Seats, ShardId};
 
 use super::{LOOK_EVERY, TIME_TO_RECOVER};
@@ -37,10 +39,18 @@ impl World {
         Ok(())
     }
 
-    /// Says whether the page was the last.
     fn read_feed(&mut self, reader: &mut Reader, shard: ShardId) -> Checked<bool> {
-        let after = *reader.cursors.entry(shard).or_insert(FeedCursor::at_oldest(self.unix_micros() / 1000));
         let node = self.dice.one_of(self.map.tenants(shard)).node;
+        self.read_feed_at(node, reader, shard)
+    }
+
+    /// Says whether the page was the last. The reader must then have every receipt that was answered before it asked.
+    pub fn read_feed_at(&mut self, node: NodeId, reader: &mut Reader, shard: ShardId) -> Checked<bool> {
+        let mut due = self.clients.last_receipts.clone();
+        // Replicas of format 4 have no way to prove that they are current.
+        let can_prove = self.machine(node).process().is_some_and(|it| it.map.format.written >= FORMAT_5);
+        due.retain(|key, _| can_prove && self.shard_of(key) == shard);
+        let after = *reader.cursors.entry(shard).or_insert(FeedCursor::at_oldest(self.unix_micros() / 1000));
         let ticket = self.ask(
             node,
             &all_lists(),
@@ -53,6 +63,10 @@ impl World {
             let is_next = earlier.last().is_none_or(|last| last.position < outcome.position);
             demand!(is_next, "the feed is out of order", "{key:?}: {outcome:?} after {:?}", earlier.last());
             earlier.push(Outcome { unheard: Seats::NONE, ..outcome });
+        }
+        for (key, position) in due.into_iter().filter(|_| !page.has_more) {
+            let last = reader.receipts.get(&key).and_then(|it| it.last()).map(|it| it.position);
+            demand!(last >= Some(position), "the feed ends too soon", "{key:?}: {last:?} of {position}");
         }
         Ok(!page.has_more)
     }

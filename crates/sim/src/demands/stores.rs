@@ -48,10 +48,11 @@ impl World {
                 .filter(|(key, _)| self.clients.keys.contains(key));
             let is_kept = |name: &&(Key, RequestId)| {
                 let mut copies = stores.iter().filter_map(|stored| stored.outcomes.get(name));
-                let is_receipt =
-                    copies.any(|it| trellis_lattice::round_of_receipt(&name.0, &it.bytes).is_some());
-                name.1.unix_millis() + u64::from(is_receipt) * trellis_replica::receipts::LIFE_MILLIS
-                    > horizon
+                let receipt =
+                    copies.find(|it| trellis_lattice::round_of_receipt(&name.0, &it.bytes).is_some());
+                receipt.map_or(name.1.unix_millis(), |it| {
+                    it.receipt_millis() + trellis_replica::receipts::LIFE_MILLIS
+                }) > horizon
             };
             for name in answered.chain(stored).filter(is_kept) {
                 let first = stores[0].outcomes.get(name);

@@ -31,6 +31,8 @@ pub struct Misled {
     /// The furthest that a clock of each region has been ahead.
     max_lead_micros: [u64; REGIONS.len()],
     common_leads: Vec<CommonLead>,
+    /// The regions in which a clock has been wrong. A vote outlasts its clock's correction for as long as a cut does.
+    wrong_regions: BTreeSet<usize>,
 }
 
 /// A span in which every region's clock was at least so far ahead. All are in Unix microseconds.
@@ -68,6 +70,8 @@ impl Misled {
     }
 }
 
+const MAX_RIGHT_CLOCK_ERROR_MICROS: u64 = 10_000;
+
 impl World {
     /// Sets some or all wall clocks wrong before the nodes first start, for up to most of the storm.
     pub fn begin_with_wrong_clocks(&mut self) -> Checked {
@@ -92,6 +96,13 @@ impl World {
             let lead = self.lead_micros(node);
             let max = &mut self.misled.max_lead_micros[self.shape.region_of(node)];
             *max = lead.max(*max);
+            if self.clock_of(node).system_micros.abs_diff(self.unix_micros()) > MAX_RIGHT_CLOCK_ERROR_MICROS {
+                self.misled.wrong_regions.insert(self.shape.region_of(node));
+            }
+        }
+        if self.misled.wrong_regions.len() > self.shape.regions - self.shape.majority() {
+            let now = self.now().as_micros() as u64;
+            self.history.setup.most_clocks_wrong_since_us.get_or_insert(now);
         }
         self.note_common_lead();
         let least = self.unix_micros() + self.shape.outcome_life.as_micros() as u64 / 2;

@@ -216,3 +216,93 @@ fn an_id_is_called_expired_only_once_that_is_on_the_disk() {
     ",
     );
 }
+
+#[test]
+fn a_repeat_names_a_harmed_region_beside_one_whose_report_was_late() {
+    tell(
+        "
+        ann@north add tea 1   -> ok
+        wait 500
+        drop Change from west to north south east
+        drop Fetched Listed Progress Rejoined from central
+        bob@west add milk 1   -> ok                # only central copies it
+        wait 200
+        crash west
+        wipe west
+        mend west
+        await west rejoined
+        wait 3000
+        hold Report from central
+        ann@north claim milk  -> absent, unheard west central
+        ann@north again       -> absent, unheard west central
+        wait 1000
+        ann@east again        -> absent, unheard west central
+    ",
+    );
+}
+
+#[test]
+fn a_slow_minority_of_clocks_ends_no_claim_early_at_a_node_that_cannot_tell_which_are_right() {
+    for leader in ["west", "north"] {
+        tell(&format!(
+            "
+            ann@north add milk 1  -> ok
+            skew -3600 west central
+            crash east west
+            wait 2000
+            start west
+            await west rejoined
+            wait 3000
+            elect {leader}
+            wait 1000
+            ann@west claim milk for 30 session  -> won 1
+            elect north
+            wait 8000
+            bob@north claim milk session  -> lost to ann
+        "
+        ));
+    }
+}
+
+#[test]
+fn a_leap_of_every_uptime_ends_no_claim_early() {
+    tell(
+        "
+        ann@west add milk 1          -> ok
+        ann@west claim milk for 10   -> won 1
+        wait 500
+        leap west central north south east
+        wait 8000
+        bob@west claim milk session  -> lost to ann
+        wait 3000
+        bob@west claim milk session  -> won 1
+    ",
+    );
+}
+
+#[test]
+fn a_replica_that_is_behind_never_says_that_the_feed_has_ended() {
+    for (fault, end) in [
+        ("cut east", "reconnect"),
+        ("pause east", "mend east"),
+        ("fill east", "wait 0"),
+        ("drop Raft Progress Confirmed to east", "wait 0"),
+    ] {
+        tell(&format!(
+            "
+            {fault}
+            wait 3000
+            ann@west add milk 1          -> ok
+            ann@west checkout 0 session  -> won, milk 1
+            feed north ends
+            {end}
+            {}
+            heal
+            settle
+            wait 2000
+            feed east ends
+        ",
+            "feed east ends-or-fails\nwait 20\n".repeat(20)
+        ));
+    }
+}

@@ -4,7 +4,11 @@
 //! an index is a cursor that any replica can go on from. A replica has every receipt up to [`Replica::copied`], in the
 //! store or in [`Feed::unstored`]. That is read first, so the scan finds whatever leaves it afterwards.
 //!
-//! Old receipts are dropped without a trace, so a cursor also has a time before which no unread receipt was made.
+//! Old receipts are dropped without a trace, by their [dates](Outcome::receipt_millis). So a cursor also has a time before
+//! which no unread receipt is dated. Dates need not rise with indexes, so that time moves only on evidence: the dates of all
+//! the unread receipts that are here, and a [`proof`] that none is missing.
+
+pub mod proof;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -22,8 +26,9 @@ use crate::{Answer, BatchId, Outcome, Refusal, ShardId, Ticket, receipts};
 
 /// No key is this long, so these rows follow those of all the shard's objects.
 const FEED_MARK: [u8; 2] = [0xff; 2];
-/// How far a replica that can order may lag, and how far stamps may be out of order.
+/// How far stamps may be behind the time.
 const SLACK_MILLIS: u64 = 10 * 60 * 1000;
+const CURSOR_LIFE_MILLIS: u64 = receipts::LIFE_MILLIS - SLACK_MILLIS;
 /// What a receipt takes in an answer, beside its own bytes.
 const RECEIPT_BYTES: usize = 64;
 
@@ -68,6 +73,7 @@ pub struct Feed {
     stored_through: Option<u64>,
     /// Counts the jobs that may have stored one.
     writes: u64,
+    proof: proof::Proof,
 }
 
 impl Feed {
@@ -105,7 +111,10 @@ pub struct FeedScan {
     erasures: BTreeMap<Key, u64>,
     max_bytes: usize,
     read_bytes: usize,
-    now_unix_millis: u64,
+    /// No receipt that the scan has left unread is dated before this, nor any that is yet to come.
+    unread_since: u64,
+    /// A time up to here would add too little to the cursor's life to be worth a look at all the unread rows.
+    worth_looking_after: u64,
     /// What the scan has shown of [`Feed::stored_through`], which holds while [`Feed::writes`] is the same.
     stored_through: Option<u64>,
     writes: u64,
@@ -132,13 +141,15 @@ impl FeedScan {
         let (shard, mut last) = (self.from.shard, self.from.after.index);
         let rows = first_key(shard, last.saturating_add(1))..first_key(shard, u64::MAX);
         let (mut has_ended, mut failure) = (true, None);
-        store.scan(Table::Outcomes, &rows.start..&rows.end, false, &mut |row_key, _| {
+        store.scan(Table::Outcomes, &rows.start..&rows.end, false, &mut |row_key, expires| {
             let (index, position, key) = place_of(row_key).expect("the store returns what was written to it");
             let is_full = index > last && self.read_bytes >= self.max_bytes;
             if index > self.through || is_full {
                 self.has_more |= index <= self.through;
                 (self.through, has_ended) = (self.through.min(index - 1), false);
-                return ControlFlow::Break(());
+                self.read_bytes += row_key.len();
+                let expires = expires.first_chunk().map_or(0, |it| u64::from_be_bytes(*it));
+                return self.leave_unread(expires.saturating_sub(receipts::LIFE_MILLIS));
             }
             (last, self.read_bytes) = (index, self.read_bytes + row_key.len());
             let value =
@@ -158,40 +169,53 @@ impl FeedScan {
         failure.map_or(Ok(()), Err)
     }
 
+    /// Notes the date of a stored receipt beyond the page, and says whether the rest must be seen too.
+    fn leave_unread(&mut self, unix_millis: u64) -> ControlFlow<()> {
+        self.unread_since = self.unread_since.min(unix_millis);
+        if self.has_more && self.unread_since <= self.worth_looking_after {
+            self.unread_since = 0;
+            return ControlFlow::Break(());
+        }
+        ControlFlow::Continue(())
+    }
+
     /// A page ends only between two entries.
     fn into_page(self) -> FeedPage {
-        let (FeedFrom { after, .. }, mut has_more) = (self.from, self.has_more);
+        let (FeedFrom { after, .. }, mut has_more, mut unread_since) =
+            (self.from, self.has_more, self.unread_since);
         let (mut receipts, mut bytes, mut last, mut through) = (Vec::new(), 0, 0, self.through);
-        for ((index, _, key), mut outcome) in
-            self.receipts.into_iter().take_while(|it| it.0.0 <= self.through)
-        {
-            if index > last && bytes >= self.max_bytes {
+        for ((index, _, key), mut outcome) in self.receipts {
+            if index <= through && index > last && bytes >= self.max_bytes {
                 (through, has_more) = (index - 1, true);
-                break;
+            }
+            if index > through {
+                unread_since = unread_since.min(outcome.receipt_millis());
+                continue;
             }
             outcome.redact_before(self.erasures.get(&key).copied().unwrap_or(0));
             (last, bytes) = (index, bytes + RECEIPT_BYTES + outcome.bytes.len());
             receipts.push((key, outcome));
         }
-        let earliest_stamp = receipts.iter().map(|(_, it)| it.stamp / 1000).min().unwrap_or(0);
-        let reached = if has_more { earliest_stamp.min(self.now_unix_millis) } else { self.now_unix_millis };
         let next =
-            FeedCursor { index: through.max(after.index), unix_millis: reached.max(after.unix_millis) };
+            FeedCursor { index: through.max(after.index), unix_millis: unread_since.max(after.unix_millis) };
         FeedPage { receipts, next, has_more, read_bytes: self.read_bytes }
     }
 }
 
 impl Replica {
-    pub fn begin_feed_page(&mut self, cx: &mut Context, ticket: Ticket, from: FeedFrom) {
-        // One that is cut off would say "nothing new" for as long as that lasts, while the receipts expire elsewhere.
-        if !self.has_every_object() || !self.has_majority(cx) {
-            return cx.outbox.turn_away(ticket, Refusal::NotHere);
-        }
-        let (now_unix_millis, after) = (cx.expiry.stamp(&cx.clock) / 1000, from.after);
-        if now_unix_millis.saturating_sub(after.unix_millis) > receipts::LIFE_MILLIS - SLACK_MILLIS {
-            let (batch, deadline) = (cx.outbox.newest(), cx.now() + REQUEST_LIFE);
-            return cx.outbox.answer_after(batch, deadline, ticket, Answer::Refused(Refusal::CursorExpired));
-        }
+    /// Whether it is worth waiting for a proof. Otherwise the request had better go to another replica at once.
+    pub fn may_serve_feed(&self, cx: &Context) -> bool {
+        self.has_every_object() && self.has_majority(cx) && !cx.disk_full
+    }
+
+    /// The replica has every receipt that was decided before `proven_millis`.
+    pub fn begin_feed_page(&mut self, cx: &mut Context, ticket: Ticket, from: FeedFrom, proven_millis: u64) {
+        let (after, deadline) = (from.after, cx.now() + REQUEST_LIFE);
+        let age = (cx.expiry.stamp(&cx.clock) / 1000).saturating_sub(after.unix_millis);
+        let Some(life_left) = CURSOR_LIFE_MILLIS.checked_sub(age) else {
+            let expired = Answer::Refused(Refusal::CursorExpired);
+            return cx.outbox.answer_after(cx.outbox.newest(), deadline, ticket, expired);
+        };
         let mut scan = FeedScan {
             ticket,
             from,
@@ -201,7 +225,8 @@ impl Replica {
             erasures: self.erasures.unstored(),
             max_bytes: cx.settings.limits.listing_bytes,
             read_bytes: 0,
-            now_unix_millis: if self.is_catching_up() || !self.can_order(cx) { 0 } else { now_unix_millis },
+            unread_since: proven_millis,
+            worth_looking_after: after.unix_millis.saturating_add(life_left / 4),
             stored_through: None,
             writes: self.feed.writes,
             written_in: cx.outbox.newest(),
@@ -212,10 +237,10 @@ impl Replica {
         let wanted = unread.filter(|((.., key), _)| scan.wants(key));
         scan.receipts = wanted.map(|(place, (outcome, _))| (place.clone(), outcome.clone())).collect();
         if after.index >= self.feed.stored_through.unwrap_or(u64::MAX).min(scan.through) {
-            self.answer_feed_page(cx, scan, cx.now() + REQUEST_LIFE);
+            self.answer_feed_page(cx, scan, deadline);
         } else {
             let job = Job { shard: self.id, work: Work::Feed(Box::new(scan)) };
-            cx.outbox.run_scan(job, ticket, cx.now() + REQUEST_LIFE);
+            cx.outbox.run_scan(job, ticket, deadline);
         }
     }
 
