@@ -1,6 +1,8 @@
 //! Starting the cluster that a scenario asks for, on this machine.
 
 use anyhow::{Context, Result};
+#[cfg(target_os = "linux")]
+use rustix::thread::CpuSet;
 use trellis_demo::{ClusterConfig, LocalCluster};
 
 use crate::args::Args;
@@ -26,6 +28,7 @@ pub fn launch(args: &Args, scenario: &Scenario) -> Result<LocalCluster> {
     let start = || scenario.cluster.cores.map_or(Ok(()), confine).and_then(|()| cluster.start_all());
     std::thread::scope(|scope| join(scope.spawn(start)))?;
     cluster.wait_until_ready()?;
+    scenario.cluster.cores_per_node.map_or(Ok(()), |cores| share_out(&cluster, cores))?;
     Ok(cluster)
 }
 
@@ -37,15 +40,46 @@ fn size(share: f64) -> [(String, toml::Value); 2] {
 
 #[cfg(target_os = "linux")]
 fn confine(cores: usize) -> Result<()> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+    let chosen = cores_of(allowed_cores()?.into_iter().rev().take(cores));
+    rustix::thread::sched_setaffinity(None, &chosen).context("cannot confine the nodes to `cluster.cores`")
+}
 
-    let (allowed, mut chosen) = (sched_getaffinity(None)?, CpuSet::new());
-    (0..CpuSet::MAX_CPU)
-        .rev()
-        .filter(|core| allowed.is_set(*core))
-        .take(cores)
-        .for_each(|core| chosen.set(core));
-    sched_setaffinity(None, &chosen).context("cannot confine the nodes to `cluster.cores`")
+#[cfg(target_os = "linux")]
+fn share_out(cluster: &LocalCluster, cores: usize) -> Result<()> {
+    let pin = |process: u32, cores: CpuSet| {
+        for thread in std::fs::read_dir(format!("/proc/{process}/task"))? {
+            let thread = rustix::thread::Pid::from_raw(thread?.file_name().to_string_lossy().parse()?);
+            // It may have ended.
+            let _ = rustix::thread::sched_setaffinity(thread, &cores);
+        }
+        anyhow::Ok(())
+    };
+    let mut free = allowed_cores()?;
+    let needed = cluster.founders().len() * cores + 1;
+    anyhow::ensure!(cores > 0 && free.len() >= needed, "`cluster.cores_per_node` needs {needed} cores");
+    for node in cluster.founders() {
+        let process = cluster.pid(&node.name)?.with_context(|| format!("{} has ended", node.name))?;
+        pin(process, cores_of(free.drain(free.len() - cores..)))?;
+    }
+    pin(std::process::id(), cores_of(free))
+}
+
+#[cfg(target_os = "linux")]
+fn allowed_cores() -> Result<Vec<usize>> {
+    let allowed = rustix::thread::sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect())
+}
+
+#[cfg(target_os = "linux")]
+fn cores_of(cores: impl IntoIterator<Item = usize>) -> CpuSet {
+    let mut set = CpuSet::new();
+    cores.into_iter().for_each(|core| set.set(core));
+    set
+}
+
+#[cfg(not(target_os = "linux"))]
+fn share_out(_: &LocalCluster, _: usize) -> Result<()> {
+    anyhow::bail!("`cluster.cores_per_node` needs Linux")
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -154,6 +154,8 @@ pub struct Cluster {
     pub tls: bool,
     /// All nodes together get only this many cores, so that one machine can overload them.
     pub cores: Option<usize>,
+    /// Each founder gets this many cores to itself, as if it had a small machine. The benchmark takes the rest.
+    pub cores_per_node: Option<usize>,
     #[serde(default)]
     pub node: Table,
 }

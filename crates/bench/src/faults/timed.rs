@@ -18,6 +18,7 @@ pub const LEADER: &str = "$leader";
 const NAME_AHEAD: Duration = Duration::from_secs(1);
 /// How long a node is paused, and how long it then runs.
 const STUTTER: [Duration; 2] = [Duration::from_millis(200); 2];
+const SLOW: [Duration; 2] = [Duration::from_millis(8), Duration::from_millis(4)];
 const FREEZE: [Duration; 2] = [Duration::from_millis(300), Duration::from_millis(9700)];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +45,8 @@ pub enum Fault {
     Stutter(Vec<String>),
     /// Paused for 300 ms in every ten seconds, until the next fault.
     Freeze(Vec<String>),
+    /// Runs for a third of the time, in bursts of 4 ms, until the next fault.
+    Slow(Vec<String>),
     /// Without a name, all that are paused.
     Resume(Vec<String>),
     /// These on one side and the rest on the other, on top of earlier cuts.
@@ -74,6 +77,7 @@ impl Fault {
             Self::Pause(_) => "pause",
             Self::Stutter(_) => "stutter",
             Self::Freeze(_) => "freeze",
+            Self::Slow(_) => "slow",
             Self::Resume(_) => "resume",
             Self::Cut(_) => "cut",
             Self::CutOneWay(_) => "cut_one_way",
@@ -100,6 +104,7 @@ impl Fault {
         | Pause(names)
         | Stutter(names)
         | Freeze(names)
+        | Slow(names)
         | Resume(names)
         | Cut(names)
         | CutOneWay(names)
@@ -121,6 +126,7 @@ impl Fault {
         | Pause(names)
         | Stutter(names)
         | Freeze(names)
+        | Slow(names)
         | Resume(names)
         | Cut(names)
         | CutOneWay(names)
@@ -153,6 +159,7 @@ impl Fault {
             Self::Pause(_) => saboteur.each(names, LocalCluster::pause),
             Self::Stutter(_) => stutter(saboteur, names, STUTTER, until),
             Self::Freeze(_) => stutter(saboteur, names, FREEZE, until),
+            Self::Slow(_) => stutter(saboteur, names, SLOW, until),
             Self::Resume(_) => saboteur.each(names, LocalCluster::resume),
             Self::Cut(_) => saboteur.isolate(names),
             Self::CutOneWay(_) => {

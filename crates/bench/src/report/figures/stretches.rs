@@ -73,8 +73,9 @@ pub(super) fn figures(run: &Run) -> Found {
         return None;
     }
     let down = || {
-        all.iter()
-            .filter(|(fault, _)| !fault.is_repair() && !matches!(fault, Fault::Stutter(_) | Fault::Freeze(_)))
+        all.iter().filter(|(fault, _)| {
+            !fault.is_repair() && !matches!(fault, Fault::Stutter(_) | Fault::Freeze(_) | Fault::Slow(_))
+        })
     };
     let mut figures = vec![
         ("failure_worst_10s_p99_ms", run.worst_10s_p99(0.0..run.end_s(), |second| second.claims_in(u8::MAX))),
