@@ -270,8 +270,7 @@ impl Context {
 
     /// They have a share of their own. If they could crowd out objects, no catch-up could close their gaps.
     pub fn has_room_for_early_change(&self) -> bool {
-        const USUAL_BYTES: usize = 256;
-        self.early_changes * USUAL_BYTES < self.settings.cache_bytes / 8
+        self.early_changes * super::weight::USUAL_BYTES < self.settings.cache_bytes / 8
     }
 
     /// How far the cache is overfilled. Long objects do not count, or one busy list could shut all others out.

@@ -22,6 +22,7 @@ pub mod settings;
 mod spare_copies;
 pub mod status;
 pub mod usage;
+pub mod weight;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -918,6 +919,11 @@ impl<O: Object> Host<O> {
     fn count_pinned(&mut self) {
         if self.cx.now() >= self.next_pinned_count {
             self.next_pinned_count = self.cx.now() + IDLE_TICK;
+            let sent = self.shards.iter().flatten().map(|it| it.replica.sent.heap_bytes()).collect();
+            if let Some(share) = fair_share(sent, self.cx.settings.limits.resent_bytes) {
+                self.shards.iter_mut().flatten().for_each(|it| it.replica.sent.shrink_to(share));
+                self.next_pinned_count = self.cx.now() + IDLE_TICK / 8;
+            }
             let shards = self.shards.iter().flatten();
             self.cx.early_changes = shards.clone().map(|it| it.replica.streams.early_changes()).sum();
             self.cx.busy_objects = shards.clone().map(|it| it.cache.lists.busy.len()).sum();

@@ -43,6 +43,8 @@ pub struct Limits {
     pub early_changes: usize,
     /// Changes of its own that a shard keeps to send again.
     pub resent_changes: u64,
+    /// What those may take in all of a host's shards.
+    pub resent_bytes: usize,
     /// Applied Raft entries kept for followers that lag.
     pub raft_entries: usize,
     /// What those may take in all of a host's shards, unless they may be the last copies after damage.
@@ -126,6 +128,7 @@ impl Default for Limits {
             waiters: 4096,
             early_changes: 8192,
             resent_changes: 4096,
+            resent_bytes: 64 << 20,
             raft_entries: 2048,
             raft_bytes: 64 << 20,
             replayed_bytes: 128 << 20,
@@ -186,8 +189,9 @@ impl Limits {
         Self {
             early_changes: 4,
             resent_changes: 3,
+            resent_bytes: 8 << 10,
             raft_entries: 3,
-            raft_bytes: 4 << 10,
+            raft_bytes: 32 << 10,
             replayed_bytes: 64 << 10,
             unagreed_edits: 5,
             dead_origins: 0,

@@ -60,6 +60,10 @@ impl Evicted {
     }
 }
 
+fn weight_of<'a>(tasks: impl IntoIterator<Item = &'a Parked>) -> usize {
+    tasks.into_iter().map(Parked::weight).sum()
+}
+
 impl<O> Cache<O> {
     pub fn prefetch_lists(&self) {
         prefetch(&self.to_load);
@@ -126,19 +130,20 @@ impl<O: Object> Cache<O> {
         if let Some((key, tasks)) = self.deferred.remove_entry(key) {
             self.release(cx, key, tasks);
         }
-        cx.parked_tasks += 1;
+        let task = Parked::from(task);
+        cx.parked_tasks += task.weight();
         let tasks = self.parked.entry(key.clone()).or_insert_with(|| {
             cx.note_load();
             self.to_load.push(key.clone());
             Vec::with_capacity(1)
         });
-        tasks.push(task.into());
+        tasks.push(task);
     }
 
     /// Puts off all loads, unless one has begun. Says whether there were any.
     pub fn defer_loads(&mut self, cx: &mut Context) -> bool {
         if self.deferred.is_empty() && self.to_load.len() == self.parked.len() {
-            cx.parked_tasks -= self.parked.values().map(Vec::len).sum::<usize>();
+            cx.parked_tasks -= weight_of(self.parked.values().flatten());
             std::mem::swap(&mut self.parked, &mut self.deferred);
             self.to_load = Vec::new();
         }
@@ -157,7 +162,7 @@ impl<O: Object> Cache<O> {
     }
 
     fn release(&mut self, cx: &mut Context, key: Key, tasks: Vec<Parked>) {
-        cx.parked_tasks += tasks.len();
+        cx.parked_tasks += weight_of(&tasks);
         self.to_load.push(key.clone());
         self.parked.insert(key, tasks);
     }
@@ -222,7 +227,7 @@ impl<O: Object> Cache<O> {
         slot: impl FnOnce() -> Slot<O>,
     ) -> Vec<Parked> {
         let Some(tasks) = self.parked.remove(key) else { return Vec::new() };
-        cx.parked_tasks -= tasks.len();
+        cx.parked_tasks -= weight_of(&tasks);
         if let Some(tickets) = refused(cx, &tasks, stored_bytes) {
             tickets.into_iter().for_each(|it| cx.outbox.turn_away(it, Refusal::ListMemory));
             cx.note_eviction();
@@ -320,7 +325,7 @@ impl<O: Object> Cache<O> {
             self.slots.get_mut(key).expect("the round names what is cached").count_as(cx, shard, 0);
         }
         (0..self.round.len() + self.loading().count()).for_each(|_| cx.note_eviction());
-        cx.parked_tasks -= self.parked.values().map(Vec::len).sum::<usize>();
+        cx.parked_tasks -= weight_of(self.parked.values().flatten());
         *self = Self::new(cx);
     }
 }

@@ -121,6 +121,11 @@ pub enum Parked {
 const _: () = assert!(size_of::<Parked>() <= 48);
 
 impl Parked {
+    /// What it counts as towards [`Limits::parked_tasks`](crate::Limits::parked_tasks). Requests are charged to their clients.
+    pub fn weight(&self) -> usize {
+        if let Self::Change(encoded) = self { crate::host::weight::of_bytes(encoded.len()) } else { 1 }
+    }
+
     pub fn caller(&self) -> Option<&Caller> {
         if let Some(Task::Request(caller, _)) = self.other() { Some(caller) } else { None }
     }

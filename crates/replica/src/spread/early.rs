@@ -11,6 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use trellis_lattice::{Dot, Origin, Seen};
 
+use crate::host::weight;
+
 /// Each lost frame begins a range, and one that is forgotten only costs a catch-up that the loss needs anyway.
 const MAX_RANGES: usize = 8192;
 
@@ -18,6 +20,7 @@ const MAX_RANGES: usize = 8192;
 pub struct Early {
     /// Encoded, with when they came.
     kept: BTreeMap<Dot, (Duration, Bytes)>,
+    weight: usize,
     /// From a first dot through a last number, with when the range last grew. No two touch.
     handed_on: BTreeMap<Dot, (u64, Duration)>,
 }
@@ -39,9 +42,9 @@ impl Early {
         self.kept.is_empty() && self.handed_on.is_empty()
     }
 
-    /// How many take room.
+    /// The [weight] of those that take room.
     pub fn kept(&self) -> usize {
-        self.kept.len()
+        self.weight
     }
 
     pub fn has(&self, dot: Dot) -> bool {
@@ -59,7 +62,21 @@ impl Early {
     }
 
     pub fn keep(&mut self, now: Duration, dot: Dot, encoded: Bytes) {
+        self.remove(dot);
+        self.weight += weight::of_bytes(encoded.len());
         self.kept.insert(dot, (now, encoded));
+    }
+
+    fn remove(&mut self, dot: Dot) -> Option<Bytes> {
+        let (_, encoded) = self.kept.remove(&dot)?;
+        self.weight -= weight::of_bytes(encoded.len());
+        Some(encoded)
+    }
+
+    fn forget(&mut self, is_done: impl Fn(Dot, Duration) -> bool) {
+        for (_, (_, encoded)) in self.kept.extract_if(.., |dot, (came, _)| is_done(*dot, *came)) {
+            self.weight -= weight::of_bytes(encoded.len());
+        }
     }
 
     /// The stream will pass over it. So its object must have merged it, or the caller must hold `have` back for it.
@@ -89,7 +106,7 @@ impl Early {
     }
 
     pub fn take(&mut self, dot: Dot) -> Option<Next> {
-        if let Some((_, encoded)) = self.kept.remove(&dot) {
+        if let Some(encoded) = self.remove(dot) {
             return Some(Next::Kept(encoded));
         }
         let (number, _) = self.handed_on.remove(&self.range_with(dot)?)?;
@@ -103,16 +120,16 @@ impl Early {
         };
         let firsts = std::iter::successors(self.kept.first_key_value(), first_of_next_origin);
         let oldest = *firsts.min_by_key(|(_, (came, _))| *came)?.0;
-        self.kept.remove(&oldest).map(|(_, encoded)| (oldest, encoded))
+        self.remove(oldest).map(|encoded| (oldest, encoded))
     }
 
     pub fn forget_covered(&mut self, have: &Seen) {
-        self.kept.retain(|dot, _| !have.has(*dot));
+        self.forget(|dot, _| have.has(dot));
         self.handed_on.retain(|first, (last, _)| have.get(first.origin) < *last);
     }
 
     pub fn forget_older_than(&mut self, age: Duration, now: Duration) {
-        self.kept.retain(|_, (came, _)| now < *came + age);
+        self.forget(|_, came| now >= came + age);
         self.handed_on.retain(|_, (_, grew)| now < *grew + age);
     }
 
@@ -161,4 +178,19 @@ mod tests {
         (0..).zip(arrivals).for_each(|(at, dot)| early.keep(Duration::from_secs(at), dot, Bytes::new()));
         assert!(std::iter::from_fn(|| early.take_oldest()).map(|(dot, _)| dot).eq(arrivals));
     }
+}
+
+#[test]
+fn a_long_change_takes_the_room_of_many_until_it_leaves_in_any_way() {
+    let (mut early, dot) = (Early::default(), |number| Dot { origin: Origin(1), number });
+    for number in [2, 3, 4, 5, 5] {
+        early.keep(Duration::from_secs(number), dot(number), vec![0; 99 * weight::USUAL_BYTES].into());
+    }
+    assert_eq!(early.kept(), 400);
+    early.take_oldest();
+    early.take(dot(5));
+    early.forget_covered(&[dot(3)].into_iter().collect());
+    assert_eq!(early.kept(), 100);
+    early.forget_older_than(Duration::ZERO, Duration::from_secs(9));
+    assert_eq!(early.kept(), 0);
 }

@@ -15,6 +15,8 @@ use crate::replica::Replica;
 
 pub const KEEP_FOR: Duration = Duration::from_secs(15);
 const CHUNK_CHANGES: u64 = 64;
+/// A chunk is sent, and forgotten, as one.
+const CHUNK_BYTES: usize = 256 << 10;
 /// Or a quiet shard would keep minutes of changes, and send them after a cut to a peer that must fetch their objects anyway.
 const CHUNK_SPAN: Duration = Duration::from_secs(4);
 /// Beyond the round trip, for the changes to be sent and to start arriving.
@@ -38,7 +40,9 @@ impl Sent {
     /// Keeps the next change, as a piece of a frame. That memory is cold, so nothing reads it back.
     pub fn push(&mut self, cx: &Context, number: u64, piece: &[u8]) {
         let is_closed = |chunk: &Chunk| {
-            number >= chunk.first.saturating_add(CHUNK_CHANGES) || cx.since(chunk.began) > CHUNK_SPAN
+            number >= chunk.first.saturating_add(CHUNK_CHANGES)
+                || cx.since(chunk.began) > CHUNK_SPAN
+                || chunk.pieces.len() >= CHUNK_BYTES
         };
         if self.0.back().is_none_or(is_closed) {
             if self.0.len() as u64 * CHUNK_CHANGES > cx.settings.limits.resent_changes + CHUNK_CHANGES {
@@ -52,6 +56,14 @@ impl Sent {
 
     pub fn heap_bytes(&self) -> usize {
         self.0.iter().map(|chunk| chunk.pieces.capacity()).sum()
+    }
+
+    /// A peer that lacks what is dropped here catches up instead.
+    pub fn shrink_to(&mut self, max_bytes: usize) {
+        let mut bytes = self.heap_bytes();
+        while let Some(chunk) = self.0.pop_front_if(|_| bytes > max_bytes) {
+            bytes -= chunk.pieces.capacity();
+        }
     }
 
     pub fn forget_old(&mut self, now: Duration) {
@@ -108,4 +120,12 @@ impl Replica {
             }
         }
     }
+}
+
+#[test]
+fn long_changes_are_forgotten_oldest_first_down_to_a_size() {
+    let (rig, mut sent) = (crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME)), Sent::default());
+    (1..=20).for_each(|number| sent.push(&rig.cx, number, &[0; CHUNK_BYTES]));
+    sent.shrink_to(4 * CHUNK_BYTES);
+    assert_eq!(sent.oldest(Origin(1)).map(|it| it.number), Some(18));
 }

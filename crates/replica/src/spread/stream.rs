@@ -17,6 +17,7 @@ use trellis_lattice::{Dot, Key, Object, Origin, Seen};
 use super::early::{Early, Next, all_of};
 use crate::disk::record::Record;
 use crate::host::context::Context;
+use crate::host::weight;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
@@ -220,14 +221,18 @@ impl Replica {
         let early = &mut self.streams.early;
         let has_room = early.kept() < EARLY_FOR_ANY_SHARD || cx.has_room_for_early_change();
         if has_room && early.kept() < cx.settings.limits.early_changes {
-            cx.early_changes += 1;
-            early.keep(cx.now(), change.dot, change.to_bytes());
+            let encoded = change.to_bytes();
+            cx.early_changes += weight::of_bytes(encoded.len());
+            early.keep(cx.now(), change.dot, encoded);
         } else if self.catch_up.has_had_a_round() && cx.can_load() {
+            let before = early.kept();
             early.keep(cx.now(), change.dot, change.to_bytes());
-            let (dot, encoded) = early.take_oldest().expect("one was just kept");
-            early.note_handed_on(cx.now(), dot);
-            cx.counters.changes_handed_on_early += 1;
-            self.hand_on(dot, encoded);
+            while self.streams.early.kept() > before {
+                let (dot, encoded) = self.streams.early.take_oldest().expect("one was just kept");
+                self.streams.early.note_handed_on(cx.now(), dot);
+                cx.counters.changes_handed_on_early += 1;
+                self.hand_on(dot, encoded);
+            }
         }
     }
 }
