@@ -94,7 +94,7 @@ pub fn run(ExportArgs { file, scope }: &ExportArgs) -> Result<()> {
         bar.finish_and_clear();
         fs::rename(&partial, file)?;
         fs::remove_file(&resume)?;
-        eprintln!("exported {} lists to {}", progress.lists, file.display());
+        remark!("exported {} lists to {}", progress.lists, file.display());
         Ok(())
     })
 }
@@ -143,7 +143,7 @@ impl Progress {
     /// A bar on a terminal. Anywhere else, a line for each tenth.
     fn show(&self, bar: &ProgressBar, percent: u64) {
         if !std::io::stderr().is_terminal() && percent / 10 > bar.position() / 10 {
-            eprintln!("exporting: {percent}%, {} lists", self.lists);
+            remark!("exporting: {percent}%, {} lists", self.lists);
         }
         bar.set_message(format!("{} lists", self.lists));
         bar.set_position(percent);

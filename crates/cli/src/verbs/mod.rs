@@ -334,6 +334,7 @@ impl Verb {
                     Some(round) => *round,
                     None => session.read().await?.list.unwrap_or_default().round,
                 };
+                output.note_round(round);
                 ordered.send(session.checkout(shopper, round)).await?
             }
             Self::Erase { ordered } => ordered.send(session.erase()).await?,
@@ -341,25 +342,28 @@ impl Verb {
             Self::Receipt { round, .. } => Answer::Recorded(session.receipt(*round).await?),
             Self::Counter(verb) => verb.perform(session.clone().into()).await?,
         };
-        // The operation has happened, whether or not anyone reads about it.
-        let _ = output.print(&answer);
-        Ok(output::exit_code(&answer))
+        Ok(output.finish(&answer))
     }
 }
 
 /// Goes on until whoever reads the output stops.
 async fn watch(session: &Session, output: &Output<'_>) -> Result<ExitCode, Error> {
     let mut watch = session.watch();
-    while output.print(&Answer::Shown(watch.next().await?)).is_ok() {}
-    Ok(ExitCode::SUCCESS)
+    loop {
+        if let Err(error) = output.print(&Answer::Shown(watch.next().await?)) {
+            return Ok(output::end_of_watch(&error));
+        }
+    }
 }
 
 async fn watch_many(session: &Session, others: &[String], output: &Output<'_>) -> Result<ExitCode, Error> {
     let mut watches = Watches::from_iter([session]);
     others.iter().for_each(|name| watches.add(&session.on_another(name.as_str())));
-    while let Some((name, shown)) = watches.next().await
-        && output.print_named(&name, shown?).is_ok()
-    {}
+    while let Some((name, shown)) = watches.next().await {
+        if let Err(error) = output.print_named(&name, shown?) {
+            return Ok(output::end_of_watch(&error));
+        }
+    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -2,10 +2,10 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use trellis_client::api::response::Answer;
-use trellis_client::api::{Decided, ErrorCode, Recorded, Shown, Verdict};
+use trellis_client::api::{CounterDecided, Decided, Edited, ErrorCode, Recorded, Shown, Verdict};
 use trellis_client::{Error, Observer};
 
 use super::text::{self, Served};
@@ -14,7 +14,7 @@ use super::{Verb, json};
 pub const EXIT_CODES: &str = "\
 Exit codes:
   0  done, won, released or erased
-  1  could not be tried
+  1  could not be tried, or what was read could not be written
   2  invalid
   3  decided against: lost, absent or not held
   4  refused: it had no effect, and never will
@@ -25,11 +25,17 @@ pub struct Output<'a> {
     verb: &'a Verb,
     as_json: bool,
     last_attempt: Arc<Mutex<Option<Served>>>,
+    /// Of a checkout. Its id settles it only with the same round, which the caller may have left to the list.
+    round: OnceLock<u64>,
 }
 
 impl<'a> Output<'a> {
     pub fn new(verb: &'a Verb, as_json: bool) -> Self {
-        Self { verb, as_json, last_attempt: Arc::default() }
+        Self { verb, as_json, last_attempt: Arc::default(), round: OnceLock::new() }
+    }
+
+    pub fn note_round(&self, round: u64) {
+        self.round.get_or_init(|| round);
     }
 
     /// Notes which node answered, and how soon.
@@ -39,6 +45,21 @@ impl<'a> Output<'a> {
             let served = Served { node: attempt.node.name.clone(), wait: attempt.ended - attempt.sent };
             *last_attempt.lock().unwrap_or_else(PoisonError::into_inner) = Some(served);
         })
+    }
+
+    /// Prints a run's only answer, and gives its exit code.
+    pub fn finish(&self, answer: &Answer) -> ExitCode {
+        let Err(error) = self.print(answer) else { return exit_code(answer) };
+        match answer {
+            // It has happened, whether or not anyone reads about it. A failure would have a script do it again.
+            Answer::Edited(Edited { id, .. })
+            | Answer::Decided(Decided { id, .. })
+            | Answer::CounterDecided(CounterDecided { id, .. }) => {
+                remark!("warning: it ran under the id {id}, but its answer cannot be written: {error}");
+                exit_code(answer)
+            }
+            _ => unwritten(&error),
+        }
     }
 
     pub fn print(&self, answer: &Answer) -> io::Result<()> {
@@ -61,17 +82,21 @@ impl<'a> Output<'a> {
     }
 
     pub fn failure(&self, error: &Error) -> ExitCode {
+        let round = self.round.get().filter(|_| matches!(error, Error::Unknown { .. }));
+        let add_round = round.map(|round| format!("; add --round {round}")).unwrap_or_default();
         match error {
             Error::Refused(last) | Error::Unknown { last, .. } if last.code() == ErrorCode::StaleToken => {
                 remark!("error: {last}: add --only-seen, or give --token {}", last.token)
             }
             Error::Unknown { token, .. } if !token.is_empty() => {
-                remark!("error: {error}; add --token {token}")
+                remark!("error: {error}; add --token {token}{add_round}")
             }
-            _ => remark!("error: {error}"),
+            _ => remark!("error: {error}{add_round}"),
         }
         if self.as_json {
-            let _ = writeln!(io::stdout(), "{}", json::printable(&json::failure(error)));
+            let mut failure = json::failure(error);
+            round.iter().for_each(|round| failure["round"] = (**round).into());
+            say!("{}", json::printable(&failure));
         }
         ExitCode::from(match error.code() {
             ErrorCode::Invalid => 2,
@@ -81,7 +106,17 @@ impl<'a> Output<'a> {
     }
 }
 
-pub fn exit_code(answer: &Answer) -> ExitCode {
+/// A watch has no end of its own, so a reader that has had enough is no failure.
+pub fn end_of_watch(error: &io::Error) -> ExitCode {
+    if error.kind() == io::ErrorKind::BrokenPipe { ExitCode::SUCCESS } else { unwritten(error) }
+}
+
+fn unwritten(error: &io::Error) -> ExitCode {
+    remark!("error: cannot write the answer: {error}");
+    ExitCode::FAILURE
+}
+
+fn exit_code(answer: &Answer) -> ExitCode {
     match answer {
         Answer::Decided(Decided { outcome: Some(outcome), .. })
         | Answer::Recorded(Recorded { outcome: Some(outcome), .. })

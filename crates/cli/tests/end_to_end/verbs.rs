@@ -68,6 +68,16 @@ fn a_run_under_a_given_id_is_never_called_refused() {
 }
 
 #[test]
+fn a_checkout_in_doubt_names_the_round_that_settles_it() {
+    let cluster = Cluster::healthy();
+    let list = cluster.list();
+    cluster.cut_until_known(&["east"]);
+    let checkout = format!("checkout LIST ann --id {} --round 7 --region east", new_id());
+    verb(&cluster, &list, &checkout).fails_in_one_line(5, "add --round 7");
+    assert_eq!(verb(&cluster, &list, &format!("{checkout} --json")).json()["round"], 7);
+}
+
+#[test]
 fn a_remove_under_a_given_id_is_told_of_a_stale_token_or_takes_only_what_that_covers() {
     let cluster = Cluster::healthy();
     let list = cluster.list();
