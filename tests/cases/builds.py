@@ -26,3 +26,8 @@ def rust_driver():
 def typescript():
     folder = f"{ROOT}/clients/typescript"
     return built("TYPESCRIPT_CLIENT", f"{folder}/dist/index.js", "(test -d node_modules || npm ci --no-audit --no-fund --loglevel=error) && npx tsc", folder)
+
+
+def browser_driver():
+    folder = f"{ROOT}/crates/node/console/test"
+    return built("BROWSER_DRIVER", folder, "test -d node_modules || npm ci --no-audit --no-fund --loglevel=error", folder)

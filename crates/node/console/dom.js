@@ -19,6 +19,30 @@ export function setPill(pill, { tone, text }) {
   if (pill.textContent !== text) pill.textContent = text;
 }
 
+const DOUBLE_CLICK_MS = 500;
+const SAME_SPOT_PX = 16;
+
+/**
+ * The first click of a double click changes what is under the pointer: the next row moves up, Claim becomes Release, or
+ * the next round opens. So the second counts only on a button with the same label, and only if that is `data-repeats`.
+ */
+export function ignoreDoubleClicks(card) {
+  let last;
+  const onClick = (event) => {
+    const button = event.target.closest("button");
+    if (!button) return;
+    const label = button.ariaLabel ?? button.textContent;
+    const isSame = label === last?.label;
+    const isSoon = last && event.timeStamp - last.event.timeStamp < DOUBLE_CLICK_MS;
+    // A key's click has no place, and a `detail` of 0.
+    const isNear = last && event.detail > 0 && Math.hypot(event.x - last.event.x, event.y - last.event.y) < SAME_SPOT_PX;
+    const isSecond = event.detail > 1 || (isSoon && (isSame || isNear));
+    if (isSecond && !(isSame && button.hasAttribute("data-repeats"))) event.stopPropagation();
+    else last = { label, event };
+  };
+  card.addEventListener("click", onClick, { capture: true });
+}
+
 export const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });

@@ -1,5 +1,6 @@
 // A list's items and fields as rows.
 
+import { now } from "./api.js";
 import { html } from "./dom.js";
 
 const MOST_ROWS = 500;
@@ -7,12 +8,12 @@ const MOST_ROWS = 500;
 /** `controls` gives what stands after an item's name and holder. */
 export function drawItems(rows, list, controls) {
   const [items, claims] = [new Map(Object.entries(list.items)), new Map(Object.entries(list.claims))];
-  const fields = new Map(Object.entries(list.item_fields ?? {}));
+  const [fields, ends] = [list.item_fields, list.claim_ends].map((part) => new Map(Object.entries(part ?? {})));
   // A claim outlives the removal of its item, and fields show whatever its quantity is.
   const names = [...new Set([...items.keys(), ...claims.keys(), ...fields.keys()])].sort();
   const row = (name) => {
     const holder = claims.get(name);
-    const badge = holder && html("span", { class: "pill claim" }, `${holder} has it`);
+    const badge = holder && html("span", { class: "pill claim", "data-holder": holder, "data-end": ends.get(name) ?? Infinity }, `${holder} has it`);
     const quantity = html("span", { class: "quantity" }, String(items.get(name) ?? "–"));
     return html("li", {}, html("span", { class: "name" }, name), badge, ...controls({ name, quantity, holder }));
   };
@@ -21,7 +22,15 @@ export function drawItems(rows, list, controls) {
   rows.replaceChildren(...all.slice(0, MOST_ROWS).map((draw) => draw()));
   if (names.length === 0) rows.append(note("Nothing on the list"));
   if (all.length > MOST_ROWS) rows.append(note(`and ${all.length - MOST_ROWS} more`));
+  markEndedClaims(rows);
   [...rows.querySelectorAll("button")].find((button) => button.ariaLabel === focused)?.focus();
+}
+
+/** A node that is cut off or dead never tells of a claim's end, though somebody else may have won the item since. */
+export function markEndedClaims(within) {
+  for (const badge of within.querySelectorAll(".claim[data-end]")) {
+    if (Number(badge.dataset.end) <= now()) badge.textContent = `${badge.dataset.holder}’s time is up`;
+  }
 }
 
 /** A function that draws each row, since only the first few hundred are drawn. */

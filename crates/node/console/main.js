@@ -3,6 +3,7 @@
 import { get, setCredential } from "./api.js";
 import { mountBrowser } from "./browser.js";
 import { setPill } from "./dom.js";
+import { markEndedClaims } from "./items.js";
 import { drawNodes, verdict } from "./nodes.js";
 import { mountPlots } from "./plots.js";
 import { Readings } from "./readings.js";
@@ -72,6 +73,7 @@ mountBrowser(find("#browser"), () => cluster.members, cluster.demo_control ? "la
 
 /** A node that hangs holds up nothing: its last reading stands until the next has timed out. */
 async function refresh() {
+  markEndedClaims(document);
   const halfway = new Promise((resolve) => setTimeout(resolve, EVERY_MS / 2));
   await Promise.race([Promise.all(nodes.map((node) => node.take())), halfway]);
   setPill(find("#health"), verdict(nodes));

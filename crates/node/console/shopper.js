@@ -1,7 +1,7 @@
 // One shopper of the demo: a session at one node, and a log of what each request came to.
 
 import { Failure, listUrl, newId, post, watch } from "./api.js";
-import { html, milliseconds, setPill } from "./dom.js";
+import { html, ignoreDoubleClicks, milliseconds, setPill } from "./dom.js";
 import { drawItems } from "./items.js";
 
 const LOG_LINES = 3;
@@ -13,6 +13,7 @@ const REFUSALS = {
   session_unreachable: "Refused: some of your edits are out of reach",
 };
 const IN_DOUBT = "No answer: it may yet take effect";
+const MAY_BE_A_COPY = "If the browser sent it twice, the first may yet take effect";
 
 export class Shopper {
   #tokens = new Set();
@@ -26,6 +27,7 @@ export class Shopper {
     card.append(document.querySelector("template#shopper").content.cloneNode(true));
     card.querySelector(".avatar").textContent = name[0];
     card.querySelector("h2").append(name, html("small", {}, `in ${member.region}`));
+    ignoreDoubleClicks(card);
     const form = card.querySelector("form");
     form.addEventListener("submit", (event) => {
       event.preventDefault();
@@ -56,16 +58,23 @@ export class Shopper {
 
   #show(list) {
     this.#round = list.round;
+    // An erase, too, opens a new round, and the log names items.
+    for (const line of this.card.querySelectorAll(".log li")) if (Number(line.dataset.round) < list.round) line.remove();
     this.#free = Object.keys(list.items).filter((item) => !Object.hasOwn(list.claims, item));
     this.card.querySelector("form").all.disabled = this.#free.length === 0;
+    this.card.querySelector("form").checkout.disabled = false;
     drawItems(this.card.querySelector(".items"), list, ({ name: item, quantity, holder }) => {
       const button = (text, label, kind, click) => html("button", { class: kind, "aria-label": label, click }, text);
-      const change = (by, words) => () => this.#send("change", { item, by }, () => `${words} ${item}`);
+      const step = (text, words, by) => {
+        const stepper = button(text, `${words} ${item}`, "bare", () => this.#send("change", { item, by }, () => `${words} ${item}`));
+        stepper.toggleAttribute("data-repeats");
+        return stepper;
+      };
       const verb = holder === this.name ? "Release" : "Claim";
       return [
-        button("−", `Less ${item}`, "bare", change(-1, "Less")),
+        step("−", "Less", -1),
         quantity,
-        button("+", `More ${item}`, "bare", change(1, "More")),
+        step("+", "More", 1),
         button(verb, `${verb} ${item}`, "order", () => this.#order(verb.toLowerCase(), item)),
         button("×", `Remove ${item}`, "bare", () => this.#send("remove", { item }, () => `Removed ${item}`)),
       ];
@@ -76,7 +85,7 @@ export class Shopper {
     const tell = ({ verdict, holder }) =>
       ({
         won: `Won ${item}`,
-        lost: `Lost ${item} to ${holder}`,
+        lost: holder === this.name ? `You already have ${item}` : `Lost ${item} to ${holder}`,
         absent: `There is no ${item} to claim`,
         released: `Released ${item}`,
         not_held: `You do not hold ${item}`,
@@ -93,7 +102,7 @@ export class Shopper {
 
   #checkOut() {
     const tell = ({ receipt }) =>
-      receipt ? `Bought ${Object.keys(receipt.items).join(", ") || "nothing"}` : "Someone else checked out first";
+      receipt ? `Bought ${Object.keys(receipt.items).join(", ") || "nothing"}` : "That round is already over";
     this.#send("checkout", { shopper: this.name, round: this.#round }, tell);
   }
 
@@ -108,15 +117,16 @@ export class Shopper {
       sent.forEach((token) => this.#tokens.delete(token));
       this.#tokens.add(answer.token);
       this.#watchAnew();
-      line = { tone: isEdit ? "edit" : "claim", text: tell(answer.outcome) };
+      line = { tone: isEdit ? "edit" : "claim", text: tell(answer.outcome), round: answer.list?.round };
     } catch (error) {
       if (error.code === "session_lost") this.#tokens.clear();
       const isRefused = error instanceof Failure && error.code !== "unknown";
       line = { tone: "bad", text: isRefused ? (REFUSALS[error.code] ?? error.message) : IN_DOUBT };
+      if (isRefused && !error.isOfEveryCopy) line.caveat = html("small", {}, MAY_BE_A_COPY);
     }
     const log = this.card.querySelector(".log");
     const took = html("time", {}, milliseconds(performance.now() - began));
-    log.prepend(html("li", { class: line.tone }, html("span", { title: line.text }, line.text), took));
+    log.prepend(html("li", { class: line.tone, "data-round": line.round ?? this.#round }, html("span", { title: line.text }, line.text), took, line.caveat));
     log.children[LOG_LINES]?.remove();
     this.onDone(isEdit ? "edit" : "ordered");
   }

@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { PATIENCE_MS, REBOUND_NAME, startBrowser, startDemo, startSecuredNode } from "./stage.js";
+import { doubleClicks, PATIENCE_MS, REBOUND_NAME, startBrowser, startDemo, startSecuredNode } from "./stage.js";
 
 const WELL = "Every node takes edits and claims";
 let demo, browser;
@@ -189,6 +189,123 @@ test("a claim that the browser sends twice is still won, though its clock is hou
   await ann.getByText("Won salt").waitFor();
 });
 
+const call = async (list, verb, body = {}) => {
+  const response = await fetch(`http://${demo.nodes[0].http}/v1/lists/${list}/${verb}`, { method: "POST", body: JSON.stringify(body) });
+  assert.ok(response.ok, await response.clone().text());
+  return response.json();
+};
+
+/** The console, with just these items on the shoppers' list. */
+async function openWith(context, names) {
+  const page = await open(context, `http://${demo.nodes[0].http}/`);
+  await call("smiths", "erase", { sync: "all" });
+  for (const item of names) await call("smiths", "add", { item });
+  const cards = ["#ann", "#bob", "#browser"].map((card) => page.locator(card));
+  for (const card of cards.slice(0, 2)) await eventually(items(card), names.length > 0 ? names.map((name) => `${name} | 1`) : [""]);
+  return [page, ...cards];
+}
+
+for (const [how, doubleClick] of Object.entries(doubleClicks)) {
+  test(`a double click ${how} acts once`, async (context) => {
+    const [page, ann, bob] = await openWith(context, ["figs", "jam", "tea"]);
+    const button = (name) => ann.getByRole("button", { name, exact: true });
+    const sent = [];
+    page.on("request", (request) => request.method() === "POST" && sent.push(request.url().split("/").at(-1)));
+    await doubleClick(button("Remove figs"), () => button("Remove figs").waitFor({ state: "hidden" }));
+    await doubleClick(button("More tea"), () => eventually(items(ann), ["jam | 1", "tea | 2"]));
+    await doubleClick(button("Claim jam"), () => button("Release jam").waitFor());
+    await doubleClick(button("Check out"), async () => {
+      await ann.getByText("Bought jam, tea").waitFor();
+      await call("smiths", "add", { item: "oil" });
+      await eventually(items(ann), ["oil | 1"]);
+    });
+    await add(ann, "oil");
+    await eventually(items(bob), ["oil | 2"]);
+    assert.deepEqual(sent, ["remove", "change", "change", "claim", "checkout", "add"]);
+  });
+}
+
+test("erased text leaves the shoppers' logs, an open receipt and the feed", async (context) => {
+  const [page, ann, , card] = await openWith(context, []);
+  const { list } = await (await fetch(`http://${demo.nodes[0].http}/v1/lists/smiths?ordered=true`)).json();
+  await add(ann, "secret candles");
+  await ann.getByText("Added secret candles").waitFor();
+  await card.getByLabel("List", { exact: true }).fill("smiths");
+  await card.getByLabel("Round of a receipt").fill(String(list.round));
+  await press(ann, "Check out");
+  await ann.getByText("Bought secret candles").waitFor();
+  await press(card, "Watch");
+  await card.getByText("secret candles").waitFor();
+  const feed = await open(context, `http://${demo.nodes[0].http}/`);
+  await press(feed, "Receipts");
+  await feed.getByText(`round ${list.round}, by Ann`).waitFor();
+
+  await call("smiths", "erase", { sync: "all" });
+  await eventually(() => page.getByText(/secret c/).count(), 0);
+  await feed.getByText(`round ${list.round}, by Ann`).waitFor({ state: "hidden" });
+});
+
+test("a refusal that may be of the browser's second copy says so", async (context) => {
+  const [page, ann, , card] = await openWith(context, ["tea"]);
+  await page.route(/\/(claim|erase)$/, async (route) => {
+    const json = { error: { code: "no_majority", message: "too few regions are in reach" } };
+    await route.fulfill({ response: await route.fetch(), status: 503, json });
+  });
+  await press(ann, "Claim tea");
+  await ann.getByText("Ann has it").waitFor();
+  await ann.getByText("the first may yet take effect").waitFor();
+  await card.getByLabel("List", { exact: true }).fill("smiths");
+  page.once("dialog", (dialog) => dialog.accept());
+  await press(card, "Erase");
+  await card.getByText("it may yet take effect").waitFor();
+});
+
+test("one node's wrong clock dates no id, though it answered last", async (context) => {
+  const [page] = await openWith(context, []);
+  await page.route("/livez", (route) => route.fulfill({ headers: { "trellis-time": String(Date.now() - 3 * 3_600_000) } }));
+  const id = await page.evaluate(async () => {
+    const { get, newId } = await import("/console/api.js");
+    await get("/livez");
+    return newId();
+  });
+  assert.ok(Math.abs(parseInt(id.slice(0, 8) + id.slice(9, 13), 16) - Date.now()) < PATIENCE_MS);
+});
+
+test("a claim whose time is up behind a cut is not shown as held", async (context) => {
+  const [page, ann, bob] = await openWith(context, ["tea"]);
+  await bob.getByLabel("My claims end").check();
+  await press(bob, "Claim tea");
+  await bob.getByText("Bob has it").waitFor();
+  // Bob's card hears no more, as if his node had died.
+  await page.route(`http://${demo.nodes.find(({ region }) => region === "east").http}/v1/lists/smiths/watch*`, (route) => route.abort());
+  await press(bob, "More tea");
+  await eventually(items(ann), ["tea | 2"]);
+  await bob.getByText("Bob’s time is up").waitFor();
+});
+
+test("a list that was found is watched again after an error, and one that no URL can name is not asked for", async (context) => {
+  const [page, , , card] = await openWith(context, ["tea"]);
+  await page.evaluate(() => {
+    const { fetch } = window;
+    window.fetch = async (url, request) => {
+      if (!url.endsWith("/v1/watch")) return fetch(url, request);
+      window.fetch = fetch;
+      // The stream stays open, as it does for the other lists.
+      const start = (stream) => {
+        stream.enqueue(new TextEncoder().encode('data: ["smiths", {"error": {"code": "behind"}}]\n\n'));
+        request.signal.addEventListener("abort", () => stream.error(request.signal.reason));
+      };
+      return new Response(new ReadableStream({ start }));
+    };
+  });
+  await card.getByLabel("List", { exact: true }).fill("smiths");
+  await press(card, "Find");
+  await card.getByText("items: 1").waitFor();
+  await card.getByLabel("List", { exact: true }).fill(".");
+  await press(card, "Watch");
+  await card.getByText("A browser cannot name this list").waitFor();
+});
+
 test("any node serves it, a list is shown live and as text, and the plots follow the traffic", async (context) => {
   const page = await open(context, `http://${demo.nodes[3].http.replace("127.0.0.1", "localhost")}/console`);
   const [card, name, markup] = [page.locator("#browser"), "a list/with?marks", "<img src=x onerror=alert(1)>"];
@@ -250,6 +367,9 @@ test("a secured node asks for an admin's credential, and shows no demo", async (
   page.setDefaultTimeout(PATIENCE_MS);
   await eventually(async () => (await page.request.get(`${node.url}/livez`)).ok(), true);
   await page.goto(node.url);
+  await page.getByLabel("Credential").fill("“pasted with its quotes”");
+  await press(page, "Continue");
+  await eventually(() => page.getByLabel("Credential").inputValue(), "");
   for (const [rights, answer] of [["read --all-lists", "needs admin rights"], ["admin", WELL]]) {
     await page.getByLabel("Credential").fill(node.credential(rights).trim());
     await press(page, "Continue");

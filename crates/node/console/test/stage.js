@@ -65,3 +65,30 @@ export function startBrowser() {
   const args = [`--host-resolver-rules=MAP ${REBOUND_NAME} 127.0.0.1`, "--no-proxy-server"];
   return chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync), args });
 }
+
+/** The second click is at the same spot, whatever is there once `between` has ended. */
+const doubleClick = (second) => async (button, between) => {
+  // So that this is no second click itself.
+  await sleep(1000);
+  await button.hover();
+  // The row may be drawn anew at any time, and then has no box.
+  let box;
+  while (!(box = await button.boundingBox()));
+  const [page, { x, y, width, height }] = [button.page(), box];
+  const devtools = await page.context().newCDPSession(page);
+  const click = async (timestamp, clickCount) => {
+    for (const type of ["mousePressed", "mouseReleased"]) {
+      await devtools.send("Input.dispatchMouseEvent", { type, x: x + width / 2, y: y + height / 2, button: "left", clickCount, timestamp });
+    }
+  };
+  const began = Date.now() / 1000;
+  await click(began, 1);
+  await between();
+  await click(began + second.afterSeconds, second.clickCount);
+};
+
+/** The events carry their own times, so a busy machine cannot make two clicks of one double click. */
+export const doubleClicks = {
+  "that the system counts": doubleClick({ afterSeconds: 0.8, clickCount: 2 }),
+  "of two quick taps": doubleClick({ afterSeconds: 0.4, clickCount: 1 }),
+};
