@@ -5,12 +5,14 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
+import { parseArgs } from "node:util";
 import { context, stop } from "esbuild";
 import { Client } from "trellis-client";
-import { addItem, type LISTS, retitle, setNote } from "./src/model";
+import { type LISTS, newItem, retitle, setNote } from "./src/model";
 
 const { TRELLIS = "trellis", TRELLIS_DIR = "trellis-demo", PORT = "7100" } = process.env;
 const origin = `http://127.0.0.1:${PORT}`;
+const dir = String(parseArgs({ options: { dir: { type: "string" } }, strict: false }).values.dir ?? TRELLIS_DIR);
 
 type Sample = [name: string, quantity: number, note?: string];
 const SAMPLES: Record<(typeof LISTS)[number], [title: string, ...items: Sample[]]> = {
@@ -27,18 +29,12 @@ const SAMPLES: Record<(typeof LISTS)[number], [title: string, ...items: Sample[]
 
 /** Gives the address of a node in each region, once they are ready. */
 async function startDemo(): Promise<Record<string, string>> {
-  const flags = [
-    "--dir",
-    TRELLIS_DIR,
-    "--set",
-    `allowed_origins=["${origin}", "http://localhost:${PORT}"]`,
-    ...process.argv.slice(2),
-  ];
+  const flags = ["--set", `allowed_origins=["${origin}", "http://localhost:${PORT}"]`, ...process.argv.slice(2)];
   const demo = spawn(TRELLIS, ["demo", ...flags], { stdio: ["ignore", "pipe", "inherit"] });
   demo.on("exit", (status) => process.exit(status ?? 1));
   for (const event of ["SIGINT", "SIGTERM", "exit"]) process.on(event, () => demo.kill());
   await new Promise<void>((ready) => createInterface(demo.stdout).on("line", (line) => line.startsWith("Ready") && ready()));
-  const nodes: { region: string; http: string }[] = JSON.parse(readFileSync(join(TRELLIS_DIR, "cluster.json"), "utf8")).nodes;
+  const nodes: { region: string; http: string }[] = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8")).nodes;
   return Object.fromEntries(nodes.map(({ region, http }) => [region, `http://${http}`]));
 }
 
@@ -48,7 +44,7 @@ async function addSamples(client: Client): Promise<void> {
     if ((await session.read()).list.fields.has("title")) continue;
     const edits = samples.flatMap(([name, quantity, note = ""], index) => {
       const key = `0${index}`;
-      return [...addItem({ key, name }, quantity), setNote(key, note)];
+      return [...newItem(key, name, quantity), setNote(key, note)];
     });
     await session.batch([retitle(title), ...edits]);
   }
@@ -76,4 +72,4 @@ Basketline is ready. Open these side by side:
   ${origin}/?shopper=Ann&region=west
   ${origin}/?shopper=Bob&region=east
 
-Then try \`${TRELLIS} demo cut east\`, and \`heal\`. Ctrl-C stops everything.`);
+Then try \`${TRELLIS} demo cut east --dir ${dir}\`, and \`heal\`. Ctrl-C stops everything.`);

@@ -1,54 +1,68 @@
-// What a shopper can do, and what to say if it does not work out. Each gives those words, or none.
+// What a shopper can do, and what to say if it does not work out. Each gives that notice, or none.
 
-import { type Decided, type Edit, Refused, TrellisError, Unknown } from "trellis-client";
+import { type Decided, type Edit, type List, Refused, TrellisError, Unknown } from "trellis-client";
 import type { Item } from "./model";
 import { outbox, session, settings } from "./trellis";
 
-export type Action = Promise<string | undefined>;
+export interface Notice {
+  words: string;
+  /** It goes by itself once this is true of the list, or once claims work again. */
+  until?: ((list: List) => boolean) | "majority";
+}
+
+export type Action = Promise<Notice | undefined>;
 
 const { shopper, region, seconds } = settings;
 const FLUSH_TIMEOUT_MS = 8000;
-const NO_SIGNAL = "Claims and checkouts need a connection, so that only one of you gets each. Try again when you’re back online.";
+const NO_SIGNAL: Notice = {
+  words: "Claims and checkouts need a connection, so that only one of you gets each. Try again when you’re back online.",
+  until: "majority",
+};
+const CUT_OFF: Notice = {
+  words: `The ${region} region is cut off from the others, so it can’t confirm claims or checkouts. You can still edit the list.`,
+  until: "majority",
+};
 
 export async function edit(edits: Edit | Edit[]): Action {
   try {
     await outbox.queue(edits);
   } catch (error) {
-    return `That change wasn’t saved. ${error instanceof Error ? error.message : error}`;
+    return { words: `That change wasn’t saved. ${error instanceof Error ? error.message : error}` };
   }
 }
 
 export const claim = ({ key, name }: Item): Action =>
   order(
     () => session.claim(key, shopper, { forSeconds: Number(seconds) }),
-    ({ outcome: { verdict, holder } }) => {
-      if (verdict === "absent") return `${name} is no longer on the list.`;
+    ({ outcome: { verdict, holder, round, position } }) => {
+      if (verdict === "absent") return { words: "That item is no longer on the list.", until: (list) => list.round > round };
       // A second try loses to the shopper's own first one.
-      return holder === shopper ? undefined : `${holder} is already getting ${name}.`;
+      if (holder === shopper) return;
+      // The page's list may not have got as far as this claim yet.
+      const until = (list: List) => list.position >= position && list.claims.get(key) !== holder;
+      return { words: `${holder} is already getting ${name}.`, until };
     },
   );
 
 export const release = ({ key }: Item): Action => order(() => session.release(key, shopper));
 
-/** It names the round that the shopper saw, so a second tap cannot buy the next one. */
+/** It names the round that the shopper saw, so it cannot buy one that has begun since. */
 export const checkOut = (round: number): Action =>
   order(
     () => session.checkout(shopper, round),
-    ({ outcome }) => (outcome.verdict === "lost" ? "That shop was already checked out. It’s under Receipts." : undefined),
+    ({ outcome }) => (outcome.verdict === "lost" ? { words: "That shop is already over. Nothing more was bought." } : undefined),
   );
 
 /** Ordered operations are never queued. The edits before them are sent first, so that they see those. */
-async function order(send: () => Promise<Decided>, tell?: (decided: Decided) => string | undefined): Action {
+async function order(send: () => Promise<Decided>, tell?: (decided: Decided) => Notice | undefined): Action {
   if (!navigator.onLine || !(await outbox.flush({ signal: AbortSignal.timeout(FLUSH_TIMEOUT_MS) }))) return NO_SIGNAL;
   try {
     const decided = await send();
     return tell?.(decided);
   } catch (error) {
     if (!(error instanceof TrellisError)) throw error;
-    if ((error instanceof Unknown ? error.last : error.code) === "no_majority") {
-      return `The ${region} region is cut off from the others, so it can’t confirm claims or checkouts. You can still edit the list.`;
-    }
-    if (error instanceof Refused) return `That didn’t go through. ${error.message}`;
-    return "There was no answer. If it went through, the list will show it. It’s safe to try again.";
+    if ((error instanceof Unknown ? error.last : error.code) === "no_majority") return CUT_OFF;
+    if (error instanceof Refused) return { words: `That didn’t go through. ${error.message}` };
+    return { words: "There was no answer. If it went through, the list will show it. It’s safe to try again." };
   }
 }

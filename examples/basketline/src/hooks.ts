@@ -1,5 +1,9 @@
 import { useEffect, useState } from "preact/hooks";
-import { client } from "./trellis";
+import type { List } from "trellis-client";
+import type { Notice } from "./actions";
+import { client, session } from "./trellis";
+
+const RETRY_MS = 2000;
 
 /** The latest value of a watch, which ends with the component. */
 export function useLatest<T>(watch: (signal: AbortSignal) => AsyncIterable<T>, first: T): T {
@@ -12,6 +16,33 @@ export function useLatest<T>(watch: (signal: AbortSignal) => AsyncIterable<T>, f
     return () => stop.abort();
   }, [watch]);
   return latest;
+}
+
+/** Runs `work` after `delayMs`, and again until it succeeds. Gives the function that calls it off. */
+export function keepTrying<T>(work: () => Promise<T>, done: (result: T) => void, delayMs = 0): () => void {
+  let isWanted = true;
+  const attempt = () =>
+    isWanted &&
+    work().then(
+      (result) => isWanted && done(result),
+      () => setTimeout(attempt, RETRY_MS),
+    );
+  setTimeout(attempt, delayMs);
+  return () => {
+    isWanted = false;
+  };
+}
+
+/** The latest notice, for as long as it is true. */
+export function useNotice(list: List): [Notice | undefined, (notice?: Notice) => void] {
+  const [notice, setNotice] = useState<Notice>();
+  const isOver = typeof notice?.until === "function" && notice.until(list);
+  useEffect(() => {
+    const drop = () => setNotice((latest) => (latest === notice ? undefined : latest));
+    if (isOver) drop();
+    if (notice?.until === "majority") return keepTrying(() => session.read({ ordered: true }), drop, RETRY_MS);
+  }, [notice, isOver]);
+  return [notice, setNotice];
 }
 
 /** By the nodes' clocks, which are the ones that end a claim. */

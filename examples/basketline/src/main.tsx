@@ -1,12 +1,11 @@
 // The page is a function of the outbox's view: the last list that a node showed, with this device's edits on top.
 
 import { render } from "preact";
-import { useState } from "preact/hooks";
 import { type Action, checkOut, edit } from "./actions";
-import { count, SlowButton, Text } from "./controls";
+import { count, ignoreDoubleClicks, SlowButton, Text } from "./controls";
 import { Header } from "./header";
-import { useLatest, useOnline } from "./hooks";
-import { addItem, folded, itemsOf, retitle, titleOf } from "./model";
+import { useLatest, useNotice, useOnline } from "./hooks";
+import { addOne, dropOldSpares, folded, itemsOf, newItem, retitle, titleOf } from "./model";
 import { Receipts } from "./receipts";
 import { Row } from "./row";
 import { client, outbox } from "./trellis";
@@ -16,22 +15,24 @@ const views = (signal: AbortSignal) => outbox.watch({ signal });
 function App() {
   const { list, pending, failed, problem } = useLatest(views, outbox.view());
   const isOffline = !useOnline() || problem !== undefined;
-  const [notice, setNotice] = useState<string>();
+  const [notice, setNotice] = useNotice(list);
   const [items, title] = [itemsOf(list), titleOf(list)];
   const byName = Map.groupBy(items, ({ name }) => folded(name));
   const named = (name: string) => byName.get(folded(name)) ?? [];
 
   async function run(action: Action): Promise<void> {
     setNotice(undefined);
-    const words = await action;
-    if (words) setNotice(words);
+    const told = await action;
+    if (told) setNotice(told);
   }
 
   function add(event: SubmitEvent & { currentTarget: HTMLFormElement }): void {
     event.preventDefault();
     const name = String(new FormData(event.currentTarget).get("name")).trim();
     event.currentTarget.reset();
-    if (name) void run(edit(addItem(named(name)[0] ?? { key: client.newId(), name })));
+    if (!name) return;
+    const [same] = named(name);
+    void run(edit(same ? addOne(same.key) : [...newItem(client.newId(), name), ...dropOldSpares(list)]));
   }
 
   return (
@@ -51,7 +52,7 @@ function App() {
         </div>
         <form class="add" onSubmit={add}>
           <input name="name" aria-label="New item" placeholder="Add an item" maxLength={200} autocomplete="off" />
-          <button type="submit" class="primary">
+          <button type="submit" class="primary" data-repeats>
             Add
           </button>
         </form>
@@ -83,7 +84,7 @@ function App() {
         {failed.map(({ number, message }) => (
           <Notice key={number} words={`One of your changes was turned down: ${message}`} close={() => outbox.dismiss(number)} />
         ))}
-        {notice && <Notice words={notice} close={() => setNotice(undefined)} />}
+        {notice && <Notice words={notice.words} close={() => setNotice(undefined)} />}
       </div>
     </>
   );
@@ -98,5 +99,6 @@ const Notice = ({ words, close }: { words: string; close: () => void }) => (
   </p>
 );
 
+ignoreDoubleClicks();
 render(<App />, document.body);
 await navigator.serviceWorker.register("offline.js", { type: "module" });

@@ -4,6 +4,11 @@ import type { Contents, Edit } from "trellis-client";
 
 export const LISTS = ["basketline/weekly", "basketline/party", "basketline/garden"] as const;
 
+/** The list keeps a spare copy of each name, in a field that begins so, since its own fields outlast checkouts. */
+const SPARE = "name of ";
+/** Of items that have left the list. */
+const MAX_SPARES = 200;
+
 export interface Item {
   /** What Trellis calls the item. It never changes, so a claim outlasts a rename. */
   key: string;
@@ -14,11 +19,11 @@ export interface Item {
 }
 
 /** Oldest first, since keys begin with their time. It reads a receipt as well as a list. */
-export function itemsOf({ items, itemFields, claims }: Contents): Item[] {
+export function itemsOf({ items, fields, itemFields, claims }: Contents): Item[] {
   return Array.from(items, ([key, quantity]) => {
-    const fields = itemFields.get(key);
-    const name = fields?.get("name") ?? fields?.get("added_as") ?? key;
-    return { key, name, note: fields?.get("note") ?? "", quantity, holder: claims.get(key) };
+    const own = itemFields.get(key);
+    const name = own?.get("name") ?? own?.get("added_as") ?? fields.get(SPARE + key) ?? "Unnamed item";
+    return { key, name, note: own?.get("note") ?? "", quantity, holder: claims.get(key) };
   });
 }
 
@@ -27,18 +32,27 @@ export const titleOf = (list: Contents): string => list.fields.get("title") ?? "
 /** Trellis compares bytes, and to it "é" as one code point and as two are different. */
 export const folded = (name: string): string => name.normalize("NFKC").toLowerCase();
 
-/**
- * An increase outlives a checkout or a removal that has not seen it, but the item's name does not. So it brings the name
- * along, in a field of its own, where it cannot undo somebody's rename.
- */
-export const addItem = ({ key, name }: Pick<Item, "key" | "name">, quantity = 1): Edit[] => [
+export const newItem = (key: string, name: string, quantity = 1): Edit[] => [
   { op: "add", item: key, quantity },
-  { op: "put", item: key, field: "added_as", text: name },
+  ...rename(key, name),
 ];
 
+export const rename = (key: string, text: string): Edit[] => [
+  { op: "put", item: key, field: "name", text },
+  { op: "put", field: SPARE + key, text },
+];
+
+/** A few at a time, oldest first, to go in a batch with a new item. */
+export function dropOldSpares({ items, fields }: Contents): Edit[] {
+  const unused = [...fields.keys()].filter((field) => field.startsWith(SPARE) && !items.has(field.slice(SPARE.length)));
+  const tooOld = unused.slice(0, -MAX_SPARES);
+  return tooOld.slice(0, 10).map((field) => ({ op: "unset", field }));
+}
+
+/** It outlives a checkout, a removal or an erase that has not seen it. So it carries no text, which would undo the erase. */
+export const addOne = (key: string): Edit => ({ op: "add", item: key });
 export const takeOne = (key: string): Edit => ({ op: "change", item: key, by: -1 });
 export const removeItem = (key: string): Edit => ({ op: "remove", item: key });
-export const rename = (key: string, text: string): Edit => ({ op: "put", item: key, field: "name", text });
 export const retitle = (text: string): Edit => ({ op: "put", field: "title", text });
 export const setNote = (key: string, text: string): Edit =>
   text ? { op: "put", item: key, field: "note", text } : { op: "unset", item: key, field: "note" };

@@ -3,11 +3,11 @@
 import { useEffect, useState } from "preact/hooks";
 import { type Checkout, Refused } from "trellis-client";
 import { count } from "./controls";
+import { keepTrying } from "./hooks";
 import { itemsOf } from "./model";
 import { session } from "./trellis";
 
 const MAX_SHOWN = 3;
-const RETRY_MS = 2000;
 
 export function Receipts({ round }: { round: number }) {
   const rounds = Array.from({ length: Math.min(round, MAX_SHOWN) }, (_, age) => round - 1 - age);
@@ -15,32 +15,26 @@ export function Receipts({ round }: { round: number }) {
     <aside aria-label="Receipts">
       <h2>Receipts</h2>
       {rounds.map((past) => (
-        <Receipt key={past} round={past} />
+        // An erase, too, opens a new round. So each round drops the receipts, and looks them up again.
+        <Receipt key={`${past} in ${round}`} round={past} />
       ))}
-      {round === 0 && <p class="blank">When someone checks out, the receipt shows up here.</p>}
+      <p class="blank">When someone checks out, the receipt shows up here for a day.</p>
     </aside>
   );
 }
 
-function Receipt({ round }: { round: number }) {
-  const [found, setFound] = useState<Checkout | "expired">();
-  useEffect(() => {
-    let timer: ReturnType<typeof setTimeout> | undefined;
-    let isWanted = true;
-    const fetchIt = (): Promise<void> =>
-      session.receipt(round).then(setFound, (error: unknown) => {
-        if (error instanceof Refused && ["id_expired", "outcome_erased"].includes(error.code)) setFound("expired");
-        else if (isWanted) timer = setTimeout(fetchIt, RETRY_MS);
-      });
-    void fetchIt();
-    return () => {
-      isWanted = false;
-      clearTimeout(timer);
-    };
-  }, [round]);
+/** A round has none after a day, after an erase, or if it was an erase that ended it. */
+const lookUp = (round: number): Promise<Checkout | "none"> =>
+  session.receipt(round).catch((error: unknown) => {
+    if (error instanceof Refused && ["id_expired", "outcome_erased"].includes(error.code)) return "none";
+    throw error;
+  });
 
-  if (found === "expired") return <p class="blank">The receipt of shop {round + 1} is no longer kept.</p>;
-  if (!found?.outcome.receipt) return <p class="blank">Waiting for the receipt of shop {round + 1}…</p>;
+function Receipt({ round }: { round: number }) {
+  const [found, setFound] = useState<Checkout | "none">();
+  useEffect(() => keepTrying(() => lookUp(round), setFound), [round]);
+  if (found === "none") return null;
+  if (!found?.outcome.receipt) return <p class="blank">Looking for a receipt…</p>;
   const items = itemsOf(found.outcome.receipt);
   return (
     <article class="receipt">

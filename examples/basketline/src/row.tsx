@@ -1,7 +1,7 @@
 import { type Action, claim, edit, release } from "./actions";
 import { Avatar, SlowButton, Text } from "./controls";
 import { useNow } from "./hooks";
-import { addItem, type Item, removeItem, rename, setNote, takeOne } from "./model";
+import { addOne, type Item, removeItem, rename, setNote, takeOne } from "./model";
 import { settings } from "./trellis";
 
 interface Props {
@@ -15,20 +15,26 @@ interface Props {
 export function Row({ item, claimEnd, isPending, isDuplicate, run }: Props) {
   const { key, name, note, quantity, holder } = item;
   const isMine = holder === settings.shopper;
+  const saveName = (text: string) => (text ? run(edit(rename(key, text))) : undefined);
   return (
     <li class="row" aria-label={name} data-pending={isPending}>
       <div class="texts">
-        <Text class="name" label="Name" placeholder="Name" value={name} save={(text) => run(edit(rename(key, text || name)))} />
+        <Text class="name" label="Name" placeholder="Name" value={name} save={saveName} />
         {isPending && <span class="tag pending">Not sent yet</span>}
         {isDuplicate && <span class="tag">Listed twice</span>}
         <Text class="note" label="Note" placeholder="Add a note" value={note} save={(text) => run(edit(setNote(key, text)))} />
       </div>
       <div class="stepper">
-        <button type="button" aria-label="One fewer" onClick={() => run(edit(quantity > 1 ? takeOne(key) : removeItem(key)))}>
+        <button
+          type="button"
+          aria-label="One fewer"
+          data-repeats
+          onClick={() => run(edit(quantity > 1 ? takeOne(key) : removeItem(key)))}
+        >
           −
         </button>
         <span>{quantity}</span>
-        <button type="button" aria-label="One more" onClick={() => run(edit(addItem(item)))}>
+        <button type="button" aria-label="One more" data-repeats onClick={() => run(edit(addOne(key)))}>
           +
         </button>
       </div>
@@ -39,18 +45,7 @@ export function Row({ item, claimEnd, isPending, isDuplicate, run }: Props) {
         {holder ? (
           <>
             <Avatar name={holder} />
-            <span class="holder">
-              <b>
-                {isMine ? (
-                  "You have it"
-                ) : (
-                  <>
-                    <bdi>{holder}</bdi> has it
-                  </>
-                )}
-              </b>
-              {claimEnd && <TimeLeft end={claimEnd} />}
-            </span>
+            <Holder name={holder} end={claimEnd} />
             {isMine && <u>Release</u>}
           </>
         ) : (
@@ -64,10 +59,20 @@ export function Row({ item, claimEnd, isPending, isDuplicate, run }: Props) {
   );
 }
 
-/** Only the list says that a claim has ended. Behind a cut, one stands past its time. */
-function TimeLeft({ end }: { end: number }) {
-  const seconds = Math.round((end - useNow()) / 1000);
+/**
+ * A page that is cut off still has a claim in its list when that has ended, and somebody else has won the item. So it
+ * goes by the clock, and stops saying "You have it" a tick early.
+ */
+function Holder({ name, end = Infinity }: { name: string; end?: number }) {
+  const seconds = Math.floor((end - useNow()) / 1000);
+  const [isMe, isOver] = [name === settings.shopper, seconds < 1];
+  const left = isOver ? "Time is up" : seconds < 60 ? `${seconds} s left` : `${Math.round(seconds / 60)} min left`;
   return (
-    <small>{seconds <= 0 ? "Time is up" : seconds < 60 ? `${seconds} s left` : `${Math.round(seconds / 60)} min left`}</small>
+    <span class="holder">
+      <b>
+        {isMe ? "You" : <bdi>{name}</bdi>} {isOver ? "had" : isMe ? "have" : "has"} it
+      </b>
+      {end < Infinity && <small>{left}</small>}
+    </span>
   );
 }

@@ -1,6 +1,6 @@
 // Who is shopping, and the connection to Trellis.
 
-import { Client, IndexedDbStore, type List } from "trellis-client";
+import { Client, IndexedDbStore, type List, type Session } from "trellis-client";
 import { LISTS } from "./model";
 
 /** From serve.ts: the address of a node in each region. */
@@ -38,6 +38,16 @@ export async function* otherLists(signal: AbortSignal): AsyncGenerator<Map<strin
   }
   yield new Map(lists);
   for await (const { name, shown } of client.watch(sessions, { signal })) {
-    if (shown) yield new Map(lists.set(name, shown.list));
+    if (!shown) continue;
+    const isNewRound = shown.list.round !== lists.get(name)?.round;
+    if (isNewRound) void catchUp(client.session(name), shown.list.round, signal);
+    yield new Map(lists.set(name, shown.list));
   }
+}
+
+/** Brings this device's copy of a list up to a round. Else it would keep, and show offline, what has been erased. */
+async function catchUp(other: Session, round: number, signal: AbortSignal): Promise<void> {
+  const stored = await other.outbox(store);
+  for await (const { list } of stored.watch({ signal })) if (list.round >= round) break;
+  stored.close();
 }

@@ -3,14 +3,14 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { BINARY, PATIENCE_MS, startBrowser } from "../../../crates/node/console/test/stage.js";
+import { BINARY, doubleClicks, PATIENCE_MS, startBrowser } from "../../../crates/node/console/test/stage.js";
 
 /** The app's. The demo has the next 17. */
 const PORT = Number(process.env.PORT ?? 10_300);
@@ -19,8 +19,8 @@ const order = (...words) => execFileSync(BINARY, ["demo", ...words, "--dir", dir
 let app, ended, browser;
 
 before(async () => {
-  const env = { ...process.env, PORT, TRELLIS: BINARY, TRELLIS_DIR: dir };
-  const flags = ["--port", String(PORT + 1), "--set", "shards=64"];
+  const env = { ...process.env, PORT, TRELLIS: BINARY };
+  const flags = ["--dir", dir, "--port", String(PORT + 1), "--set", "shards=64"];
   app = spawn(process.execPath, ["--import", "tsx", "serve.ts", ...flags], { env, stdio: ["ignore", "pipe", "inherit"] });
   ended = once(app, "close");
   browser = await startBrowser();
@@ -55,6 +55,14 @@ async function shopper(t, query) {
     await context.close();
     assert.deepEqual(faults, []);
   });
+  // On a machine with no network but loopback, Chromium says that it is offline, unless it emulates one.
+  const devtools = await context.newCDPSession(page);
+  const signal = async (isOn) => {
+    await context.setOffline(!isOn);
+    const network = { offline: !isOn, latency: 1, downloadThroughput: -1, uploadThroughput: -1 };
+    await devtools.send("Network.overrideNetworkState", network);
+  };
+  await signal(true);
   await page.goto(`http://127.0.0.1:${PORT}/?${new URLSearchParams(query)}`);
   const row = (name) => page.getByRole("listitem", { name, exact: true });
   const type = async (field, text) => {
@@ -78,7 +86,7 @@ async function shopper(t, query) {
     press: (name, button) => row(name).getByRole("button", { name: button }).press("Enter"),
     sees: (...expected) => eventually(async () => (await rows()).sort(), expected.sort()),
     isTold: (words) => page.getByRole("alert").getByText(words).waitFor(),
-    signal: (isOn) => context.setOffline(!isOn),
+    signal,
     /** Presses a button whenever it is idle and matches, until `isDone`. On a busy machine a try may go unanswered. */
     insists: (within, selector, isDone) =>
       eventually(async () => {
@@ -129,6 +137,7 @@ test("edits made without a signal outlast a reload and a checkout, and count onc
     await page.getByText("2 items, checked out by Ann").waitFor();
     assert.deepEqual(await page.locator(".receipt li").allTextContents(), ["Candles  × 8", "Lemonade  × 6"]);
     await page.getByText("Online", { exact: true }).waitFor();
+    await page.getByText("need a connection").waitFor({ state: "hidden" });
   }
 });
 
@@ -151,9 +160,11 @@ test("a region that is cut off edits but cannot claim, and a rename there makes 
   await ann.sees("Oat milk | The barista one | 4", "Limes | 4 | You have it", ...rest);
   await bob.sees("Oat milk | The barista one | 4", "Limes | 4 | Ann has it", ...rest);
   assert.match(await bob.row("Limes").locator("small").textContent(), /^(1[0-5]|[5-9]) min left$/);
+  await bob.page.getByText("The east region is cut off").waitFor({ state: "hidden" });
   await bob.insists(bob.row("Limes"), ".theirs", shows(bob.page, "Ann is already getting Limes"));
 
   await ann.insists(ann.row("Limes"), ".mine", () => ann.row("Limes").locator(".mine").isHidden());
+  await bob.page.getByText("Ann is already getting Limes").waitFor({ state: "hidden" });
   await claims(bob, "Limes");
   await ann.sees("Oat milk | The barista one | 4", "Limes | 4 | Bob has it", ...rest);
 });
@@ -181,4 +192,120 @@ test("the claim of a shopper who vanishes ends by itself, and text stays text", 
   await checksOut(ann);
   await ann.page.locator(".receipt li").getByText(markup).waitFor();
   for (const { page } of [ann, elsewhere]) assert.equal(await page.locator("img:not(.brand img)").count(), 0);
+});
+
+/** As an operator would, at a node that no shopper uses. */
+async function erase(list) {
+  const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json")));
+  const url = `http://${nodes.find(({ region }) => region === "south").http}/v1/lists/basketline%2F${list}/erase`;
+  await eventually(async () => (await fetch(url, { method: "POST", body: '{"sync": "all"}' })).ok, true);
+}
+
+/** Ann and Bob, on a list that has just these items. */
+async function coupleWith(t, names, more) {
+  await erase("party");
+  const both = await couple(t, "party", more);
+  for (const { page } of both) await page.getByRole("link", { name: /^Weekly shop/ }).waitFor();
+  for (const name of names) await both[0].add(name);
+  for (const { sees } of both) await sees(...names.map((name) => `${name} | 1`));
+  return both;
+}
+
+for (const [how, doubleClick] of Object.entries(doubleClicks)) {
+  test(`a double click ${how} acts once`, async (t) => {
+    const [ann, bob] = await coupleWith(t, ["Tea", "Jam", "Figs", "Rice"]);
+    const button = (name, label) => ann.row(name).getByRole("button", { name: label });
+    const orders = [];
+    ann.page.on("request", (request) => /\/(release|checkout)$/.test(request.url()) && orders.push(request.postDataJSON()));
+
+    await doubleClick(button("Tea", "Remove"), () => ann.row("Tea").waitFor({ state: "hidden" }));
+    await doubleClick(button("Jam", "One fewer"), () => ann.row("Jam").waitFor({ state: "hidden" }));
+    await doubleClick(button("Rice", "One more"), () => {});
+    await bob.sees("Figs | 1", "Rice | 3");
+    await doubleClick(button("Figs", "I’ll get it"), () => ann.row("Figs").locator(".mine[aria-busy=false]").waitFor());
+    await doubleClick(ann.page.getByRole("button", { name: "Check out" }), async () => {
+      await bob.sees();
+      for (const name of ["Salt", "Oil"]) await bob.add(name);
+      await ann.sees("Salt | 1", "Oil | 1");
+    });
+
+    await ann.press("Salt", "One more");
+    await bob.sees("Salt | 2", "Oil | 1");
+    assert.equal(new Set(orders.map(({ id }) => id)).size, 1, "one checkout, and no release");
+    await eventually(() => bob.page.locator(".receipt li").allTextContents(), ["Figs Ann × 1", "Rice  × 3"]);
+  });
+}
+
+const textOf = (page) =>
+  page.evaluate(() => [document.body.textContent, ...Array.from(document.querySelectorAll("textarea"), (it) => it.value)].join());
+
+test("erased text leaves open pages and other lists' copies, and a late + does not bring it back", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Secret cake"]);
+  await checksOut(ann);
+  await ann.type(ann.page.getByLabel("Title"), "Secret party");
+  await ann.add("Secret candles");
+  await claims(ann, "Secret candles");
+  await bob.insists(bob.row("Secret candles"), ".theirs", shows(bob.page, "Ann is already getting Secret candles"));
+  for (const { page } of [ann, bob]) await page.locator(".receipt").getByText("Secret cake").waitFor();
+  const cy = await shopper(t, { shopper: "Cy", region: "north", list: "basketline/party" });
+  await cy.sees("Secret candles | 1 | Ann has it");
+  await cy.page.getByRole("link", { name: /^Weekly shop/ }).click();
+  await cy.page.getByRole("link", { name: /^Secret party/ }).waitFor();
+
+  await ann.signal(false);
+  await ann.press("Secret candles", "One more");
+  await erase("party");
+  await bob.sees();
+  await ann.signal(true);
+  for (const { sees } of [ann, bob]) await sees("Unnamed item | 1");
+  for (const { page } of [ann, bob, cy])
+    await eventually(async () => (await textOf(page)).match(/Secret.*|Looking.*|no longer kept/), null);
+
+  await cy.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+  await eventually(async () => {
+    await cy.signal(true);
+    await cy.page.reload();
+    await cy.page.getByRole("link", { name: "Untitled 1" }).waitFor();
+    await sleep(500);
+    await cy.signal(false);
+    await cy.page.reload();
+    await cy.page.getByRole("link", { name: /^(Untitled|Secret party) \d/ }).waitFor();
+    return (await textOf(cy.page)).match(/Secret.*/);
+  }, null);
+});
+
+test("a + that a removal has not seen keeps the item's latest name", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Lemons"]);
+  await ann.signal(false);
+  await ann.press("Lemons", "One more");
+  await bob.type(bob.row("Lemons").getByLabel("Name"), "Limes");
+  await bob.press("Limes", "Remove");
+  await bob.sees();
+  await ann.signal(true);
+  for (const { sees } of [ann, bob]) await sees("Limes | 1");
+});
+
+test("a shopper without a signal is not told that he has what another has won since", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Tea"], { seconds: 10 });
+  await claims(bob, "Tea");
+  // Going offline leaves a stream open, so the page is loaded anew.
+  await bob.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+  await bob.signal(false);
+  await bob.page.reload();
+  await claims(ann, "Tea");
+  assert.equal(await bob.row("Tea").getByText("You have it").count(), 0);
+});
+
+test("a receipt that is no longer kept hides no other", async (t) => {
+  const [ann] = await coupleWith(t, ["Tea"]);
+  await checksOut(ann);
+  const first = Number((await ann.page.locator(".receipt h3").textContent()).replace("Shop", "")) - 1;
+  await ann.page.context().route(`**/receipts/${first}*`, async (route) => {
+    const json = { error: { code: "id_expired", message: "no longer kept" } };
+    await route.fulfill({ response: await route.fetch(), status: 409, json });
+  });
+  await ann.add("Jam");
+  await ann.sees("Jam | 1");
+  await checksOut(ann);
+  await eventually(() => ann.page.locator(".receipt li, aside .blank:not(:last-child)").allTextContents(), ["Jam  × 1"]);
 });
