@@ -17,7 +17,7 @@ mod work_folder;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -99,13 +99,20 @@ fn back_up_folders(args: &Args, work: &Path) -> Result<(PathBuf, Vec<String>)> {
     let old_build = args.old_build.as_deref().context(
         "only the old build can read its data folders; name its `trellis` program with --old-build",
     )?;
-    let (regions, reasons): (Vec<_>, Vec<_>) = folders.gaps()?.into_iter().unzip();
+    let mut regions = give_up(args, folders.gaps()?)?;
+    let mut cluster = OldCluster::start(old_build, &folders, work)?;
+    let deadline = Instant::now() + Duration::from_secs(args.timeout_s.into());
+    regions.extend(give_up(args, cluster.damage(deadline)?)?);
+    Ok((cluster.back_up(deadline)?, regions))
+}
+
+/// Takes regions with the reasons why they may lack something, and gives the regions if the operator does without that.
+fn give_up(args: &Args, gaps: Vec<(String, String)>) -> Result<Vec<String>> {
+    let (regions, reasons): (Vec<_>, Vec<_>) = gaps.into_iter().unzip();
     ensure!(
         reasons.is_empty() || args.give_up_the_rest,
         "the old data is incomplete: {}. See docs/upgrading.md, or add --give-up-the-rest",
         reasons.join("; ")
     );
-    let mut cluster = OldCluster::start(old_build, &folders, work)?;
-    let backup = cluster.back_up(Duration::from_secs(args.timeout_s.into()))?;
-    Ok((backup, regions))
+    Ok(regions)
 }

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use tokio::net::TcpSocket;
 use trellis_backup::Archive;
 use trellis_demo::Guardian;
@@ -35,10 +36,13 @@ pub struct OldCluster {
     http: Http,
     guardian: Guardian,
     proxy: Proxy,
+    routes: Routes,
 }
 
 struct Node {
     name: String,
+    region: String,
+    folder: PathBuf,
     ports: Ports,
     log: PathBuf,
     process: Child,
@@ -50,6 +54,15 @@ struct Ports {
     peer: SocketAddr,
     /// Bound but not listening. The system gives their ports to nobody else, yet the node can listen on them.
     _reserved: [TcpSocket; 3],
+}
+
+/// Each is a count of shards.
+#[derive(Deserialize)]
+struct NodeStatus {
+    forgetful: usize,
+    refilling: usize,
+    filling_new_seats: usize,
+    damaged: usize,
 }
 
 #[derive(Deserialize)]
@@ -89,7 +102,8 @@ impl OldCluster {
             work: work.into(),
             http: Http::new(&Access::default(), HTTP_TIMEOUT)?,
             guardian: Guardian::spawn()?,
-            proxy: Proxy::start(routes)?,
+            proxy: Proxy::start()?,
+            routes,
         };
         let data_of = |node: u16| work.join(format!("node-{node}"));
         for (index, folder) in folders.iter().enumerate() {
@@ -112,14 +126,53 @@ impl OldCluster {
             let process = serve.stdout(Stdio::null()).stderr(File::create(&log)?).spawn();
             let process = process.with_context(|| format!("cannot run {}", program.display()))?;
             let ports = ports.remove(&folder.node).expect("each folder is of another member");
-            cluster.nodes.push(Node { name: folder.name.clone(), ports, log, process });
+            let (name, region) = (folder.name.clone(), map.members[&folder.node].region.clone());
+            cluster.nodes.push(Node { name, region, folder: folder.path.clone(), ports, log, process });
         }
         Ok(cluster)
     }
 
-    /// The folder of a whole backup, or else of the best that there is within the timeout.
-    pub fn back_up(&mut self, timeout: Duration) -> Result<PathBuf> {
-        let (deadline, folder) = (Instant::now() + timeout, self.work.join("old-backup"));
+    /// The folders that may have lost something: the region of each, and the sign of it.
+    ///
+    /// The old build makes up for a damaged folder from its peers, and then calls its backups whole, though edits that only
+    /// that folder had are gone. So the nodes are asked before they may meet.
+    pub fn damage(&mut self, deadline: Instant) -> Result<Vec<(String, String)>> {
+        let mut found = Vec::new();
+        for at in 0..self.nodes.len() {
+            let status: NodeStatus = loop {
+                self.ensure_running()?;
+                match self.get(&self.nodes[at], "/v1/status") {
+                    Ok(status) => break status,
+                    Err(error) if Instant::now() >= deadline => {
+                        return Err(error.context(format!(
+                            "the old build does not start on {}; raise --timeout-s",
+                            self.nodes[at].name
+                        )));
+                    }
+                    Err(_) => std::thread::sleep(POLL_INTERVAL),
+                }
+            };
+            let node = &self.nodes[at];
+            // The status leaves out the shards that a node is handing over.
+            let has_damaged_log =
+                status.forgetful > 0 || fs::read_to_string(&node.log)?.contains("the log is damaged");
+            let sign = match () {
+                () if has_damaged_log => "has a damaged or outdated log or store",
+                () if status.damaged > 0 => "has a damaged store",
+                () if status.refilling > status.filling_new_seats => {
+                    "has lost its store, or was not yet filled"
+                }
+                () => continue,
+            };
+            found.push((node.region.clone(), format!("{} {sign}", node.folder.display())));
+        }
+        Ok(found)
+    }
+
+    /// The folder of a whole backup, or else of the best that there is by the deadline.
+    pub fn back_up(&mut self, deadline: Instant) -> Result<PathBuf> {
+        let folder = self.work.join("old-backup");
+        self.proxy.open(std::mem::take(&mut self.routes));
         self.await_agreement(deadline)?;
         loop {
             eprintln!("the old build is taking a backup");
@@ -174,14 +227,20 @@ impl OldCluster {
     }
 
     fn is_ready(&self, node: &Node) -> bool {
-        let get = |path| anyhow::Ok(Http::body(self.http.get(&node.ports.http.to_string(), path).call()?)?);
         let knows_addresses = |status: ClusterStatus| {
             self.nodes
                 .iter()
                 .all(|it| status.members.iter().any(|member| member.peer == it.ports.peer.to_string()))
         };
-        get("/readyz/ordered").is_ok()
-            && get("/v1/cluster").and_then(|mut body| Ok(body.read_json()?)).is_ok_and(knows_addresses)
+        self.http
+            .get(&node.ports.http.to_string(), "/readyz/ordered")
+            .call()
+            .is_ok_and(|it| it.status().is_success())
+            && self.get(node, "/v1/cluster").is_ok_and(knows_addresses)
+    }
+
+    fn get<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {
+        Ok(Http::body(self.http.get(&node.ports.http.to_string(), path).call()?)?.read_json()?)
     }
 
     fn ensure_running(&mut self) -> Result<()> {
@@ -198,8 +257,8 @@ impl OldCluster {
     /// The operator's variables are about the real cluster.
     fn command(&self, verb: &str) -> Command {
         let mut command = Command::new(&self.program);
-        let variables =
-            std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"TRELLIS_"));
+        let variables = std::env::vars_os()
+            .filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"TRELLIS_") && name != "RUST_LOG");
         command.arg(verb).env_clear().envs(variables).stdin(Stdio::null());
         self.guardian.adopt(&mut command);
         command
