@@ -75,7 +75,7 @@ fn obstacles(admin: &Admin, name: &str) -> Result<Vec<String>> {
     }
     let ask = |member: &Member| {
         let weakness = match admin.status_in_this_cluster(member) {
-            Ok(status) => weakness(&status, region)?,
+            Ok(status) => weakness(&status, region, members)?,
             Err(error) => format!("does not answer: {error}"),
         };
         Some(format!("{} {weakness}", member.name))
@@ -85,11 +85,15 @@ fn obstacles(admin: &Admin, name: &str) -> Result<Vec<String>> {
 }
 
 /// Why this node should not be relied on while `region` is away.
-fn weakness(status: &NodeStatus, region: &str) -> Option<String> {
+fn weakness(status: &NodeStatus, region: &str, members: &[Member]) -> Option<String> {
     let shards = |count: usize, state: &str| (count > 0).then(|| format!("has {count} shards that {state}"));
-    let cut_off = status.peers.iter().find(|peer| peer.health == "down" && peer.region != region);
+    let staying = || status.peers.iter().filter(|peer| peer.region != region);
+    let cut_off = staying().find(|peer| peer.health == "down");
+    let will_stop = |name: &&String| members.iter().any(|it| it.name == **name && it.region == region);
+    let relayed = staying().find_map(|peer| Some((&peer.name, peer.via.iter().find(will_stop)?)));
     (status.not_ready.as_ref().map(|why| format!("takes no edits: {why}")))
         .or(cut_off.map(|peer| format!("cannot reach {}", peer.name)))
+        .or(relayed.map(|(peer, relay)| format!("reaches {peer} only through {relay}")))
         .or(shards(status.rejoining, "have yet to rejoin"))
         .or(shards(status.unsettled, "have yet to settle"))
         .or(shards(status.refilling, "are refilling"))
