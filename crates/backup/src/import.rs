@@ -10,11 +10,10 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use trellis_api::Member;
 use trellis_format::Format;
-use trellis_lattice::Key;
-use trellis_replica::{Imported, ShardId};
+use trellis_replica::{Foreign, Imported, ShardId};
 use trellis_security::{Access, Http};
 
-use crate::protocol::{CATCH_UP_PATIENCE, IMPORT_PATH, ImportOrder, MERGE_TIMEOUT};
+use crate::protocol::{CATCH_UP_PATIENCE, FolderHistory, IMPORT_PATH, ImportOrder, MERGE_TIMEOUT};
 use crate::take::{SETTLE_TIMEOUT, SURVEY_AGAIN_AFTER, Surveyed, survey_all, threads};
 
 const ORDER_BYTES: usize = 1 << 20;
@@ -23,27 +22,31 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// An object as the folder has it, and what became of the cluster's.
 pub struct Sent {
-    pub key: Key,
-    pub object: Vec<u8>,
+    pub foreign: Foreign,
     pub imported: Imported,
 }
 
 pub struct Importer<'a> {
     members: &'a [Member],
     access: &'a Access,
+    folder: FolderHistory,
+    /// An operator's word.
+    pub counts_possible_repeats: bool,
     http: Http,
     nodes: Vec<Surveyed<'a>>,
-    unsent: BTreeMap<ShardId, Vec<(Key, Vec<u8>)>>,
+    unsent: BTreeMap<ShardId, Vec<(Foreign, u64)>>,
     unsent_bytes: usize,
     /// Also those that gained nothing, since an earlier run may have ended before its edits had spread.
     shards: BTreeSet<ShardId>,
 }
 
 impl<'a> Importer<'a> {
-    pub fn connect(members: &'a [Member], access: &'a Access) -> Result<Self> {
+    pub fn connect(members: &'a [Member], access: &'a Access, folder: FolderHistory) -> Result<Self> {
         Ok(Self {
             members,
             access,
+            folder,
+            counts_possible_repeats: false,
             http: Http::new(access, CATCH_UP_PATIENCE + MERGE_TIMEOUT + TRANSFER_TIMEOUT)?,
             nodes: survey_whole_cluster(members, access)?,
             unsent: BTreeMap::new(),
@@ -64,10 +67,10 @@ impl<'a> Importer<'a> {
     }
 
     /// Returns the objects that were sent now, if enough have gathered.
-    pub fn push(&mut self, key: Key, object: Vec<u8>) -> Result<Vec<Sent>> {
-        let shard = ShardId(trellis_api::shard_of(key.name(), self.nodes[0].survey.shards));
-        self.unsent_bytes += key.as_bytes().len() + object.len();
-        self.unsent.entry(shard).or_default().push((key, object));
+    pub fn push(&mut self, foreign: Foreign, last_loss: u64) -> Result<Vec<Sent>> {
+        let shard = ShardId(trellis_api::shard_of(foreign.key.name(), self.nodes[0].survey.shards));
+        self.unsent_bytes += foreign.bytes();
+        self.unsent.entry(shard).or_default().push((foreign, last_loss));
         if self.unsent_bytes < ORDER_BYTES { Ok(Vec::new()) } else { self.flush() }
     }
 
@@ -97,20 +100,27 @@ impl<'a> Importer<'a> {
         self.nodes.iter().filter(move |it| it.survey.seated.contains(&shard))
     }
 
-    fn send(&self, to: &Surveyed, shard: ShardId, objects: Vec<(Key, Vec<u8>)>) -> Result<Vec<Sent>> {
+    fn send(&self, to: &Surveyed, shard: ShardId, objects: Vec<(Foreign, u64)>) -> Result<Vec<Sent>> {
         let reaches = self.nodes.iter().flat_map(|Surveyed { survey, .. }| {
             let of_shard = survey.reaches.iter().filter(|(id, _)| *id == shard);
             of_shard.map(|(_, reach)| (survey.node, reach.clone()))
         });
         let cluster_id = to.survey.cluster_id.clone();
-        let order = ImportOrder { cluster_id, shard, reaches: reaches.collect(), objects };
+        let order = ImportOrder {
+            cluster_id,
+            shard,
+            reaches: reaches.collect(),
+            folder: self.folder.clone(),
+            counts_possible_repeats: self.counts_possible_repeats,
+            objects,
+        };
         let ask = || -> Result<Vec<Imported>> {
             let answer = self.http.post(&to.member.http, IMPORT_PATH).send(postcard::to_stdvec(&order)?)?;
             Ok(postcard::from_bytes(&Http::body(answer)?.with_config().limit(u64::MAX).read_to_vec()?)?)
         };
         let imported = ask().with_context(|| format!("{} cannot take shard {}", to.member.name, shard.0))?;
         let sent = order.objects.into_iter().zip(imported);
-        Ok(sent.map(|((key, object), imported)| Sent { key, object, imported }).collect())
+        Ok(sent.map(|((foreign, _), imported)| Sent { foreign, imported }).collect())
     }
 }
 

@@ -16,6 +16,7 @@ mod take;
 pub use archive::{Archive, Draft, Manifest, OLDER_FORMATS};
 pub use import::{Importer, Sent};
 pub use take::{Source, take};
+pub use trellis_replica::Foreign;
 
 /// Is told of each shard that is done, from several threads.
 pub type Progress<'a> = &'a (dyn Fn(&stream::Contents) + Sync);

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trellis_format::{ClusterFormat, Format};
-use trellis_lattice::Key;
 use trellis_mesh::NodeId;
-use trellis_replica::ShardId;
 use trellis_replica::backup::Reach;
+use trellis_replica::{Foreign, ShardId};
 
 /// A `GET` gives a [`Survey`].
 pub const SURVEY_PATH: &str = "/v1/admin/backup/survey";
@@ -21,7 +20,7 @@ pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
 /// With an order: a shorter wait than that, in milliseconds.
 pub const PATIENCE_HEADER: &str = "trellis-patience";
 /// A `POST` of an [`ImportOrder`] gives an [`Imported`](trellis_replica::Imported) for each object.
-pub const IMPORT_PATH: &str = "/v1/admin/import";
+pub const IMPORT_PATH: &str = "/v1/admin/import/objects";
 /// For a node to read, merge and sync the objects of one order.
 pub const MERGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A `POST` of a folder's fingerprint says that it needs no import, and gives whether the node had set it aside. In JSON.
@@ -79,8 +78,19 @@ pub struct ImportOrder {
     pub shard: ShardId,
     /// The node must have all of these first.
     pub reaches: Vec<(NodeId, Reach)>,
-    /// Encoded, as the folder has them.
-    pub objects: Vec<(Key, Vec<u8>)>,
+    pub folder: FolderHistory,
+    pub counts_possible_repeats: bool,
+    /// Each with the epoch of the last loss that was accepted in its shard of the folder.
+    pub objects: Vec<(Foreign, u64)>,
+}
+
+/// Where a folder's data comes from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FolderHistory {
+    pub cluster_id: String,
+    /// The id of the cluster whose backup that one began with, and the backup's digest.
+    pub restored_from: Option<(String, u128)>,
+    pub is_given_up: bool,
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use trellis_backup::protocol::SETTLE_PATH;
-use trellis_backup::{Importer, Sent};
+use trellis_backup::{Foreign, Importer, Sent};
 use trellis_lattice::{AnyObject, Object, Point, counter, list};
 use trellis_node::{StoppedFolder, fingerprint_of_folder};
 
@@ -19,12 +19,12 @@ const NODES_AT_ONCE: usize = 64;
 const UNFINISHED: &str = "the import is not finished, and can be run again";
 const HELP: &str = "\
 The folder is not changed, and a second run brings nothing more. Every node of the cluster must answer.
-Claims and checkouts are not imported, nor are the edits that they took. Whatever still differs is printed.
+Claims and checkouts are not imported, and what they took stays taken. Whatever still differs is printed.
 
 Exit codes:
   0  every replica has the imported edits
   1  it did not finish; run it again
-  3  the folder is damaged, and what could be read of it is imported";
+  3  the folder is damaged, or the objects that it names were left as they are; the rest is imported";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -37,8 +37,13 @@ pub struct ImportArgs {
     /// Take it though it is neither of this cluster nor of the one that this was restored from
     #[arg(long)]
     other_cluster: bool,
+    // Gains the edits whose ids the cluster can no longer judge; there is nothing to measure. Off, since one that was also
+    // sent to another node would count twice, or come back. Give it if that is the lesser harm. See journal/imports-in-doubt.md.
+    /// Also take the edits of which a repeat may have been counted, and its id forgotten
+    #[arg(long)]
+    count_possible_repeats: bool,
     /// Import nothing, and stop `status` and `backup` from reporting this `given-up-N`
-    #[arg(long, conflicts_with_all = ["other_cluster", "scratch"])]
+    #[arg(long, conflicts_with_all = ["other_cluster", "count_possible_repeats", "scratch"])]
     dismiss: bool,
     /// Where to keep a copy of the folder meanwhile [default: the system's temporary folder]
     #[arg(long, value_name = "FOLDER")]
@@ -53,6 +58,7 @@ struct Totals {
     changed: u64,
     edits: u64,
     differing: u64,
+    doubted: u64,
 }
 
 pub fn run(args: ImportArgs) -> Result<ExitCode> {
@@ -66,12 +72,13 @@ pub fn run(args: ImportArgs) -> Result<ExitCode> {
     }
     admin.check_format()?;
     remark!("Reading a copy of {path}");
-    let folder = StoppedFolder::open(&args.folder, &args.scratch.unwrap_or_else(std::env::temp_dir))?;
-    let mut importer = Importer::connect(&admin.map.members, &access)?;
+    let mut folder = StoppedFolder::open(&args.folder, &args.scratch.unwrap_or_else(std::env::temp_dir))?;
+    let mut importer = Importer::connect(&admin.map.members, &access, folder.history.clone())?;
+    importer.counts_possible_repeats = args.count_possible_repeats;
     ensure!(
-        args.other_cluster || importer.continues(&folder.cluster_id),
+        args.other_cluster || importer.continues(&folder.history.cluster_id),
         "{path} is of cluster {}, not {}; to merge its lists into this one for good, say --other-cluster",
-        folder.cluster_id,
+        folder.history.cluster_id,
         admin.map.cluster
     );
     ensure!(
@@ -82,21 +89,29 @@ pub fn run(args: ImportArgs) -> Result<ExitCode> {
     );
     let totals = showing("importing", folder.shards.len(), |progress| {
         let mut totals = Totals::default();
-        for &shard in &folder.shards {
-            folder.read(shard, |key, object| totals.report(importer.push(key, object)?))?;
+        for shard in folder.shards.clone() {
+            folder.read(shard, |foreign, last_loss| totals.report(importer.push(foreign, last_loss)?))?;
             progress(&Default::default());
         }
         totals.report(importer.flush()?).map(|()| totals)
     });
-    let Totals { objects, changed, edits, differing } = totals.context(UNFINISHED)?;
+    let Totals { objects, changed, edits, differing, doubted } = totals.context(UNFINISHED)?;
     importer.await_replicas().context(UNFINISHED)?;
     say!(
         "Imported {} into {changed} of {}. Still different: {differing}.",
         counted(edits, "edit"),
         counted(objects, "object")
     );
-    if folder.is_damaged() {
+    if folder.is_damaged {
         remark!("warning: {path} is damaged, so it may have had more edits than could be read");
+    }
+    if doubted > 0 {
+        remark!(
+            "warning: {} could not be imported in full; keep {path} until you have put that right by hand",
+            counted(doubted, "object")
+        );
+    }
+    if folder.is_damaged || doubted > 0 {
         return Ok(ExitCode::from(3));
     }
     settle(&admin, fingerprint).context(UNFINISHED)?;
@@ -118,8 +133,12 @@ impl Totals {
     fn report(&mut self, sent: Vec<Sent>) -> Result<()> {
         for sent in sent {
             let differences = differences(&sent)?;
-            differences.iter().try_for_each(|line| writeln!(std::io::stdout(), "{line}"))?;
+            remarks(&sent)
+                .iter()
+                .chain(&differences)
+                .try_for_each(|line| writeln!(std::io::stdout(), "{line}"))?;
             self.objects += 1;
+            self.doubted += u64::from(sent.imported.doubt.is_some() || !sent.imported.withheld.is_empty());
             self.changed += u64::from(sent.imported.edits > 0);
             self.edits += sent.imported.edits;
             self.differing += u64::from(!differences.is_empty());
@@ -128,8 +147,26 @@ impl Totals {
     }
 }
 
+/// What the import did to the object, or did not do, beside bringing edits.
+fn remarks(Sent { foreign: Foreign { key, .. }, imported }: &Sent) -> Vec<String> {
+    let object =
+        format!("{} {:?}", if key.kind() == Some(counter::KIND) { "counter" } else { "list" }, key.name());
+    let taken = imported.taken.iter().map(|item| {
+        let what = str::from_utf8(item).map_or("its own fields".into(), |item| format!("{item:?}"));
+        format!("{object}: took from {what} what was removed, bought or claimed in the folder")
+    });
+    let withheld = imported.withheld.iter().map(|item| {
+        let item = String::from_utf8_lossy(item);
+        format!("{object}: {item:?} is NOT IMPORTED, since it is not known how much of it a claim took")
+    });
+    let doubt = imported.doubt.map(|doubt| format!("{object}: NOT IMPORTED, since {doubt}"));
+    doubt.into_iter().chain(withheld).chain(taken).collect()
+}
+
 /// What the folder shows and the cluster does not. What only the cluster has gained is no difference.
-fn differences(Sent { key, object, imported }: &Sent) -> Result<Vec<String>> {
+fn differences(Sent { foreign, imported }: &Sent) -> Result<Vec<String>> {
+    let Foreign { key, object, .. } =
+        foreign.logged.as_deref().filter(|_| !imported.is_log_outdated).unwrap_or(foreign);
     let (name, mut view) = (key.name(), Vec::new());
     AnyObject::decode(key, object)?.view(Point::Merged, &mut view);
     if view == imported.view {

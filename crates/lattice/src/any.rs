@@ -1,11 +1,12 @@
 //! One type for the protocol to hold, whichever type a key names.
 
 use crate::counter::{self, Counter};
+use crate::import::{Doubt, Kinship, Lacked};
 use crate::list::InDoubt;
 use crate::list::{self, List};
 use crate::register::{self, Register};
 use crate::{
-    Accepted, Cut, Dot, Garbage, Key, Lacked, Malformed, Object, Point, Purpose, RecentEdits, Rejected, Seen,
+    Accepted, Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, RecentEdits, Rejected, Seen,
     Submission,
 };
 
@@ -170,11 +171,11 @@ impl Object for AnyObject {
         dispatch!(self, object => object.delta_within(difference), Self::Unknown(_) => Err(Malformed))
     }
 
-    fn lacked_of(&self, other: &Self, retired: &Seen) -> Lacked {
+    fn lacked_of(&self, other: &Self, kinship: &Kinship) -> Result<Lacked, Doubt> {
         match (self, other) {
-            (Self::List(own), Self::List(other)) => own.lacked_of(other, retired),
-            (Self::Counter(own), Self::Counter(other)) => own.lacked_of(other, retired),
-            _ => Lacked::default(),
+            (Self::List(own), Self::List(other)) => own.lacked_of(other, kinship),
+            (Self::Counter(own), Self::Counter(other)) => own.lacked_of(other, kinship),
+            _ => Ok(Lacked::default()),
         }
     }
 

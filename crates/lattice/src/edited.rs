@@ -1,10 +1,11 @@
 //! An object whose edits are [`Items`], and whose type adds what only ordered operations change.
 
+use crate::import::{Doubt, Kinship, Lacked};
 use crate::items::{Items, Parts};
 use crate::list::InDoubt;
 use crate::wire::Reader;
 use crate::{
-    Accepted, Cut, Dot, Garbage, Key, Lacked, Malformed, Object, Point, Purpose, RecentEdits, Rejected, Seen,
+    Accepted, Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, RecentEdits, Rejected, Seen,
     Submission,
 };
 
@@ -29,10 +30,7 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
     fn is_futile(_: &Items, _operation: &[u8]) -> bool {
         false
     }
-    /// Whether someone has won the item.
-    fn holds(&self, _item: &[u8]) -> bool {
-        false
-    }
+    fn lacked_of(own: &Edited<Self>, other: &Edited<Self>, kinship: &Kinship) -> Result<Lacked, Doubt>;
     fn round(&self) -> u64 {
         0
     }
@@ -191,9 +189,8 @@ impl<T: Ordered> Object for Edited<T> {
         Items::delta_within(reader)
     }
 
-    fn lacked_of(&self, other: &Self, retired: &Seen) -> Lacked {
-        let is_claimed = |item: &[u8]| other.ordered.holds(item) && !self.ordered.holds(item);
-        self.items.lacked_of(&other.items, retired, is_claimed)
+    fn lacked_of(&self, other: &Self, kinship: &Kinship) -> Result<Lacked, Doubt> {
+        T::lacked_of(self, other, kinship)
     }
 
     fn gone_from(&self, other: &Self) -> Vec<Vec<u8>> {

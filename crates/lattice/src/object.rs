@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::import::{Doubt, Kinship, Lacked};
 use crate::list::InDoubt;
 use crate::token::{ItemFilter, Name, SeenWhole};
 use crate::{Dot, EditId, EditRequest, Key, Purpose, RecentEdits, Seen, Token};
@@ -119,10 +120,10 @@ pub trait Object: Clone + Send + 'static {
         Err(Malformed)
     }
 
-    /// The edits that only `other` has, which may be of another history. `retired` is as for [`merge`](Self::merge).
-    /// It leaves out those that a step has taken there, and sums that may have edits which this object has.
-    fn lacked_of(&self, _other: &Self, _retired: &Seen) -> Lacked {
-        Lacked::default()
+    /// What to merge so that every edit of `other`, which may be of another history, counts once, unless it was removed or
+    /// a step has taken it.
+    fn lacked_of(&self, _other: &Self, _kinship: &Kinship) -> Result<Lacked, Doubt> {
+        Ok(Lacked::default())
     }
     /// The names of what `other` has had and no longer shows, though this object does.
     fn gone_from(&self, _other: &Self) -> Vec<Vec<u8>> {
@@ -194,13 +195,6 @@ pub enum Point {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed bytes")]
 pub struct Malformed;
-
-/// A delta that its object can always merge, and how many edits are in it.
-#[derive(Debug, Default)]
-pub struct Lacked {
-    pub delta: Vec<u8>,
-    pub edits: u64,
-}
 
 /// A client's edit, with all that its meaning depends on.
 #[derive(Clone, Copy, Debug)]

@@ -34,8 +34,10 @@ impl EditId {
     pub(crate) const NONE: Self = Self(0);
     /// By which a decrease names a sum that holds an increase which it saw.
     pub(crate) const SUM: Self = Self(1);
+    /// Named by each amount that an import has brought, and by no edit.
+    pub(crate) const IMPORTED: Self = Self(u64::MAX);
 
-    fn hashed(hash: u64) -> Self {
+    pub(crate) fn hashed(hash: u64) -> Self {
         Self(hash.max(Self::SUM.0 + 1))
     }
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// One life of one replica. It is never used again after that life, so no dot is ever reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -12,6 +13,23 @@ impl Origin {
     pub const RETIRED: Self = Self(u64::MAX);
     /// No replica may draw an origin with this bit.
     pub const SHADOW_BIT: u64 = 1 << 47;
+    /// Of every item that `trellis-migrate` has converted.
+    pub const MIGRATED: Self = Self(1);
+    /// The top 16 bits of a replica's origin are its node. Those that an import makes have these.
+    const MADE_BITS: u64 = 0xfffe << 48;
+
+    /// One that no replica draws, and that is the same wherever it is made of the same two numbers.
+    pub(crate) fn made(of: u64, role: u64) -> Self {
+        Self(Self::MADE_BITS | xxh3_64_with_seed(&of.to_le_bytes(), role) & (Self::SHADOW_BIT - 1))
+    }
+
+    /// Under which an import brings this origin's edits, if their own dots cannot be merged. An alias is its own alias.
+    pub(crate) fn alias(self) -> Self {
+        match self.0 >> 48 == Self::MADE_BITS >> 48 {
+            true => self,
+            false => Self(Self::made(self.original().0, 0).0 | self.0 & Self::SHADOW_BIT),
+        }
+    }
 
     #[inline]
     pub fn is_shadow(self) -> bool {
@@ -36,6 +54,10 @@ pub struct Dot {
 impl Dot {
     pub fn is_edit(&self) -> bool {
         self.origin != Origin::RETIRED
+    }
+
+    pub(crate) fn original(self) -> Self {
+        Self { origin: self.origin.original(), ..self }
     }
 
     /// The same edit, merged without its origin's earlier ones because one of those is lost.

@@ -83,7 +83,7 @@ impl ClusterMap {
         (shard.0 as usize) < self.shards.len()
     }
 
-    fn last_loss_of(&self, shard: ShardId) -> u64 {
+    pub fn last_loss_of(&self, shard: ShardId) -> u64 {
         self.given_up.get(shard.0 as usize).copied().unwrap_or(self.last_loss)
     }
 }

@@ -465,8 +465,10 @@ fn copy_files(from: &Path, to: &Path, is_wanted: impl Fn(&String) -> bool) -> io
         let (from, to) = (from.join(part), to.join(part));
         for name in files_in(&from)?.into_iter().filter(&is_wanted) {
             fs::create_dir_all(&to)?;
-            fs::copy(from.join(&name), to.join(&name))?;
-            File::open(to.join(&name))?.sync_all()?;
+            // Not `fs::copy`, which would make the copy of a read-only folder read-only too.
+            let mut copy = File::create(to.join(&name))?;
+            io::copy(&mut File::open(from.join(&name))?, &mut copy)?;
+            copy.sync_all()?;
         }
         if to.exists() {
             File::open(&to)?.sync_all()?;

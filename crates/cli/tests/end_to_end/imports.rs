@@ -48,12 +48,16 @@ fn a_folder_from_before_a_restore_brings_the_edits_since_the_backup() {
         ended.prints(0, says);
         ended.prints(0, r#"list "home": "bread" is claimed by "ann" in the folder, nobody in the cluster"#);
         ended.prints(0, r#"list "party": checkouts: 1 in the folder, 0 in the cluster"#);
-        ended.prints(0, r#"list "party": "cake" is 0 in the folder, 1 in the cluster"#);
+        assert_eq!(
+            ended.stdout.contains(r#"list "party": took from "cake""#),
+            says.contains('7'),
+            "{ended:?}"
+        );
         new.kill_all();
         new.start_all().unwrap();
         new.wait_until_ready().unwrap();
         home.settles_on(json!({"milk": 3, "jam": 1, "rice": 2, "eggs": 6}));
-        party.settles_on(json!({"cake": 1, "cups": 8}));
+        party.settles_on(json!({"cups": 8}));
         assert_eq!(home.read(EAST)["fields"], json!({"title": "Home"}));
         assert_eq!(get(&new.url(EAST, "/v1/counters/visits"))["counter"]["value"], 7);
     }
@@ -64,7 +68,7 @@ fn a_folder_from_before_a_restore_brings_the_edits_since_the_backup() {
     party.remove(CENTRAL, "cups");
     import(&new, &west, "").prints(0, "Imported 0 edits");
     home.settles_on(json!({}));
-    party.settles_on(json!({"cake": 1}));
+    party.settles_on(json!({}));
     trellis(new.dir(), &format!("status --verify --nodes {}", new.grpc(EAST))).prints(0, " 0 differ");
 }
 

@@ -142,7 +142,13 @@ impl Items {
 
     /// Whether an edit that has no row here was taken all the same, or why that cannot be told.
     fn judge_unknown(&self, submission: &Submission, age: Age) -> Result<bool, Rejected> {
-        match self.settled().forgotten.recall(age) {
+        let may_be_bequeathed = submission.is_old(age) || matches!(age, Age::Numbered(..));
+        let memory = if may_be_bequeathed {
+            self.recall_with_bequests(age)
+        } else {
+            self.settled().forgotten.recall(age)
+        };
+        match memory {
             Memory::Taken => Ok(true),
             Memory::Expired(before) => Err(Rejected::IdExpired(before)),
             Memory::New if submission.is_unverified && submission.is_old(age) => Err(Rejected::UnverifiedId),

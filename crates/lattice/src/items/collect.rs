@@ -92,9 +92,12 @@ impl Items {
     }
 
     pub fn collect(&mut self, turn: u64, cut: &Cut) {
+        let passed: Seen =
+            self.settled().passed.iter().chain(cut.seen.meet(&self.seen.agreed).iter()).collect();
+        let bequests = self.bequests(|row| is_old(row, &passed, cut));
         let mut settled = self.settled.take().unwrap_or_default();
-        settled.turn = turn;
-        settled.passed.join(&cut.seen.meet(&self.seen.agreed));
+        (settled.turn, settled.passed) = (turn, passed);
+        bequests.iter().for_each(|it| settled.forgotten.join(it));
         let Settled { bought, passed, forgotten, .. } = &mut *settled;
         let cx = Context { seen: &self.seen, retired: &self.retired, bought };
 

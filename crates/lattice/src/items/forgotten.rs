@@ -18,7 +18,7 @@ const REMEMBERED_DAYS: u32 = 31;
 /// A number that was refused or skipped ends a run. Those in the oldest gaps expire once a writer has more runs.
 const MAX_RUNS: usize = 16;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Forgotten {
     /// The watermark of the ids that come without a writer, and that of the writers that are not known.
     ids_before: u64,
@@ -27,7 +27,7 @@ pub(super) struct Forgotten {
     writers: BTreeMap<Writer, Past>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct Past {
     /// When a collection last passed an edit of the writer, or found it idle.
     day: u32,
@@ -88,6 +88,58 @@ impl Forgotten {
                 _ => Memory::New,
             },
         }
+    }
+
+    /// Whether some writer's number is taken in both.
+    pub fn shares_numbers_with(&self, other: &Self) -> bool {
+        self.writers.iter().filter_map(|(writer, own)| Some((own, other.writers.get(writer)?))).any(
+            |(own, theirs)| {
+                own.runs.iter().any(|run| theirs.runs.iter().any(|it| run.0 <= it.1 && it.0 <= run.1))
+            },
+        )
+    }
+
+    /// Whether it stands in for no later id, and for no other number, than `other` does.
+    pub fn is_within(&self, other: &Self) -> bool {
+        let is_within = |own: &Past, theirs: &Past| {
+            let is_covered = |run: &(u64, u64)| {
+                run.1 < theirs.numbers_from || theirs.runs.iter().any(|it| it.0 <= run.0 && run.1 <= it.1)
+            };
+            own.ids_before <= theirs.ids_before && own.runs.iter().all(is_covered)
+        };
+        self.ids_before <= other.ids_before
+            && self
+                .writers
+                .iter()
+                .all(|(writer, own)| other.writers.get(writer).is_some_and(|it| is_within(own, it)))
+    }
+
+    /// Lets it stand in for all that `other` does too.
+    pub fn join(&mut self, other: &Self) {
+        self.gaps = self.gaps.meet(self.ids_before, &other.gaps, other.ids_before);
+        self.ids_before = self.ids_before.max(other.ids_before);
+        for (writer, theirs) in &other.writers {
+            theirs.runs.iter().for_each(|run| self.note_numbers(*writer, *run, theirs.day));
+            match self.past_of(*writer, 2 * MAX_WRITERS, theirs.day) {
+                Some(past) => {
+                    past.ids_before = past.ids_before.max(theirs.ids_before);
+                    past.numbers_from = past.numbers_from.max(theirs.numbers_from);
+                }
+                None => self.writers_ids_before = self.writers_ids_before.max(theirs.ids_before),
+            }
+        }
+        for (_, past) in self.writers.iter_mut().filter(|(writer, _)| !other.writers.contains_key(writer)) {
+            past.ids_before = past.ids_before.max(other.writers_ids_before);
+        }
+        self.writers_ids_before = self.writers_ids_before.max(other.writers_ids_before);
+    }
+
+    /// At least one, each with at most so many writers. Together they stand in for what it does.
+    pub fn pieces(&self, writers: usize) -> Vec<Self> {
+        let (all, shared) =
+            (Vec::from_iter(self.writers.clone()), Self { writers: BTreeMap::new(), ..self.clone() });
+        let piece = |it: &[(Writer, Past)]| Self { writers: it.iter().cloned().collect(), ..shared.clone() };
+        all.chunks(writers).chain(all.is_empty().then_some(&[][..])).map(piece).collect()
     }
 
     /// Lets it stand in for an edit. Replicas must note the same edits in the same order.

@@ -13,7 +13,7 @@ use crate::wire::{Put, Reader};
 const WIDE_MILLIS: u64 = 3_600_000;
 
 /// Those not in use are `0..0`.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Gaps([Range<u64>; 2]);
 
 impl Gaps {
@@ -32,6 +32,21 @@ impl Gaps {
             let Range { start, end } = std::mem::take(gap);
             self.offer(start..millis);
             self.offer(millis + 1..end);
+        }
+    }
+
+    /// The times that neither has forgotten, below the later of their watermarks.
+    pub fn meet(&self, watermark: u64, other: &Self, other_watermark: u64) -> Self {
+        let (mut both, end) = (Self::NONE, watermark.max(other_watermark));
+        for own in self.0.iter().chain([&(watermark..end)]) {
+            for theirs in other.0.iter().chain([&(other_watermark..end)]) {
+                both.offer(own.start.max(theirs.start)..own.end.min(theirs.end));
+            }
+        }
+        if both.0.iter().all(|gap| self.0.contains(gap)) && self.0.iter().all(|gap| both.0.contains(gap)) {
+            self.clone()
+        } else {
+            both
         }
     }
 

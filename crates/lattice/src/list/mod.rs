@@ -18,6 +18,7 @@ pub use restore::InDoubt;
 pub use view::{Claims, Fields, Items, View};
 
 use crate::edited::{Edited, Ordered};
+use crate::import::{Doubt, Kinship, Lacked};
 use crate::items::{self, Parts, is_name};
 pub use crate::items::{
     BYTES_PER_YOUNG_EDIT, ITEM_OVERHEAD, MAX_BATCH, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_TEXT,
@@ -257,8 +258,11 @@ impl Ordered for Round {
             .is_ok_and(|it| it.claimed().any(|item| !items.has_agreed_increase(item.as_bytes())))
     }
 
-    fn holds(&self, item: &[u8]) -> bool {
-        self.claims.get(item).is_some()
+    fn lacked_of(own: &List, other: &List, kinship: &Kinship) -> Result<Lacked, Doubt> {
+        let holds = |list: &List, item: &[u8]| list.ordered.claims.get(item).is_some();
+        own.items.lacked_of_list(&other.items, kinship, other.ordered.round > own.ordered.round, |item| {
+            holds(other, item) && !holds(own, item)
+        })
     }
 
     fn round(&self) -> u64 {

@@ -2,17 +2,27 @@
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use trellis_lattice::import::{Kinship, Remembered};
 use trellis_lattice::list::{Edit, Operation};
-use trellis_lattice::{Object, Origin, Point, counter};
+use trellis_lattice::{Dot, Object, Origin, Point, counter};
 
 use crate::replica::{Entry, Replica};
 
+fn kinship(live: &Replica, folder: &Replica) -> Kinship {
+    let remembered = |it: &Replica| Remembered { certain: it.have.clone(), claimed: it.have.clone() };
+    Kinship { own: remembered(live), theirs: remembered(folder), turn: folder.turn, ..Kinship::default() }
+}
+
 fn import(live: &mut Replica, folder: &Replica) -> u64 {
-    let lacked = live.object.lacked_of(&folder.object, &live.retired());
+    let lacked = live.object.lacked_of(&folder.object, &kinship(live, folder)).unwrap();
     live.object.merge(&lacked.delta, &live.retired()).unwrap();
     live.have.join(live.object.seen(Point::Merged));
     live.reload();
-    assert_eq!(live.object.lacked_of(&folder.object, &live.retired()).edits, 0, "a second run brings more");
+    assert_eq!(
+        live.object.lacked_of(&folder.object, &kinship(live, folder)).unwrap().delta,
+        [0u8; 0],
+        "a second run brings more"
+    );
     lacked.edits
 }
 
@@ -31,6 +41,19 @@ fn fork(list: &Replica) -> Replica {
     let mut fork = list.clone();
     fork.origin = Origin(1000);
     fork
+}
+
+#[test]
+fn an_edit_keeps_its_dot_though_the_shard_has_later_edits_of_its_origin_than_the_object() {
+    let mut folder = Replica::list(2);
+    change(&mut folder, "tea", 1);
+    let mut live = fork(&folder);
+    for it in [&mut live, &mut folder] {
+        it.have.add(Dot { origin: Origin(2), number: 50 });
+    }
+    let dot = folder.plain(Edit::Add { item: "milk", quantity: 1 }).dot;
+    import(&mut live, &folder);
+    assert!(live.frontier().seen.has(dot) && live.shown().quantity("milk") == 1);
 }
 
 #[test]
@@ -67,7 +90,7 @@ fn what_was_claimed_or_bought_there_stays_behind_but_later_edits_come() {
 }
 
 #[test]
-fn a_sum_comes_whole_unless_the_cluster_may_have_a_part_of_it() {
+fn a_sum_comes_whole_in_place_of_the_parts_that_the_cluster_has() {
     let mut folder = Replica::list(1);
     change(&mut folder, "milk", 7);
     let (mut restored, mut stranger) = (fork(&folder), Replica::list(1000));
@@ -80,7 +103,7 @@ fn a_sum_comes_whole_unless_the_cluster_may_have_a_part_of_it() {
     (0..3).for_each(|_| _ = stranger.collect(16));
     assert_eq!(stranger.shown().quantity("milk"), folder.shown().quantity("milk"));
     import(&mut restored, &folder);
-    assert!((8..folder.shown().quantity("milk")).contains(&restored.shown().quantity("milk")));
+    assert_eq!(restored.shown().quantity("milk"), folder.shown().quantity("milk"));
 }
 
 #[test]
@@ -94,7 +117,7 @@ fn a_counters_total_is_never_counted_on_top_of_its_own_parts() {
     (0..2).for_each(|_| _ = folder.collect(16));
     add(&mut folder, 1);
     clusters.iter_mut().for_each(|live| _ = import(live, &folder));
-    assert_eq!(clusters.each_ref().map(value), [101, 111]);
+    assert_eq!(clusters.each_ref().map(value), [111, 111]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod anything;
 mod hostile;
+mod import_search;
 mod imports;
 mod limits;
 mod oracle;

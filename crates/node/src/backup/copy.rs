@@ -156,7 +156,7 @@ pub async fn copy(
     tokio::task::spawn_blocking(move || {
         let ask = move |host: &mut Host| host.setbacks(shard) != setbacks;
         let had_setback = || Handle::current().block_on(on_host(&node, worker, ask)) || is_finalised(&node);
-        if let Err(error) = write(&node.disk.store, shard, Chunks(chunks), had_setback) {
+        if let Err(error) = write(&node.disk.store, shard, format, Chunks(chunks), had_setback) {
             tracing::warn!(shard = shard.0, %error, "a backup did not get its copy");
         }
         drop(place);
@@ -167,11 +167,12 @@ pub async fn copy(
 fn write(
     store: &ObjectStore,
     shard: ShardId,
+    format: Format,
     out: impl Write,
     had_setback: impl Fn() -> bool,
 ) -> anyhow::Result<()> {
     let (mut writer, mut written) = (Writer::new(out)?, Ok(()));
-    export(store, shard, |item| {
+    export(store, shard, format, |item| {
         match &item {
             // The one register is the cluster map, and a restored cluster has its own.
             Item::Object(key, ..) | Item::Outcome(key, _) if key.kind() == Some(register::KIND) => {}
@@ -211,7 +212,7 @@ fn a_copy_has_no_end_if_its_shard_has_had_a_setback() {
     let store = ObjectStore::open_on(disk, StoreOptions { memory_bytes: 1 << 20 }, Sizes::USUAL).unwrap();
     for had_setback in [false, true] {
         let mut sent = Vec::new();
-        let written = write(&store, ShardId(0), &mut sent, || had_setback);
+        let written = write(&store, ShardId(0), trellis_format::FORMAT_5, &mut sent, || had_setback);
         let to = trellis_backup::stream::Destination {
             shard: ShardId(0),
             shards: 1,

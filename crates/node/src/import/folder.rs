@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tempfile::TempDir;
+use trellis_backup::protocol::FolderHistory;
 use trellis_format::Format;
-use trellis_lattice::{Key, register};
-use trellis_map::{History, Place};
+use trellis_lattice::register;
+use trellis_map::{ClusterMap, History, Place};
 use trellis_mesh::Clock;
-use trellis_replica::store::{Hole, Store};
-use trellis_replica::{FilesId, Limits, Output, Settings, ShardId};
+use trellis_replica::{FilesId, Foreign, Limits, Output, Settings, ShardId};
 use trellis_storage::{DataFolder, ObjectStore, StoreOptions};
 
+use super::relation::history_of;
 use crate::membership;
 use crate::worker::Host;
 
@@ -24,11 +25,13 @@ const STORE: StoreOptions = StoreOptions { memory_bytes: 64 << 20 };
 const NEVER: Duration = Duration::from_secs(3600);
 
 pub struct StoppedFolder {
-    pub cluster_id: String,
+    pub history: FolderHistory,
     /// The newest that its objects may have.
     pub format: Format,
     pub shards: Vec<ShardId>,
-    has_damaged_log: bool,
+    map: ClusterMap,
+    /// It may have had more edits than can be read. Reading finds more of that.
+    pub is_damaged: bool,
     host: Host,
     store: ObjectStore,
     _copy: (DataFolder, TempDir),
@@ -52,39 +55,34 @@ impl StoppedFolder {
         let kept = data.kept_shards();
         let is_kept = |shard: &ShardId| kept.as_ref().is_none_or(|kept| kept.contains(&shard.0));
         let shards = Vec::from_iter(place.map.shard_ids().filter(is_kept));
+        let is_damaged = log.damaged || shards.iter().any(|shard| host.has_known_gap(*shard));
         for &shard in &shards {
             while !host.salvage_alone(shard) {
                 run_jobs(&mut host, &store)?;
             }
         }
         Ok(Self {
-            cluster_id: place.map.charter.id.to_string(),
+            history: history_of(&place.map, kept.is_some()),
             format: place.map.format.required,
             shards,
-            has_damaged_log: log.damaged,
+            map: place.map.clone(),
+            is_damaged,
             host,
             store,
             _copy: (data, copy),
         })
     }
 
-    /// Shows `take` each list and counter of the shard, encoded.
-    pub fn read(&self, shard: ShardId, mut take: impl FnMut(Key, Vec<u8>) -> Result<()>) -> Result<()> {
+    /// Shows `take` each list and counter of the shard, with the epoch of the shard's last accepted loss.
+    pub fn read(&mut self, shard: ShardId, mut take: impl FnMut(Foreign, u64) -> Result<()>) -> Result<()> {
         let mut result = Ok(());
-        self.host.visit_objects(shard, &self.store, |key, object| {
-            if key.kind() != Some(register::KIND) {
-                result = take(key, object);
+        self.is_damaged |= self.host.visit_objects(shard, &self.store, |foreign| {
+            if foreign.key.kind() != Some(register::KIND) {
+                result = take(foreign, self.map.last_loss_of(shard));
             }
             if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         result
-    }
-
-    /// Ask once it is read, since reading finds holes.
-    pub fn is_damaged(&self) -> bool {
-        let is_read =
-            |hole: &Hole| self.shards.iter().any(|it| hole.keys.start.starts_with(&it.0.to_be_bytes()));
-        self.has_damaged_log || Store::holes(&self.store).iter().any(is_read)
     }
 }
 

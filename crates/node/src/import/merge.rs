@@ -7,9 +7,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
 use trellis_api::Error;
 use trellis_backup::protocol::{CATCH_UP_PATIENCE, ImportOrder, MERGE_TIMEOUT};
-use trellis_lattice::{AnyObject, Key, Object};
-use trellis_replica::{Imported, Refusal, ShardId};
+use trellis_lattice::AnyObject;
+use trellis_replica::{Foreign, Import, Imported, Refusal, Relation, ShardId};
 
+use super::relation::relation;
 use crate::backup::{copy, on_host};
 use crate::errors;
 use crate::node::Node;
@@ -20,15 +21,16 @@ const OBJECTS_AT_ONCE: usize = 128;
 
 /// Returns once the shard has all the order's reaches and edits on disk.
 pub async fn merge(node: &Node, order: ImportOrder) -> Result<Vec<Imported>, Error> {
-    let (ImportOrder { cluster_id, shard, reaches, objects }, map) = (order, node.map.borrow().clone());
+    let (ImportOrder { cluster_id, shard, reaches, folder, counts_possible_repeats, objects }, map) =
+        (order, node.map.borrow().clone());
     let shards = map.shards.len() as u32;
     if cluster_id != map.charter.id.to_string() || shard.0 >= shards {
         return Err(errors::invalid("the import is meant for another cluster"));
     }
-    let decode = move |(key, bytes): (Key, Vec<u8>)| {
-        let is_here = trellis_api::shard_of(key.name(), shards) == shard.0;
-        let object = AnyObject::decode(&key, &bytes).ok().filter(|_| is_here)?;
-        Some((key, object))
+    let decode = move |(foreign, last_loss): (Foreign, u64)| {
+        let is_here = trellis_api::shard_of(foreign.key.name(), shards) == shard.0;
+        let relation = Relation { counts_possible_repeats, ..relation(&map, shard, &folder, last_loss) };
+        Import::new(foreign, relation).ok().filter(|_| is_here)
     };
     let decoded = tokio::task::spawn_blocking(move || objects.into_iter().map(decode).collect());
     let decoded: Option<Vec<_>> = decoded.await.expect("a panic ends the process");
@@ -57,12 +59,12 @@ async fn merge_object(
     node: &Node,
     worker: usize,
     shard: ShardId,
-    object: (Key, AnyObject),
+    object: Import<AnyObject>,
 ) -> Result<Imported, Error> {
     let object = Arc::new(object);
     loop {
         let shared = object.clone();
-        match on_host(node, worker, move |host| host.import(shard, &shared.0, &shared.1)).await {
+        match on_host(node, worker, move |host| host.import(shard, &shared)).await {
             None | Some(Err(Refusal::LogBehind)) => sleep(ASK_AGAIN).await,
             Some(result) => return result.map_err(errors::refused),
         }

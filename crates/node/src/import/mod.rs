@@ -2,6 +2,7 @@
 
 mod folder;
 mod merge;
+mod relation;
 mod set_aside;
 
 pub use self::folder::StoppedFolder;

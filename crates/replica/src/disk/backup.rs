@@ -10,7 +10,8 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use trellis_lattice::{Dot, Key, Malformed, Object, Point, Seen};
+use trellis_format::{FORMAT_5, Format};
+use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 
 use super::checkpoint::{Base, State};
 use super::job::{base_row, object_key, outcome_owner, outcome_rows};
@@ -18,12 +19,15 @@ use crate::host::context::Context;
 use crate::life::lives::Lives;
 use crate::life::rejoin::DiskState;
 pub use crate::object::history::Kept;
+use crate::object::retired::Unspoken;
 pub use crate::object::slot::Head;
 use crate::object::slot::{decode_row, decode_unspoken, encode_row_front};
 use crate::object::task::Task;
 pub use crate::object::used_ids::UsedIds;
 use crate::order::raft_log::{LogEnd, RaftLog};
+use crate::repair::losses::Losses;
 use crate::shard::Shard;
+use crate::spread::baseline::BaselineId;
 use crate::store::{Row, Store, Table};
 use crate::{Frontier, IdTimes, ShardId, wire};
 
@@ -111,31 +115,89 @@ pub enum Item<'a> {
     Outcome(Key, Kept),
     /// The last. Ids from these times have expired, and their outcomes may be missing.
     Horizon(IdTimes),
-    /// Comes just before the horizon, and covers what the objects have retired.
+    /// In format 4 it comes just before the horizon, and covers what the objects have retired. It may cover edits that
+    /// they lack.
     Retired(Seen),
+    /// From format 5 on it comes first, in place of that. Every object has all its edits among these.
+    Have(Seen),
+    /// What the next object has retired beyond that.
+    Unspoken(Key, Seen),
+}
+
+/// Is in the `have` of a shard that was restored from one which had lost edits, and went on counting them.
+pub const AFTER_A_LOSS: Dot = Dot { origin: Origin(0xfffd << 48), number: 1 };
+
+const WRITTEN: &str = "the store returns what was written to it";
+
+fn read_base<S: Store>(store: &S, shard: ShardId) -> Result<Option<Base>, S::Error> {
+    Ok(store.get(Table::Bases, &object_key(shard, &[]))?.map(|row| wire::decode(&row).expect(WRITTEN)))
+}
+
+/// Shows `take` the objects of one checkpoint, each with that checkpoint's state.
+///
+/// A scan sees the store as it was when the scan began. A later state would claim edits that those objects lack, and an
+/// earlier one would not cover what they have retired.
+fn scan_checkpoint<S: Store>(
+    store: &S,
+    shard: ShardId,
+    mut take: impl FnMut(Option<&State>, Key, &[u8]) -> ControlFlow<()>,
+) -> Result<(), S::Error> {
+    let (first, end) = (object_key(shard, &[]), object_key(ShardId(shard.0 + 1), &[]));
+    let generation = |base: &Option<Base>| base.as_ref().map(|it| it.generation);
+    loop {
+        let (base, mut is_unchanged) = (read_base(store, shard)?, None);
+        store.scan(Table::Objects, &first..&end, false, &mut |key, row| {
+            let check = || read_base(store, shard).map(|now| generation(&now) == generation(&base));
+            let key = Key::from_bytes(&key[first.len()..]).expect(WRITTEN);
+            match is_unchanged.get_or_insert_with(check) {
+                Ok(true) => take(base.as_ref().and_then(|it| it.state.as_ref()), key, row),
+                _ => ControlFlow::Break(()),
+            }
+        })?;
+        if is_unchanged.unwrap_or(Ok(true))? {
+            return Ok(());
+        }
+    }
 }
 
 /// Shows `take` the items of a stored shard, until it breaks. There is no horizon unless the export is whole.
 pub fn export<S: Store>(
     store: &S,
     shard: ShardId,
+    format: Format,
     mut take: impl FnMut(Item) -> ControlFlow<()>,
 ) -> Result<(), S::Error> {
-    const WRITTEN: &str = "the store returns what was written to it";
     let (first, end) = (object_key(shard, &[]), object_key(ShardId(shard.0 + 1), &[]));
     let (mut positions, mut flow) = (HashMap::new(), ControlFlow::Continue(()));
-    let mut retired = Seen::default();
-    store.scan(Table::Objects, &first..&end, false, &mut |key, row| {
-        let key = Key::from_bytes(&key[first.len()..]).expect(WRITTEN);
+    let (mut have, mut retired) = (None, Seen::default());
+    let mut take_object = |state: Option<&State>, key: Key, row: &[u8]| {
         let ((head, seen), object) = decode_row(row).expect(WRITTEN);
+        if format >= FORMAT_5 && have.is_none() {
+            take(Item::Have(have.insert(state.map(have_to_restore).unwrap_or_default()).clone()))?;
+        }
         if seen.retirements() > 0 {
-            retired.join(&seen);
-            decode_unspoken(row).expect(WRITTEN).inspect(|unspoken| _ = retired.join(&unspoken.dots));
+            let baseline = |id| state?.baselines.iter().find(|dots| BaselineId::of(dots) == id);
+            let unspoken = decode_unspoken(row).expect(WRITTEN).map(|it| it.spelled_out(baseline));
+            let mut unspoken = unspoken.unwrap_or_default();
+            if let Some(have) = &have {
+                unspoken.retain(|dot| !have.has(dot));
+                if !unspoken.is_empty() {
+                    take(Item::Unspoken(key.clone(), unspoken))?;
+                }
+            } else {
+                [&seen, &unspoken]
+                    .into_iter()
+                    .chain(state.map(|it| &it.have))
+                    .for_each(|it| _ = retired.join(it));
+            }
         }
         if head.position > 0 {
             positions.insert(key.clone(), head.position);
         }
-        flow = take(Item::Object(key, head, object));
+        take(Item::Object(key, head, object))
+    };
+    scan_checkpoint(store, shard, |state, key, row| {
+        flow = take_object(state, key, row);
         flow
     })?;
     if flow.is_continue() {
@@ -150,11 +212,8 @@ pub fn export<S: Store>(
         })?;
     }
     // A shard that moves away leaves a tombstone before it erases anything.
-    let base = store.get(Table::Bases, &first)?.map(|row| wire::decode::<Base>(&row).expect(WRITTEN));
+    let base = read_base(store, shard)?;
     if flow.is_continue() && !retired.is_empty() {
-        for state in base.iter().flat_map(|base| &base.state) {
-            state.baselines.iter().chain([&state.have]).for_each(|dots| _ = retired.join(dots));
-        }
         flow = take(Item::Retired(retired));
     }
     let is_whole = |state: &State| !state.damage.has_provisional_objects();
@@ -164,6 +223,12 @@ pub fn export<S: Store>(
     Ok(())
 }
 
+fn have_to_restore(state: &State) -> Seen {
+    let mut losses = Losses::new(ShardId(0));
+    losses.merge(state.losses.clone(), state.loss_details.clone());
+    state.have.iter().chain((!losses.is_empty()).then_some(AFTER_A_LOSS)).collect()
+}
+
 /// Makes the rows of a restored shard. Its Raft log is empty but starts at `index`, as if every object had come
 /// in one snapshot, so a replica that starts with nothing catches up as it always does.
 pub struct Founding {
@@ -171,12 +236,23 @@ pub struct Founding {
     pub regions: usize,
     pub index: u64,
     pub have: Seen,
+    /// Otherwise only the objects' own vectors cover what others have retired, and `have` must claim too much.
+    is_have_given: bool,
+    unspoken: Option<(Key, Seen)>,
     deadlines: Vec<(u64, Key)>,
 }
 
 impl Founding {
     pub fn new(shard: ShardId, regions: usize, index: u64) -> Self {
-        Self { shard, regions, index, have: Seen::default(), deadlines: Vec::new() }
+        Self {
+            shard,
+            regions,
+            index,
+            have: Seen::default(),
+            is_have_given: false,
+            unspoken: None,
+            deadlines: Vec::new(),
+        }
     }
 
     /// The old indexes mean nothing in the new log. The feed gives the oldest receipts first, or a reader would have to get
@@ -190,11 +266,15 @@ impl Founding {
         match item {
             Item::Object(key, head, encoded) => {
                 let object = O::decode(&key, encoded)?;
-                self.have.join(object.seen(Point::Merged));
+                if !self.is_have_given {
+                    self.have.join(object.seen(Point::Merged));
+                }
+                let unspoken = self.unspoken.take().filter(|(owner, _)| *owner == key);
+                let unspoken = unspoken.map(|(_, dots)| Unspoken { dots, ..Unspoken::default() });
                 self.deadlines.extend(object.deadline().map(|it| (it, key.clone())));
                 let head = Head { index: self.index, indexed_turn: head.turn, ..head };
                 let mut value = Vec::new();
-                encode_row_front(&head, object.seen(Point::Merged), None, &mut value);
+                encode_row_front(&head, object.seen(Point::Merged), unspoken.as_ref(), &mut value);
                 value.extend_from_slice(encoded);
                 Ok(vec![Row {
                     table: Table::Objects,
@@ -208,6 +288,14 @@ impl Founding {
             }
             Item::Retired(retired) => {
                 self.have.join(&retired);
+                Ok(Vec::new())
+            }
+            Item::Have(have) => {
+                (self.have, self.is_have_given) = (have, true);
+                Ok(Vec::new())
+            }
+            Item::Unspoken(key, dots) => {
+                self.unspoken = Some((key, dots));
                 Ok(Vec::new())
             }
             Item::Horizon(forgotten) => {

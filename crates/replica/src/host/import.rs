@@ -1,90 +1,65 @@
-//! What `trellis import` asks of two hosts: one that has recovered a copy of the folder, and a live one.
+//! Merging a [folder's object](super::foreign) at a live host.
 //!
-//! The live one merges what it lacks as if it had fetched that from a disk that returned, and then touches the object, so
-//! that its peers fetch it too. The edits keep their dots, so a second import finds nothing new.
+//! It merges what it lacks as if it had fetched that from a disk that returned, and then touches the object, so that its
+//! peers fetch it too. The object has then seen all that the folder has, so a second import finds nothing new.
 
-use std::collections::BTreeMap;
-use std::ops::ControlFlow;
-
-use trellis_lattice::{Key, Object, Point, Seen};
+use trellis_lattice::import::{Doubt, Lacked};
+use trellis_lattice::{Malformed, Object, Point, Seen, seen_of_delta};
 
 use super::Host;
-use crate::disk::job::object_key;
+use super::foreign::Foreign;
+use super::kinship::{Memory, Relation};
 use crate::disk::record::Record;
-use crate::object::slot::decode_row;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::spread::fetch::{Body, Echo, Fetched};
-use crate::store::{Store, Table};
 use crate::{BatchId, Frontier, Refusal, ShardId};
+
+/// An object to import. Decoding a long one takes a while, so it is done before the host is asked.
+pub struct Import<O> {
+    foreign: Foreign,
+    object: O,
+    logged: Option<O>,
+    relation: Relation,
+}
+
+impl<O: Object> Import<O> {
+    pub fn new(foreign: Foreign, relation: Relation) -> Result<Self, Malformed> {
+        let decode = |it: &Foreign| O::decode(&foreign.key, &it.object);
+        let (object, logged) = (decode(&foreign)?, foreign.logged.as_deref().map(decode).transpose()?);
+        Ok(Self { foreign, object, logged, relation })
+    }
+}
 
 /// A live object after an import.
 #[derive(Debug, serde::Serialize, serde::Deserialize)]
 pub struct Imported {
     pub edits: u64,
+    /// See [`Lacked`].
+    pub taken: Vec<Vec<u8>>,
+    pub withheld: Vec<Vec<u8>>,
+    /// What the folder had only [logged](Foreign::logged) is of no account.
+    pub is_log_outdated: bool,
+    /// Why it was left as it is.
+    pub doubt: Option<Doubt>,
     pub view: Vec<u8>,
     /// See [`Object::gone_from`].
     pub gone: Vec<Vec<u8>>,
 }
 
 impl<O: Object> Host<O> {
-    /// For a host that will never have a peer: merges all that waits behind damage, and says whether it has.
-    /// If not, the caller runs its jobs and asks again.
-    pub fn salvage_alone(&mut self, id: ShardId) -> bool {
-        let done = self.with(id, |shard, cx| {
-            let salvaged = shard.replica.checkpoints.salvage.keys();
-            let keys = Vec::from_iter(salvaged.chain(shard.cache.slots.values().map(|it| &it.key)).cloned());
-            let mut is_done = true;
-            for key in keys {
-                if !shard.visit(cx, &key, |visit| visit.salvage_alone()) {
-                    shard.run(cx, &key, Task::Seek(Frontier::default()));
-                    is_done = false;
-                }
-            }
-            is_done
-        });
-        done.unwrap_or(true)
-    }
-
-    /// Shows `take` each encoded object of the shard, until it breaks. Beneath a hole that is an older version, if any.
-    pub fn visit_objects<S: Store>(
-        &self,
-        id: ShardId,
-        store: &S,
-        mut take: impl FnMut(Key, Vec<u8>) -> ControlFlow<()>,
-    ) -> Result<(), S::Error> {
-        const WRITTEN: &str = "the store returns what was written to it";
-        let slots = self.shard(id).into_iter().flat_map(|shard| shard.cache.slots.values());
-        let cached: BTreeMap<_, _> = slots.map(|slot| (&slot.key, &slot.object)).collect();
-        for (key, object) in &cached {
-            let mut bytes = Vec::new();
-            object.encode(&mut bytes);
-            if take((*key).clone(), bytes).is_break() {
-                return Ok(());
-            }
-        }
-        let (first, end) = (object_key(id, &[]), object_key(ShardId(id.0 + 1), &[]));
-        let scanned = store.scan_remains(Table::Objects, &first..&end, &mut |key, row| {
-            let key = Key::from_bytes(&key[first.len()..]).expect(WRITTEN);
-            match cached.contains_key(&key) {
-                true => ControlFlow::Continue(()),
-                false => take(key, decode_row(row).expect(WRITTEN).1.to_vec()),
-            }
-        });
-        scanned.map(drop)
-    }
-
-    /// Merges the edits that only `other` has. None while the object is being read: ask again.
+    /// Merges what only the folder has. None while the object is being read: ask again.
     ///
-    /// Some dots then count as seen though their rows were left out, and a peer that had those rows would differ for good.
+    /// Some dots then count as seen though they have no rows, and a peer that had those rows would differ for good.
     /// So the shard must first have [come up to](Self::come_up_to) every other replica.
-    pub fn import(&mut self, id: ShardId, key: &Key, other: &O) -> Option<Result<Imported, Refusal>> {
+    pub fn import(&mut self, id: ShardId, import: &Import<O>) -> Option<Result<Imported, Refusal>> {
+        let key = &import.foreign.key;
         let result = self.with(id, |shard, cx| {
             if shard.replica.tenancy.seat.is_none() || shard.replica.is_unannounced_heir() {
                 return Some(Err(Refusal::NotHere));
             }
             let mut result = None;
-            if !shard.visit(cx, key, |visit| result = Some(visit.import(other))) {
+            if !shard.visit(cx, key, |visit| result = Some(visit.import(import))) {
                 shard.run(cx, key, Task::Seek(Frontier::default()));
             }
             result
@@ -103,19 +78,34 @@ impl<O: Object> Host<O> {
 }
 
 impl<O: Object> Visit<'_, O> {
-    fn import(&mut self, other: &O) -> Result<Imported, Refusal> {
+    fn import(&mut self, import: &Import<O>) -> Result<Imported, Refusal> {
         // Such an object cannot tell which edits it has had, so removed ones would come back.
         if self.lacks_object() || self.replica.damage.is_provisional(&self.slot.key) {
             return Err(Refusal::Damaged);
         }
-        let lacked = self.slot.object.lacked_of(other, &self.retired());
-        if lacked.edits > 0 {
+        let (Import { foreign, relation, .. }, own) = (import, &self.slot.head);
+        let compare = |foreign: &Foreign, other: &O| {
+            let memory = Memory::of(self.replica, &self.slot.key, self.slot.unspoken.as_deref());
+            self.slot.object.lacked_of(other, &relation.kinship(own, memory, foreign, self.cx.format()))
+        };
+        let (mut lacked, mut other) = (compare(foreign, &import.object), &import.object);
+        // An entry that was only logged may have been replaced. Whoever has a later turn of that history knows better.
+        let is_log_outdated = relation.is_same_history || lacked.as_ref().is_ok_and(|it| it.is_outdated);
+        if let (Some(logged), Some(object)) = (&foreign.logged, &import.logged)
+            && !is_log_outdated
+            && (own.position <= foreign.head.position || own.stamp < logged.head.stamp)
+        {
+            (lacked, other) = (compare(logged, object), object);
+        }
+        let doubt = lacked.as_ref().err().copied();
+        let Lacked { delta, edits, taken, withheld, .. } = lacked.unwrap_or_default();
+        if !delta.is_empty() {
             self.check_room()?;
             let fetched = Fetched {
                 key: self.slot.key.clone(),
                 echo: Echo { asker: self.replica.origin, sent: self.cx.now(), bulk: false },
                 server: self.replica.origin,
-                seen: other.seen(Point::Merged).iter().filter(|dot| dot.is_edit()).collect(),
+                seen: seen_of_delta(&delta),
                 is_abridged: false,
                 baselines: Default::default(),
                 turn: 0,
@@ -123,7 +113,7 @@ impl<O: Object> Visit<'_, O> {
                 forgotten: Default::default(),
                 is_partial: false,
                 is_refilling: false,
-                body: Body::Delta(lacked.delta.into(), Seen::default()),
+                body: Body::Delta(delta.into(), Seen::default()),
             };
             self.merge_fetched(&fetched, None).map_err(|_| Refusal::Invalid)?;
             self.log(&Record::Fetched(Box::new(fetched)));
@@ -131,6 +121,14 @@ impl<O: Object> Visit<'_, O> {
         }
         let mut view = Vec::new();
         self.slot.object.view(Point::Merged, &mut view);
-        Ok(Imported { edits: lacked.edits, view, gone: self.slot.object.gone_from(other) })
+        Ok(Imported {
+            edits,
+            taken,
+            withheld,
+            is_log_outdated,
+            doubt,
+            view,
+            gone: self.slot.object.gone_from(other),
+        })
     }
 }

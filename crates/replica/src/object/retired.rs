@@ -26,6 +26,14 @@ pub struct Unspoken {
     pub baselines: SmallVec<[BaselineId; 1]>,
 }
 
+impl Unspoken {
+    pub fn spelled_out<'a>(&self, baseline: impl Fn(BaselineId) -> Option<&'a Seen>) -> Seen {
+        let mut dots = self.dots.clone();
+        self.baselines.iter().filter_map(|id| baseline(*id)).for_each(|it| _ = dots.join(it));
+        dots
+    }
+}
+
 impl Replica {
     /// While the log is being replayed, the streams are ahead of the objects.
     pub fn merged_everywhere(&self, origin: Origin) -> u64 {

@@ -56,6 +56,13 @@ impl Head {
         self.index.max(self.turn.min(1))
     }
 
+    /// Counts a step.
+    pub fn advance(&mut self, id: RequestId, time: u64) {
+        self.position += 1;
+        self.stamp = time.max(self.stamp.saturating_add(1));
+        self.used_ids.note(id);
+    }
+
     /// Otherwise the id is new, whatever has been forgotten.
     pub fn may_have_run(&self, id: RequestId) -> bool {
         self.used_ids.may_include(id)

@@ -38,6 +38,15 @@ impl UsedIds {
         self.0.contains(place(id))
     }
 
+    pub fn may_include_newest_of(&self, other: &Self) -> bool {
+        self.0.contains(other.newest().saturating_sub(1))
+    }
+
+    /// Whether the newest id of `other` has surely run here too, since an interval ends with it.
+    pub fn has_paused_after(&self, other: &Self) -> bool {
+        self.0.intervals().any(|it| it.end == other.newest())
+    }
+
     /// Where there is no room, it fills the gap that is narrowest for its distance from this id. The gaps that it keeps
     /// are those in which the next ids are likely to fall, also if the clocks leap back.
     pub fn note(&mut self, id: RequestId) {

@@ -375,9 +375,7 @@ impl<O: Object> Visit<'_, O> {
         bytes: Bytes,
     ) -> Outcome {
         let slot = &mut *self.slot;
-        slot.head.position += 1;
-        slot.head.stamp = time.max(slot.head.stamp.saturating_add(1));
-        slot.head.used_ids.note(id);
+        slot.head.advance(id, time);
         self.cx.expiry.note_outcome(id.unix_millis());
         let outcome =
             Outcome { id, fingerprint, position: slot.head.position, stamp: slot.head.stamp, unheard, bytes };

@@ -33,7 +33,7 @@ pub struct BaselineId(#[serde(with = "postcard::fixint::le")] u64);
 
 impl BaselineId {
     /// Rows and peers name it across an upgrade, so it must not depend on how a format encodes a version vector.
-    fn of(dots: &Seen) -> Self {
+    pub fn of(dots: &Seen) -> Self {
         let dots = Vec::from_iter(dots.iter().map(|dot| (dot.origin.0.to_le_bytes(), dot.number)));
         Self(xxh3_64(&wire::encode(&dots)))
     }

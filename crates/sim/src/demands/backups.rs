@@ -117,7 +117,7 @@ impl World {
         let mut founding = Founding::new(shard, self.shape.regions, self.unix_micros() / 1_000_000);
         let (mut rows, mut is_whole) = (Vec::new(), false);
         let process = self.machine(source).process().expect("it has just made a checkpoint");
-        let exported = export(&process.store, shard, |item| {
+        let exported = export(&process.store, shard, self.map.format.required, |item| {
             match &item {
                 Item::Object(key, head, bytes) => {
                     let object =

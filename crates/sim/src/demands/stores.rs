@@ -109,7 +109,7 @@ impl World {
     fn read_store(&self, node: NodeId, shard: ShardId) -> Result<Stored, StoreError> {
         let process = self.machine(node).process().expect("it has just made a checkpoint");
         let mut stored = Stored::default();
-        let exported = export(&process.store, shard, |item| {
+        let exported = export(&process.store, shard, self.map.format.required, |item| {
             match item {
                 Item::Object(key, ..) => {
                     let row =

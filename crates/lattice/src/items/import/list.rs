@@ -1,0 +1,387 @@
+//! Importing a list. One rule does for removals, checkouts and erases, whether or not they are collected:
+//! **an edit that the other copy has had, and that does not stand there, does not stand here either.**
+//!
+//! A claim cannot come, since the cluster may have given its item to another. So the edits that it took come as taken too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::bequest::is_bequest;
+use super::migrated::portable;
+use super::side::Had;
+use super::takers::{Taker, takers};
+use super::{Draft, Pair, is_of_sum};
+use crate::import::{Doubt, Lacked};
+use crate::items::count::Fate;
+use crate::items::erased::is_mask;
+use crate::items::row::{Kind, Row};
+use crate::items::sum;
+use crate::{Dot, EditId, Origin, Seen};
+
+type Judged<'a> = Vec<(Row<'a>, Fate)>;
+/// A row, by its dot and part.
+type Place = (Dot, u8);
+
+/// What to make of a row that is missing from a pile with a sum, and so may be removed or summed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sums {
+    /// Neither copy has a sum, or both have the same.
+    Alike,
+    /// The live object has had all that is in the other's sum. Its rows stay.
+    Known,
+    /// The copies share no edit, so the other's sum comes beside what is here.
+    Apart,
+    /// The live pile is an earlier state of the other, plus adds. So the other's sum replaces what it has had.
+    Later,
+}
+
+/// One item in both copies.
+struct Item<'a> {
+    pair: &'a Pair<'a>,
+    name: &'a [u8],
+    own: Judged<'a>,
+    theirs: Judged<'a>,
+    is_claimed: bool,
+    /// The rows of the other copy that its claim has won, if that can be told.
+    won: Option<BTreeSet<Place>>,
+    sums: Sums,
+    has_their_sum: bool,
+    /// The live row that is the other's migrated one.
+    migrated: Option<Dot>,
+    /// The live rows that are to go, and the imported ones that come only so that their repeats are recognised.
+    taken: BTreeSet<Place>,
+    /// The decreases that must go on counting, though the increases that they saw are replaced by a sum.
+    decreases: BTreeSet<Place>,
+}
+
+impl<'a> Pair<'a> {
+    pub(super) fn import_list(
+        &'a self,
+        bequests: &'a [Vec<u8>],
+        has_later_round: bool,
+        is_claimed: impl Fn(&[u8]) -> bool,
+    ) -> Result<Lacked, Doubt> {
+        let mut names = BTreeSet::new();
+        for items in [self.own.items, self.theirs.items] {
+            items
+                .piles
+                .visit(items.context(), None, |name, _| names.extend((!is_mask(name)).then_some(name)));
+        }
+        let (mut draft, mut items, mut edits) = (Draft::new(self), Vec::new(), BTreeSet::new());
+        let may_have_checked_out = has_later_round && !self.kinship.has_their_steps && self.has_later_turns();
+        let (is_apart, has_news) =
+            (self.has_nothing_in_common(), self.has_summed_news() || may_have_checked_out);
+        let mut withheld = Vec::new();
+        for name in names {
+            let mut item = Item::new(self, name, is_claimed(name), is_apart, has_news)?;
+            item.choose_live_rows()?;
+            withheld.extend(item.may_withhold_later_edits().then(|| name.to_vec()));
+            item.bring_rows(&mut draft, &mut edits)?;
+            items.extend((!item.taken.is_empty() || !item.decreases.is_empty()).then_some(item));
+        }
+
+        let (trial, mut taken) = (draft.trial()?, Vec::new());
+        for item in &items {
+            let standing = trial.judged(item.name).into_iter().filter(|it| stands(it)).map(|it| it.0);
+            let (chosen, kept): (Vec<_>, Vec<_>) = standing.partition(|row| item.taken.contains(&place(row)));
+            if item.sums != Sums::Later && chosen.iter().any(|row| self.own.items.seen.merged.has(row.dot)) {
+                taken.push(item.name.to_vec());
+            }
+            for Taker { row, saw, names } in takers(&chosen, &kept) {
+                draft.make(item.name, item.with_field_of(&row), &saw, &names);
+            }
+        }
+        let trial = draft.trial()?;
+        items.iter().try_for_each(|item| item.check(&trial.judged(item.name)))?;
+        draft.bequeath(bequests);
+        Ok(Lacked { taken, withheld, ..draft.finish(false, edits.len() as u64) })
+    }
+}
+
+impl<'a> Item<'a> {
+    fn new(
+        pair: &'a Pair<'a>,
+        name: &'a [u8],
+        is_claimed: bool,
+        is_apart: bool,
+        has_news: bool,
+    ) -> Result<Self, Doubt> {
+        let (own, theirs) = (pair.own.items.judged(name), pair.theirs.items.judged(name));
+        let (migrated, (taken, decreases)) = (pair.match_migrated(&own, &theirs)?, Default::default());
+        // A claim of an earlier turn than was imported may have been released since.
+        let is_claimed = is_claimed
+            && !pair.kinship.has_their_steps
+            && pair.own.certain.get(pair.marker.origin) <= pair.marker.number;
+        let has_their_sum = theirs.iter().any(|it| stands(it) && is_of_sum(&it.0));
+        let quantity = pair.kinship.won.iter().find(|it| is_claimed && it.0 == name);
+        let won = quantity.and_then(|it| first_rows_worth(&theirs, it.1));
+        let mut item = Self {
+            won,
+            pair,
+            name,
+            own,
+            theirs,
+            is_claimed,
+            has_their_sum,
+            sums: Sums::Alike,
+            migrated,
+            taken,
+            decreases,
+        };
+        item.sums = match () {
+            () if item.has_same_sums() => Sums::Alike,
+            () if !has_news => Sums::Known,
+            () if is_apart => Sums::Apart,
+            () if item.is_earlier_state() => Sums::Later,
+            () => return Err(Doubt::Sum),
+        };
+        Ok(item)
+    }
+
+    /// Whether it is a part of a live sum, or stands in for one that was imported.
+    fn is_live_sum(&self, row: &Row) -> bool {
+        is_of_sum(row) || row.dot.origin == self.pair.maker && row.kind == Kind::Add
+    }
+
+    fn has_same_sums(&self) -> bool {
+        let Pair { own, theirs, .. } = self.pair;
+        let live = self.own.iter().filter(|it| stands(it) && self.is_live_sum(&it.0));
+        let live = BTreeSet::from_iter(live.map(|(row, _)| (own.name(row.dot), row.part, row.amount)));
+        let key = |(row, _): &(Row, Fate)| (theirs.name(row.dot), row.part, row.amount);
+        let sums = || self.theirs.iter().filter(|it| is_of_sum(&it.0));
+        // The live object may have taken the sum since, and the other copy may have.
+        let spent_here = self.own.iter().filter(|it| !stands(it));
+        let spent_here =
+            BTreeSet::from_iter(spent_here.map(|(row, _)| (own.name(row.dot), row.part, row.amount)));
+        live.is_subset(&sums().map(key).collect())
+            && sums()
+                .filter(|it| stands(it))
+                .map(key)
+                .all(|it| live.contains(&it) || spent_here.contains(&it))
+    }
+
+    fn is_earlier_state(&self) -> bool {
+        let Pair { own, theirs, kinship, .. } = self.pair;
+        let is_theirs =
+            |row: &Row| row.dot.origin == self.pair.maker || theirs.is_certain_of(own.name(row.dot));
+        let is_harmless = |(row, fate): &(Row, Fate)| {
+            is_theirs(row) || *fate != Fate::Spent && row.kind == Kind::Add || row.kind.has_field()
+        };
+        let live = BTreeSet::from_iter(
+            self.own.iter().filter(|it| !is_of_sum(&it.0)).map(|(row, _)| own.edit_name(row.dot)),
+        );
+        let is_summed_only_here = |it: &(Row, Fate)| {
+            let name = theirs.edit_name(it.0.dot);
+            stands(it)
+                && it.0.kind.has_amount()
+                && !is_of_sum(&it.0)
+                && own.is_certain_of(name)
+                && !live.contains(&name)
+        };
+        (kinship.they_have_own_steps || own.has_never_bought())
+            && self.pair.has_collected_only_theirs()
+            && !self.pair.are_migrated_apart()
+            && self.own.iter().all(is_harmless)
+            && !self.theirs.iter().any(is_summed_only_here)
+    }
+
+    /// Whether the other history's claim may have won this row of its own. It saw only rows that are agreed.
+    fn is_won(&self, row: &Row) -> bool {
+        let is_agreed = self.pair.theirs.items.seen.agreed.has(row.dot);
+        let is_copy = |it: &Row| it.is_copy_of(row);
+        let is_among = |won: &BTreeSet<Place>| {
+            won.contains(&place(row))
+                || self.theirs.iter().any(|it| is_copy(&it.0) && won.contains(&place(&it.0)))
+        };
+        self.is_claimed && row.kind.has_amount() && self.won.as_ref().map_or(is_agreed, is_among)
+    }
+
+    /// A claim won something. So if nothing else stands and its quantity is not known, it is taken to have won that row.
+    fn may_withhold_later_edits(&self) -> bool {
+        let Pair { own, theirs, kinship, .. } = self.pair;
+        let won = || self.theirs.iter().filter(|it| it.1 == Fate::Counts && self.is_won(&it.0));
+        self.won.is_none()
+            && (won().count() > 1 || kinship.won.iter().any(|it| it.0 == self.name))
+            && (won().any(|it| !own.is_certain_of(theirs.name(it.0.dot))) || !self.taken.is_empty())
+    }
+
+    /// Whether a row that is spent or missing in the other copy may be in a sum of its that does not come.
+    fn may_be_summed(&self, row: &Row) -> bool {
+        self.sums == Sums::Known && self.has_their_sum && row.kind.has_amount()
+    }
+
+    fn choose_live_rows(&mut self) -> Result<(), Doubt> {
+        let Pair { own, theirs, .. } = self.pair;
+        let by_dot = self.theirs.iter().map(|it| ((theirs.edit_name(it.0.dot), it.0.part), it));
+        let (by_dot, by_id) =
+            (BTreeMap::from_iter(by_dot), self.theirs.iter().map(|it| ((it.0.id, it.0.part), it)));
+        let by_id = BTreeMap::from_iter(by_id.filter(|((id, _), _)| *id > EditId::SUM));
+        let their_migrated = self.theirs.iter().find(|it| it.0.id == EditId::NONE && it.0.part == 0);
+
+        if self.has_their_sum && matches!(self.sums, Sums::Apart | Sums::Later) {
+            self.pair.check_repeats_in_their_sum(&self.own, &self.theirs)?;
+        }
+        for (row, fate) in self.own.iter().filter(|it| stands(it)) {
+            let name = own.edit_name(row.dot);
+            let is_migrated = |it: &&(Row, Fate)| {
+                !is_of_sum(row) && (self.migrated == Some(row.dot) || theirs.name(it.0.dot) == name)
+            };
+            let twin = by_id.get(&(row.id, row.part)).filter(|it| it.0.is_copy_of(row));
+            let copy = by_dot.get(&(name, row.part)).or(twin).copied().or(their_migrated.filter(is_migrated));
+            // A claim leaves what the cluster had by itself. Otherwise its holder could not make it again.
+            let may_be_won = self.pair.has_later_turns()
+                && own.certain.get(self.pair.marker.origin) > 0
+                && (row.binding.names().any(|id| id == EditId::IMPORTED)
+                    || row.kind == Kind::Set && row.binding.is_empty());
+            let goes = match copy {
+                _ if self.is_live_sum(row) && self.sums != Sums::Alike => {
+                    self.sums == Sums::Later || self.is_claimed && may_be_won
+                }
+                Some((copy, Fate::Spent)) => !self.may_be_summed(copy) || self.is_claimed && may_be_won,
+                Some((copy, their_fate)) => {
+                    if self.sums == Sums::Later && (*fate, *their_fate) == (Fate::Counts, Fate::Counts) {
+                        self.decreases.extend((row.kind == Kind::Decrease).then(|| place(row)));
+                    }
+                    may_be_won && self.is_won(copy)
+                }
+                None => match theirs.has_dropped(name, row) {
+                    _ if self.may_be_summed(row) => {
+                        self.is_claimed && may_be_won && theirs.is_certain_of(name)
+                    }
+                    Had::Yes => true,
+                    Had::No => false,
+                    Had::Unknown => return Err(Doubt::Forgotten),
+                },
+            };
+            self.taken.extend(goes.then(|| place(row)));
+        }
+        Ok(())
+    }
+
+    fn bring_rows(&mut self, draft: &mut Draft<'a>, edits: &mut BTreeSet<Dot>) -> Result<(), Doubt> {
+        let Pair { own, theirs, .. } = self.pair;
+        let sum_ids = self.bring_sum(draft, edits)?;
+        let their_sum =
+            Vec::from_iter(self.theirs.iter().filter(|it| is_of_sum(&it.0) && it.0.kind.is_increase()));
+        let their_migrated = self.theirs.iter().find(|it| self.migrated.is_some() && it.0.id == EditId::NONE);
+        let live_removals =
+            Vec::from_iter(self.own.iter().map(|it| it.0).filter(|row| row.kind.is_removal()));
+        let live_ids: BTreeSet<_> = self.own.iter().map(|it| it.0.id).collect();
+        let covers = |by: &Row, row: &Row| theirs.items.context().covers(by.binding, row);
+        let sees_sum = |row: &Row| {
+            row.binding.names().any(|id| id == EditId::SUM) || their_sum.iter().any(|it| covers(row, &it.0))
+        };
+        for (row, _) in self
+            .theirs
+            .iter()
+            .filter(|it| self.sums == Sums::Later && it.1 == Fate::Counts && !sum_ids.is_empty())
+        {
+            // The live copy of such a decrease has seen only rows that now go. A second copy sees the sum.
+            if row.kind == Kind::Decrease && sees_sum(row) && live_ids.contains(&row.id) {
+                draft.make(self.name, *row, &Seen::NONE, &sum_ids);
+            }
+        }
+        for &(row, fate) in self.theirs.iter().filter(|it| !is_of_sum(&it.0) && !is_bequest(&it.0)) {
+            let is_taken = row.kind.can_stand() && (fate == Fate::Spent || self.is_won(&row));
+            let is_here = self.migrated.is_some() && row.id == EditId::NONE;
+            let is_summed = row.is_spent && self.may_be_summed(&row);
+            if is_here
+                || is_summed
+                || !self.pair.is_to_come(&row, row.kind.can_stand() && !is_taken, &live_ids)?
+            {
+                continue;
+            }
+            if matches!(row.kind, Kind::Set | Kind::Remove) && self.cuts_into_live_sum(&row) {
+                return Err(Doubt::Sum);
+            }
+            let migrated = self.migrated.filter(|_| their_migrated.is_some_and(|it| covers(&row, &it.0)));
+            let dot = draft.dot_of(row.dot);
+            // A live removal may name the dot, and not its alias.
+            let is_removed = |by: &Row| {
+                dot != row.dot
+                    && row.dot.origin != Origin::MIGRATED
+                    && by.kind.reaches(by.field, row.field)
+                    && own.items.context().covers(by.binding, &row)
+            };
+            for part in portable(self.name, theirs.name(row.dot), row)? {
+                draft.bring(
+                    self.name,
+                    part,
+                    migrated.into_iter(),
+                    sum_ids.iter().copied().filter(|_| sees_sum(&row)),
+                )?;
+                self.taken
+                    .extend((is_taken || live_removals.iter().any(is_removed)).then_some((dot, part.part)));
+            }
+            let is_won_or_bought = row.kind.can_stand()
+                && (self.is_won(&row) || theirs.items.context().of_item(self.name).is_spent_alone(&row));
+            edits.extend((!is_won_or_bought).then_some(dot));
+        }
+        Ok(())
+    }
+
+    /// Whether a removal of the other copy may have seen a part of a live sum that stays.
+    fn cuts_into_live_sum(&self, removal: &Row) -> bool {
+        let Pair { own, theirs, .. } = self.pair;
+        let saw = removal.binding.saw().chain(theirs.items.retired.stood_for(removal.binding.retirements()));
+        let saw: Seen = saw.filter(Dot::is_edit).map(|dot| theirs.name(dot)).collect();
+        let seals = self.own.iter().filter(|it| it.0.kind == Kind::Seal && it.1 == Fate::Counts);
+        let mut sealed = seals
+            .flat_map(|it| it.0.binding.saw())
+            .chain(self.own.iter().filter(|it| stands(it) && is_of_sum(&it.0)).map(|it| it.0.dot));
+        self.sums == Sums::Known
+            && self.own.iter().any(|it| stands(it) && is_of_sum(&it.0))
+            && sealed.any(|dot| !saw.has(own.name(dot)))
+    }
+
+    /// Gives the ids of the rows that stand in for the other copy's sum.
+    fn bring_sum(&self, draft: &mut Draft<'a>, edits: &mut BTreeSet<Dot>) -> Result<Vec<EditId>, Doubt> {
+        if matches!(self.sums, Sums::Alike | Sums::Known) {
+            let imported = self.own.iter().filter(|it| !is_of_sum(&it.0) && self.is_live_sum(&it.0));
+            return Ok(imported.map(|it| it.0.id).collect());
+        }
+        let parts = || self.theirs.iter().filter(|it| stands(it) && is_of_sum(&it.0)).map(|it| &it.0);
+        let Some(first) = parts().next().filter(|_| !self.is_claimed) else { return Ok(Vec::new()) };
+        let subtotals = || parts().filter(|row| sum::is_subtotal(row));
+        let amount = subtotals().fold(0i64, |sum, row| sum.saturating_add(row.amount));
+        edits.insert(first.dot);
+        draft.make_sum(self.name, Kind::Add, subtotals().map(|row| row.place).min().unwrap_or(0), amount)
+    }
+
+    /// The taker, with a field that outlives the trial in which it was made.
+    fn with_field_of(&self, taker: &Row) -> Row<'a> {
+        let field = self.own.iter().chain(&self.theirs).map(|it| it.0.field).find(|it| *it == taker.field);
+        Row { field: field.unwrap_or_default(), ..Row::new(taker.dot, taker.kind, 0) }
+    }
+
+    fn check(&self, result: &Judged) -> Result<(), Doubt> {
+        let is_wrong = |(row, fate): &(Row, Fate)| match fate {
+            Fate::Counts => self.taken.contains(&place(row)),
+            Fate::Idle => self.decreases.contains(&place(row)),
+            Fate::Spent | Fate::Duplicate => false,
+        };
+        if result.iter().any(is_wrong) { Err(Doubt::Sum) } else { Ok(()) }
+    }
+}
+
+/// The shortest start of the replay that comes to the quantity, and has all of any sum. Later edits go after those.
+fn first_rows_worth(rows: &Judged, quantity: i64) -> Option<BTreeSet<Place>> {
+    let mut line = Vec::from_iter(
+        rows.iter().filter(|it| it.1 == Fate::Counts && it.0.kind.has_amount()).map(|it| &it.0),
+    );
+    line.sort_by_key(|row| (!is_of_sum(row), row.place, row.amount < 0, row.dot));
+    let totals = line.iter().scan(0i64, |total, row| {
+        *total = total.saturating_add(row.amount).max(if is_of_sum(row) { i64::MIN } else { 0 });
+        Some(*total)
+    });
+    let summed = line.iter().filter(|row| is_of_sum(row)).count();
+    let (_, count) = totals.zip(1..).find(|(total, count)| *total == quantity && *count >= summed)?;
+    Some(line[..count].iter().map(|row| place(row)).collect())
+}
+
+fn stands((row, fate): &(Row, Fate)) -> bool {
+    *fate != Fate::Spent && row.kind != Kind::Seal
+}
+
+fn place(row: &Row) -> Place {
+    (row.dot, row.part)
+}

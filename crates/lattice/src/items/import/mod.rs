@@ -1,0 +1,189 @@
+//! Taking the edits of a copy from another history: a folder that was set aside, or another cluster's.
+//!
+//! Turns and retirements are counted, so they mean nothing elsewhere, and the result is a delta with no agreed part. It has:
+//!
+//! - the rows that the live object has never had, with bindings that spell out what was retired;
+//! - every dot that the other copy has seen, so that an older copy cannot bring a row that this one has dropped;
+//! - rows made here for what the other history did and has no row for: its collected removals, its sums and its steps.
+//!
+//! If the two copies no longer have enough to tell what those rows must be, the result is a [`Doubt`].
+//!
+//! - [`side`] says whether a copy has had an edit, and [`draft`] builds the delta;
+//! - [`list`] and [`counter`] make the rows, and [`takers`] the removals among them;
+//! - [`bequest`] brings what recognises the repeats of dropped edits;
+//! - [`migrated`] keeps the items of two migrations apart.
+
+mod bequest;
+mod counter;
+mod draft;
+mod list;
+mod migrated;
+mod side;
+mod takers;
+
+use std::collections::BTreeSet;
+
+use draft::Draft;
+use side::{Had, Side};
+
+use super::Items;
+use super::count::Fate;
+use super::row::Row;
+use crate::import::{Doubt, Kinship, Lacked, Migration};
+use crate::{Dot, EditId, Origin, Point, Seen};
+
+/// The live object and the other copy.
+struct Pair<'a> {
+    own: Side<'a>,
+    theirs: Side<'a>,
+    kinship: &'a Kinship,
+    /// Of the rows that imports from that history make.
+    maker: Origin,
+    /// Its number is the latest turn of that history which was imported, plus one.
+    marker: Dot,
+    /// The [names](Side::name) of the dots that only the other copy is known to have seen.
+    news: Seen,
+}
+
+impl Items {
+    /// See [`Object::lacked_of`](crate::Object::lacked_of). An item `is_claimed` if only the other history has its claim.
+    pub fn lacked_of_list(
+        &self,
+        other: &Self,
+        kinship: &Kinship,
+        has_later_round: bool,
+        is_claimed: impl Fn(&[u8]) -> bool,
+    ) -> Result<Lacked, Doubt> {
+        let pair = Pair::new(self, other, kinship);
+        pair.import_list(&pair.bequests(), has_later_round, is_claimed)
+    }
+
+    /// The same, given what takes have taken from each.
+    pub fn lacked_of_counter(
+        &self,
+        other: &Self,
+        kinship: &Kinship,
+        taken: [i64; 2],
+    ) -> Result<Lacked, Doubt> {
+        let pair = Pair::new(self, other, kinship);
+        pair.import_counter(&pair.bequests(), taken)
+    }
+
+    /// The items that show here by edits which `other` has had, and no longer show there.
+    pub fn gone_from(&self, other: &Self) -> Vec<Vec<u8>> {
+        let mut gone = Vec::new();
+        self.piles.visit(self.context(), None, |item, pile| {
+            if pile.quantity(Point::Merged) > 0 && other.quantity(item, Point::Merged) == 0 {
+                let counted = pile.count(Point::Merged);
+                let was_there = |row: Row| row.kind.is_increase() && other.seen.merged.has(row.dot);
+                if pile.rows().any(|row| was_there(row) && counted.fate(&row) == Fate::Counts) {
+                    gone.push(item.to_vec());
+                }
+            }
+        });
+        gone
+    }
+
+    /// An item's rows, with their fates in `merged`.
+    fn judged(&self, item: &[u8]) -> Vec<(Row<'_>, Fate)> {
+        let pile = self.piles.get(self.context(), item);
+        let counted = pile.count(Point::Merged);
+        pile.rows().map(|row| (row, counted.fate(&row))).collect()
+    }
+}
+
+impl<'a> Pair<'a> {
+    fn new(own: &'a Items, other: &'a Items, kinship: &'a Kinship) -> Self {
+        let made = |role| Origin::made(kinship.history, role);
+        let migrated = (kinship.migration != Migration::Same).then(|| made(3));
+        let (own, theirs) = (Side::new(own, &kinship.own, None), Side::new(other, &kinship.theirs, migrated));
+        // Otherwise it has dropped no row since the two parted, and its shard's vector would be news to every old object.
+        let may_hide_news = !kinship.has_their_turns
+            && (other.seen.merged.retirements() > own.items.seen.merged.retirements()
+                || theirs.forgotten != own.forgotten);
+        let seen = if may_hide_news { &theirs.certain } else { &theirs.named };
+        let news = seen.iter().filter(|name| !own.is_certain_of(*name)).collect();
+        let marker = Dot { origin: made(2), number: kinship.turn.saturating_add(1) };
+        Self { own, theirs, kinship, maker: made(1), marker, news }
+    }
+
+    /// Whether the other copy may have steps or collections that neither the live object nor an earlier import has had.
+    fn has_later_turns(&self) -> bool {
+        !self.kinship.has_their_turns && !self.own.certain.has(self.marker)
+    }
+
+    /// Whether its sums may hold edits that the live object has never had.
+    fn has_summed_news(&self) -> bool {
+        let passed = self.theirs.items.settled().passed.iter().filter(Dot::is_edit);
+        let has_retired_news = self.news.iter().any(|name| !self.theirs.named.has(name));
+        self.has_later_turns()
+            && (has_retired_news
+                || passed.into_iter().any(|it| !self.own.is_certain_of(self.theirs.name(it))))
+    }
+
+    /// Whether a row of the other copy is to come. One that `stands` there would count, and any other only names its id.
+    ///
+    /// `live_ids` are those of its item's live rows.
+    fn is_to_come(&self, row: &Row, stands: bool, live_ids: &BTreeSet<EditId>) -> Result<bool, Doubt> {
+        let has_twin = row.id > EditId::SUM && live_ids.contains(&row.id);
+        match self.own.has_had(self.theirs.name(row.dot), row) {
+            Had::Unknown if stands && !has_twin => Err(Doubt::Forgotten),
+            Had::Unknown | Had::Yes => Ok(false),
+            Had::No if has_twin => Ok(true),
+            Had::No if self.own.has_dropped_number_of(row) => Ok(false),
+            // A migration forgets every id so far. What it may hold of this item is judged by its amount.
+            Had::No if stands && !self.are_migrated_apart() => {
+                self.check_repeat(&self.own, row).map(|()| true)
+            }
+            Had::No => Ok(true),
+        }
+    }
+
+    /// For the rows of one item, if the other copy's sum is to come. A live edit, taken or not, may repeat one that is in it.
+    fn check_repeats_in_their_sum(&self, own: &[(Row, Fate)], theirs: &[(Row, Fate)]) -> Result<(), Doubt> {
+        let ids = BTreeSet::from_iter(theirs.iter().map(|it| it.0.id));
+        let is_own = |row: &&Row| {
+            row.kind.has_amount()
+                && !ids.contains(&row.id)
+                && self.theirs.has_dropped(self.own.name(row.dot), row) == Had::No
+        };
+        own.iter().map(|it| &it.0).filter(is_own).try_for_each(|row| self.check_repeat(&self.theirs, row))
+    }
+
+    fn check_repeat(&self, of: &Side, row: &Row) -> Result<(), Doubt> {
+        let is_doubted = of.may_have_dropped_id_of(row) && !self.kinship.counts_possible_repeats;
+        if is_doubted { Err(Doubt::Repeat) } else { Ok(()) }
+    }
+
+    /// Whether no edit is known to be in both, by its dot, its id or its writer's number.
+    fn has_nothing_in_common(&self) -> bool {
+        let (own, theirs) = (self.own.items, self.theirs.items);
+        let mut has_repeat = false;
+        own.piles.visit(own.context(), None, |item, pile| {
+            let ids = BTreeSet::from_iter(theirs.piles.get(theirs.context(), item).rows().map(|row| row.id));
+            let is_repeat = |row: Row| {
+                row.id > EditId::SUM && ids.contains(&row.id) || self.theirs.has_dropped_number_of(&row)
+            };
+            has_repeat |= pile.rows().any(is_repeat);
+        });
+        !has_repeat
+            && self.own.possible.meet(&self.theirs.possible).is_empty()
+            && !self.own.forgotten.shares_numbers_with(&self.theirs.forgotten)
+    }
+
+    /// Whether the live object has dropped or summed only edits that the other copy has had.
+    fn has_collected_only_theirs(&self) -> bool {
+        let own = self.own.items.settled();
+        let is_theirs = |dot: Dot| {
+            [self.maker, self.marker.origin].contains(&dot.origin)
+                || self.theirs.is_certain_of(self.own.name(dot))
+        };
+        own.passed.iter().filter(Dot::is_edit).all(is_theirs)
+            && self.own.forgotten.is_within(&self.theirs.forgotten)
+    }
+}
+
+/// Whether a collection made it, as a part of a sum. A migrated item's row has no id either, but is like an edit.
+fn is_of_sum(row: &Row) -> bool {
+    row.id <= EditId::SUM && row.part != 0
+}

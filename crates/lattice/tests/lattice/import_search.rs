@@ -1,0 +1,319 @@
+//! An aged object is backed up at any moment, and goes on. The backup is restored and goes on too. Then copies of the first,
+//! from any moments, are imported in any order, twice. Every edit counts once unless it was taken, or the import is in doubt.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use trellis_lattice::import::{Kinship, Remembered};
+use trellis_lattice::list::{self, Edit, Operation};
+use trellis_lattice::{Dot, EditBytes, EditRequest, Object, Origin, Point, Seen, Token, Writer, counter};
+
+use crate::replica::{Entry, Replica, id};
+
+const ITEMS: [&str; 2] = ["milk", "eggs"];
+
+/// A replica, with what the test knows of it.
+#[derive(Clone)]
+struct Copy {
+    replica: Replica,
+    /// By their serial numbers: the amounts that it has had, and those that a removal or a step has taken.
+    amounts: BTreeMap<u64, (&'static str, i64)>,
+    taken: BTreeSet<u64>,
+
+    /// The items that are held, with what their claims saw.
+    claimed: BTreeMap<&'static str, (i64, BTreeSet<u64>)>,
+    steps: Vec<u64>,
+    /// The puts, with their items and texts.
+    puts: BTreeMap<u64, &'static str>,
+}
+
+struct Run {
+    r: SmallRng,
+    serial: u64,
+    numbers: BTreeMap<Origin, u64>,
+    /// A repeat that both copies have collected cannot be told from another edit.
+    may_collect: bool,
+    /// The adds, by their serial numbers.
+    requests: Vec<(u64, EditRequest)>,
+    is_counter: bool,
+    unsummed: u32,
+    has_claims: bool,
+    /// Then the restored object only adds, since a decrease may take from any concurrent add.
+    has_decreases: bool,
+}
+
+impl Copy {
+    fn quantity(&self, item: &str) -> i64 {
+        let standing =
+            self.amounts.iter().filter(|(serial, it)| it.0 == item && !self.taken.contains(serial));
+        standing.map(|(_, it)| it.1).sum()
+    }
+
+    fn take_amounts(&mut self, item: &str) {
+        self.taken.extend(self.amounts.iter().filter(|(_, it)| it.0 == item).map(|(serial, _)| *serial));
+    }
+
+    fn take_puts(&mut self, item: &str) {
+        self.taken.extend(self.puts.iter().filter(|(_, it)| **it == item).map(|(serial, _)| *serial));
+    }
+
+    fn agree(&mut self) {
+        self.replica.take(&Entry { delta: self.replica.delta(), ..Entry::default() });
+    }
+
+    fn remembered(&self, is_exact: bool, claimed: &Seen) -> Remembered {
+        let have = &self.replica.have;
+        let certain = have.iter().filter(|dot| is_exact || !claimed.has(*dot)).collect();
+        Remembered { certain, claimed: have.iter().chain(claimed.iter()).filter(Dot::is_edit).collect() }
+    }
+}
+
+impl Run {
+    fn edit(&mut self, copy: &mut Copy, edit: EditBytes) -> EditRequest {
+        self.serial += 1;
+        let request = match self.r.random_range(0..4) {
+            0 => EditRequest {
+                writer: Some(Writer(copy.replica.origin.0)),
+                number: 1 + self
+                    .numbers
+                    .entry(copy.replica.origin)
+                    .and_modify(|it| *it += 1)
+                    .or_default()
+                    .to_owned(),
+                ..Default::default()
+            },
+            _ => EditRequest { id: Some(id(self.serial, self.serial)), ..Default::default() },
+        };
+        let request = EditRequest { edit, is_first_copy: true, ..request };
+        copy.replica.submit(&request, &Token::default()).unwrap().1.unwrap();
+        EditRequest { is_first_copy: false, ..request }
+    }
+
+    fn add(&mut self, copy: &mut Copy, item: &'static str, by: i64) {
+        let edit = if self.is_counter {
+            counter::Edit::Add(by).encode()
+        } else {
+            Edit::Change { item, by }.encode()
+        };
+        let request = self.edit(copy, edit);
+        copy.amounts.insert(self.serial, (item, by));
+        self.requests.extend((by > 0).then_some((self.serial, request)));
+    }
+
+    fn step(&mut self, copy: &mut Copy, operation: Vec<u8>) -> Vec<u8> {
+        copy.agree();
+        self.serial += 1;
+        copy.steps.push(self.serial);
+        copy.replica.take(&Entry { operation: Some(operation), ..Entry::default() })
+    }
+
+    fn tidy(&mut self, copy: &mut Copy) {
+        copy.agree();
+        copy.replica.collect(self.unsummed);
+        if self.r.random_range(0..3) == 0 {
+            let seen = copy.replica.frontier().seen;
+            copy.replica.take(&Entry { retired: Some(seen), ..Entry::default() });
+            copy.replica.origin.0 += 1;
+        }
+    }
+
+    fn go_on(&mut self, copy: &mut Copy, most: u32, only_adds: bool, is_old: bool) {
+        for _ in 0..self.r.random_range(0..=most) {
+            let item = ITEMS[if self.is_counter { 0 } else { self.r.random_range(0..2) }];
+            let amount = self.r.random_range(1..1_000_000);
+            match self.r.random_range(0..40) {
+                0..5 if self.may_collect => self.tidy(copy),
+                _ if only_adds => self.add(copy, item, amount),
+                5 if self.is_counter => {
+                    self.step(copy, counter::Operation::Reset.encode());
+                    copy.take_amounts(item);
+                }
+                6..9 if self.is_counter => {
+                    let outcome = self.step(copy, counter::Operation::Take(amount as u64).encode());
+                    copy.amounts
+                        .insert(self.serial, (item, -counter::Outcome::decode(&outcome).unwrap().taken));
+                }
+                _ if self.is_counter => self.add(copy, item, amount),
+                5 => {
+                    let round = copy.replica.object.round();
+                    self.step(copy, Operation::Checkout { shopper: "ann", round }.encode());
+                    ITEMS.iter().for_each(|item| (copy.take_amounts(item), copy.take_puts(item)).0);
+                    copy.claimed.clear();
+                }
+                6 => {
+                    self.edit(copy, Edit::Remove { item }.encode());
+                    copy.take_amounts(item);
+                    copy.take_puts(item);
+                }
+                7 if is_old => {
+                    self.edit(copy, Edit::Set { item, quantity: amount }.encode());
+                    copy.take_amounts(item);
+                    copy.amounts.insert(self.serial, (item, amount));
+                }
+                8 | 9 if is_old => {
+                    let text = &(self.serial + 1).to_string();
+                    self.edit(copy, Edit::Put { item: Some(item), field: "note", text }.encode());
+                    copy.take_puts(item);
+                    copy.puts.insert(self.serial, item);
+                }
+                10 => {
+                    self.edit(copy, Edit::Unset { item: Some(item), field: "note" }.encode());
+                    copy.take_puts(item);
+                }
+                11 if self.has_claims && is_old && copy.quantity(item) > 0 => {
+                    self.step(copy, Operation::Claim { item, shopper: "ann", for_s: None }.encode());
+                    let seen = copy.amounts.iter().filter(|it| it.1.0 == item).map(|it| *it.0).collect();
+                    let won = (copy.quantity(item), seen);
+                    copy.claimed.entry(item).or_insert(won);
+                }
+                12..18 if self.has_decreases && copy.quantity(item) > amount => self.add(copy, item, -amount),
+                _ => self.add(copy, item, amount),
+            }
+        }
+    }
+}
+
+/// Gives how many imports there were, and how many of them were in doubt.
+fn search(seed: u64) -> (u32, u32) {
+    let mut r = SmallRng::seed_from_u64(seed);
+    let (is_counter, has_claims, has_decreases) =
+        (r.random_bool(0.3), r.random_bool(0.3), r.random_bool(0.3));
+    let (unsummed, is_exact, is_idle) =
+        ([2, 256][r.random_range(0..2)], r.random_bool(0.7), r.random_bool(0.4));
+    let run = &mut Run {
+        r,
+        serial: 0,
+        numbers: BTreeMap::new(),
+        may_collect: true,
+        requests: Vec::new(),
+        is_counter,
+        unsummed,
+        has_claims,
+        has_decreases,
+    };
+    let replica = Replica::new(if is_counter { counter::KIND } else { list::KIND }, 2);
+    let (amounts, taken, claimed, steps, puts) = Default::default();
+    let (mut old, mut folders) = (Copy { replica, amounts, taken, claimed, steps, puts }, Vec::new());
+    let (backup_at, mut live) = (run.r.random_range(0..4), old.clone());
+    for stage in 0..4 {
+        if stage == backup_at {
+            live = old.clone();
+        }
+        run.go_on(&mut old, 30, false, true);
+        if stage == 3 || run.r.random_bool(0.6) {
+            folders.push(old.clone());
+        }
+    }
+    let requests = run.requests.clone();
+    for (at, folder) in folders.iter_mut().enumerate() {
+        folder.replica.origin = Origin(500 + at as u64);
+        (0..run.r.random_range(0..3)).for_each(|_| run.add(folder, ITEMS[0], 7));
+    }
+    (live.replica.origin, live.replica.old_ids_before) = (Origin(1000), u64::MAX);
+    // A backup of format 4 may claim any edit of its cluster.
+    let wrongly_claimed = if is_exact { Seen::default() } else { old.replica.have.clone() };
+    let (backup, has_early_repeats) =
+        (live.clone(), !is_idle && !has_claims && !has_decreases && run.r.random_bool(0.5));
+    run.may_collect = !has_early_repeats;
+    let mut turns = Vec::from_iter((0..folders.len()).chain(0..folders.len()));
+    turns.shuffle(&mut run.r);
+
+    let (mut done, mut won, mut doubts) = (BTreeSet::new(), BTreeSet::new(), 0);
+    let mut unsure = BTreeSet::new();
+    for &at in &turns {
+        if !is_idle && run.r.random_bool(0.5) {
+            run.go_on(&mut live, 12, has_decreases || has_claims, false);
+        }
+        // A device repeats an add that the cluster may lack. If the folder has removed that and knows only its time, it stays.
+        if has_early_repeats
+            && let Some((serial, request)) = requests.choose(&mut run.r)
+            && (request.id.is_none() || !old.taken.contains(serial))
+            && live.replica.submit(request, &Token::default()).is_ok_and(|it| it.1.is_some())
+        {
+            live.amounts.insert(*serial, old.amounts[serial]);
+        }
+        let folder = &folders[at];
+        let kinship = Kinship {
+            own: live.remembered(is_exact, &wrongly_claimed),
+            theirs: folder.remembered(true, &Seen::NONE),
+            turn: folder.replica.turn,
+            has_their_turns: folder.replica.turn == 0,
+            has_their_steps: folder.steps.is_empty() || folder.steps == backup.steps,
+            they_have_own_steps: folder.steps.starts_with(&live.steps),
+            may_bequeath: true,
+            won: folder.claimed.iter().map(|(item, it)| (item.as_bytes().to_vec(), it.0)).collect(),
+            ..Kinship::default()
+        };
+        let Ok(lacked) = live.replica.object.lacked_of(&folder.replica.object, &kinship) else {
+            assert!(!is_idle || !is_exact || at + 1 < folders.len(), "seed {seed}: a needless doubt");
+            doubts += 1;
+            continue;
+        };
+        assert!(
+            done.insert(at) || lacked.edits == 0 && lacked.taken.is_empty(),
+            "seed {seed}: a second run brings more"
+        );
+        let retired = if live.replica.have.retirements() > 0 { kinship.own.claimed } else { Seen::default() };
+        live.replica.object.merge(&lacked.delta, &retired).unwrap();
+        live.replica.have.join(live.replica.object.seen(Point::Merged));
+        live.replica.reload();
+
+        live.amounts.extend(folder.amounts.clone());
+        live.puts.extend(folder.puts.clone());
+        live.taken.extend(&folder.taken);
+        for (item, (_, seen)) in &folder.claimed {
+            let is_withheld = lacked.withheld.iter().any(|it| it == item.as_bytes());
+            let all = folder.amounts.iter().filter(|it| it.1.0 == *item).map(|it| it.0);
+            won.extend(all.filter(|it| !backup.claimed.contains_key(item) && seen.contains(it)));
+            unsure.extend(is_withheld.then_some(*item));
+        }
+        // A repeat of what the folder has had changes nothing.
+
+        for (_, request) in
+            requests.iter().filter(|it| folder.amounts.contains_key(&it.0) && run.r.random_bool(0.2))
+        {
+            let _ = live.replica.submit(request, &Token::default());
+        }
+
+        check(seed, &live, &backup, &won, &unsure, has_decreases);
+    }
+    (turns.len() as u32, doubts)
+}
+
+fn check(
+    seed: u64,
+    live: &Copy,
+    backup: &Copy,
+    won: &BTreeSet<u64>,
+    unsure: &BTreeSet<&str>,
+    has_decreases: bool,
+) {
+    let shown = live.replica.shown();
+    for item in ITEMS {
+        let standing =
+            || live.amounts.iter().filter(|(serial, it)| it.0 == item && !live.taken.contains(serial));
+        let sum =
+            |is_in: &dyn Fn(&u64) -> bool| standing().filter(|it| is_in(it.0)).map(|it| it.1.1).sum::<i64>();
+        // What a claim has won stays only if the backup had it.
+        let least = if unsure.contains(item) { 0 } else { sum(&|serial| !won.contains(serial)) };
+        let most = sum(&|serial| !won.contains(serial) || backup.amounts.contains_key(serial));
+        let is_judged = !has_decreases || !unsure.contains(item) && standing().all(|it| !won.contains(it.0));
+        let quantity = shown.quantity(item);
+        assert!(
+            !is_judged || (least..=most.max(least)).contains(&quantity),
+            "seed {seed}: {item} is {quantity}, not {least} to {most}"
+        );
+        let note = live.puts.iter().rfind(|(serial, it)| **it == item && !live.taken.contains(serial));
+        assert_eq!(shown.text(item, "note"), note.map(|it| it.0.to_string()).as_deref(), "seed {seed}");
+    }
+}
+
+#[test]
+fn every_edit_counts_once_or_was_taken_or_the_import_is_in_doubt() {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let seeds = number("FIRST_SEED", 0)..number("FIRST_SEED", 0) + number("IMPORT_SEEDS", 3000);
+    let (imports, doubts) = seeds.map(search).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    assert!(doubts < imports / 5, "{doubts} of {imports} imports are in doubt");
+}

@@ -1,0 +1,238 @@
+//! Reading the objects of a folder for an import, on a host that has recovered a copy of it and will never have a peer.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::ops::ControlFlow;
+
+use serde::{Deserialize, Serialize};
+use trellis_lattice::{Dot, Key, Object, Point, list};
+
+use super::Host;
+use super::kinship::Memory;
+use crate::disk::job::{decode_outcome, object_key, outcome_key};
+use crate::object::retired::Unspoken;
+use crate::object::slot::{Head, decode_row, decode_unspoken};
+use crate::object::task::Task;
+use crate::order::entry::{Command, Entry};
+use crate::order::raft_log::RaftLog;
+use crate::shard::Shard;
+use crate::store::{Store, Table};
+use crate::{Fingerprint, Frontier, Outcome, ShardId};
+
+const WRITTEN: &str = "the store returns what was written to it";
+
+/// An object as a folder has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Foreign {
+    pub key: Key,
+    /// Encoded.
+    pub object: Vec<u8>,
+    /// What it is after the entries that the folder had logged and not taken. A client may have been told of those.
+    pub logged: Option<Box<Foreign>>,
+    pub(super) head: Head,
+    pub(super) memory: Memory,
+    /// How much of each claimed item was won, as far as the folder still has those outcomes.
+    pub(super) won: Vec<(Vec<u8>, i64)>,
+}
+
+impl Foreign {
+    /// About how many it takes to send.
+    pub fn bytes(&self) -> usize {
+        let own = self.key.as_bytes().len() + self.object.len() + self.memory.dots() * size_of::<Dot>();
+        size_of::<Head>() + own + self.logged.as_ref().map_or(0, |it| it.bytes())
+    }
+}
+
+impl<O: Object> Host<O> {
+    /// Merges all that waits behind damage, and says whether it has. If not, the caller runs its jobs and asks again.
+    pub fn salvage_alone(&mut self, id: ShardId) -> bool {
+        let done = self.with(id, |shard, cx| {
+            let salvaged = shard.replica.checkpoints.salvage.keys();
+            let keys = Vec::from_iter(salvaged.chain(shard.cache.slots.values().map(|it| &it.key)).cloned());
+            let mut is_done = true;
+            for key in keys {
+                if !shard.visit(cx, &key, |visit| visit.salvage_alone()) {
+                    shard.run(cx, &key, Task::Seek(Frontier::default()));
+                    is_done = false;
+                }
+            }
+            is_done
+        });
+        done.unwrap_or(true)
+    }
+
+    /// Whether the shard's log has a hole, its store is older than its log, or it had found a loss that was not yet made up for.
+    pub fn has_known_gap(&self, id: ShardId) -> bool {
+        self.shard(id).is_some_and(|Shard { replica, .. }| {
+            replica.standing.disk.forgot.is_some()
+                || replica.damage.exists()
+                || replica.losses.is_unaccepted()
+                || replica.checkpoints.salvage.has_gaps()
+        })
+    }
+
+    /// Shows `take` each object of the shard, until it breaks. Beneath a hole that is an older version, if any.
+    /// Says whether the objects have a hole.
+    pub fn visit_objects<S: Store>(
+        &self,
+        id: ShardId,
+        store: &S,
+        mut take: impl FnMut(Foreign) -> ControlFlow<()>,
+    ) -> Result<bool, S::Error> {
+        let Some(Shard { replica, cache, .. }) = self.shard(id) else { return Ok(false) };
+        let (first, end) = (object_key(id, &[]), object_key(ShardId(id.0 + 1), &[]));
+        // Only reading finds a hole. The shard's `have` does not hold for what is beneath one, so this must be known first.
+        let has_hole = !store
+            .scan_remains(Table::Objects, &first..&end, &mut |_, _| ControlFlow::Continue(()))?
+            .is_empty();
+        let has_lost_edits = has_hole || self.has_known_gap(id);
+        let cached: BTreeMap<_, _> = cache.slots.values().map(|slot| (&slot.key, slot)).collect();
+        let (mut entries, mut flow) = (entries_by_key(replica.group.log()), Ok(ControlFlow::Continue(())));
+        let keys_of_entries = Vec::from_iter(entries.keys().cloned());
+        let mut show = |key: Key, head: Head, unspoken: Option<&Unspoken>, object: O, is_real: bool| {
+            let entries = entries.remove(&key).unwrap_or_default();
+            if !is_real && entries.is_empty() {
+                return Ok(ControlFlow::Continue(()));
+            }
+            let recent = cached.get(&key).into_iter().flat_map(|slot| &slot.history.recent);
+            let (mut memory, recent) =
+                (Memory::of(replica, &key, unspoken), recent.map(|it| it.outcome.clone()).collect());
+            memory.has_lost_edits |= has_lost_edits;
+            let copy = Reading { key, head, memory, object, recent };
+            let logged = copy.after(&entries).map(|it| it.into_foreign(id, store)).transpose()?;
+            Ok(take(Foreign { logged: logged.map(Box::new), ..copy.into_foreign(id, store)? }))
+        };
+        let goes_on =
+            |flow: &Result<ControlFlow<()>, S::Error>| flow.as_ref().is_ok_and(|it| it.is_continue());
+        for slot in cached.values() {
+            if goes_on(&flow) {
+                flow = show(
+                    slot.key.clone(),
+                    slot.head.clone(),
+                    slot.unspoken.as_deref(),
+                    slot.object.clone(),
+                    true,
+                );
+            }
+        }
+        store.scan_remains(Table::Objects, &first..&end, &mut |key, row| {
+            let key = Key::from_bytes(&key[first.len()..]).expect(WRITTEN);
+            if goes_on(&flow) && !cached.contains_key(&key) {
+                let (((head, _), object), unspoken) =
+                    (decode_row(row).expect(WRITTEN), decode_unspoken(row).expect(WRITTEN));
+                let object = O::decode(&key, object).expect(WRITTEN);
+                flow = show(key, head, unspoken.as_deref(), object, true);
+            }
+            if goes_on(&flow) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        for key in keys_of_entries {
+            if goes_on(&flow) {
+                flow = show(key.clone(), Head::default(), None, O::empty(&key), false);
+            }
+        }
+        flow.map(|_| has_hole)
+    }
+}
+
+/// In the order of the log, as a new leader with this log would settle them.
+fn entries_by_key(log: &RaftLog) -> BTreeMap<Key, Vec<Entry>> {
+    let mut by_key = BTreeMap::<_, Vec<Entry>>::new();
+    for entry in
+        (log.start.index + 1..=log.end().index).filter_map(|index| Command::entry(&log.get(index)?.1))
+    {
+        let earlier = by_key.entry(entry.key.clone()).or_default();
+        earlier.iter_mut().filter(|it| entry.withdraws(it)).for_each(Entry::withdraw);
+        earlier.push(entry);
+    }
+    by_key
+}
+
+#[derive(Clone)]
+struct Reading<O> {
+    key: Key,
+    head: Head,
+    memory: Memory,
+    object: O,
+    /// The outcomes that the store may lack.
+    recent: Vec<Outcome>,
+}
+
+impl<O: Object> Reading<O> {
+    /// None unless one of the entries that it lacks has a step.
+    fn after(&self, entries: &[Entry]) -> Option<Self> {
+        let mut copy = entries.last().filter(|it| it.turn > self.head.turn).map(|_| self.clone())?;
+        for entry in entries.iter().filter(|it| !it.is_placeholder()) {
+            if entry.turn != copy.head.turn + 1 {
+                continue;
+            }
+            copy.head.turn = entry.turn;
+            if entry.agree_and_tidy(&mut copy.object).has_retired {
+                entry.retires.iter().for_each(|dots| copy.memory.note_retired(dots));
+            }
+            for operation in &entry.operations {
+                let (Some(step), mut bytes) = (operation.admit(&mut copy.head), Vec::new()) else { continue };
+                copy.object.set_time(operation.time);
+                let _ = copy.object.step(step, &mut bytes);
+                copy.head.advance(operation.id, operation.time);
+                let (Head { position, stamp, .. }, fingerprint) = (copy.head.clone(), Fingerprint::of(step));
+                let (id, unheard) = (operation.id, operation.unheard);
+                copy.recent.push(Outcome { id, fingerprint, position, stamp, unheard, bytes: bytes.into() });
+            }
+        }
+        (copy.head.position > self.head.position).then_some(copy)
+    }
+
+    fn into_foreign<S: Store>(self, shard: ShardId, store: &S) -> Result<Foreign, S::Error> {
+        let Self { key, head, memory, object, mut recent } = self;
+        let (mut bytes, mut view, mut won) = (Vec::new(), Vec::new(), Vec::new());
+        object.encode(&mut bytes);
+        if key.kind() == Some(list::KIND) && head.position > 0 {
+            object.view(Point::Agreed, &mut view);
+        }
+        if let Some(view) = list::View::decode(&view).ok().filter(|it| it.claims().next().is_some()) {
+            let (first, end) = (outcome_key(shard, &key, 0), outcome_key(shard, &key, head.position + 1));
+            store.scan_remains(Table::Outcomes, &first..&end, &mut |_, value| {
+                recent.push(decode_outcome(value).outcome);
+                ControlFlow::Continue(())
+            })?;
+            recent.sort_by_key(|it| std::cmp::Reverse(it.position));
+            won = quantities_won(&view, &recent);
+        }
+        let has_retired = object.seen(Point::Merged).retirements() > 0;
+        Ok(Foreign {
+            key,
+            object: bytes,
+            logged: None,
+            head,
+            memory: if has_retired { memory } else { Memory::default() },
+            won,
+        })
+    }
+}
+
+/// Goes by the latest win of each item that is held. `outcomes` has the newest first.
+fn quantities_won(view: &list::View, outcomes: &[Outcome]) -> Vec<(Vec<u8>, i64)> {
+    let ends = BTreeMap::from_iter(view.claim_ends());
+    let wins = outcomes.iter().filter_map(|it| Some((it, list::Outcome::decode(&it.bytes).ok()?)));
+    let wins =
+        Vec::from_iter(wins.filter(|(_, it)| it.verdict == list::Verdict::Won && it.round == view.round));
+    let quantity = |(item, shopper): (&str, &str)| {
+        let of_win = |(recorded, win): &(&Outcome, list::Outcome)| {
+            // The outcome of a single claim does not name its item, but has a fingerprint of the request.
+            let seconds =
+                ends.get(item).map_or(0, |millis| (millis - (recorded.stamp / 1000) as i64 + 500) / 1000);
+            let claim = list::Operation::Claim {
+                item,
+                shopper,
+                for_s: u32::try_from(seconds).ok().and_then(NonZeroU32::new),
+            };
+            let single = win.quantity.filter(|_| recorded.fingerprint.matches(&claim.encode()));
+            single.or_else(|| win.quantities.into_iter().find(|it| it.0 == item).map(|it| it.1))
+        };
+        Some((
+            item.as_bytes().to_vec(),
+            wins.iter().filter(|it| it.1.holder == Some(shopper)).find_map(of_win)?,
+        ))
+    };
+    view.claims().filter_map(quantity).collect()
+}

@@ -1,0 +1,92 @@
+//! How an object in a folder is related to the live one, as far as their heads, shards and clusters tell.
+//!
+//! An import goes by this. A claim that is too strong loses an edit or gives a second winner, and one that is too weak
+//! only leaves an object in doubt.
+
+use serde::{Deserialize, Serialize};
+use trellis_format::{FORMAT_5, Format};
+use trellis_lattice::import::{Kinship, Migration, Remembered};
+use trellis_lattice::{Dot, Key, Seen};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::foreign::Foreign;
+use crate::disk::backup::AFTER_A_LOSS;
+use crate::object::retired::Unspoken;
+use crate::object::slot::Head;
+use crate::repair::lineage::lineage_of;
+use crate::replica::Replica;
+
+/// What a replica remembers of the origins that one object has retired.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Memory {
+    unspoken: Seen,
+    have: Seen,
+    /// `have` goes on counting edits that are lost.
+    pub has_lost_edits: bool,
+}
+
+impl Memory {
+    pub fn of(replica: &Replica, key: &Key, unspoken: Option<&Unspoken>) -> Self {
+        let unspoken = unspoken.map(|it| it.spelled_out(|id| replica.baselines.get(id))).unwrap_or_default();
+        let have = if replica.damage.is_provisional(key) { Seen::default() } else { replica.streams.have() };
+        Self { unspoken, has_lost_edits: !replica.losses.is_empty() || have.has(AFTER_A_LOSS), have }
+    }
+
+    pub fn dots(&self) -> usize {
+        self.have.iter().len() + self.unspoken.iter().len()
+    }
+
+    pub fn note_retired(&mut self, dots: &Seen) {
+        self.unspoken.join(&dots.iter().filter(Dot::is_edit).collect());
+    }
+
+    fn remembered(self, is_exact: bool) -> Remembered {
+        let claimed: Seen = self.have.iter().chain(self.unspoken.iter()).collect();
+        // A copy that came from a peer is given that peer's `have`.
+        let beyond_have = self.unspoken.iter().filter(|dot| !self.have.has(*dot));
+        let certain = if is_exact && !self.has_lost_edits { claimed.clone() } else { beyond_have.collect() };
+        Remembered { certain, claimed }
+    }
+}
+
+/// What the maps of the folder and of the cluster say of one shard of each.
+#[derive(Clone, Copy, Debug)]
+pub struct Relation {
+    /// The same for all shards whose turns are one sequence.
+    pub history: u64,
+    /// The live shard has that history.
+    pub is_same_history: bool,
+    /// Whether each shard's `have` claims no edit of the other that an object lacks. After some restores it does.
+    pub is_own_have_exact: bool,
+    pub is_their_have_exact: bool,
+    pub migration: Migration,
+    /// See [`Kinship::counts_possible_repeats`].
+    pub counts_possible_repeats: bool,
+}
+
+impl Relation {
+    pub(super) fn kinship(self, own: &Head, memory: Memory, foreign: &Foreign, format: Format) -> Kinship {
+        let theirs = &foreign.head;
+        let is_one_sequence = self.is_same_history && lineage_of(own.turn) == lineage_of(theirs.turn);
+        let has_their_turns = theirs.turn == 0 || is_one_sequence && theirs.turn <= own.turn;
+        // The live object's own steps come after the last of a folder that has stopped, and so do their ids.
+        let is_earlier = own.position < theirs.position
+            && own.stamp < theirs.stamp
+            && theirs.used_ids.may_include_newest_of(&own.used_ids);
+        let is_level = (own.position, own.stamp) == (theirs.position, theirs.stamp);
+        let is_later = theirs.position < own.position && own.used_ids.has_paused_after(&theirs.used_ids);
+        Kinship {
+            own: memory.remembered(self.is_own_have_exact),
+            theirs: foreign.memory.clone().remembered(self.is_their_have_exact),
+            history: xxh3_64_with_seed(foreign.key.as_bytes(), self.history),
+            turn: theirs.turn,
+            won: foreign.won.clone(),
+            has_their_turns,
+            has_their_steps: has_their_turns || theirs.position == 0 || is_level || is_later,
+            they_have_own_steps: own.position == 0 || is_level || is_earlier,
+            migration: self.migration,
+            may_bequeath: format >= FORMAT_5,
+            counts_possible_repeats: self.counts_possible_repeats,
+        }
+    }
+}
