@@ -8,7 +8,9 @@ The feed's rounds come from inside the node, a gateway's connection is not pause
 
 - Only requests from a socket that can be paused add to that debt, and refusals add nothing beyond 250 ms.
 - A shard of a feed's round cost as much as an HTTP call, five times its work. It costs its work.
-- A reader's repeats wait for a bucket of their own, with a quarter of the allowance. A round ends at the first refusal for lack of allowance.
+- The feed has a bucket of its own, a quarter of the allowance, and a reader waits until it can pay for a whole round.
+- A call of the feed or the listing has a prefix for its key. That passed for a list that is not in memory, so each shard was also charged a read of the store, 200 times its price.
+  We found that last, after two changes to the buckets had each left some adds refused.
 
 With more than two idle readers of 1,024 shards in one household at one node, each now asks less often than four times a second.
 To wake readers only when there is a receipt would be better, but shards at other nodes would need a new message.

@@ -105,10 +105,17 @@ impl Call {
         matches!(self.action, Action::Outcome { id } if receipts::round_of_alias(id).is_some())
     }
 
-    pub fn is_checkout(&self) -> bool {
-        let Action::Order { operation, .. } = &self.action else { return false };
-        self.key.kind() == Some(list::KIND)
-            && matches!(Operation::decode(operation), Ok(Operation::Checkout { .. }))
+    /// The round that it checks out. That has one receipt at most.
+    pub fn checkout_round(&self) -> Option<u64> {
+        let Action::Order { operation, .. } = &self.action else { return None };
+        match (self.key.kind(), Operation::decode(operation)) {
+            (Some(list::KIND), Ok(Operation::Checkout { round, .. })) => Some(round),
+            _ => None,
+        }
+    }
+
+    pub fn is_for_feed(&self) -> bool {
+        matches!(self.action, Action::Feed(_) | Action::FeedSince(..))
     }
 
     pub fn id(&self) -> Option<RequestId> {

@@ -69,10 +69,13 @@ pub async fn page(caller: &Caller, request: FeedRequest) -> Result<(Page, Vec<Pa
     let mut reader = Reader::new(caller, &request).map_err(|error| caller.door().refuse(error))?;
     let waits_until = Instant::now() + Duration::from_secs(request.wait_s.into());
     let waits_until = caller.deadline.map_or(waits_until, |deadline| waits_until.min(deadline - ENOUGH_TIME));
+    if !reader.await_round(Duration::ZERO, waits_until.max(Instant::now() + ENOUGH_TIME)).await {
+        return Err(caller.door().refuse(Overload::HouseholdWork.into()));
+    }
     loop {
         let (page, failure) = reader.round().await?;
         let pause = if page.more && failure.is_none() { Duration::ZERO } else { PAUSE };
-        if page.receipts.is_empty() && reader.await_next_round(pause, waits_until).await {
+        if page.receipts.is_empty() && reader.await_round(pause, waits_until).await {
             continue;
         } else if let Some(failure) = failure.filter(|_| page.receipts.is_empty()) {
             // An empty page would say that there is nothing new.
@@ -146,9 +149,11 @@ impl<'a> Reader<'a> {
     }
 
     /// False if the wait is over first. A household's readers share the rounds that its allowance has room for.
-    async fn await_next_round(&self, mut pause: Duration, waits_until: Instant) -> bool {
+    async fn await_round(&self, mut pause: Duration, waits_until: Instant) -> bool {
         while Instant::now() + PAUSE < waits_until {
-            sleep(pause).await;
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
             if self.caller.account.may_poll(cost::FEED_OF_SHARD * self.shards.len() as u64, uptime()) {
                 return true;
             }
@@ -164,8 +169,7 @@ impl<'a> Reader<'a> {
         let (count, began, mut asking) = (self.shards.len(), Instant::now(), FuturesUnordered::new());
         let mut unasked = count;
         loop {
-            let is_spent = failure.as_ref().and_then(Error::overload) == Some(Overload::HouseholdWork);
-            let has_room = !is_spent && bytes < ENOUGH_BYTES && began.elapsed() < ENOUGH_TIME;
+            let has_room = bytes < ENOUGH_BYTES && began.elapsed() < ENOUGH_TIME;
             while unasked > 0 && has_room && asking.len() < MAX_SHARDS_AT_ONCE {
                 asking.push(self.ask(self.next)?);
                 (self.next, unasked) = ((self.next + 1) % count, unasked - 1);

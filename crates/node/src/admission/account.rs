@@ -1,5 +1,6 @@
 //! Who pays: a household, and within it one connection or pipeline.
 
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,9 +19,8 @@ const PACE_BURST: Duration = Duration::from_millis(5);
 /// By default that leaves a quarter of a percent of the time, so fewer than 1% of neighbours' requests meet a stall.
 const WORK_OVER_STALLS: u64 = 160;
 const STALL_BURST: Duration = Duration::from_secs(2);
-/// Readers of the feed ask again and again while they wait, and must leave most of the allowance to calls.
+/// Readers of the feed ask every shard, again and again while they wait. Their allowance is apart, so they refuse no call.
 const WORK_OVER_POLLS: u64 = 4;
-const POLL_BURST: Duration = Duration::from_secs(1);
 /// Refusals slow a household's sockets by no more than this, so that its calls are answered in time once a flood ends.
 const MAX_PAUSE_FOR_REFUSALS: Duration = Duration::from_millis(250);
 /// Within the places that a worker has for their reads. A credential for all lists gets 100,000 of them.
@@ -102,7 +102,7 @@ pub(super) struct Allowance {
     pace: Bucket,
     /// Work that a worker does in one piece. Every neighbour waits for it, so it must be rare, not only small in sum.
     stalls: Bucket,
-    /// The part of `work` that the node may spend by itself, on behalf of calls that wait.
+    /// All the work of the feed.
     polls: Bucket,
     growth: Growth,
 }
@@ -113,7 +113,7 @@ impl Allowance {
             work: Bucket::new(budget.household_work, WORK_BURST),
             pace: Bucket::new((2 * budget.household_work).div_ceil(3), PACE_BURST),
             stalls: Bucket::new(budget.household_work.div_ceil(WORK_OVER_STALLS), STALL_BURST),
-            polls: Bucket::new(budget.household_work.div_ceil(WORK_OVER_POLLS), POLL_BURST),
+            polls: Bucket::new(budget.household_work.div_ceil(WORK_OVER_POLLS), WORK_BURST),
             growth: Growth::new(budget.household_growth),
         }
     }
@@ -364,7 +364,7 @@ impl Account {
         }
     }
 
-    /// Whether the node may ask again for a call that waits. What it asks is then charged as usual.
+    /// Pays for a round of the feed, unless the allowance for that is spent.
     pub fn may_poll(&self, units: u64, now: Duration) -> bool {
         self.0.household.allowance.as_ref().is_none_or(|it| it.polls.try_charge(units, now))
     }
@@ -384,9 +384,9 @@ impl Account {
         self.spend(Overload::HouseholdDisk, |it| it.growth.try_write(list, size, bytes, now))
     }
 
-    /// For an outcome that will be kept for longer than usual.
-    pub fn try_keep(&self, bytes: usize, now: Duration) -> Result<(), Overload> {
-        self.spend(Overload::HouseholdDisk, |it| it.growth.try_keep(bytes, now))
+    /// See [`Growth::try_keep`].
+    pub fn try_keep(&self, what: impl Hash, bytes: usize, now: Duration) -> Result<(), Overload> {
+        self.spend(Overload::HouseholdDisk, |it| it.growth.try_keep(what, bytes, now))
     }
 
     fn spend(&self, lacking: Overload, try_charge: impl FnOnce(&Allowance) -> bool) -> Result<(), Overload> {
@@ -396,6 +396,11 @@ impl Account {
     /// For work that is already done.
     pub fn charge_work(&self, units: u64, now: Duration) {
         self.0.household.allowance.iter().for_each(|it| it.work.charge(units, now));
+    }
+
+    /// For what a round of the feed has taken beyond its price.
+    pub fn charge_poll(&self, units: u64, now: Duration) {
+        self.0.household.allowance.iter().for_each(|it| it.polls.charge(units, now));
     }
 
     /// For the work of taking something in, before it is admitted or refused.

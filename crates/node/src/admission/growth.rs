@@ -4,50 +4,73 @@
 //! in size would need a refund whenever garbage is collected, which is later and on behalf of nobody. So a household
 //! pays for its writes to a list until it has paid for the whole of that list, and again whenever the list outgrows that.
 
+use std::hash::{BuildHasher, Hash};
 use std::sync::Mutex;
 use std::time::Duration;
+
+use foldhash::fast::FixedState;
 
 use super::{Bucket, cost};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
-/// Any other list is paid for anew.
-const REMEMBERED_LISTS: usize = 32;
+/// Any other list or outcome is paid for anew.
+const REMEMBERED: usize = 32;
 
 /// Times are uptimes.
 pub struct Growth {
     bytes: Bucket,
-    /// A list's hash and what has been paid for it. The last was written last.
-    paid: Mutex<Vec<(u64, usize)>>,
+    lists: Paid,
+    outcomes: Paid,
+}
+
+/// Hashes, each with what has been paid for it. The last was asked for last.
+#[derive(Default)]
+struct Paid(Mutex<Vec<(u64, usize)>>);
+
+impl Paid {
+    /// `price` is told what has been paid so far, if anything.
+    fn try_pay(
+        &self,
+        from: &Bucket,
+        hash: u64,
+        price: impl FnOnce(Option<usize>) -> usize,
+        now: Duration,
+    ) -> bool {
+        let all = &mut *self.0.lock().expect("a panic ends the process");
+        let at = all.iter().rposition(|(known, _)| *known == hash);
+        let paid = at.map(|at| all[at].1);
+        let price = price(paid);
+        if price > 0 && !from.try_charge(price as u64, now) {
+            return false;
+        }
+        if let Some(at) = at.or((all.len() == REMEMBERED).then_some(0)) {
+            all.remove(at);
+        }
+        all.push((hash, paid.unwrap_or(0) + price));
+        true
+    }
 }
 
 impl Growth {
     pub fn new(bytes_per_day: u64) -> Self {
-        Self { bytes: Bucket::new((bytes_per_day / DAY.as_secs()).max(1), DAY), paid: Mutex::default() }
+        let bytes = Bucket::new((bytes_per_day / DAY.as_secs()).max(1), DAY);
+        Self { bytes, lists: Paid::default(), outcomes: Paid::default() }
     }
 
     /// For a request that may add `bytes` to a list that has `size`. That is unknown until the list is in memory.
     pub fn try_write(&self, list: u64, size: Option<usize>, bytes: usize, now: Duration) -> bool {
-        let lists = &mut *self.paid.lock().expect("a panic ends the process");
-        let at = lists.iter().rposition(|(hash, _)| *hash == list);
-        let paid = at.map_or(0, |at| lists[at].1);
-        let price = match (at, size) {
+        let price = |paid| match (paid, size) {
             (None, _) => cost::STORED_LIST_BYTES + bytes,
-            (_, Some(size)) if size + bytes <= paid => 0,
+            (Some(paid), Some(size)) if size + bytes <= paid => 0,
             _ => bytes,
         };
-        if price > 0 && !self.bytes.try_charge(price as u64, now) {
-            return false;
-        }
-        if let Some(at) = at.or((lists.len() == REMEMBERED_LISTS).then_some(0)) {
-            lists.remove(at);
-        }
-        lists.push((list, paid + price));
-        true
+        self.lists.try_pay(&self.bytes, list, price, now)
     }
 
-    /// For bytes that are kept beside the lists.
-    pub fn try_keep(&self, bytes: usize, now: Duration) -> bool {
-        self.bytes.try_charge(bytes as u64, now)
+    /// For an outcome that is kept for longer than usual. However often it is asked for, it is stored and paid for once.
+    pub fn try_keep(&self, what: impl Hash, bytes: usize, now: Duration) -> bool {
+        let price = |paid: Option<usize>| bytes.saturating_sub(paid.unwrap_or(0));
+        self.outcomes.try_pay(&self.bytes, FixedState::default().hash_one(what), price, now)
     }
 
     pub fn owes_nothing(&self, now: Duration) -> bool {
@@ -75,7 +98,7 @@ mod tests {
         assert_eq!(new_lists, ALLOWANCE / (cost::STORED_LIST_BYTES + WRITE) + 1);
         let new_items = passed(&growth, 3 * DAY, |number| (0, number * WRITE));
         assert!(new_items.abs_diff(ALLOWANCE / WRITE) < 10, "{new_items}");
-        assert!(growth.paid.lock().unwrap().len() <= REMEMBERED_LISTS);
+        assert!(growth.lists.0.lock().unwrap().len() <= REMEMBERED);
     }
 
     #[test]

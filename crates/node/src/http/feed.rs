@@ -31,7 +31,7 @@ pub async fn answer(caller: Caller, body: Body) -> Result<Response, Failure> {
         drop(charged);
         account.check_room()?;
         let text = write(&page)?;
-        account.charge_work(cost::of_answer(text.len().saturating_sub(bytes)), uptime());
+        account.charge_poll(cost::of_answer(text.len().saturating_sub(bytes)), uptime());
         Ok(Part::charged(text, &account))
     };
     let text = caller.node.side_threads.run(bytes, to_json).await;

@@ -134,7 +134,7 @@ impl Worker {
         let mut responses = &frame[..];
         while let Some((ticket, answer)) = render::take_response(&mut responses) {
             let Some(pending) = self.tickets.redeem(Ticket(ticket), Holder::Peer(from)) else { continue };
-            self.replies.account(pending.reply).charge_work(cost::of_answer(answer.len()), self.now);
+            self.charge_work(&pending, cost::of_answer(answer.len()));
             if self.refuse_if_unread(&pending, answer.len()) {
                 continue;
             }

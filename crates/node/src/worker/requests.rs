@@ -100,15 +100,17 @@ impl Worker {
         if call.may_take_effect() && self.host.backlog_exceeds(max_unsynced) {
             return Err(Overload::LogBehind);
         }
-        let is_polled = call.awaits_change || matches!(call.action, Action::Feed(_) | Action::FeedSince(..));
-        let is_own_call = !is_polled && self.replies.is_single(reply);
-        let units = cost::of_call(call) + if is_own_call { cost::CALL } else { 0 };
-        account.try_work(units, self.now).inspect_err(|_| {
-            // No socket brought it, so no pause of the sockets would make it rarer.
-            if !is_polled {
-                account.charge_refusal(units, self.now);
-            }
-        })?;
+        // A round of the feed is paid for before it begins.
+        if !call.is_for_feed() {
+            let is_own_call = !call.awaits_change && self.replies.is_single(reply);
+            let units = cost::of_call(call) + if is_own_call { cost::CALL } else { 0 };
+            account.try_work(units, self.now).inspect_err(|_| {
+                // No socket brings a watch's reads, so no pause of the sockets would make them rarer.
+                if !call.awaits_change {
+                    account.charge_refusal(units, self.now);
+                }
+            })?;
+        }
         let waited = self.now.saturating_sub(arrived);
         self.shedding[class_of(account)].judge_wait(account.flow(*list), waited, self.now)
     }
@@ -144,6 +146,11 @@ impl Worker {
     /// Once the list's size is known, and there is room for the answer.
     fn ask_host(&mut self, mut pending: Pending) {
         let Pending { reply, shard, list, ref call, .. } = pending;
+        // Its key is a prefix, which would pass for a list that has to be read in.
+        if call.is_for_feed() || matches!(call.action, Action::Names(_)) {
+            let request = self.request_for(pending);
+            return self.host.request(request);
+        }
         let account = self.replies.account(reply);
         let (presence, name) = (self.host.presence(shard, &call.key), || (shard, call.key.clone()));
         match self.loads.ask(list, presence, account.is_limited().then(|| account.household()), name) {
@@ -159,13 +166,13 @@ impl Worker {
         }
         if account.is_limited()
             && let Some(bytes) = cost::lasting_bytes(&call.action, || self.node.clock().wall_micros / 1000)
-            && let Err(reason) = account.try_keep(bytes, self.now)
+            && let Err(reason) = account.try_keep((list, call.id().map(|id| id.0)), bytes, self.now)
         {
             return self.fail(&pending, &reason.into());
         }
         if account.is_limited()
-            && call.is_checkout()
-            && let Err(reason) = account.try_keep(cost::receipt_bytes(presence), self.now)
+            && let Some(round) = call.checkout_round()
+            && let Err(reason) = account.try_keep((list, round), cost::receipt_bytes(presence), self.now)
         {
             return self.fail(&pending, &reason.into());
         }
@@ -196,9 +203,15 @@ impl Worker {
             }
             _ => {}
         }
-        let (key, session, action) = (call.key.clone(), call.session.clone(), call.next_action());
-        let request = Request { ticket: self.tickets.issue(pending).0, shard, key, session, action };
+        let request = self.request_for(pending);
         if is_urgent { self.host.request_urgently(request) } else { self.host.request(request) }
+    }
+
+    fn request_for(&mut self, pending: Pending) -> Request {
+        let Pending { shard, call, .. } = &pending;
+        let (shard, key, session, action) =
+            (*shard, call.key.clone(), call.session.clone(), call.next_action());
+        Request { ticket: self.tickets.issue(pending).0, shard, key, session, action }
     }
 
     /// Answers are taken after the host's flush, perhaps by another thread, so the worker needs one more iteration.
@@ -230,11 +243,12 @@ impl Worker {
 
     pub(super) fn take_answer(&mut self, ticket: Ticket, answer: Answer) {
         let Some(mut pending) = self.tickets.redeem(ticket, Holder::Host) else { return };
-        let (call, bytes) = (&mut pending.call, bytes_of(&answer));
-        self.replies.account(pending.reply).charge_work(cost::of_answer(bytes), self.now);
+        let bytes = bytes_of(&answer);
+        self.charge_work(&pending, cost::of_answer(bytes));
+        let call = &mut pending.call;
         match &answer {
             Answer::Names { read_bytes, .. } | Answer::Feed(trellis_replica::FeedPage { read_bytes, .. }) => {
-                self.replies.account(pending.reply).charge_work(cost::of_loaded(*read_bytes), self.now)
+                self.charge_work(&pending, cost::of_loaded(*read_bytes))
             }
             Answer::Refused(Refusal::NotHere) => return self.pass_on(pending),
             Answer::Shown { token, .. }
@@ -269,6 +283,11 @@ impl Worker {
                 self.finish(&pending);
             }
         }
+    }
+
+    pub(super) fn charge_work(&self, pending: &Pending, units: u64) {
+        let charge = if pending.call.is_for_feed() { Account::charge_poll } else { Account::charge_work };
+        charge(self.replies.account(pending.reply), units, self.now);
     }
 
     /// Has a long answer written and delivered by another thread.
