@@ -1,5 +1,7 @@
 //! One type for the protocol to hold, whichever type a key names.
 
+use std::time::Duration;
+
 use crate::counter::{self, Counter};
 use crate::import::{Doubt, Kinship, Lacked};
 use crate::list::InDoubt;
@@ -125,6 +127,10 @@ impl Object for AnyObject {
 
     fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
         dispatch!(self, object => object.apply(dot, author, change), Self::Unknown(_) => Err(Malformed))
+    }
+
+    fn excess_work(&self) -> Duration {
+        dispatch!(self, object => object.excess_work(), Self::Unknown(_) => Duration::ZERO)
     }
 
     fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>) {

@@ -1,5 +1,7 @@
 //! An object whose edits are [`Items`], and whose type adds what only ordered operations change.
 
+use std::time::Duration;
+
 use crate::import::{Doubt, Kinship, Lacked};
 use crate::items::{Items, Parts};
 use crate::list::InDoubt;
@@ -123,12 +125,17 @@ impl<T: Ordered> Object for Edited<T> {
     }
 
     fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<Accepted, Rejected> {
+        self.items.forget_work();
         let parts = T::parts(&submission.request.edit).map_err(|_| Rejected::Malformed)?;
         self.items.prepare(submission, &parts, change)
     }
 
     fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
         self.items.apply(dot, author, change)
+    }
+
+    fn excess_work(&self) -> Duration {
+        self.items.excess_work()
     }
 
     fn unagreed_beyond(&self, seen: &Seen, delta: &mut Vec<u8>) {

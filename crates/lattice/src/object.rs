@@ -1,5 +1,7 @@
 //! All that the protocol knows of an object.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::import::{Doubt, Kinship, Lacked};
@@ -74,6 +76,12 @@ pub trait Object: Clone + Send + 'static {
     /// Joins one change into `merged`, which covers `author`, all that its author had seen, and lacks `dot`.
     /// Changes with one [`EditId`](crate::EditId) count once. An empty change only adds its dot to what is seen.
     fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed>;
+
+    /// About how much longer the last [`prepare`](Self::prepare) or [`apply`](Self::apply) took than is usual for an edit
+    /// of as many parts. It is counted, and not timed. Ask before any other call.
+    fn excess_work(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Writes the delta `merged − agreed`. It can be joined wherever `agreed` is this one or a later one.
     fn unagreed(&self, delta: &mut Vec<u8>) {

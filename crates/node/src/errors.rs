@@ -155,6 +155,7 @@ pub fn refused(refusal: Refusal) -> Error {
         }
         Refusal::Overloaded => return Overload::ListWaiters.into(),
         Refusal::ListMemory => return Overload::ListMemory.into(),
+        Refusal::ListWork => return Overload::ListWork.into(),
         Refusal::CacheFull => return Overload::CacheFull.into(),
         Refusal::StoreBehind => return Overload::StoreBehind.into(),
         Refusal::LogBehind => return Overload::LogBehind.into(),

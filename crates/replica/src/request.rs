@@ -177,6 +177,8 @@ pub enum Refusal {
     IdAhead,
     /// This object would take more than its share of the node's memory.
     ListMemory,
+    /// Or of its time.
+    ListWork,
     /// The edit may have been taken and forgotten. A new id of this time would be taken.
     EditIdExpired {
         unix_millis: u64,

@@ -9,6 +9,7 @@ use super::erased::Masks;
 use super::forgotten::Memory;
 use super::pile::Pile;
 use super::row::{Age, Kind, Row};
+use super::work::NAME_TAKEN;
 use super::{ITEM_OVERHEAD, Items, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS};
 use crate::{Accepted, Dot, EditId, EditRequest, Origin, Point, Rejected, RequestId, Submission};
 
@@ -45,6 +46,8 @@ impl Items {
         change: &mut Vec<u8>,
     ) -> Result<Accepted, Rejected> {
         self.warm_up();
+        self.work.begin(parts.len());
+        self.work.add(parts.len() * submission.request.after.len() * NAME_TAKEN);
         let mut terms = self.terms(submission, parts)?;
         if let Some(base) = self.recognise(&terms, parts)? {
             self.complete_copies(&terms, parts, change)?;

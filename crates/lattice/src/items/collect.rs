@@ -99,7 +99,7 @@ impl Items {
         (settled.turn, settled.passed) = (turn, passed);
         bequests.iter().for_each(|it| settled.forgotten.join(it));
         let Settled { bought, passed, forgotten, .. } = &mut *settled;
-        let cx = Context { seen: &self.seen, retired: &self.retired, bought };
+        let cx = Context { seen: &self.seen, retired: &self.retired, bought, work: &self.work };
 
         let mut ages = SmallVec::<[Age; 32]>::new();
         let mut erased = BTreeSet::new();

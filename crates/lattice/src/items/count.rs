@@ -13,6 +13,7 @@ use super::OWN_FIELDS;
 use super::binding::Binding;
 use super::retired::Retired;
 use super::row::{Kind, Row};
+use super::work::Work;
 use crate::points::Points;
 use crate::{Origin, Seen};
 
@@ -23,6 +24,8 @@ pub(super) struct Context<'a> {
     pub retired: &'a Retired,
     /// What was agreed at the last checkout.
     pub bought: &'a Seen,
+    /// It has no say in any result.
+    pub work: &'a Work,
 }
 
 impl Context<'_> {

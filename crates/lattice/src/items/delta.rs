@@ -10,6 +10,7 @@ use super::forgotten::Memory;
 use super::order::PartOrder;
 use super::row::{Age, Row, Rows, weight_of};
 use super::settled::Settled;
+use super::work::NAME_TAKEN;
 use super::{Context, Items, OWN_FIELDS, check_item};
 use crate::points::Points;
 use crate::wire::{Few, Origins, Put, Reader};
@@ -63,6 +64,7 @@ impl Items {
     pub fn apply(&mut self, dot: Dot, author: &Seen, change: &[u8]) -> Result<(), Malformed> {
         let origins: SmallVec<[Origin; 8]> = author.origins();
         let rows = read_change(dot, &origins, change)?;
+        self.work.begin(rows.len());
         if !dot.is_edit() || !self.seen.see(dot) {
             return Err(Malformed);
         }
@@ -89,7 +91,8 @@ impl Items {
     #[inline]
     fn store_rows<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = (Row<'a>, &'a [u8], bool)>) {
         let (settled, mut retirements) = (Settled::or_nothing(&self.settled), 0);
-        let cx = Context { seen: &self.seen, retired: &self.retired, bought: &settled.bought };
+        let cx =
+            Context { seen: &self.seen, retired: &self.retired, bought: &settled.bought, work: &self.work };
         self.piles.extend(cx, item, |pile, out| {
             let mut order = PartOrder::default();
             for (row, content, is_dead) in rows {
@@ -106,6 +109,7 @@ impl Items {
                 self.young = self.young.saturating_add(weight);
                 self.unagreed = self.unagreed.saturating_add(1);
                 self.clock = self.clock.max(row.place);
+                cx.work.add(row.binding.names().count() * NAME_TAKEN);
                 self.needs_mending |= !order.admits(&Row { is_spent, ..row });
                 retirements = retirements.max(row.binding.retirements());
                 self.index.iter_mut().for_each(|index| index.note(item, &row));

@@ -16,6 +16,7 @@
 //! - [`collect`] drops what no replica needs any more, with [`sum`] for long piles;
 //! - [`erased`] takes the text out of rows that must stay;
 //! - [`unreplicated`] finds the edits that a token must name;
+//! - [`work`] counts what an edit costs;
 //! - [`retired`] keeps the version vectors short.
 
 mod accept;
@@ -44,6 +45,9 @@ mod tree;
 mod unmerged;
 mod unread;
 mod unreplicated;
+mod work;
+
+use std::time::Duration;
 
 pub(crate) use accept::{Part, Parts};
 use count::Context;
@@ -57,6 +61,7 @@ pub use shadow::{changes_of_delta, shadow_of_change};
 pub use unmerged::id_of_change;
 pub(crate) use unmerged::name_of_change;
 use unreplicated::Unreplicated;
+use work::Work;
 
 use crate::points::Points;
 use crate::wire::{Put, Reader, is_text};
@@ -103,6 +108,7 @@ pub(crate) struct Items {
     young: u32,
     /// Some copy may have its parts out of order.
     needs_mending: bool,
+    work: Work,
     settled: Option<Box<Settled>>,
     retired: Retired,
     index: Option<Box<Index>>,
@@ -169,6 +175,14 @@ impl Items {
 
     pub fn clock(&self) -> u64 {
         self.clock
+    }
+
+    pub fn forget_work(&self) {
+        self.work.begin(0);
+    }
+
+    pub fn excess_work(&self) -> Duration {
+        Duration::from_micros(self.work.excess_micros().into())
     }
 
     pub fn unagreed_edits(&self) -> usize {
@@ -243,11 +257,11 @@ impl Items {
     }
 
     fn context(&self) -> Context<'_> {
-        Context { seen: &self.seen, retired: &self.retired, bought: &self.settled().bought }
+        Context { seen: &self.seen, retired: &self.retired, bought: &self.settled().bought, work: &self.work }
     }
 
     fn piles_mut(&mut self) -> (Context<'_>, &mut Piles) {
-        let Self { seen, retired, settled, piles, .. } = self;
-        (Context { seen, retired, bought: &Settled::or_nothing(settled).bought }, piles)
+        let Self { seen, retired, settled, piles, work, .. } = self;
+        (Context { seen, retired, bought: &Settled::or_nothing(settled).bought, work }, piles)
     }
 }

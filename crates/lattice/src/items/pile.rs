@@ -197,6 +197,7 @@ impl<'a> Counted<'a> {
                 quantity: self.effect().give,
                 has_increase: self.counting().any(|row| row.kind.is_increase()),
                 field_bytes: self.counting().map(Row::field_bytes).sum(),
+                puts: self.counting().filter(|row| row.kind == Kind::Put).count(),
                 is_long: false,
             },
         }

@@ -15,7 +15,7 @@ use super::order::PartOrder;
 use super::pile::Pile;
 use super::row::{Packed, Row, Rows, unpack};
 use super::shown::{MAX_SHOWN_BYTES, Shown, put_item};
-use super::{ITEM_OVERHEAD, OWN_FIELDS, check_item};
+use super::{ITEM_OVERHEAD, MAX_NAME, OWN_FIELDS, check_item};
 use crate::table::{self, Body, Stamp, Table, Verdict};
 use crate::wire::{ASCII_MORE, Put, Reader};
 use crate::{Malformed, Point, Seen};
@@ -35,13 +35,16 @@ pub(super) struct Summary {
     pub has_increase: bool,
     /// Of all its standing puts, also those that others hide.
     pub field_bytes: usize,
+    /// How many those are. This is not stored, and is known only for an item with a long name.
+    pub puts: usize,
     pub is_long: bool,
 }
 
 impl Summary {
     pub fn of_tally(tally: &Tally) -> Self {
         let (quantity, field_bytes) = (tally.effect().give, tally.field_bytes());
-        Self { quantity, has_increase: quantity > 0 || tally.has_increase(), field_bytes, is_long: true }
+        let has_increase = quantity > 0 || tally.has_increase();
+        Self { quantity, has_increase, field_bytes, puts: tally.put_count(), is_long: true }
     }
 
     /// The quantity is an ASCII number, as in a view.
@@ -63,6 +66,7 @@ impl Summary {
             quantity,
             has_increase: rest & 2 != 0,
             field_bytes: (rest >> 2) as usize,
+            puts: 0,
             is_long: rest & 1 != 0,
         };
         Ok((summary, reader.0))
@@ -86,12 +90,19 @@ impl Size {
         change(&mut self.shown, &|it| usize::from(it.quantity > 0));
         change(&mut self.field_bytes, &|it| it.field_bytes);
         // A view has the item's name again with each field.
-        let fields = |it: Summary| it.field_bytes * (1 + item.len() / ITEM_OVERHEAD);
+        let fields =
+            |it: Summary| it.field_bytes + if has_long_name(item) { it.puts * item.len() } else { 0 };
         change(&mut self.view_bytes, &|it| usize::from(it.quantity > 0) * (item.len() + 3) + fields(it));
         change(&mut self.weight, &|it| {
             usize::from(it.has_increase) * (item.len() + ITEM_OVERHEAD) + fields(it)
         });
     }
+}
+
+/// A shorter one is within the overhead of each field.
+#[inline]
+fn has_long_name(item: &[u8]) -> bool {
+    item.len() >= ITEM_OVERHEAD
 }
 
 #[derive(Clone, Debug, Default)]
@@ -106,7 +117,12 @@ struct Beside {
     size: Size,
     long: Option<Box<LongPiles>>,
     shown: Option<Box<Shown>>,
+    puts: Option<Box<PutCounts>>,
 }
+
+/// The [`Summary::puts`] of the items that have any.
+#[derive(Clone, Debug, Default)]
+struct PutCounts(BTreeMap<table::Name, usize>);
 
 #[derive(Clone, Debug, Default)]
 struct LongPiles {
@@ -142,10 +158,13 @@ impl Piles {
             if summary.is_long != is_long(rows) || name == OWN_FIELDS && summary.quantity > 0 {
                 return Err(Malformed);
             }
-            beside.size.replace(name, Summary::default(), summary);
+            let mut puts = 0;
             if summary.is_long {
-                beside.change_long(name, |long| *long = Long::new(cx.of_item(name), rows));
+                puts = beside.change_long(name, |long| *long = Long::new(cx.of_item(name), rows)).puts;
+            } else if has_long_name(name) && summary.field_bytes > 0 {
+                puts = Pile { cx, summary, short: rows, long: None }.count(Point::Merged).summary().puts;
             }
+            beside.resize(name, Summary::default(), Summary { puts, ..summary });
             Ok(())
         })?;
         for table::Row { name, body, .. } in table::Rows(reader.0).take_while(|_| beside.long.is_some()) {
@@ -185,6 +204,7 @@ impl Piles {
         self.table.heap_bytes()
             + self.beside.long.as_ref().map_or(0, |long| long.heap_bytes)
             + self.beside.shown.as_ref().map_or(0, |shown| shown.0.capacity())
+            + self.beside.puts.as_ref().map_or(0, |puts| puts.0.len() * (MAX_NAME + ITEM_OVERHEAD))
     }
 
     /// For an object that is in use here.
@@ -303,7 +323,10 @@ impl Piles {
             }
             let stays_short = pile.short.bytes.len() + bytes.len() <= MAX_SHORT_BYTES;
             if stays_short && let Some(after) = pile.summary_after(rows, MAX_SHORT_ROWS) {
-                let recount = |with: Vec<Row>| pile.count_with(Point::Merged, &with).summary();
+                let recount = |with: Vec<Row>| {
+                    let summary = pile.count_with(Point::Merged, &with).summary();
+                    Summary { puts: if has_long_name(item) { summary.puts } else { 0 }, ..summary }
+                };
                 debug_assert!(after == recount(unpack(rows).collect()) || before != recount(Vec::new()));
                 let replaced = old.map_or(0, <[u8]>::len) - pile.short.bytes.len();
                 beside.summarise(item, before, after, body);
@@ -352,7 +375,7 @@ impl Piles {
                 None if pile.short.into_iter().all(|it| pile.cx.bought.has(it.dot)) => Summary::default(),
                 None => pile.count(Point::Merged).summary(),
             };
-            if after == before {
+            if (Summary { puts: 0, ..after }) == before {
                 return Verdict::Keep;
             }
             let verdict = beside.summarise(row.name, before, after, body);
@@ -391,6 +414,7 @@ impl Beside {
     #[inline]
     fn pile<'a>(&'a self, cx: Context<'a>, item: &[u8], body: &'a [u8]) -> Pile<'a> {
         let (summary, bytes) = Summary::read(body).unwrap_or_default();
+        let summary = Summary { puts: self.puts_of(item), ..summary };
         let long = self.long.as_ref().filter(|_| summary.is_long).and_then(|long| long.piles.get(item));
         Pile { cx: cx.of_item(item), summary, short: Rows { bytes, origins: cx.seen.origins() }, long }
     }
@@ -414,13 +438,28 @@ impl Beside {
 
     #[inline]
     fn summarise(&mut self, item: &[u8], before: Summary, after: Summary, body: &mut Body) -> Verdict {
-        self.size.replace(item, before, after);
+        self.resize(item, before, after);
         if before.quantity != after.quantity {
             self.shown.take_if(|_| self.size.view_bytes > MAX_SHOWN_BYTES);
             self.shown.iter_mut().for_each(|shown| shown.set(item, after.quantity));
         }
         after.write(body);
         Verdict::Write
+    }
+
+    #[inline]
+    fn puts_of(&self, item: &[u8]) -> usize {
+        self.puts.as_ref().and_then(|puts| puts.0.get(item).copied()).unwrap_or(0)
+    }
+
+    #[inline]
+    fn resize(&mut self, item: &[u8], before: Summary, after: Summary) {
+        let puts = self.puts_of(item);
+        self.size.replace(item, Summary { puts, ..before }, after);
+        if has_long_name(item) && puts != after.puts {
+            let counts = &mut self.puts.get_or_insert_default().0;
+            _ = if after.puts > 0 { counts.insert(item.into(), after.puts) } else { counts.remove(item) };
+        }
     }
 
     fn change_long(&mut self, item: &[u8], change: impl FnOnce(&mut Long)) -> Summary {

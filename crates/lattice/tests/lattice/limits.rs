@@ -78,6 +78,25 @@ fn fields_and_claims_are_bounded_in_bytes_and_removing_makes_room() {
 }
 
 #[test]
+fn an_items_long_name_counts_once_for_each_field_and_not_for_its_text() {
+    for (fields, text_bytes) in [(1, list::MAX_TEXT), (50, 0)] {
+        let (mut list, text) = (Replica::list(1), "x".repeat(text_bytes));
+        let (item, field) =
+            (|nth: usize| format!("{:0256}", nth / fields), |nth: usize| format!("{:04}", nth % fields));
+        let put = |list: &mut Replica, nth| {
+            list.try_plain(&Edit::Put { item: Some(&item(nth)), field: &field(nth), text: &text }.encode())
+                .is_ok()
+        };
+        let room = list::MAX_ITEM_BYTES / (256 + 4 + text_bytes + list::ITEM_OVERHEAD);
+        assert_eq!((0..).take_while(|nth| put(&mut list, *nth)).count(), room);
+        list.reload();
+        assert!(!put(&mut list, room));
+        list.plain(Edit::Remove { item: &item(0) });
+        assert_eq!((room..).take_while(|nth| put(&mut list, *nth)).count(), fields);
+    }
+}
+
+#[test]
 fn a_large_list_grows_and_shrinks_like_a_plain_map() {
     let (r, mut list, mut map) = (&mut SmallRng::seed_from_u64(1), Replica::list(1), BTreeMap::new());
     for step in 0..60_000 {

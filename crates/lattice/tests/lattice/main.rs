@@ -13,4 +13,5 @@ mod shapes;
 mod stories;
 mod tokens;
 mod verdicts;
+mod work;
 mod world;

@@ -24,6 +24,8 @@ pub const REFUSAL_BYTES: usize = 2 << 10;
 pub const STORED_LIST_BYTES: usize = 512;
 /// What an edit or a claim takes there beside its own bytes.
 const STORED_ROW_BYTES: usize = 64;
+/// What each id in its `after` adds to each of its rows.
+const STORED_NAME_BYTES: usize = 8;
 
 /// Reading a list from the store. A new list costs the same, since it stays in memory until a checkpoint.
 pub const LOAD: u64 = 2000;
@@ -43,9 +45,10 @@ pub const FEED_OF_SHARD: u64 = 10;
 pub fn of_call(call: &Call) -> u64 {
     match &call.action {
         Action::Read => 5,
-        // Every replica applies each part, stores each byte, and looks for each id.
+        // Every replica applies each part, stores each byte, and looks for each id, which each part names anew.
         Action::Edit(request) => {
-            70 + 10 * u64::from(call.parts) + (request.edit.len() / 32 + 4 * request.after.len()) as u64
+            let (parts, after) = (u64::from(call.parts), request.after.len() as u64);
+            70 + 10 * parts + request.edit.len() as u64 / 32 + (3 + parts) * after
         }
         Action::Order { .. } if call.lost.is_some() => LOOKUP,
         Action::Order { .. } | Action::OrderedRead => 80,
@@ -60,9 +63,10 @@ pub fn of_call(call: &Call) -> u64 {
 pub fn stored_bytes(call: &Call) -> Option<usize> {
     match &call.action {
         Action::Read | Action::Names(_) | Action::Feed(_) | Action::FeedSince(..) => None,
-        Action::Edit(request) => Some(
-            STORED_ROW_BYTES * usize::from(call.parts) + request.edit.len() + size_of_val(&*request.after),
-        ),
+        Action::Edit(request) => {
+            let row = STORED_ROW_BYTES + STORED_NAME_BYTES * request.after.len();
+            Some(row * usize::from(call.parts) + request.edit.len())
+        }
         Action::Order { operation, .. } => Some(STORED_ROW_BYTES + operation.len()),
         Action::OrderedRead | Action::Outcome { .. } => Some(0),
     }

@@ -10,6 +10,7 @@ use trellis_format::{Format, Formats};
 use trellis_mesh::{Clock, Health, Lane, NodeId, Peers};
 
 use super::alarms::Alarms;
+use super::dear_objects::DearObjects;
 use super::expiry::Expiry;
 use super::long_objects::LongObjects;
 use super::notices::Notices;
@@ -65,6 +66,7 @@ pub struct Context {
     pub cached_bytes: usize,
     /// Some of that is in these.
     pub long: LongObjects,
+    pub dear: DearObjects,
     /// The spare places that are taken: by objects that came in while the cache was full for peers, and for clients.
     spares_taken: (usize, usize),
     /// [`Usage::room_to_remember`](crate::Usage::room_to_remember) of this host, as counted within the last second, and of the others.
@@ -119,6 +121,7 @@ impl Context {
             window: Window::new(settings.limits.bulk_window),
             cached_bytes: 0,
             long: LongObjects::new(&settings, clock.uptime),
+            dear: DearObjects::default(),
             spares_taken: (0, 0),
             room_to_remember: (0, 0),
             pinned_bytes: 0,

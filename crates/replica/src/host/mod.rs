@@ -7,6 +7,7 @@
 mod alarms;
 mod backup;
 pub mod context;
+mod dear_objects;
 mod expiry;
 mod feed;
 pub mod foreign;

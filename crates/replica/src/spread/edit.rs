@@ -121,7 +121,18 @@ impl<O: Object> Visit<'_, O> {
         if self.slot.is_long() && self.cx.long.refuses(&self.slot.key, self.cx.clock.uptime) {
             return Err(Refusal::ListMemory);
         }
+        if self.cx.dear.refuses(&self.slot.key, self.cx.clock.uptime) {
+            return Err(Refusal::ListWork);
+        }
         if self.replica.is_unannounced_heir() { Err(Refusal::NotHere) } else { Ok(()) }
+    }
+
+    /// The edits that a start replays were paid for when they came.
+    #[inline]
+    pub(super) fn charge_excess_work(&mut self) {
+        if self.replica.checkpoints.replaying == 0 {
+            self.cx.dear.charge(&self.slot.key, self.slot.object.excess_work(), self.cx.clock.uptime);
+        }
     }
 
     fn take_edit(
@@ -165,6 +176,7 @@ impl<O: Object> Visit<'_, O> {
         let mut change = std::mem::take(&mut self.cx.scratch);
         change.clear();
         let mut accepted = self.slot.object.prepare(&submission, &mut change);
+        self.charge_excess_work();
         if !unsalvaged.is_empty()
             && self.unsalvaged().any(|it| submission.overlooks(&change, it.dot, it.payload))
         {

@@ -358,6 +358,7 @@ impl<O: Object> Visit<'_, O> {
                 // It is as malformed at every other replica, so all count it as empty.
                 let _ = self.slot.object.apply(change.dot, author, &[]);
             }
+            self.charge_excess_work();
             self.slot.changed = true;
             if change.payload.is_empty() {
                 self.slot.last_repeat.iter_mut().for_each(|last| _ = last.1.add(change.dot));

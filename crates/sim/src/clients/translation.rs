@@ -142,6 +142,7 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::Overloaded
         | Refusal::CacheFull
         | Refusal::ListMemory
+        | Refusal::ListWork
         | Refusal::StoreBehind
         | Refusal::LogBehind
         | Refusal::LinkFull

@@ -69,7 +69,7 @@ impl Update<'_, '_> {
     }
 
     fn count_anew(&mut self, left: &[Standing]) {
-        (self.tally.sets, self.tally.field_bytes) = Default::default();
+        (self.tally.sets, self.tally.field_bytes, self.tally.put_count) = Default::default();
         let mut steps = Vec::with_capacity(left.len());
         for entry in left.iter().filter(|it| it.fate == Fate::Counts) {
             match entry.kind {

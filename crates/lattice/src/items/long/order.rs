@@ -10,9 +10,10 @@ use std::iter::successors;
 use super::tally::{FIRST_DOT, Standing, next_dot};
 use super::update::Update;
 use crate::items::count::Fate;
-use crate::items::order::{self, Side, holds_any, holds_of};
+use crate::items::order::{self, Hold, Side, holds_any, holds_of};
 use crate::items::row::Row;
 use crate::items::tree::Only;
+use crate::items::work::{NAME_FOLLOWED, ROW_COUNTED};
 use crate::{Dot, EditId};
 
 type Region = BTreeSet<EditId>;
@@ -86,6 +87,11 @@ impl<'a> Update<'_, 'a> {
                 || self.tally.entry_of(row).is_some_and(|it| it.has_duplicate))
     }
 
+    fn follow(&self, row: &Row<'a>) -> impl Iterator<Item = Hold> + use<'a> {
+        self.source.cx.work.add(row.binding.names().count() * NAME_FOLLOWED);
+        holds_of(row)
+    }
+
     fn holders_of(&self, id: EditId) -> impl Iterator<Item = Dot> {
         let first_from = move |dot| self.tally.holders.first_from((id, dot)).filter(|it| it.0.0 == id);
         successors(first_from(FIRST_DOT), move |Only((_, dot))| first_from(next_dot(*dot)?)).map(|it| it.0.1)
@@ -100,7 +106,7 @@ impl<'a> Update<'_, 'a> {
                 continue;
             };
             let row = Row { place: entry.place, ..row };
-            for hold in holds_of(&row).filter(|hold| region.contains(&hold.id)) {
+            for hold in self.follow(&row).filter(|hold| region.contains(&hold.id)) {
                 outer.entry(hold.id).or_default().lower(hold.side, hold.ceiling(&row));
             }
         }
@@ -112,21 +118,25 @@ impl<'a> Update<'_, 'a> {
                 None => spent.push(row),
             }
         }
+        self.source.cx.work.add(placed.len() * ROW_COUNTED);
         order::settle(placed.iter_mut().map(|it| &mut it.row));
         (placed, spent)
     }
 
     /// The edits outside the region that its rows would lower, or may have let go of.
-    fn disturbed(&self, region: &Region, placed: &[Placed], spent: &[Row]) -> Vec<EditId> {
+    fn disturbed(&self, region: &Region, placed: &[Placed<'a>], spent: &[Row<'a>]) -> Vec<EditId> {
         let mut named = BTreeMap::<EditId, Ceilings>::new();
         for Placed { row, entry, .. } in placed {
-            for hold in holds_of(row) {
+            for hold in self.follow(row) {
                 let ceilings = named.entry(hold.id).or_default();
                 ceilings.lower(hold.side, hold.ceiling(row));
                 ceilings.has_eased |= row.place > entry.place;
             }
         }
-        spent.iter().flat_map(holds_of).for_each(|hold| named.entry(hold.id).or_default().has_eased = true);
+        spent
+            .iter()
+            .flat_map(|row| self.follow(row))
+            .for_each(|hold| named.entry(hold.id).or_default().has_eased = true);
         named.retain(|id, ceilings| {
             let may_move = |row: Row| {
                 self.tally.entry_of(&row).is_some_and(|entry| {
@@ -146,7 +156,7 @@ impl<'a> Update<'_, 'a> {
         let mut queue = VecDeque::from_iter(disturbed.iter().chain(&*region).copied());
         region.extend(disturbed);
         while let Some(id) = queue.pop_front().filter(|_| region.len() < wanted) {
-            for hold in self.tally.rows_with(self.source, id).flat_map(|row| holds_of(&row)) {
+            for hold in self.tally.rows_with(self.source, id).flat_map(|row| self.follow(&row)) {
                 if region.len() < wanted && region.insert(hold.id) {
                     queue.push_back(hold.id);
                 }

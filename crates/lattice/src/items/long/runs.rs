@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use crate::items::count::Context;
 use crate::items::row::{Packed, Row, Rows, unpack};
+use crate::items::work::{ROW_COUNTED, ROW_READ};
 use crate::wire::Origins;
 use crate::{Dot, Origin, Seen, Span};
 
@@ -118,7 +119,9 @@ impl<'a> Source<'a> {
             dot.number.saturating_sub(1),
         );
         let on_trial = self.on_trial.iter().filter(move |row| row.dot == dot).copied();
-        unpack(later.take_while(move |row| row.dot == dot)).chain(on_trial)
+        let rows = later.take_while(move |row| row.dot == dot).inspect(move |_| self.cx.work.add(ROW_READ));
+        self.cx.work.add(ROW_COUNTED);
+        unpack(rows).chain(on_trial)
     }
 
     pub fn row(self, dot: Dot, part: u8) -> Option<Row<'a>> {

@@ -29,6 +29,7 @@ pub(in crate::items) struct Tally {
     pub(super) sets: Tree<Set>,
     pub(super) line: Tree<Step, Effect>,
     pub(super) field_bytes: usize,
+    pub(super) put_count: usize,
     pub(super) rows: usize,
 }
 
@@ -222,6 +223,10 @@ impl Tally {
         self.field_bytes
     }
 
+    pub fn put_count(&self) -> usize {
+        self.put_count
+    }
+
     pub fn has_increase(&self) -> bool {
         self.first_increases().next().is_some()
     }
@@ -244,7 +249,24 @@ impl Tally {
 
     /// All parts of all copies. A sum's rows may share their dots.
     pub fn rows_with<'a>(&self, source: Source<'a>, id: EditId) -> impl Iterator<Item = Row<'a>> {
-        self.dots_of(id).flat_map(move |dot| source.rows_at(dot)).filter(move |row| row.id == id)
+        self.rows_near(source, id, None)
+    }
+
+    /// The same without the copies that have no standing row in the group, so that their rows need not be read.
+    pub(super) fn rows_near<'a>(
+        &self,
+        source: Source<'a>,
+        id: EditId,
+        group: Option<Group>,
+    ) -> impl Iterator<Item = Row<'a>> {
+        let has_any = move |dot: &Dot| {
+            let first = |group| self.standing.first_from((group, *dot, 0));
+            group.is_none_or(|group| first(group).is_some_and(|it| (it.key().0, it.dot) == (group, *dot)))
+        };
+        self.dots_of(id)
+            .filter(has_any)
+            .flat_map(move |dot| source.rows_at(dot))
+            .filter(move |row| row.id == id)
     }
 
     pub(super) fn dots_of(&self, id: EditId) -> impl Iterator<Item = Dot> {

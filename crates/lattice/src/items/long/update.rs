@@ -13,6 +13,7 @@ use super::tally::{
 use crate::items::count::{Fate, slot, worth_of_set};
 use crate::items::row::{Kind, Row};
 use crate::items::tree::{Entry, Only};
+use crate::items::work::ROW_COUNTED;
 use crate::{Dot, Origin};
 
 /// A removal that has spent this many rows one by one goes on [in bulk](super::bulk), if it takes one in `BULK_SHARE` of the rest.
@@ -125,6 +126,7 @@ impl<'t, 'a> Update<'t, 'a> {
     }
 
     pub(super) fn set_fate(&mut self, entry: Standing, fate: Fate) {
+        self.source.cx.work.add(ROW_COUNTED);
         self.tally
             .standing
             .update(entry.key(), |_| (fate != Fate::Spent).then_some(Standing { fate, ..entry }));
@@ -138,6 +140,7 @@ impl<'t, 'a> Update<'t, 'a> {
             Kind::Put => {
                 let bytes = sign as isize * entry.field_bytes as isize;
                 self.tally.field_bytes = self.tally.field_bytes.saturating_add_signed(bytes);
+                self.tally.put_count = self.tally.put_count.saturating_add_signed(sign as isize);
             }
             Kind::Set => {
                 let key = (entry.place, entry.dot, entry.part);
@@ -165,6 +168,7 @@ impl<'t, 'a> Update<'t, 'a> {
         let Some((mut from, last)) = self.changed_sets else { return };
         let mut largest = self.tally.sets.last_before(from).map_or(0, |set| set.largest);
         while let Some(set) = self.tally.sets.first_from(from) {
+            self.source.cx.work.add(ROW_COUNTED);
             let worth = worth_of_set(set.amount, &mut largest);
             if (worth, largest) != (set.worth, set.largest) {
                 self.add_to_line(slot(set.key.0, 0), worth - set.worth);
@@ -204,7 +208,7 @@ impl<'t, 'a> Update<'t, 'a> {
         self.remove_by_spans(removal, group, &groups, &own);
         for id in binding.names().filter(|id| *id != removal.id) {
             self.tally.removed_by_name.insert(Only((id, group)));
-            let named = self.tally.rows_with(self.source, id);
+            let named = self.tally.rows_near(self.source, id, removal.kind.has_field().then_some(group));
             for row in Vec::from_iter(named.filter(|row| removal.kind.reaches(removal.field, row.field))) {
                 self.tally.entry_of(&row).into_iter().for_each(|entry| self.spend(entry));
             }
@@ -280,7 +284,7 @@ impl<'t, 'a> Update<'t, 'a> {
             Some((number.checked_sub(first.number)?, Dot { number, ..first }))
         });
         let by_name = || {
-            let mut named = names().flat_map(|id| self.tally.rows_with(self.source, id));
+            let mut named = names().flat_map(|id| self.tally.rows_near(self.source, id, Some(INCREASES)));
             named.find(|row| row.kind.is_increase() && self.tally.entry_of(row).is_some()).map(|row| row.dot)
         };
         let backer = by_dot.max().map(|(_, dot)| dot).or_else(by_name);
