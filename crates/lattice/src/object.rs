@@ -105,7 +105,8 @@ pub trait Object: Clone + Send + 'static {
     fn needs_mending(&self) -> bool {
         false
     }
-    /// Puts those right that are agreed, in the entry for `turn`. A quantity may change by that.
+    /// Follows the deltas of an entry of format 5, and puts those right that are agreed. A quantity may change by that.
+    /// The entry's steps may then write what only that format can read.
     fn mend(&mut self, _turn: u64) {}
 
     /// Writes what a replica lacks that has merged `seen` and taken an earlier `turn`. Says false, and writes nothing,

@@ -128,7 +128,26 @@ impl<'a> Causality<'a> {
         (!decreases.is_empty()).then_some(Ties { decreases })
     }
 
+    /// Whether it is a decrease that may have seen an increase which a checkout of `agreed` lacks. Any part of it may
+    /// then count in the next round, so from here on it is not sure to take anything.
+    pub fn carry(&mut self, index: usize, agreed: &Knowledge, edits: &Edits) -> bool {
+        let (edit, outlook) = (&edits.all[index], &mut self.outlooks[index]);
+        let may_be_lacked = |&at: &usize| {
+            let may_see = outlook.as_ref().is_none_or(|it| it.may_see[edits.all[at].rank]);
+            edits.all[at].amount > 0 && may_see && !agreed.arrived[at] && !agreed.gone[at]
+        };
+        let is_carried = edit.is_decrease() && edits.slots[edit.slot].edits.iter().any(may_be_lacked);
+        outlook.iter_mut().filter(|_| is_carried).for_each(|it| it.sees.clear());
+        is_carried
+    }
+
+    /// An edit is seen by its name. So whoever saw one may also have seen another that a caller sent under that name.
     fn may_see(&self, index: usize, other: usize, all: &[Edit]) -> bool {
+        let mut namesakes = all[other].namesakes.iter().copied().chain([other]);
+        namesakes.any(|other| self.may_see_itself(index, other, all))
+    }
+
+    fn may_see_itself(&self, index: usize, other: usize, all: &[Edit]) -> bool {
         let (edit, other) = (&all[index], &all[other]);
         let is_cut_off = |side| {
             edit.makers.iter().all(|maker| {

@@ -85,6 +85,8 @@ pub struct Edit<'a> {
     pub names: Vec<usize>,
     /// The slot's edits that have it in the `after` of some copy, or follow it in its batch.
     pub namers: Vec<usize>,
+    /// The slot's edits that a caller has sent under the same name, with another body.
+    pub namesakes: Vec<usize>,
     /// No answer before this can lack the edit because another edit took it away.
     pub safe_until_us: u64,
     /// Of a set or remove: edits that are gone wherever it has arrived.
@@ -173,6 +175,7 @@ impl<'a> Edits<'a> {
             edits.add_parts(&request, &attempts[request.attempts[0]].call);
         }
         edits.note_names(timeline);
+        edits.note_namesakes(timeline);
         edits.note_stragglers(timeline, run);
         edits
     }
@@ -258,6 +261,22 @@ impl<'a> Edits<'a> {
         }
     }
 
+    fn note_namesakes(&mut self, timeline: &Timeline) {
+        let first = |edit: &Edit| timeline.attempts[edit.attempts[0]];
+        for slot in &self.slots {
+            let doubtful =
+                Vec::from_iter(slot.edits.iter().copied().filter(|&at| !self.all[at].is_genuine()));
+            for &index in &doubtful {
+                let own = first(&self.all[index]);
+                let is_namesake = |at: &usize| {
+                    let other = first(&self.all[*at]);
+                    Name::of(other) == Name::of(own) && other.call != own.call
+                };
+                self.all[index].namesakes = doubtful.iter().copied().filter(is_namesake).collect();
+            }
+        }
+    }
+
     fn note_stragglers(&mut self, timeline: &Timeline, run: &Circumstances) {
         for slot in self.slots.iter_mut().filter(|slot| slot.key.field.is_none()) {
             let edits = || slot.edits.iter().map(|&at| &self.all[at]);
@@ -300,6 +319,7 @@ impl<'a> Edit<'a> {
             sides: run.sides_of(first).filter(|side| tries().all(|it| run.is_sent_into(it, side))).collect(),
             names: Vec::new(),
             namers: Vec::new(),
+            namesakes: Vec::new(),
             safe_until_us: NEVER,
             takes: Vec::new(),
             takes_in_the_end: Vec::new(),

@@ -236,6 +236,9 @@ impl<'a> Judge<'a> {
         self.agreed.clone_from(&seen.state);
         if let Contents::Receipt(_) = sight.contents {
             for &index in seen.shown.iter().filter(|&&index| self.edits.can_be_bought(index)) {
+                if self.causality.carry(index, &self.agreed, &self.edits) {
+                    continue;
+                }
                 let witnesses = &mut self.witnesses[index];
                 witnesses.bought = Some(sight.answer);
                 witnesses.times_bought += 1;
@@ -254,7 +257,8 @@ impl<'a> Judge<'a> {
         for index in emptied.into_iter().filter(|&index| is_erased || self.edits.can_be_bought(index)) {
             self.maybe_bought.insert(index);
             let edit = &self.edits.all[index];
-            if edit.counts_once && edit.kind != Kind::Remove {
+            let is_carried = !is_erased && self.causality.carry(index, &self.agreed, &self.edits);
+            if edit.counts_once && edit.kind != Kind::Remove && !is_carried {
                 self.agreed.gone.insert(index);
                 self.witnesses[index].gone = Some(witness);
             }

@@ -13,7 +13,7 @@ use super::count::{Context, Fate};
 use super::erased::is_mask;
 use super::forgotten::{Forgotten, Memory};
 use super::pile::{Judged, Pile};
-use super::row::{Age, Kind, Packed, Row, Rows, unpack};
+use super::row::{Age, Edit, Kind, Packed, Row, Rows, edit_of, unpack};
 use super::settled::{Left, Settled};
 use super::{Items, sum};
 use crate::migrated::Past;
@@ -167,13 +167,6 @@ impl Items {
 fn is_old(row: &Row, passed: &Seen, cut: &Cut) -> bool {
     row.age == Age::Old
         || passed.has(row.dot) && row.age.millis().is_none_or(|millis| millis < cut.ids_before)
-}
-
-/// What the copies of one decrease share.
-type Edit = (EditId, u8, u32, i64);
-
-fn edit_of(row: &Row) -> Edit {
-    (row.id, row.part, row.batch, row.amount)
 }
 
 /// One collection's way over the piles.

@@ -11,6 +11,7 @@
 
 use super::OWN_FIELDS;
 use super::binding::Binding;
+use super::carry::is_carried;
 use super::retired::Retired;
 use super::row::{Kind, Row};
 use super::work::Work;
@@ -52,7 +53,7 @@ impl Context<'_> {
     /// Whether the row is spent whatever other rows there are.
     #[inline]
     pub fn is_spent_alone(&self, row: &Row) -> bool {
-        row.is_spent || !row.kind.can_stand() || self.bought.has(row.dot)
+        row.is_spent || !row.kind.can_stand() || self.bought.has(row.dot) && !is_carried(row)
     }
 }
 

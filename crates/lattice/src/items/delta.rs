@@ -192,6 +192,7 @@ impl Items {
     /// Joins a delta into `merged`, and into `agreed` too if that is the point.
     /// Dots that `retired` covers count as seen.
     pub fn join(&mut self, delta: &[u8], point: Point, retired: &Seen) -> Result<(), Malformed> {
+        self.turn.take_if(|_| point == Point::Agreed);
         let mut items = Reader(delta);
         let span = self.seen.read_span(&mut items, point)?;
         self.merge_items(items, &span, retired)?;

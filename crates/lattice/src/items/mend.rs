@@ -17,6 +17,7 @@ impl Items {
     }
 
     pub fn mend(&mut self, turn: u64) {
+        self.turn = turn.try_into().ok();
         if !self.needs_mending {
             return;
         }
@@ -41,13 +42,7 @@ impl Items {
             }
         });
         self.needs_mending = is_any_left;
-        for (item, rows) in mended {
-            let (cx, piles) = self.piles_mut();
-            piles.replace(cx, &item, &rows);
-            // A difference would leave a replica that is behind this turn with the rows as they were.
-            self.settled.get_or_insert_default().turn = turn;
-            (self.index, self.unreplicated) = (None, None);
-        }
+        self.rewrite_agreed(turn, mended);
     }
 }
 

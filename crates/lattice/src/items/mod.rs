@@ -13,6 +13,7 @@
 //! - [`piles`] stores the rows, [`pile`] reads one item's, and [`shown`] spares a read the walk over them;
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
 //! - [`import`] takes rows from another history;
+//! - [`carry`] keeps a decrease through a checkout that lacks its increase;
 //! - [`collect`] drops what no replica needs any more, with [`sum`] for long piles;
 //! - [`erased`] takes the text out of rows that must stay;
 //! - [`unreplicated`] finds the edits that a token must name;
@@ -22,6 +23,7 @@
 mod accept;
 mod bind;
 mod binding;
+mod carry;
 mod collect;
 mod count;
 mod delta;
@@ -47,6 +49,7 @@ mod unread;
 mod unreplicated;
 mod work;
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 pub(crate) use accept::{Part, Parts};
@@ -108,6 +111,8 @@ pub(crate) struct Items {
     young: u32,
     /// Some copy may have its parts out of order.
     needs_mending: bool,
+    /// Of the entry that is being taken, if that is of format 5. It is not stored.
+    turn: Option<NonZeroU64>,
     work: Work,
     settled: Option<Box<Settled>>,
     retired: Retired,
@@ -239,9 +244,22 @@ impl Items {
         self.piles.size().view_bytes
     }
 
-    /// Spends every agreed edit, but for the object's own fields.
+    /// Spends every agreed edit, but for the object's own fields and what is [carried](carry).
     pub fn check_out(&mut self) {
+        let carried = self.turn.map(|turn| (turn, self.carry()));
         self.buy(&self.seen.agreed.clone());
+        carried.into_iter().for_each(|(turn, piles)| self.rewrite_agreed(turn.get(), piles));
+    }
+
+    /// Gives these items these rows, which differ only in what is agreed.
+    fn rewrite_agreed(&mut self, turn: u64, changes: Vec<(Vec<u8>, Vec<u8>)>) {
+        for (item, rows) in changes {
+            let (cx, piles) = self.piles_mut();
+            piles.replace(cx, &item, &rows);
+            // A difference would leave a replica that is behind this turn with the rows as they were.
+            self.settled.get_or_insert_default().turn = turn;
+            (self.index, self.unreplicated) = (None, None);
+        }
     }
 
     fn buy(&mut self, bought: &Seen) {

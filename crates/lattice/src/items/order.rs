@@ -17,6 +17,7 @@ use std::borrow::Borrow;
 
 use smallvec::SmallVec;
 
+use super::carry::is_carried;
 use super::row::{Kind, Row};
 use crate::{Dot, EditId};
 
@@ -94,7 +95,10 @@ impl PartOrder {
     /// Whether the row has its copy's earlier parts before it.
     #[inline]
     pub fn admits(&mut self, row: &Row) -> bool {
-        let Some(side) = Side::of(row.kind).filter(|_| row.batch != 0 && !row.is_spent) else { return true };
+        let Some(side) = Side::of(row.kind).filter(|_| row.batch != 0 && !row.is_spent && !is_carried(row))
+        else {
+            return true;
+        };
         if self.copy != Some(row.dot) {
             *self = Self { copy: Some(row.dot), ..Self::default() };
         }

@@ -372,6 +372,7 @@ impl Piles {
             let (before, rows) = Summary::read(row.body).unwrap_or_default();
             let after = match pile.long {
                 Some(_) => beside.change_long(row.name, |long| long.check_out(cx.of_item(row.name))),
+                // Nor does a carried decrease show anything by itself.
                 None if pile.short.into_iter().all(|it| pile.cx.bought.has(it.dot)) => Summary::default(),
                 None => pile.count(Point::Merged).summary(),
             };

@@ -290,6 +290,13 @@ impl<'a> Row<'a> {
     }
 }
 
+/// What the copies of one decrease share.
+pub(super) type Edit = (EditId, u8, u32, i64);
+
+pub(super) fn edit_of(row: &Row) -> Edit {
+    (row.id, row.part, row.batch, row.amount)
+}
+
 /// A row of which only the dot has been read.
 #[derive(Clone, Copy)]
 pub(super) struct Packed<'a> {
@@ -308,6 +315,11 @@ impl<'a> Packed<'a> {
 
     pub fn is_put(&self) -> bool {
         self.content.first().is_some_and(|head| head & 7 == Kind::Put as u8)
+    }
+
+    #[inline]
+    pub fn is_decrease(&self) -> bool {
+        self.content.first().is_some_and(|head| head & 7 == Kind::Decrease as u8)
     }
 
     /// Whether it is an add that is [old](Age::Old), and not marked as spent. Most rows are.

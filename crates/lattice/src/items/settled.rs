@@ -8,7 +8,7 @@ use crate::{Dot, Malformed, Seen};
 pub(super) struct Settled {
     /// What was agreed at the last checkout.
     pub bought: Seen,
-    /// Of the last entry that has collected or [mended](super::mend) rows.
+    /// Of the last entry that has collected, [mended](super::mend) or [carried](super::carry) rows.
     pub turn: u64,
     /// All the cuts so far.
     pub passed: Seen,

@@ -287,14 +287,20 @@ impl History {
         self.learn(at, self.log.len() as u64)?;
         let (leader, shopper, item) = (&mut self.replicas[at], "ann", "milk");
         let operation = match self.rng.random_range(0..12) {
-            0 => Operation::Checkout { shopper, round: leader.object.round() },
+            0 | 11 => Operation::Checkout { shopper, round: leader.object.round() },
             1 => Operation::Erase,
             2..7 => Operation::Release { item, shopper },
             _ => Operation::Claim { item, shopper, for_s: None },
         };
         let cut = stable.and_then(|it| leader.object.cut(&it, |_| false));
         self.told.push(format!("{at} orders {operation:?}, with {cut:?}"));
-        let entry = Entry { delta: leader.delta(), operation: Some(operation.encode()), cut, retired: None };
+        let entry = Entry {
+            delta: leader.delta(),
+            operation: Some(operation.encode()),
+            cut,
+            retired: None,
+            is_of_format_5: self.rng.random_ratio(7, 8),
+        };
         let outcome = leader.take(&entry);
         self.note("a collection", entry.cut.is_some());
         self.log.push((entry, outcome));

@@ -1,6 +1,7 @@
 //! The objects, seen only through the `Object` trait.
 
 mod anything;
+mod carried;
 mod hostile;
 mod import_search;
 mod imports;

@@ -40,6 +40,7 @@ pub struct Entry {
     pub operation: Option<Vec<u8>>,
     pub cut: Option<Cut>,
     pub retired: Option<Seen>,
+    pub is_of_format_5: bool,
 }
 
 /// A counter shows as its item `milk`. The list's own fields have the empty item.
@@ -208,6 +209,9 @@ impl Replica {
     pub fn take(&mut self, entry: &Entry) -> Vec<u8> {
         self.turn += 1;
         self.object.agree(&entry.delta).unwrap();
+        if entry.is_of_format_5 {
+            self.object.mend(self.turn);
+        }
         self.have.join(self.object.seen(Point::Merged));
         let outcome = written(|out| entry.operation.iter().for_each(|it| self.object.step(it, out).unwrap()));
         entry.cut.iter().for_each(|cut| self.object.collect(self.turn, cut));

@@ -113,7 +113,7 @@ impl fmt::Debug for Entry {
 pub struct Flags {
     /// No earlier entry has an edit that the delta leaves unseen. That matters only if one of those is [lost](crate::repair).
     pub covers_earlier_edits: bool,
-    /// The object is [mended](Object::mend) once it has agreed on the delta.
+    /// It is of format 5, so the object is [mended](Object::mend) once it has agreed on the deltas.
     pub mends: bool,
 }
 

@@ -11,6 +11,7 @@ use super::side::Had;
 use super::takers::{Taker, takers};
 use super::{Draft, Pair, is_of_sum};
 use crate::import::{Doubt, Lacked};
+use crate::items::carry::is_carried;
 use crate::items::count::Fate;
 use crate::items::erased::is_mask;
 use crate::items::row::{Kind, Row};
@@ -276,11 +277,13 @@ impl<'a> Item<'a> {
             .filter(|it| self.sums == Sums::Later && it.1 == Fate::Counts && !sum_ids.is_empty())
         {
             // The live copy of such a decrease has seen only rows that now go. A second copy sees the sum.
-            if row.kind == Kind::Decrease && sees_sum(row) && live_ids.contains(&row.id) {
+            if row.kind == Kind::Decrease && !is_carried(row) && sees_sum(row) && live_ids.contains(&row.id) {
                 draft.make(self.name, *row, &Seen::NONE, &sum_ids);
             }
         }
-        for &(row, fate) in self.theirs.iter().filter(|it| !is_of_sum(&it.0) && !is_bequest(&it.0)) {
+        for &(row, fate) in
+            self.theirs.iter().filter(|it| !is_of_sum(&it.0) && !is_bequest(&it.0) && !is_carried(&it.0))
+        {
             let is_taken = row.kind.can_stand() && (fate == Fate::Spent || self.is_won(&row));
             let is_here = self.migrated.is_some() && row.id == EditId::NONE;
             let is_summed = row.is_spent && self.may_be_summed(&row);

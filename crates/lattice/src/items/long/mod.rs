@@ -76,6 +76,12 @@ impl Long {
 
     /// Follows [`Context::bought`].
     pub fn check_out(&mut self, cx: Context) {
+        // A tally spends by dots, and a carried row has one that is bought.
+        if self.merged.has_carried {
+            let mut bytes = Vec::new();
+            self.runs.write(&mut bytes);
+            return *self = Self::new(cx, Rows { bytes: &bytes, origins: cx.seen.origins() });
+        }
         let source = self.runs.source(cx);
         self.agreed.check_out(source);
         self.merged.check_out(source);

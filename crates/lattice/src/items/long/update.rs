@@ -10,6 +10,7 @@ use super::tally::{
     ALL_GROUPS, FIRST_DOT, Group, INCREASES, Key, OTHER_AMOUNTS, Removed, SEALS, Set, Standing, Step, Tally,
     after, after_origin, group_of_field, name_as_dot,
 };
+use crate::items::carry::is_carried;
 use crate::items::count::{Fate, slot, worth_of_set};
 use crate::items::row::{Kind, Row};
 use crate::items::tree::{Entry, Only};
@@ -30,6 +31,7 @@ impl Tally {
                 update.tally.copies.insert(Only(copy));
             }
             update.tally.rows += 1;
+            update.tally.has_carried |= is_carried(&row);
             if row.kind.is_removal() && !row.binding.is_empty() {
                 update.remove_by(&row);
             }

@@ -1,0 +1,73 @@
+//! Checkouts that have a decrease, and lack an add that it saw.
+
+use trellis_lattice::list::{Edit, Operation, Outcome};
+use trellis_lattice::{EditRequest, Object, Seen, Token};
+
+use crate::replica::{Entry, Replica, Sent, Shown, sealed};
+
+fn change(serial: u64, by: i64) -> EditRequest {
+    sealed(serial, &[Edit::Change { item: "milk", by }])
+}
+
+fn send(replica: &mut Replica, request: &EditRequest, token: &mut Token) -> Option<Sent> {
+    let (accepted, sent) = replica.submit(request, token).unwrap();
+    *token = replica.token_of_edit(token.clone(), request, accepted);
+    sent
+}
+
+/// Gives the milk in the receipt.
+fn check_out(replica: &mut Replica) -> i64 {
+    let operation = Some(Operation::Checkout { shopper: "bob", round: replica.object.round() }.encode());
+    let outcome =
+        replica.take(&Entry { delta: replica.delta(), operation, is_of_format_5: true, ..Entry::default() });
+    Shown::of(Outcome::decode(&outcome).unwrap().receipt.unwrap()).quantity("milk")
+}
+
+/// West has `stock` of milk, and that many spent rows. Ann adds 5 at east, and decreases at west. Gives her add too.
+fn decreased_at_west(stock: i64, spent_rows: usize, by: i64) -> (Replica, Sent, Token) {
+    let ([mut west, mut east], mut token) = ([1, 2].map(Replica::list), Token::default());
+    (0..spent_rows).for_each(|_| _ = west.plain(Edit::Remove { item: "milk" }));
+    if stock > 0 {
+        send(&mut west, &change(1, stock), &mut token);
+    }
+    let add = send(&mut east, &change(2, 5), &mut token).unwrap();
+    send(&mut west, &change(3, by), &mut token);
+    (west, add, token)
+}
+
+#[test]
+fn a_decrease_counts_once_between_the_receipt_and_the_next_round() {
+    for (stock, by, bought, left) in
+        [(0, -2, 0, 3), (1, -3, 0, 3), (10, -2, 8, 5), (2, -2, 0, 5), (1, -9, 0, 0)]
+    {
+        for (spent_rows, checkouts) in [(0, 1), (0, 3), (40, 1), (40, 3)] {
+            let (mut west, add, _) = decreased_at_west(stock, spent_rows, by);
+            assert_eq!(check_out(&mut west), bought);
+            for _ in 1..checkouts {
+                west.plain(Edit::Add { item: "milk", quantity: 7 });
+                west.collect(256);
+                assert_eq!(check_out(&mut west), 7, "a carried decrease takes from an add that it never saw");
+            }
+            west.reload();
+            west.apply(&add);
+            assert_eq!(west.shown().quantity("milk"), left, "{stock} {by} {spent_rows} {checkouts}");
+            assert_eq!(check_out(&mut west), left);
+            west.plain(Edit::Add { item: "milk", quantity: 1 });
+            assert_eq!((check_out(&mut west), west.collect(256).cut.is_some()), (1, true));
+            assert!(!west.bytes().windows(4).any(|it| it == b"milk"), "a row stays for good");
+        }
+    }
+}
+
+#[test]
+fn a_carried_decrease_is_still_its_edit() {
+    let (mut west, add, mut token) = decreased_at_west(1, 0, -3);
+    check_out(&mut west);
+    assert!(!west.object.has_difference(0, &Seen::NONE), "a replica that is behind would not get the row");
+    west.collect(256);
+    assert!(send(&mut west, &change(3, -3), &mut Token::default()).is_none());
+    send(&mut west, &sealed(4, &[Edit::Remove { item: "milk" }]), &mut token);
+    west.plain(Edit::Add { item: "milk", quantity: 4 });
+    west.apply(&add);
+    assert_eq!(west.shown().quantity("milk"), 4);
+}
