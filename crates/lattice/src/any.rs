@@ -157,8 +157,8 @@ impl Object for AnyObject {
         dispatch!(self, object => object.needs_mending(), Self::Unknown(_) => false)
     }
 
-    fn mend(&mut self, turn: u64) {
-        dispatch!(self, object => object.mend(turn), Self::Unknown(_) => ())
+    fn mend(&mut self, turn: u64) -> bool {
+        dispatch!(self, object => object.mend(turn), Self::Unknown(_) => false)
     }
 
     fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {

@@ -162,8 +162,8 @@ impl<T: Ordered> Object for Edited<T> {
         self.items.needs_mending()
     }
 
-    fn mend(&mut self, turn: u64) {
-        self.items.mend(turn);
+    fn mend(&mut self, turn: u64) -> bool {
+        self.items.mend(turn)
     }
 
     fn difference(&self, turn: u64, seen: &Seen, out: &mut Vec<u8>) -> bool {

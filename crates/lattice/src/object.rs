@@ -107,7 +107,10 @@ pub trait Object: Clone + Send + 'static {
     }
     /// Follows the deltas of an entry of format 5, and puts those right that are agreed. A quantity may change by that.
     /// The entry's steps may then write what only that format can read.
-    fn mend(&mut self, _turn: u64) {}
+    /// Says whether there were any.
+    fn mend(&mut self, _turn: u64) -> bool {
+        false
+    }
 
     /// Writes what a replica lacks that has merged `seen` and taken an earlier `turn`. Says false, and writes nothing,
     /// if only the whole object will do. That is never so while nothing is collected or retired.

@@ -50,7 +50,7 @@ pub use host::foreign::Foreign;
 pub use host::import::{Import, Imported};
 pub use host::kinship::Relation;
 pub use host::long_objects::CopiedBytes;
-pub use host::notices::Notice;
+pub use host::notices::{Cause, Notice, Revision};
 pub use host::outbox::{BatchId, Output};
 pub use host::prefetch::PREFETCHED;
 pub use host::settings::{Limits, Settings};

@@ -56,6 +56,8 @@ pub enum Feature {
     Apps,
     /// The cluster begins in the oldest format, and is mostly finalised in the storm. Each node learns that in its own time.
     Upgrade,
+    /// Sessions send what no library does: changes by 0, long batches on one item, any `after`, and older or newer tokens.
+    OddRequests,
 }
 
 impl Feature {
@@ -97,6 +99,8 @@ impl Feature {
             Self::Apps => 0.0,
             // CI runs these seeds besides. Use `--with upgrade` after a change that depends on the format.
             Self::Upgrade => 0.0,
+            // CI runs these seeds besides. Use `--with odd-requests` after a change to how edits are bound or counted.
+            Self::OddRequests => 0.0,
         }
     }
 
@@ -105,7 +109,8 @@ impl Feature {
         let mut aside = dice.aside();
         let is_on = |feature: &Self| {
             // One more throw would give every seed that once found a bug another run.
-            let dice = if matches!(feature, Self::Datagrams | Self::Apps | Self::Upgrade) {
+            let dice = if matches!(feature, Self::Datagrams | Self::Apps | Self::Upgrade | Self::OddRequests)
+            {
                 &mut aside
             } else {
                 &mut *dice

@@ -12,6 +12,7 @@
 //! A [`Session`] does no I/O. Call [`Session::next`], send the request, record the attempt, hand
 //! the answer to [`Session::observe`], and repeat.
 
+mod odd;
 mod sender;
 
 use rand::rngs::SmallRng;
@@ -86,6 +87,8 @@ pub struct Mix {
     pub several: f64,
     /// Of a claim expiring within three seconds. Off, since the final reads must then wait for the last one to end.
     pub expiring: f64,
+    /// Of each way in which an edit is [odd](odd). Off, since libraries send none of them.
+    pub odd: f64,
 }
 
 impl Default for Mix {
@@ -119,6 +122,7 @@ impl Default for Mix {
             stranded: 0.25,
             several: 0.2,
             expiring: 0.0,
+            odd: 0.0,
         }
     }
 }
@@ -232,6 +236,9 @@ impl Session {
             self.sender.give_up();
         }
         if !retries && let Some(edit) = self.sender.next() {
+            if !edit.answered.is_empty() && chance(&mut self.random, self.mix.odd) {
+                edit.token.clone_from(&self.token);
+            }
             return batch::into_call(edit.clone());
         }
         // A node that gave no answer is as likely to be left as to be asked again.
@@ -417,7 +424,8 @@ impl Session {
         }
         let (list, id, latest) = self.heading(unix_ms);
         let token = if self.sender.manner == Manner::Outbox { self.shown_token.clone() } else { latest };
-        let outgoing = self.sender.prepare(BatchRequest { list, id, token, edits, ..Default::default() });
+        let mut outgoing = self.sender.prepare(BatchRequest { list, id, token, edits, ..Default::default() });
+        self.make_odd(&mut outgoing.edit);
         if chance(&mut self.random, self.mix.hold_back) {
             self.held_back.push(self.sender.hold_back(&outgoing.edit));
         } else {

@@ -89,6 +89,36 @@ fn a_decrease_dies_with_what_it_decreased() {
 }
 
 #[test]
+fn a_decrease_may_outlast_a_checkout_only_for_an_add_which_that_lacked() {
+    let decreased = "ann east add milk 5 -> ok\nann west change milk -2 -> ok";
+    judge(
+        decreased,
+        &[
+            ("bob west checkout 0 -> won unheard=east; final -> milk=3", None),
+            ("bob west checkout 0 -> won unheard=east; final -> milk=2", Some(NothingInvented)),
+            ("bob west checkout 0 -> won milk=3; bob west add milk 9 -> ok; final -> milk=9", None),
+            (
+                "bob west checkout 0 -> won milk=3; bob west add milk 9 -> ok; final -> milk=7",
+                Some(EditsCountOnce),
+            ),
+        ],
+    );
+}
+
+/// Seed 8631925 of 0a842926.
+#[test]
+fn a_decrease_that_names_an_add_may_take_from_another_under_its_number_and_from_no_other() {
+    let decreased = "ann east add milk 50 n=1 -> ok\nwipe east\nann west change milk -2 n=2 -> ok";
+    judge(
+        decreased,
+        &[
+            ("ann west add milk 7 n=1 token=none -> ok; final -> milk=5", None),
+            ("ann west add milk 7 n=3 token=none -> ok; final -> milk=5", Some(EditsSurvive)),
+        ],
+    );
+}
+
+#[test]
 fn an_add_shows_whatever_decreases_it_came_after() {
     judge(
         "ann west add milk 1 -> ok\nann west change milk -1 -> ok\nbob east change milk -1 -> ok",

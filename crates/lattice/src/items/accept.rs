@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::bind::Terms;
+use super::binding::NewBinding;
 use super::count::Fate;
 use super::delta::{put_part, read_change};
 use super::erased::Masks;
@@ -10,7 +11,7 @@ use super::forgotten::Memory;
 use super::pile::Pile;
 use super::row::{Age, Kind, Row};
 use super::work::NAME_TAKEN;
-use super::{ITEM_OVERHEAD, Items, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS};
+use super::{ITEM_OVERHEAD, Items, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS, sealed};
 use crate::{Accepted, Dot, EditId, EditRequest, Origin, Point, Rejected, RequestId, Submission};
 
 /// One edit of a request, whose names and amounts are within their bounds.
@@ -189,12 +190,17 @@ impl Items {
             let needs_binding = takes || terms.may_hold_others();
             let pile = (needs_binding || may_overflow).then(|| self.piles.get(self.context(), item));
             let bound = pile.filter(|_| needs_binding).map(|pile| self.bind(terms, item, pile, takes));
-            let rows = terms.rows(parts, item, bound.as_ref());
+            let (rebound, mut rows);
+            rows = terms.rows(parts, item, bound.as_ref());
             if let Some(pile) = pile {
                 if takes {
                     self.check_blur(terms, item, pile, &rows)?;
                 }
                 if takes && !terms.accepted.was_current && !terms.accepted.saw_all {
+                    rebound = self.check_seals(terms, pile, &rows)?;
+                    for (row, binding) in rows.iter_mut().zip(&rebound) {
+                        row.binding = binding.as_ref().map_or(row.binding, NewBinding::get);
+                    }
                     self.check_token(terms, pile, &rows)?;
                 }
                 if may_overflow {
@@ -213,17 +219,19 @@ impl Items {
         }
     }
 
+    /// See [`sealed::rebind`].
+    fn check_seals(
+        &self,
+        terms: &Terms,
+        pile: Pile,
+        rows: &[Row],
+    ) -> Result<Vec<Option<NewBinding>>, Rejected> {
+        let refusal = if terms.must_be_fresh() { Rejected::StaleToken } else { Rejected::TokenTooOld };
+        if self.settled().has_seal { sealed::rebind(pile, rows).map_err(|_| refusal) } else { Ok(Vec::new()) }
+    }
+
     /// For rows whose token lacks some of the object's edits.
     fn check_token(&self, terms: &Terms, pile: Pile, rows: &[Row]) -> Result<(), Rejected> {
-        let taker = rows.iter().find(|row| matches!(row.kind, Kind::Set | Kind::Remove) || row.amount < 0);
-        if let Some(taker) = taker.filter(|_| self.settled().has_seal) {
-            let is_cut_into = |seal: Row| {
-                seal.binding.saw().any(|dot| pile.cx.reach(taker.binding, dot.origin) < dot.number)
-            };
-            if pile.count(Point::Merged).seals().any(is_cut_into) {
-                return Err(if terms.must_be_fresh() { Rejected::StaleToken } else { Rejected::TokenTooOld });
-            }
-        }
         if !terms.must_be_fresh() {
             return Ok(());
         }

@@ -16,10 +16,11 @@ impl Items {
         self.needs_mending
     }
 
-    pub fn mend(&mut self, turn: u64) {
+    /// Says whether any row has changed.
+    pub fn mend(&mut self, turn: u64) -> bool {
         self.turn = turn.try_into().ok();
         if !self.needs_mending {
-            return;
+            return false;
         }
         let (cx, mut mended, mut is_any_left) = (self.context(), Vec::new(), false);
         self.piles.visit(cx, None, |item, pile| {
@@ -42,7 +43,9 @@ impl Items {
             }
         });
         self.needs_mending = is_any_left;
+        let has_changed = !mended.is_empty();
         self.rewrite_agreed(turn, mended);
+        has_changed
     }
 }
 

@@ -14,7 +14,7 @@
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
 //! - [`import`] takes rows from another history;
 //! - [`carry`] keeps a decrease through a checkout that lacks its increase;
-//! - [`collect`] drops what no replica needs any more, with [`sum`] for long piles;
+//! - [`collect`] drops what no replica needs any more, with [`sum`] for long piles, and [`sealed`] for the edits that meet one;
 //! - [`erased`] takes the text out of rows that must stay;
 //! - [`unreplicated`] finds the edits that a token must name;
 //! - [`work`] counts what an edit costs;
@@ -39,6 +39,7 @@ mod pile;
 mod piles;
 mod retired;
 mod row;
+mod sealed;
 mod settled;
 mod shadow;
 mod shown;

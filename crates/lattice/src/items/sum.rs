@@ -1,7 +1,7 @@
 //! Replacing the oldest standing edits of a long item by a few rows with the same effect.
 //!
 //! An edit that saw only some of them could no longer take just those. So it takes two collections. The first *seals*
-//! them: from then on a replica accepts no edit that takes without having seen them all. The second *sums* them, once
+//! them: from then on a replica accepts no edit that would [cut into](super::sealed) them. The second *sums* them, once
 //! every replica has had the seal and all that was accepted before is agreed.
 //!
 //! A sum is made of ordinary rows, so the [rule](super::count) knows nothing of it. Only a disk that was old, empty or given

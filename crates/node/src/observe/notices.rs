@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tracing::field::debug;
-use trellis_replica::Notice;
+use trellis_replica::{Cause, Notice, Revision};
 
 use crate::backup::on_host;
 use crate::node::Node;
@@ -19,7 +19,10 @@ pub async fn log_notices(node: Arc<Node>) {
         tokio::time::sleep(EVERY).await;
         let mut kinds = BTreeMap::<Notice, BTreeSet<u32>>::new();
         for worker in 0..node.inboxes.all().len() {
-            for (shard, notice) in on_host(&node, worker, Host::take_notices).await {
+            let take = |host: &mut Host| (host.take_notices(), host.take_revisions());
+            let (notices, revisions) = on_host(&node, worker, take).await;
+            revisions.iter().for_each(log_revision);
+            for (shard, notice) in notices {
                 tracing::debug!(shard = shard.0, ?notice);
                 let kind =
                     if let Notice::Elected { .. } = notice { Notice::Elected { term: 0 } } else { notice };
@@ -28,6 +31,23 @@ pub async fn log_notices(node: Arc<Node>) {
         }
         kinds.into_iter().for_each(|(kind, shards)| log(&node, kind, &shards));
     }
+}
+
+/// Each has a line of its own, since an operator must look into every such list.
+fn log_revision(Revision { cause, key, position }: &Revision) {
+    let (event, text) = match cause {
+        Cause::Mended => (
+            "mended",
+            "an older build stored a batch of this list out of order; a quantity may change now, and replicas may have \
+             given different outcomes up to this position",
+        ),
+        Cause::Outvoted => (
+            "outvoted",
+            "this node's copy of the list contradicts the majority's, and is replaced; claims that this node has \
+             answered up to this position may have other outcomes now",
+        ),
+    };
+    tracing::warn!(event, list = key.name(), position, "{text}");
 }
 
 fn log(node: &Node, notice: Notice, shards: &BTreeSet<u32>) {

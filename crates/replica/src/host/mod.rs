@@ -699,6 +699,10 @@ impl<O: Object> Host<O> {
         self.cx.notices.take()
     }
 
+    pub fn take_revisions(&mut self) -> Vec<notices::Revision> {
+        self.cx.notices.take_revisions()
+    }
+
     pub fn status(&self) -> Status {
         let shards = || self.shards.iter().flatten().filter(|shard| shard.replica.is_open());
         Status {

@@ -1,6 +1,7 @@
 //! What an operator should hear of. The core does no I/O, so it queues these, and the node takes them for its log.
 //! No rule of the protocol depends on them.
 
+use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 
 use crate::ShardId;
@@ -23,14 +24,40 @@ pub enum Notice {
     Settled,
 }
 
+/// An object that may no longer be what this replica has told clients of it, up to a position.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Revision {
+    pub cause: Cause,
+    pub key: Key,
+    pub position: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// See [`Object::mend`](trellis_lattice::Object::mend).
+    Mended,
+    /// A majority had other contents at the same point, so this replica takes their copy, with its outcomes.
+    Outvoted,
+}
+
 #[derive(Default)]
-pub struct Notices(Vec<(ShardId, Notice)>);
+pub struct Notices(Vec<(ShardId, Notice)>, Vec<Revision>);
 
 impl Notices {
     pub fn add(&mut self, shard: ShardId, notice: Notice) {
         if self.0.len() < MAX_QUEUED && self.0.last() != Some(&(shard, notice)) {
             self.0.push((shard, notice));
         }
+    }
+
+    pub fn add_revision(&mut self, cause: Cause, key: &Key, position: u64) {
+        if self.1.len() < MAX_QUEUED {
+            self.1.push(Revision { cause, key: key.clone(), position });
+        }
+    }
+
+    pub fn take_revisions(&mut self) -> Vec<Revision> {
+        std::mem::take(&mut self.1)
     }
 
     pub fn take(&mut self) -> Vec<(ShardId, Notice)> {

@@ -14,6 +14,7 @@ use trellis_lattice::{Cut, Key, Malformed, Object, Point, Seen};
 
 pub use super::operation::Operation;
 use crate::claims::offer::Verdict;
+use crate::host::notices::Cause;
 use crate::message::Message;
 use crate::object::fingerprint::Fingerprint;
 use crate::object::history::Kept;
@@ -169,6 +170,7 @@ impl EarlyEntries {
 /// What an entry has done to its object, beside agreeing on its delta.
 #[derive(Clone, Copy)]
 pub struct Tidied {
+    pub has_mended: bool,
     pub has_collected: bool,
     pub has_retired: bool,
 }
@@ -228,15 +230,13 @@ impl Entry {
         // Bytes that are malformed are so at every replica, and change nothing at any.
         let is_agreed = object.agree(&self.delta).is_ok();
         self.offered_edits.iter().filter(|_| is_agreed).for_each(|delta| _ = object.agree(delta));
-        if self.flags.mends {
-            object.mend(self.turn);
-        }
+        let has_mended = self.flags.mends && object.mend(self.turn);
         let cut = self.cut.as_ref().filter(|_| is_agreed);
         cut.inspect(|cut| object.collect(self.turn, cut));
         let retirements = object.seen(Point::Merged).retirements();
         let dots = self.retires.as_ref().filter(|dots| dots.retirements() > retirements);
         dots.inspect(|dots| object.retire(dots));
-        Tidied { has_collected: cut.is_some(), has_retired: dots.is_some() }
+        Tidied { has_mended, has_collected: cut.is_some(), has_retired: dots.is_some() }
     }
 }
 
@@ -329,6 +329,9 @@ impl<O: Object> Visit<'_, O> {
         };
         self.slot.written_in = self.slot.written_in.max(logged_in);
         self.cx.counters.collections += u64::from(tidied.has_collected);
+        if tidied.has_mended {
+            self.cx.notices.add_revision(Cause::Mended, &self.slot.key, self.slot.head.position);
+        }
         if let Some(dots) = entry.retires.as_ref().filter(|_| tidied.has_retired) {
             self.slot.remember(self.replica, dots, &[]);
         }

@@ -19,6 +19,7 @@ use super::{Case, Coverage, Damage, RepairMessage, Retry};
 use crate::disk::job::object_key;
 use crate::disk::record::Record;
 use crate::host::context::Context;
+use crate::host::notices::Cause;
 use crate::object::history::History;
 use crate::object::slot::{Head, decode_row};
 use crate::object::task::{Replay, Task};
@@ -484,6 +485,7 @@ impl<O: Object> Visit<'_, O> {
 
     fn discard(&mut self) {
         self.cx.counters.differences_repaired += 1;
+        self.cx.notices.add_revision(Cause::Outvoted, &self.slot.key, self.slot.head.position);
         let slot = &mut *self.slot;
         (slot.object, slot.head, slot.unspoken) = (O::empty(&slot.key), Head::default(), None);
         (slot.history, slot.changed) = (History::stored(&slot.head), true);
