@@ -247,7 +247,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of what it may remember for an absent replica."
-          action: Bring the replica back, declare its disk destroyed, or raise `remember_mib`. Past the limit, an edit that was sent both to it and to another may count twice.
+          action: Bring the replica back, declare its disk destroyed, or raise `remember_mib`. Past the limit the others keep only ids for it, which still take about 11 bytes an edit.
 
       - alert: TrellisGaveUpOnAReplica
         expr: trellis_shards{state="given_up_on_a_replica"} > 0

@@ -1,6 +1,6 @@
 # A repeated removal was acknowledged by a replica that did not store it
 
-Status: fixed, unless the token no longer says what the removal had seen.
+Status: fixed. It was found by reading, and its rest was listed as a loss by a model that went through the known issues.
 
 ## How it showed
 
@@ -22,10 +22,15 @@ A named edit whose id has expired now gets `id_expired` from a replica that lack
 
 Ann removes milk at west, Bob adds milk at east, and Ann reads both at west. Or Bob adds it first, Ann reads, removes it, and reads again. East is cut off from west's edits, and gets the same repeat with the same token.
 It must take Bob's milk in the second history, and must not in the first. To refuse would tell Ann that an edit failed which she has seen succeed.
-So east still says "done" on the strength of the first answer. If that copy is lost, her session gets `session_lost`. To tell the two apart, a token would need a version vector for each edit.
+At first east still said "done" on the strength of the first answer, which broke the promise that an answer means a copy on that disk. It now says `unknown`, which is true in both histories, until the first copy has come. To tell the two apart, a token would need a version vector for each edit.
 
-The first version also stored a batch that decreases an item and then adds to it. The oracle objected: the newer token covers the batch's own add, so the decrease began to count. Such a batch is still only answered.
+The first version also stored a batch that decreases an item and then adds to it. The oracle objected: the newer token covers the batch's own add, so the decrease began to count. Such a batch gets `unknown` too.
 
 ## Test
 
-`a_removal_that_its_token_names_is_stored_again_unless_it_would_take_more` in `crates/lattice/tests/lattice/stories.rs`.
+`a_removal_that_its_token_names_is_stored_again_or_not_acknowledged` in `crates/lattice/tests/lattice/stories.rs`.
+The lattice's test world demands that whoever answers an edit has it, and `trellis check` has lost its allowance for such repeats.
+
+## Cost
+
+Such a repeat is not answered behind a cut. The libraries repeat an edit with its first token, and never meet it.

@@ -8,8 +8,8 @@ use crate::list::InDoubt;
 use crate::list::{self, List};
 use crate::register::{self, Register};
 use crate::{
-    Accepted, Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, RecentEdits, Rejected, Seen,
-    Submission,
+    Accepted, Cut, Dot, Garbage, ItemKey, Key, Malformed, Object, Point, Purpose, RecentEdits, Rejected,
+    Seen, Submission,
 };
 
 #[derive(Clone, Debug)]
@@ -41,6 +41,18 @@ pub fn is_timed(key: &Key, operation: &[u8]) -> bool {
             list::Operation::decode(operation),
             Ok(Claim { for_s: Some(_), .. } | ClaimAll { for_s: Some(_), .. })
         )
+}
+
+/// The items whose quantities an outcome tells, without its list. None if it tells of the whole object.
+pub fn items_told_by(key: &Key, operation: &[u8], outcome: &[u8]) -> Option<Vec<ItemKey>> {
+    let outcome = list::Outcome::decode(outcome).ok().filter(|_| key.kind() == Some(list::KIND))?;
+    let claimed = list::Operation::decode(operation).ok()?.claimed();
+    let is_told = |item: &&str| match outcome.verdict {
+        list::Verdict::Absent => outcome.item.is_none_or(|it| it == *item),
+        verdict => verdict == list::Verdict::Won,
+    };
+    let is_of_all = outcome.receipt.is_some() || outcome.verdict == list::Verdict::Erased;
+    (!is_of_all).then(|| claimed.filter(is_told).map(|item| ItemKey::of(item.as_bytes())).collect())
 }
 
 macro_rules! dispatch {
@@ -117,8 +129,8 @@ impl Object for AnyObject {
         dispatch!(self, object => object.unreplicated_edits(everywhere), Self::Unknown(_) => RecentEdits::new())
     }
 
-    fn takes_away(&self, edit: &[u8]) -> bool {
-        dispatch!(self, object => object.takes_away(edit), Self::Unknown(_) => false)
+    fn taken_items(&self, edit: &[u8]) -> Vec<ItemKey> {
+        dispatch!(self, object => object.taken_items(edit), Self::Unknown(_) => Vec::new())
     }
 
     fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<Accepted, Rejected> {

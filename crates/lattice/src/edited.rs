@@ -7,8 +7,8 @@ use crate::items::{Items, Parts};
 use crate::list::InDoubt;
 use crate::wire::Reader;
 use crate::{
-    Accepted, Cut, Dot, Garbage, Key, Malformed, Object, Point, Purpose, RecentEdits, Rejected, Seen,
-    Submission,
+    Accepted, Cut, Dot, Garbage, ItemKey, Key, Malformed, Object, Point, Purpose, RecentEdits, Rejected,
+    Seen, Submission,
 };
 
 /// The part of an object that only steps change, so that it is the same at both points.
@@ -120,8 +120,13 @@ impl<T: Ordered> Object for Edited<T> {
         self.items.unreplicated_edits(everywhere)
     }
 
-    fn takes_away(&self, edit: &[u8]) -> bool {
-        T::parts(edit).is_ok_and(|parts| parts.iter().any(|part| part.takes()))
+    fn taken_items(&self, edit: &[u8]) -> Vec<ItemKey> {
+        T::parts(edit)
+            .iter()
+            .flatten()
+            .filter(|part| part.takes())
+            .map(|part| ItemKey::of(part.item))
+            .collect()
     }
 
     fn prepare(&mut self, submission: &Submission, change: &mut Vec<u8>) -> Result<Accepted, Rejected> {

@@ -23,7 +23,7 @@ mod token;
 mod version;
 mod wire;
 
-pub use any::{AnyObject, is_erasure, is_timed, round_of_receipt};
+pub use any::{AnyObject, is_erasure, is_timed, items_told_by, round_of_receipt};
 pub use deadlines::Deadlines;
 pub use items::{changes_of_delta, id_of_change, seen_of_delta, shadow_of_change};
 pub use key::Key;
@@ -31,7 +31,7 @@ pub use object::{Accepted, Cut, Garbage, Malformed, Object, Point, Rejected, Sub
 pub use prefetch::{Purpose, prefetch};
 pub use request::{EditId, EditRequest, RequestId, Writer};
 pub use spans::Span;
-pub use token::{Recent, RecentEdits, Token};
+pub use token::{ItemKey, Recent, RecentEdits, Token};
 pub use version::{Dot, Frontier, Origin, Seen};
 
 /// An edit as its object's type encodes it. Most fit inline.

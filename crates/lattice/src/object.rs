@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::import::{Doubt, Kinship, Lacked};
 use crate::list::InDoubt;
 use crate::token::{ItemFilter, Name, SeenWhole};
-use crate::{Dot, EditId, EditRequest, Key, Purpose, RecentEdits, Seen, Token};
+use crate::{Dot, EditId, EditRequest, ItemKey, Key, Purpose, RecentEdits, Seen, Token};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
 ///
@@ -65,9 +65,13 @@ pub trait Object: Clone + Send + 'static {
         RecentEdits::new()
     }
 
+    /// The items of which the edit takes what it has seen.
+    fn taken_items(&self, _edit: &[u8]) -> Vec<ItemKey> {
+        Vec::new()
+    }
     /// Whether what the edit does depends on what it has seen.
-    fn takes_away(&self, _edit: &[u8]) -> bool {
-        false
+    fn takes_away(&self, edit: &[u8]) -> bool {
+        !self.taken_items(edit).is_empty()
     }
     /// Turns a client's edit into a change that means the same at every replica, or writes nothing if it is a repeat.
     /// No other method refuses an edit. Only caches change here.
@@ -212,6 +216,7 @@ pub struct Malformed;
 #[derive(Clone, Copy, Debug)]
 pub struct Submission<'a> {
     pub request: &'a EditRequest,
+    /// Its [sight](EditRequest::sight).
     pub token: &'a Token,
     /// The dots that the edit may have seen, and that the object lacks.
     pub ahead: &'a Seen,
@@ -263,6 +268,9 @@ pub enum Rejected {
     StaleToken,
     /// It says `only_seen`, and its token lacks edits that are being summed with others, or cannot tell which are its own.
     TokenTooOld,
+    /// It takes, and its token is from after its first answer. The object lacks that copy, and one that was bound to this
+    /// token could take later edits.
+    LacksFirstCopy,
     /// Its `answered` is not the token of its own answer.
     NotItsAnswer,
 }
@@ -281,10 +289,17 @@ pub struct Cut {
     pub turn: u64,
     /// Dots that some edit still waits for, though they have come and been retired.
     pub retired: Seen,
-    /// An item with over twice so many standing edits has all but so many summed. None while none may be.
+    /// An item with over twice so many standing edits has all but so many summed. None while a replica is left out.
     pub unsummed: Option<u32>,
     /// In days since 1970, the least and the most that the date can be. They age the numbers of writers.
     pub days: (u32, u32),
+}
+
+impl Cut {
+    /// Whether some replica has been away for so long that the cut goes on without it.
+    pub(crate) fn leaves_a_replica_out(&self) -> bool {
+        self.unsummed.is_none()
+    }
 }
 
 /// How much an object holds that [`Object::collect`] may come to drop.

@@ -1,5 +1,7 @@
 //! An edit as a client asks for it.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -10,6 +12,19 @@ use crate::{EditBytes, Token};
 pub struct RequestId(pub [u8; 16]);
 
 impl RequestId {
+    /// In place of the last three random bytes. Another id that has them by chance comes to no harm.
+    const NODES_MARK: [u8; 3] = *b"\x7e\x11\x15";
+
+    /// An id that a node makes for an edit. Its first copy has seen all that its replica had, and a repeat has not.
+    pub fn made_by_a_node(mut self) -> Self {
+        self.0[13..].copy_from_slice(&Self::NODES_MARK);
+        self
+    }
+
+    pub(crate) fn is_made_by_a_node(self) -> bool {
+        self.0.ends_with(&Self::NODES_MARK)
+    }
+
     pub fn unix_millis(self) -> u64 {
         (u128::from_be_bytes(self.0) >> 80) as u64
     }
@@ -70,6 +85,12 @@ impl EditRequest {
     /// Whether it is refused if edits that its token lacks change its result.
     pub fn must_be_fresh(&self) -> bool {
         !(self.only_seen || self.is_first_copy || self.answered.is_some())
+    }
+
+    /// The token that says what it has seen. One from after its first answer may cover later edits, which it must not take.
+    pub fn sight<'a>(&self, token: &'a Token) -> Cow<'a, Token> {
+        let answered = self.answered.as_deref().filter(|it| token.is_from_after(self.edit_id(), Some(it)));
+        answered.and_then(|it| it.before_its_edit(self.edit_id())).map_or(Cow::Borrowed(token), Cow::Owned)
     }
 
     pub fn edit_id(&self) -> EditId {

@@ -94,6 +94,12 @@ impl Spans {
         });
     }
 
+    /// Takes the dot out if a span ends with it.
+    pub fn drop_if_last(&mut self, dot: Dot) {
+        self.0.iter_mut().filter(|it| it.last_dot() == dot).for_each(|it| it.last -= 1);
+        self.0.retain(|it| it.after < it.last);
+    }
+
     /// Moves those into the vector that leave no gap there.
     pub fn move_into(&mut self, seen: &mut Seen) {
         self.0.retain(|span| {

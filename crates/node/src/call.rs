@@ -234,7 +234,11 @@ impl Rules<'_> {
             (!answered.is_empty()).then(|| self.seal.open(&key, answered, self.format).map(Box::new));
         let request = EditRequest {
             edit,
-            id: (!id.is_empty() || number == 0).then(|| self.id(id)).transpose()?,
+            id: match (id, number) {
+                ("", 0) => Some(self.id(id)?.made_by_a_node()),
+                ("", _) => None,
+                _ => Some(self.id(id)?),
+            },
             is_first_copy: id.is_empty() && number == 0,
             writer: parse_writer(writer, number)?,
             number,

@@ -344,16 +344,7 @@ impl<'a> Edit<'a> {
                 forgotten += u32::from(is_new_again || returns_late);
             }
             if acknowledged {
-                // A node that recognises a removal or a decrease in its own, newer token keeps no copy, which would see too much.
-                let may_be_in_token = attempt.call.takes_away()
-                    && attempt.answered_token.is_empty()
-                    && tries().any(|it| it.token != attempt.token)
-                    && !run.precedes(timeline.token_given_us(at), sent_us);
-                let custody = match may_be_in_token {
-                    true => Custody { sure_until_us: 0, lost_for_good: !edit.copies_meet },
-                    false => run.custody(attempt),
-                };
-                edit.acks.push(Ack { attempt, custody });
+                edit.acks.push(Ack { attempt, custody: run.custody(attempt) });
             }
         }
         let forgotten = forgotten.min(edit.copies - 1);

@@ -97,7 +97,10 @@ impl Items {
             if terms.submission.is_old(terms.age) {
                 return Err(Rejected::IdExpired(terms.submission.old_ids_before));
             }
-            change.append(&mut new);
+            // Its other parts may be summed.
+            if self.settled().forgotten.recall(terms.id, terms.age) == Memory::New {
+                change.append(&mut new);
+            }
         }
         Ok(())
     }
@@ -126,31 +129,39 @@ impl Items {
         if request.is_first_copy {
             return Ok(None);
         }
-        let judged = self.judge_unknown(terms.submission, terms.age);
+        let judged = self.judge_unknown(terms.submission, terms.id, terms.age);
         let named = token.names().find(|it| it.id == terms.id && request.answered.is_none());
         // A decrease would count on the strength of its own batch's later adds, whose first copy the token may cover.
         let may_take_more = || {
             parts.len() > 1 && parts.iter().any(|it| it.kind == Kind::Decrease)
                 || parts.iter().any(Part::takes) && !token.has_seen_no_more_than(name)
         };
+        let has_all = terms.submission.ahead.is_empty();
+        let is_from_after = token.is_from_after(terms.id, request.answered.as_deref());
         match named {
             Some(named) if named != name => Err(Rejected::IdReused),
             // Its only copy may be on another disk, and an answer would say that it is on this one.
             Some(_) if judged == Err(Rejected::UnverifiedId) => Err(Rejected::UnverifiedId),
-            Some(_) if judged.is_err() && terms.submission.ahead.is_empty() => Ok(Some(base)),
-            // The token is from after the first answer. A copy that was bound to it would take later edits.
-            Some(_) if judged.is_ok() && may_take_more() => Ok(Some(base)),
+            Some(_) if judged.is_err() && has_all => Ok(Some(base)),
+            // A copy that was bound to this token would take later edits, and an answer without one would say that it is here.
+            _ if is_from_after && judged == Ok(false) && may_take_more() => {
+                if has_all {
+                    Ok(Some(base))
+                } else {
+                    Err(Rejected::LacksFirstCopy)
+                }
+            }
             _ => judged.map(|has_run| has_run.then_some(base)),
         }
     }
 
     /// Whether an edit that has no row here was taken all the same, or why that cannot be told.
-    fn judge_unknown(&self, submission: &Submission, age: Age) -> Result<bool, Rejected> {
+    fn judge_unknown(&self, submission: &Submission, id: EditId, age: Age) -> Result<bool, Rejected> {
         let may_be_bequeathed = submission.is_old(age) || matches!(age, Age::Numbered(..));
         let memory = if may_be_bequeathed {
-            self.recall_with_bequests(age)
+            self.recall_with_bequests(id, age)
         } else {
-            self.settled().forgotten.recall(age)
+            self.settled().forgotten.recall(id, age)
         };
         match memory {
             Memory::Taken => Ok(true),
@@ -165,13 +176,14 @@ impl Items {
     fn check_order(&self, submission: &Submission) -> Result<Vec<EditId>, Rejected> {
         let EditRequest { after, writer, id: own, .. } = submission.request;
         let is_lacking = |id: &&RequestId| Some(**id) != *own && self.is_unknown(submission, (**id).into());
-        let judge = |id: &RequestId| match self.judge_unknown(submission, Age::of_id(*id, *writer)) {
-            Ok(false) if !submission.unsalvaged.contains(&(*id).into()) => {
-                Some(Err(Rejected::LacksEarlierEdit))
-            }
-            Ok(false) | Err(Rejected::UnverifiedId) => Some(Ok(EditId::from(*id))),
-            _ => None,
-        };
+        let judge =
+            |id: &RequestId| match self.judge_unknown(submission, (*id).into(), Age::of_id(*id, *writer)) {
+                Ok(false) if !submission.unsalvaged.contains(&(*id).into()) => {
+                    Some(Err(Rejected::LacksEarlierEdit))
+                }
+                Ok(false) | Err(Rejected::UnverifiedId) => Some(Ok(EditId::from(*id))),
+                _ => None,
+            };
         after.iter().filter(is_lacking).filter_map(judge).collect()
     }
 

@@ -73,7 +73,13 @@ impl Items {
         let (mut base, mut clock, mut saw) = (self.clock.max(token.clock), token.clock, token.saw.clone());
         let is_unknown =
             |it: &&RequestId| Some(**it) != request.id && self.is_unknown(submission, (**it).into());
-        if let unknown @ 1.. = request.after.iter().filter(is_unknown).count() as u64 {
+        // The lowest copy speaks. That must be the first, if it has seen more than any token can tell a repeat.
+        let is_blind_repeat = !request.is_first_copy
+            && request.answered.is_none()
+            && request.id.is_some_and(RequestId::is_made_by_a_node);
+        if let unknown @ 1.. =
+            request.after.iter().filter(is_unknown).count() as u64 + u64::from(is_blind_repeat)
+        {
             base = base.saturating_add(unknown * ROOM_FOR_UNKNOWN_EDIT).min(MAX_PLACE);
             clock = base;
         }
@@ -90,11 +96,7 @@ impl Items {
                 (clock, saw, own) = (base, answered.saw.clone(), answered.own());
             }
         }
-        // The retired edits were agreed here before they were retired, and the token has all that was agreed by then.
-        if saw.retirements() > merged.retirements() {
-            saw.join(self.seen(Point::Agreed));
-        }
-        saw.retain(|dot| !dot.is_edit() || self.knows_origin(ahead, dot));
+        let saw = self.bindable(saw, ahead);
 
         let batch = if parts.len() > 1 { (xxh3_64(&request.edit) as u32).max(1) } else { 0 };
         let name = Name { id, item: Name::ANY_ITEM, body: 0 };
@@ -118,9 +120,14 @@ impl Items {
         Ok(terms)
     }
 
-    /// Otherwise it is retired, and has no row left.
-    pub(super) fn knows_origin(&self, ahead: &Seen, dot: Dot) -> bool {
-        self.seen.merged.get(dot.origin) > 0 || ahead.get(dot.origin) > 0
+    /// A token's vector, as a binding has it.
+    pub(super) fn bindable(&self, mut saw: Seen, ahead: &Seen) -> Seen {
+        // The retired edits were agreed here before they were retired, and the token has all that was agreed by then.
+        if saw.retirements() > self.seen(Point::Merged).retirements() {
+            saw.join(self.seen(Point::Agreed));
+        }
+        saw.retain(|dot| !dot.is_edit() || self.seen.merged.get(dot.origin) > 0 || ahead.get(dot.origin) > 0);
+        saw
     }
 
     /// Whether neither this replica nor the token has the edit.
@@ -195,7 +202,8 @@ impl Terms<'_> {
     pub fn row<'p>(&self, index: usize, part: &Part<'p>) -> Row<'p> {
         let (Self { id, age, batch, .. }, Part { field, text, .. }) = (self, *part);
         let plain = Row::new(Row::NEXT_DOT, part.kind, part.amount);
-        Row { id: *id, age: *age, batch: *batch, part: index as u8, field, text, ..plain }
+        let is_listed = self.submission.token.is_extended();
+        Row { id: *id, age: *age, is_listed, batch: *batch, part: index as u8, field, text, ..plain }
     }
 
     /// Whether a result that the caller would not expect is to be refused.

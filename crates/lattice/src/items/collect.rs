@@ -4,14 +4,14 @@
 //! [`forgotten`](super::forgotten) refuses any further one. An old row goes if it is spent, unless it is a removal that
 //! still waits for something which it saw. An old decrease that is idle, and waits for nothing, can never count again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
 use super::binding::{Binding, Order};
 use super::count::{Context, Fate};
 use super::erased::is_mask;
-use super::forgotten::{Forgotten, Memory};
+use super::forgotten::{Forgotten, Memory, Passed, stands_for};
 use super::pile::{Judged, Pile};
 use super::row::{Age, Edit, Kind, Packed, Row, Rows, edit_of, unpack};
 use super::settled::{Left, Settled};
@@ -101,18 +101,16 @@ impl Items {
         let Settled { bought, passed, forgotten, .. } = &mut *settled;
         let cx = Context { seen: &self.seen, retired: &self.retired, bought, work: &self.work };
 
-        let mut ages = SmallVec::<[Age; 32]>::new();
+        let mut old = SmallVec::<[Passed; 32]>::new();
         let mut erased = BTreeSet::new();
         self.piles.visit(cx, None, |item, pile| {
             let rows = pile.packed().filter(|it| is_mask(item) || !it.is_old_add() && passed.has(it.dot));
             for row in unpack(rows).filter(|row| is_old(row, passed, cut)) {
                 erased.extend(is_mask(item).then_some(row.id));
-                ages.extend(Some(row.age).filter(|age| *age != Age::Old));
+                old.extend(Passed::of(&row));
             }
         });
-        ages.sort_unstable();
-        ages.into_iter().for_each(|age| forgotten.note(age, cut.days.1));
-        forgotten.expire_writers(cut.days);
+        forgotten.note(&mut old, cut);
 
         let (left, in_use) = Default::default();
         let mut pass = Pass {
@@ -196,10 +194,10 @@ impl Pass<'_> {
         let mut rows = Judged::new();
         let idle = self.judge(pile, &mut rows);
         let summed = sum::step(pile, &mut rows, self.turn, self.cut, self.passed);
-        let was_taken = |row: &Row| self.forgotten.recall(row.age) == Memory::Taken;
+        let was_taken = |row: &Row| self.forgotten.recall(row.id, row.age) == Memory::Taken;
         let has_unagreed = pile.unagreed_rows() > 0;
-        let (has_repeats, mut standing_numbers) =
-            (has_unagreed && unpack(pile.beyond(agreed)).any(|row| was_taken(&row)), BTreeSet::new());
+        let (has_repeats, mut kept) =
+            (has_unagreed && unpack(pile.beyond(agreed)).any(|row| was_taken(&row)), BTreeMap::new());
         for &(mut row, fate) in &rows {
             let is_old = is_old(&row, self.passed, self.cut);
             let waits = (row.kind.is_removal() || idle.contains(&edit_of(&row))) && self.waits(pile, &row);
@@ -212,7 +210,7 @@ impl Pass<'_> {
                 row.binding = Binding::default();
             }
             (row.is_spent, row.age) = (fate == Fate::Spent, if is_old { Age::Old } else { row.age });
-            standing_numbers.extend((!row.is_spent && has_repeats).then_some(row.id));
+            kept.extend((has_repeats && !row.is_spent).then_some(((row.id, row.part), row)));
             let order = row.binding.order();
             if order.awaited == 0 && !summed.has_increases() && row.binding.awaits().next().is_none() {
                 row.write(out, origins);
@@ -230,7 +228,8 @@ impl Pass<'_> {
         summed.merge_into(out, origins);
         for row in has_unagreed.then(|| unpack(pile.beyond(agreed))).into_iter().flatten() {
             // As if it had come after this collection.
-            let is_spent = was_taken(&row) && !standing_numbers.contains(&row.id);
+            let mut copies = kept.range((row.id, 0)..=(row.id, u8::MAX));
+            let is_spent = was_taken(&row) && !copies.any(|(_, it)| stands_for(it, &row));
             Row { is_spent, ..row }.write(out, origins);
         }
         self.note_left(Rows { bytes: out, origins }, agreed);

@@ -6,9 +6,9 @@
 use smallvec::SmallVec;
 
 use super::erased::Masks;
-use super::forgotten::Memory;
+use super::forgotten::{Memory, stands_for};
 use super::order::PartOrder;
-use super::row::{Age, Row, Rows, weight_of};
+use super::row::{Row, Rows, weight_of};
 use super::settled::Settled;
 use super::work::NAME_TAKEN;
 use super::{Context, Items, OWN_FIELDS, check_item};
@@ -96,10 +96,10 @@ impl Items {
         self.piles.extend(cx, item, |pile, out| {
             let mut order = PartOrder::default();
             for (row, content, is_dead) in rows {
-                // A replica on an old or empty disk cannot refuse the repeat of a number whose row is long gone.
-                let is_late = matches!(row.age, Age::Numbered(..))
-                    && settled.forgotten.recall(row.age) == Memory::Taken
-                    && !pile.rows_with(row.id).any(|it| !it.is_spent && cx.seen.agreed.has(it.dot));
+                // A replica on an old or empty disk cannot refuse the repeat of an edit whose row is long gone.
+                // Nor can one that has been away for long.
+                let is_late = settled.forgotten.recall(row.id, row.age) == Memory::Taken
+                    && !pile.rows_with(row.id).any(|it| stands_for(&it, &row) && cx.seen.agreed.has(it.dot));
                 let (start, is_spent) = (out.len(), is_late || is_dead);
                 match row.is_spent == is_spent {
                     true => row.copy(content, out, cx.seen.origins()),

@@ -1,7 +1,9 @@
 //! What stands in for the ids whose rows may be gone, so that no repeat of one counts again.
 //!
-//! Ids have times, so one *watermark* does for them all: an unknown id from before it is refused, but for two [`Gaps`].
-//! That would shut out a device that was offline, so each writer has a watermark of its own, and its numbers are kept as runs.
+//! [`Ids`] lists them, and a writer's numbers are kept as runs.
+//!
+//! The ids of rows from format 4 have only *watermarks*. An unknown id from before one is refused, but for two [`Gaps`].
+//! There is one for each writer, and one for the ids without a writer.
 
 use std::collections::BTreeMap;
 
@@ -9,14 +11,16 @@ use smallvec::SmallVec;
 
 use super::MAX_WRITERS;
 use super::gaps::Gaps;
-use super::row::Age;
+use super::ids::Ids;
+use super::row::{Age, Row};
 use crate::wire::{Put, Reader};
-use crate::{Malformed, Writer};
+use crate::{Cut, EditId, Malformed, Writer};
 
 /// A day more than is promised, since days are whole here.
-const REMEMBERED_DAYS: u32 = 31;
+pub(super) const REMEMBERED_DAYS: u32 = 31;
 /// A number that was refused or skipped ends a run. Those in the oldest gaps expire once a writer has more runs.
-const MAX_RUNS: usize = 16;
+const MAX_RUNS: usize = 4096;
+const MAX_RUNS_IN_FORMAT_4: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Forgotten {
@@ -25,6 +29,21 @@ pub(super) struct Forgotten {
     writers_ids_before: u64,
     gaps: Gaps,
     writers: BTreeMap<Writer, Past>,
+    pub ids: Ids,
+}
+
+/// An edit that a collection has found old.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Passed {
+    age: Age,
+    id: EditId,
+    is_listed: bool,
+}
+
+impl Passed {
+    pub fn of(&Row { age, id, is_listed, .. }: &Row) -> Option<Self> {
+        (age != Age::Old).then_some(Self { age, id, is_listed })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -37,6 +56,17 @@ struct Past {
     numbers_from: u64,
     /// The first and last of each run of numbers that were taken, in order.
     runs: SmallVec<[(u64, u64); 1]>,
+}
+
+/// Whether an agreed row keeps a late copy of its edit from being spent. Format 4 does not tell a batch's parts apart.
+pub(super) fn stands_for(agreed: &Row, late: &Row) -> bool {
+    !agreed.is_spent && (agreed.part == late.part || !late.is_listed)
+}
+
+impl Past {
+    fn has_number(&self, number: u64) -> bool {
+        self.runs.get(self.runs.partition_point(|run| run.1 < number)).is_some_and(|run| run.0 <= number)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,11 +87,12 @@ impl Forgotten {
             writers_ids_before: unix_millis,
             gaps: Gaps::NONE,
             writers: BTreeMap::new(),
+            ids: Ids::NONE,
         }
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.writers.len() * size_of::<(Writer, Past)>() * 3 / 2
+        self.writers.len() * size_of::<(Writer, Past)>() * 3 / 2 + self.ids.heap_bytes()
     }
 
     /// How many writers are remembered, unless this is one of them.
@@ -69,8 +100,17 @@ impl Forgotten {
         if self.writers.contains_key(&writer) { 0 } else { self.writers.len() }
     }
 
+    /// What has become of an edit that has no row.
     #[inline]
-    pub fn recall(&self, age: Age) -> Memory {
+    pub fn recall(&self, id: EditId, age: Age) -> Memory {
+        match age.millis().map(|millis| self.ids.recall(id, millis)) {
+            None | Some(Memory::New) => self.recall_unlisted(age),
+            Some(memory) => memory,
+        }
+    }
+
+    #[inline]
+    fn recall_unlisted(&self, age: Age) -> Memory {
         let dated = |millis, before| match millis < before && !self.gaps.contain(millis) {
             true => Memory::Expired(before),
             false => Memory::New,
@@ -83,7 +123,7 @@ impl Forgotten {
                 self.writers.get(&writer).map_or(self.writers_ids_before, |past| past.ids_before),
             ),
             Age::Numbered(writer, number) => match self.writers.get(&writer) {
-                Some(past) if past.runs.iter().any(|run| (run.0..=run.1).contains(&number)) => Memory::Taken,
+                Some(past) if past.has_number(number) => Memory::Taken,
                 Some(past) if number < past.numbers_from => Memory::Expired(0),
                 _ => Memory::New,
             },
@@ -108,6 +148,7 @@ impl Forgotten {
             own.ids_before <= theirs.ids_before && own.runs.iter().all(is_covered)
         };
         self.ids_before <= other.ids_before
+            && self.ids.is_within(&other.ids)
             && self
                 .writers
                 .iter()
@@ -116,10 +157,11 @@ impl Forgotten {
 
     /// Lets it stand in for all that `other` does too.
     pub fn join(&mut self, other: &Self) {
+        self.ids.join(&other.ids);
         self.gaps = self.gaps.meet(self.ids_before, &other.gaps, other.ids_before);
         self.ids_before = self.ids_before.max(other.ids_before);
         for (writer, theirs) in &other.writers {
-            theirs.runs.iter().for_each(|run| self.note_numbers(*writer, *run, theirs.day));
+            theirs.runs.iter().for_each(|run| self.note_run(*writer, *run, theirs.day, true));
             match self.past_of(*writer, 2 * MAX_WRITERS, theirs.day) {
                 Some(past) => {
                     past.ids_before = past.ids_before.max(theirs.ids_before);
@@ -134,16 +176,49 @@ impl Forgotten {
         self.writers_ids_before = self.writers_ids_before.max(other.writers_ids_before);
     }
 
-    /// At least one, each with at most so many writers. Together they stand in for what it does.
+    /// At least one, each with at most so many writers, or ids that take as much room. Together they stand in for what it does.
     pub fn pieces(&self, writers: usize) -> Vec<Self> {
-        let (all, shared) =
-            (Vec::from_iter(self.writers.clone()), Self { writers: BTreeMap::new(), ..self.clone() });
-        let piece = |it: &[(Writer, Past)]| Self { writers: it.iter().cloned().collect(), ..shared.clone() };
-        all.chunks(writers).chain(all.is_empty().then_some(&[][..])).map(piece).collect()
+        let mut all = Vec::new();
+        for (writer, past) in &self.writers {
+            let runs = past.runs.chunks(MAX_RUNS_IN_FORMAT_4).chain(past.runs.is_empty().then_some(&[][..]));
+            all.extend(runs.map(|runs| (*writer, Past { runs: runs.into(), ..*past })));
+        }
+        let shared = Self { writers: BTreeMap::new(), ids: Ids::NONE, gaps: self.gaps.clone(), ..*self };
+        let mut pieces = vec![shared.clone()];
+        for (writer, past) in all {
+            if pieces.last().is_some_and(|it| it.writers.len() == writers || it.writers.contains_key(&writer))
+            {
+                pieces.push(shared.clone());
+            }
+            pieces.last_mut().expect("there is one").writers.insert(writer, past);
+        }
+        let ids = self.ids.pieces(writers * MAX_RUNS_IN_FORMAT_4).into_iter();
+        pieces.extend(ids.map(|ids| Self { ids, ..Self::NONE }));
+        pieces
     }
 
-    /// Lets it stand in for an edit. Replicas must note the same edits in the same order.
-    pub fn note(&mut self, age: Age, today: u32) {
+    /// Lets it stand in for the edits that a collection has passed, and drops what has been kept for long enough.
+    pub fn note(&mut self, passed: &mut [Passed], cut: &Cut) {
+        let (today, mut listed) = (cut.days.1, Vec::new());
+        passed.sort_unstable();
+        for &Passed { age, id, is_listed } in &*passed {
+            match age {
+                Age::Dated(millis) if is_listed => listed.push((id, millis, false)),
+                Age::DatedBy(_, millis) if is_listed => listed.push((id, millis, true)),
+                Age::Numbered(writer, number) if is_listed => {
+                    self.note_run(writer, (number, number), today, true)
+                }
+                _ => self.note_unlisted(age, today),
+            }
+        }
+        self.ids.note(&listed, cut.days, cut.leaves_a_replica_out());
+        // A replica of format 4 does not wait.
+        if !cut.leaves_a_replica_out() || self.ids.is_empty() {
+            self.expire_writers(cut.days);
+        }
+    }
+
+    fn note_unlisted(&mut self, age: Age, today: u32) {
         let after = age.millis().map_or(0, |millis| millis.saturating_add(1));
         age.millis().into_iter().for_each(|millis| self.gaps.note(millis, self.ids_before));
         self.ids_before = self.ids_before.max(after);
@@ -158,18 +233,24 @@ impl Forgotten {
         }
     }
 
-    /// Beyond [`MAX_WRITERS`] only removes are accepted, and one that counts again takes nothing more.
     pub fn note_numbers(&mut self, writer: Writer, run: (u64, u64), today: u32) {
+        self.note_run(writer, run, today, false);
+    }
+
+    /// Beyond [`MAX_WRITERS`] only removes are accepted, and one that counts again takes nothing more.
+    fn note_run(&mut self, writer: Writer, run: (u64, u64), today: u32, is_listed: bool) {
         let Some(Past { runs, numbers_from, .. }) = self.past_of(writer, 2 * MAX_WRITERS, today) else {
             return;
         };
+        let most =
+            if is_listed || runs.len() > MAX_RUNS_IN_FORMAT_4 { MAX_RUNS } else { MAX_RUNS_IN_FORMAT_4 };
         runs.insert(runs.partition_point(|it| *it < run), run);
         runs.dedup_by(|next, last| {
             let touches = next.0 <= last.1.saturating_add(1);
             last.1 = if touches { last.1.max(next.1) } else { last.1 };
             touches
         });
-        if runs.len() > MAX_RUNS {
+        if runs.len() > most {
             *numbers_from = runs.remove(0).1.saturating_add(1).max(*numbers_from);
         }
     }
@@ -186,7 +267,7 @@ impl Forgotten {
     ///
     /// If all clocks were slow and are put right, the date leaps, and a writer of yesterday may look a month old.
     /// Its repeats would then count again. One leap can shorten only one of the periods.
-    pub fn expire_writers(&mut self, (earliest, latest): (u32, u32)) {
+    fn expire_writers(&mut self, (earliest, latest): (u32, u32)) {
         self.writers.retain(|_, past| {
             if earliest <= past.day.saturating_add(REMEMBERED_DAYS) {
                 true
@@ -216,9 +297,11 @@ impl Forgotten {
             ];
             head.into_iter().chain(runs).for_each(|it| out.put_number(it));
         }
+        self.ids.write(out);
     }
 
-    pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+    /// Its bytes do not say whether it has listed ids.
+    pub fn read(reader: &mut Reader, has_ids: bool) -> Result<Self, Malformed> {
         let mut forgotten =
             Self { ids_before: reader.number()?, writers_ids_before: reader.number()?, ..Self::default() };
         forgotten.gaps = Gaps::read(forgotten.ids_before, reader)?;
@@ -233,6 +316,7 @@ impl Forgotten {
                 Past { day, is_idle, ids_before, numbers_from, runs: runs.collect::<Result<_, _>>()? },
             );
         }
+        forgotten.ids = if has_ids { Ids::read(reader)? } else { Ids::NONE };
         Ok(forgotten)
     }
 }

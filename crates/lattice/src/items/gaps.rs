@@ -12,6 +12,11 @@ use crate::wire::{Put, Reader};
 /// Gaps that are at least so wide count alike, and the latest stay. Otherwise two holidays would crowd out every leap.
 const WIDE_MILLIS: u64 = 3_600_000;
 
+/// The gap with the least is the first to be closed.
+pub(super) fn worth(gap: &Range<u64>) -> (u64, u64) {
+    ((gap.end - gap.start).min(WIDE_MILLIS), gap.start)
+}
+
 /// Those not in use are `0..0`.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Gaps([Range<u64>; 2]);
@@ -51,7 +56,6 @@ impl Gaps {
     }
 
     fn offer(&mut self, new: Range<u64>) {
-        let worth = |gap: &Range<u64>| ((gap.end - gap.start).min(WIDE_MILLIS), gap.start);
         let worst = &mut self.0[usize::from(worth(&self.0[1]) <= worth(&self.0[0]))];
         if !new.is_empty() && worth(&new) > worth(worst) {
             *worst = new;

@@ -8,7 +8,7 @@
 //! - [`row`] is one copy, and its [`binding`] says what it has seen;
 //! - [`count`] is the rule that says what a pile shows, and [`long`] keeps that result up to date for a long one;
 //! - [`order`] keeps each edit before those that have seen it, and [`mend`] repairs the batches that lack that order;
-//! - [`accept`] takes or refuses a request, with the help of [`index`] and [`forgotten`], and [`bind`] makes its rows;
+//! - [`accept`] takes or refuses a request, with the help of [`index`], [`forgotten`] and [`ids`], and [`bind`] makes its rows;
 //! - [`unread`] binds it to the edits that its session has made since it last read;
 //! - [`piles`] stores the rows, [`pile`] reads one item's, and [`shown`] spares a read the walk over them;
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
@@ -30,6 +30,7 @@ mod delta;
 mod erased;
 mod forgotten;
 mod gaps;
+mod ids;
 mod import;
 mod index;
 mod long;

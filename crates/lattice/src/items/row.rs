@@ -104,6 +104,8 @@ pub(super) struct Row<'a> {
     /// What spent it may be forgotten. This never travels: every replica comes to it by itself.
     pub is_spent: bool,
     pub age: Age,
+    /// It was made in format 5 or later, so a collection [lists](super::ids) its id in place of raising a watermark.
+    pub is_listed: bool,
     /// The latest that it [goes](super::order) in the replay of its item. It is a logical number, which no wall clock affects.
     pub place: u64,
     pub amount: i64,
@@ -116,6 +118,7 @@ pub(super) struct Row<'a> {
 const AGE_SHIFT: u8 = 3;
 const IS_SPENT: u8 = 1 << 5;
 const HAS_PART: u8 = 1 << 6;
+const IS_LISTED: u8 = 1 << 7;
 
 impl<'a> Row<'a> {
     /// Beyond every real dot, for a row that has yet to get one.
@@ -130,6 +133,7 @@ impl<'a> Row<'a> {
             kind,
             is_spent: false,
             age: Age::Old,
+            is_listed: false,
             place: 0,
             amount,
             field: &[],
@@ -219,7 +223,8 @@ impl<'a> Row<'a> {
         };
         let has_part = self.part != 0 || self.batch != 0;
         let flags = (u8::from(self.is_spent) * IS_SPENT) | (u8::from(has_part) * HAS_PART);
-        out.put_byte(self.kind as u8 | age << AGE_SHIFT | flags);
+        let is_listed = u8::from(self.is_listed && self.age != Age::Old) * IS_LISTED;
+        out.put_byte(self.kind as u8 | age << AGE_SHIFT | flags | is_listed);
         out.put(&self.id.0.to_le_bytes());
         if has_part {
             out.put_byte(self.part);
@@ -239,6 +244,7 @@ impl<'a> Row<'a> {
         let head = reader.byte()?;
         let mut row = Self::new(dot, Kind::ALL[usize::from(head & 7)], 0);
         (row.id, row.is_spent) = (EditId(reader.fixed()?), head & IS_SPENT != 0);
+        row.is_listed = head & IS_LISTED != 0;
         if head & HAS_PART != 0 {
             (row.part, row.batch) = (reader.byte()?, u32::from_le_bytes(reader.array()?));
         }

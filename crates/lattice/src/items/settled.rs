@@ -73,7 +73,9 @@ impl Settled {
         let Some(Self { bought, turn, passed, forgotten, has_seal, is_erasing, left }) = settled else {
             return out.put_byte(0);
         };
-        out.put_byte(1 + u8::from(*has_seal) + 2 * u8::from(*is_erasing));
+        out.put_byte(
+            1 + u8::from(*has_seal) + 2 * u8::from(*is_erasing) + 4 * u8::from(!forgotten.ids.is_empty()),
+        );
         [bought, passed, &left.awaited].into_iter().for_each(|seen| origins.put_seen(out, seen));
         out.put_number(*turn);
         [left.standing, left.bought, left.idle_origins].into_iter().for_each(|it| out.put_number(it.into()));
@@ -84,9 +86,9 @@ impl Settled {
     }
 
     pub fn read(reader: &mut Reader, origins: Origins) -> Result<Option<Box<Self>>, Malformed> {
-        let (has_seal, is_erasing) = match reader.byte()? {
+        let [has_seal, is_erasing, has_ids] = match reader.byte()? {
             0 => return Ok(None),
-            tag => ((tag - 1) & 1 != 0, (tag - 1) & 2 != 0),
+            tag => [1, 2, 4].map(|bit| (tag - 1) & bit != 0),
         };
         let mut seen = || origins.read_seen(reader);
         let (bought, passed, awaited, turn) = (seen()?, seen()?, seen()?, reader.number()?);
@@ -103,7 +105,7 @@ impl Settled {
             bought,
             turn,
             passed,
-            forgotten: Forgotten::read(reader)?,
+            forgotten: Forgotten::read(reader, has_ids)?,
             has_seal,
             is_erasing,
             left,

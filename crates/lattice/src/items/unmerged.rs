@@ -34,12 +34,10 @@ impl Submission<'_> {
         let is_in_the_way = |(item, other): (&[u8], Row)| {
             (other.kind == Kind::Put || other.kind.is_increase() && other.amount > 0)
                 && !is_named(other.id)
+                && !self.token.has_seen_of(item, dot)
                 && rows(change).any(|(own, row)| own == item && row.kind.reaches(row.field, other.field))
         };
         let was_answered = self.token.names().any(|it| it.id == self.request.edit_id());
-        self.request.must_be_fresh()
-            && !was_answered
-            && !self.token.has_seen(dot)
-            && rows(unmerged).any(is_in_the_way)
+        self.request.must_be_fresh() && !was_answered && rows(unmerged).any(is_in_the_way)
     }
 }

@@ -9,7 +9,7 @@ use super::pile::Pile;
 use super::row::Row;
 use super::{Items, Part};
 use crate::token::{OwnEdits, SeenWhole};
-use crate::{Dot, EditId, Origin, Point, Rejected, Seen, Span};
+use crate::{Dot, EditId, ItemKey, Origin, Point, Rejected, Seen, Span};
 
 /// So many of an origin's rows are looked at for one request. The next goes on from there.
 const MAX_ROWS_PASSED: usize = 256;
@@ -17,13 +17,12 @@ const MAX_ROWS_PASSED: usize = 256;
 impl Items {
     /// The vector of its binding.
     pub(super) fn saw_of<'t>(&self, terms: &'t Terms, item: &[u8]) -> Cow<'t, Seen> {
-        let mut saw = Cow::Borrowed(&terms.saw);
-        for dot in terms.own.and_then(|own| own.seen_whole(item)).into_iter().flat_map(Seen::iter) {
-            if self.knows_origin(terms.submission.ahead, dot) {
-                saw.to_mut().add(dot);
-            }
+        match terms.own.and_then(|own| own.seen_whole(item)) {
+            Some(whole) => Cow::Owned(
+                self.bindable(terms.saw.iter().chain(whole.iter()).collect(), terms.submission.ahead),
+            ),
+            None => Cow::Borrowed(&terms.saw),
         }
-        saw
     }
 
     /// The spans of its binding: those that may have an edit of the item which it does not cover otherwise.
@@ -80,7 +79,11 @@ impl Items {
         let piles =
             items.map(|item| (item, self.piles.get(self.context(), item))).filter(|it| it.1.long.is_some());
         let whole = |(item, pile)| {
-            Some(SeenWhole::new(item, self.pass_own_rows(own, pile, &self.saw_of(terms, item))?))
+            Some(SeenWhole {
+                item: ItemKey::of(item),
+                seen: self.pass_own_rows(own, pile, &self.saw_of(terms, item))?,
+                is_shown: false,
+            })
         };
         piles.filter_map(whole).collect()
     }

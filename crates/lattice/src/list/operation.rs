@@ -74,7 +74,7 @@ impl<'a> Iterator for Quantities<'a> {
 
 impl<'a> Operation<'a> {
     /// The items that it claims.
-    pub(super) fn claimed(self) -> impl Iterator<Item = &'a str> {
+    pub(crate) fn claimed(self) -> impl Iterator<Item = &'a str> {
         let (one, several) = match self {
             Self::Claim { item, .. } => (Some(item), Names(&[])),
             Self::ClaimAll { items, .. } => (None, items),

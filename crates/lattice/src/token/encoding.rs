@@ -6,7 +6,9 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use super::{Answer, Extension, ItemFilter, MAX_OWN, MAX_SHOWN, Name, Named, Role, SeenWhole, Token};
+use super::{
+    Answer, Extension, ItemFilter, ItemKey, MAX_OWN, MAX_SHOWN, Name, Named, Role, SeenWhole, Token,
+};
 use crate::items::MAX_PLACE;
 use crate::spans::{read_spans, write_spans};
 use crate::wire::{Origins, Put, Reader};
@@ -28,6 +30,7 @@ const NAME_BYTES: usize = 12;
 /// The parts that an extension has.
 const HAS_OWN_EDITS: u8 = 1;
 const HAS_UNREAD_DOTS: u8 = 2;
+const IS_ONE_ANSWER: u8 = 4;
 
 impl Token {
     pub fn write(&self, out: &mut impl Put) {
@@ -134,8 +137,12 @@ fn read_near(reader: &mut Reader, seen: &Seen) -> Result<Option<Dot>, Malformed>
 
 impl Extension {
     fn write(&self, out: &mut impl Put, origins: Origins) {
-        let Self { own, unread_others } = self;
-        let parts = [(HAS_OWN_EDITS, !own.is_empty()), (HAS_UNREAD_DOTS, !unread_others.is_empty())];
+        let Self { own, unread_others, is_one_answer } = self;
+        let parts = [
+            (HAS_OWN_EDITS, !own.is_empty()),
+            (HAS_UNREAD_DOTS, !unread_others.is_empty()),
+            (IS_ONE_ANSWER, *is_one_answer),
+        ];
         out.put_byte(parts.iter().map(|(flag, is_set)| flag * u8::from(*is_set)).sum());
         if !own.is_empty() {
             let mut spans = SmallVec::<[u8; 64]>::new();
@@ -144,9 +151,10 @@ impl Extension {
             origins.put_seen(out, &own.blurred);
             out.put(&own.items.0.to_le_bytes());
             out.put_number(own.whole.len() as u64);
-            for SeenWhole { item, seen } in &own.whole {
-                out.put(&item.to_le_bytes());
+            for SeenWhole { item, seen, is_shown } in &own.whole {
+                out.put(&item.0.to_le_bytes());
                 origins.put_seen(out, seen);
+                out.put_byte((*is_shown).into());
             }
         }
         if !unread_others.is_empty() {
@@ -155,15 +163,18 @@ impl Extension {
     }
 
     fn read(reader: &mut Reader, origins: Origins) -> Result<Self, Malformed> {
-        let (parts, mut extension) = (reader.byte()?, Self::default());
+        let parts = reader.byte()?;
+        let mut extension = Self { is_one_answer: parts & IS_ONE_ANSWER != 0, ..Self::default() };
         if parts & HAS_OWN_EDITS != 0 {
             let spans: Vec<_> = read_spans(reader.sized()?, origins).collect::<Result<_, _>>()?;
             extension.own.blurred = origins.read_seen(reader)?;
             extension.own.extend(spans, ItemFilter(reader.fixed()?));
             for _ in 0..reader.number()? {
-                extension
-                    .own
-                    .note_whole(SeenWhole { item: reader.fixed()?, seen: origins.read_seen(reader)? });
+                extension.own.note_whole(SeenWhole {
+                    item: ItemKey(reader.fixed()?),
+                    seen: origins.read_seen(reader)?,
+                    is_shown: reader.number_up_to(1)? == 1,
+                });
             }
         }
         if parts & HAS_UNREAD_DOTS != 0 {
@@ -230,6 +241,12 @@ impl fmt::Debug for Token {
 
 impl Name {
     pub fn hash_of_item(item: &[u8]) -> u16 {
-        (xxhash_rust::xxh3::xxh3_64(item) as u16).max(ROLE_BITS + 1) & !ROLE_BITS
+        ItemKey::of(item).in_a_name()
+    }
+}
+
+impl ItemKey {
+    pub(super) fn in_a_name(self) -> u16 {
+        (self.0 as u16).max(ROLE_BITS + 1) & !ROLE_BITS
     }
 }

@@ -12,6 +12,7 @@ mod own;
 use names::{MAX_OWN, Named, Role};
 pub(crate) use names::{MAX_SHOWN, Name};
 pub use names::{Recent, RecentEdits};
+pub use own::ItemKey;
 pub(crate) use own::{ItemFilter, OwnEdits, SeenWhole};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,8 @@ struct Extension {
     own: OwnEdits,
     /// Others' edits that `saw` has passed and some replica may lack, until a read puts them in `others`.
     unread_others: Seen,
+    /// It is the token of an edit's answer, and nothing has been joined to it.
+    is_one_answer: bool,
 }
 
 /// What a second copy of an edit needs in order to mean the same as the one that was answered.
@@ -110,6 +113,16 @@ impl Token {
         self.saw.has(dot) || self.own().is_some_and(|own| own.spans.around(dot).is_some())
     }
 
+    /// The same for an edit of that item.
+    pub fn has_seen_of(&self, item: &[u8], dot: Dot) -> bool {
+        self.has_seen(dot) || self.seen_whole(item).is_some_and(|it| it.has(dot))
+    }
+
+    /// A vector beyond [`saw`](Self::saw) that holds for that item alone.
+    pub fn seen_whole(&self, item: &[u8]) -> Option<&Seen> {
+        self.own()?.seen_whole(item)
+    }
+
     /// Every dot that an edit under it may have seen.
     pub fn dots(&self) -> impl Iterator<Item = Dot> {
         self.frontier.seen.iter().chain(self.dots_seen().filter(|dot| !self.frontier.seen.has(*dot)))
@@ -122,7 +135,8 @@ impl Token {
 
     fn dots_seen(&self) -> impl Iterator<Item = Dot> {
         let blurred = self.own().into_iter().flat_map(|own| own.blurred.iter());
-        self.saw.iter().chain(self.spans().map(Span::last_dot)).chain(blurred)
+        let whole = self.own().into_iter().flat_map(|own| &own.whole).flat_map(|it| it.seen.iter());
+        self.saw.iter().chain(self.spans().map(Span::last_dot)).chain(blurred).chain(whole)
     }
 
     /// Whether it has seen no more of that edit's items than the edit had. A copy that is bound to it then means the same.
@@ -131,10 +145,29 @@ impl Token {
         self.own_names().rev().take(self.undisturbed.into()).find(shares_item) == Some(&edit)
     }
 
+    /// Whether it is from after an answer to that edit, whose first answer is `answered`.
+    pub(crate) fn is_from_after(&self, id: EditId, answered: Option<&Self>) -> bool {
+        self.named(id).is_some()
+            || answered.and_then(|it| it.named(id)?.dot).is_some_and(|it| self.has_seen(it))
+    }
+
+    /// Of the answer to that edit: a token that has seen what the edit had.
+    pub(crate) fn before_its_edit(&self, id: EditId) -> Option<Self> {
+        let answer = self.answer.filter(|it| it.is_to(id))?;
+        let (mut token, copy) = (Self { clock: answer.base, ..self.clone() }, self.named(id)?.dot?);
+        let extension = token.extension.as_mut().filter(|it| it.is_one_answer)?;
+        extension.own.spans.drop_if_last(copy);
+        let before = |dot: Dot| Dot { number: dot.number - u64::from(dot == copy), ..dot };
+        token.saw = token.saw.iter().map(before).collect();
+        token.names.retain(|it| it.name.id != id);
+        Some(token)
+    }
+
     /// For an answer that shows no edits, from an object that had come so far.
     pub fn cover(&mut self, frontier: &Frontier, clock: u64) {
         self.frontier.join(frontier);
         (self.clock, self.answer) = (self.clock.max(clock).min(MAX_PLACE), None);
+        self.extension.iter_mut().for_each(|it| it.is_one_answer = false);
     }
 
     /// For an answer that shows the object at a point which covers the session.
@@ -156,28 +189,51 @@ impl Token {
         self.others = self.frontier.seen.iter().map(of_others).collect();
         self.names.retain(|it| it.role != Role::Shown);
         self.see_frontier();
-        self.name_shown(recent);
+        self.name_shown(recent, &self.saw.clone());
     }
 
-    /// The token that comes with `stale_token`. It has seen all that the object has, and all that was blurred.
-    pub fn refresh(&mut self, frontier: &Frontier, clock: u64, recent: &[Recent]) {
+    /// The token that comes with `stale_token`. Of the edit's items it has seen all that the object has, and all that was
+    /// blurred. Format 4 can say so only of the whole object.
+    pub fn refresh(&mut self, items: &[ItemKey], frontier: &Frontier, clock: u64, recent: &[Recent]) {
         self.cover(frontier, clock);
-        self.see(&frontier.seen, recent);
-        if let Some(extension) = &mut self.extension {
-            self.saw.join(&extension.own.blurred);
-            extension.unread_others.join(&extension.own.blurred);
+        let Some(extension) = &mut self.extension else {
+            self.see(&frontier.seen, recent);
+            return self.shorten();
+        };
+        let seen = Seen::from_iter(frontier.seen.iter().chain(extension.own.blurred.iter()));
+        self.see_items(items, &seen, false, recent);
+    }
+
+    /// For an outcome that tells only of these items, at a point which covers the session.
+    pub fn show_items(&mut self, items: &[ItemKey], frontier: &Frontier, clock: u64, recent: &[Recent]) {
+        if !self.is_extended() {
+            return self.show(frontier, clock, recent);
         }
+        self.cover(frontier, clock);
+        self.see_items(items, &self.frontier.seen.clone(), true, recent);
+    }
+
+    fn see_items(&mut self, items: &[ItemKey], seen: &Seen, is_shown: bool, recent: &[Recent]) {
+        if let Some(Extension { own, .. }) = self.extension.as_deref_mut() {
+            items.iter().for_each(|&item| own.note_whole(SeenWhole { item, seen: seen.clone(), is_shown }));
+            own.keep_whole(items.len());
+        }
+        let is_of_items = |it: &&Recent| items.iter().any(|item| item.in_a_name() == it.name.item);
+        self.name_shown(&Vec::from_iter(recent.iter().filter(is_of_items).copied()), seen);
+        self.undisturbed = 0;
         self.shorten();
     }
 
     /// The same for a change that the object has yet to get back. The frontier leaves it out, since it may turn out to be lost.
-    pub fn refresh_by_unmerged(&mut self, dot: Dot, change: &[u8]) {
-        if let Some(name) = name_of_change(change).filter(|_| !self.saw.has(dot)) {
+    pub fn refresh_by_unmerged(&mut self, items: &[ItemKey], dot: Dot, change: &[u8]) {
+        let Some(name) = name_of_change(change).filter(|_| !self.saw.has(dot)) else { return };
+        if !self.is_extended() {
             self.saw.add(dot);
-            if self.names().all(|it| it.id != name.id) {
-                self.add_name(Named { name, role: Role::Shown, dot: self.is_extended().then_some(dot) });
-            }
-            self.shorten();
+        }
+        let (seen, recent) = (Seen::from_iter([dot]), [Recent { dot, name, place: Some(0) }]);
+        match self.is_extended() {
+            true => self.see_items(items, &seen, false, &recent),
+            false => self.name_shown(&recent, &seen),
         }
     }
 
@@ -202,6 +258,7 @@ impl Token {
         if let Some(extension) = &mut self.extension {
             extension.own.extend(made.into_iter().chain(copy.map(Span::of)), items);
             seen_whole.into_iter().for_each(|it| extension.own.note_whole(it));
+            extension.own.keep_whole(0);
             extension.own.spans.move_into(&mut self.saw);
             let dot = if is_repeat { copy } else { made.map(Span::last_dot) };
             self.add_name(Named { name, role: Role::Own, dot });
@@ -225,6 +282,7 @@ impl Token {
         }
         self.shorten();
         self.answer = Some(Answer { id: name.id.0 as u16, base, saw_all });
+        self.extension.iter_mut().for_each(|it| it.is_one_answer = !is_resent);
     }
 
     /// For an edit that is sent again: lets go of the session's own copies as far as that first answer had come.
@@ -268,6 +326,7 @@ impl Token {
             theirs.own.whole.iter().for_each(|it| ours.own.note_whole(it.clone()));
             ours.unread_others.join(&theirs.unread_others);
         }
+        self.extension.iter_mut().for_each(|it| it.is_one_answer = false);
         self.names.iter_mut().for_each(|it| it.role = role_under(it.role, &other.saw, &self.frontier));
         for named in &other.names {
             self.add_name(Named { role: role_under(named.role, &self.saw, &other.frontier), ..*named });
@@ -302,7 +361,7 @@ impl Token {
         }
         self.saw.join(seen);
         self.undisturbed = 0;
-        self.name_shown(recent);
+        self.name_shown(recent, &self.saw.clone());
     }
 
     /// This also drops the origins that the frontier has retired.

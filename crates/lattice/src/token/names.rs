@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Token;
-use crate::{Dot, EditId};
+use crate::{Dot, EditId, Seen};
 
 pub(super) const MAX_OWN: usize = 8;
 pub(crate) const MAX_SHOWN: usize = 24;
@@ -27,7 +27,7 @@ impl Name {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Role {
-    /// Another's edit, which `saw` covers and some replica may lack.
+    /// Another's edit, which it covers by a dot too, and some replica may lack.
     Shown,
     /// The session's own edit, which it covers by a dot too.
     Own,
@@ -76,6 +76,10 @@ impl Token {
         self.names().map(|it| it.id)
     }
 
+    pub(super) fn named(&self, id: EditId) -> Option<&Named> {
+        self.names.iter().find(|it| it.name.id == id)
+    }
+
     pub(super) fn own_names(&self) -> impl DoubleEndedIterator<Item = &Name> {
         self.names.iter().filter(|it| it.role != Role::Shown).map(|it| &it.name)
     }
@@ -88,8 +92,8 @@ impl Token {
         self.names.iter().filter(|it| it.role == role).count()
     }
 
-    /// Names the newest that `saw` covers, as far as there is room beside those that it names already.
-    pub(super) fn name_shown(&mut self, recent: &[Recent]) {
+    /// Names the newest that `seen` covers, as far as there is room beside those that it names already.
+    pub(super) fn name_shown(&mut self, recent: &[Recent], seen: &Seen) {
         let room = MAX_SHOWN.saturating_sub(self.count(Role::Shown));
         if recent.is_empty() || room == 0 {
             return;
@@ -97,7 +101,7 @@ impl Token {
         let mut named = IdFilter::default();
         self.names().for_each(|name| named.add(name.id));
         let is_named = |id| named.may_have(id) && self.names().any(|name| name.id == id);
-        let is_new = |it: &&Recent| it.place.is_some() && self.saw.has(it.dot) && !is_named(it.name.id);
+        let is_new = |it: &&Recent| it.place.is_some() && seen.has(it.dot) && !is_named(it.name.id);
         let mut new: SmallVec<[_; MAX_SHOWN]> = recent.iter().filter(is_new).collect();
         new.sort_unstable_by_key(|it| (it.place, it.dot));
         new.dedup_by_key(|it| it.name.id);

@@ -6,40 +6,48 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Name;
+use crate::items::MAX_BATCH;
 use crate::spans::Spans;
 use crate::{Seen, Span};
 
 /// About 1 KiB at most.
 const MAX_SPANS: usize = 256;
-const MAX_SEEN_WHOLE: usize = 8;
+/// Unless the last answer was about more.
+const MAX_SEEN_WHOLE: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct OwnEdits {
     pub spans: Spans,
-    /// Covers the spans for which there was no room. Among these dots the token cannot tell its own edits from others'.
+    /// Covers what there was no room for. Among these dots the token cannot tell which it has seen.
     pub blurred: Seen,
     /// Has every item that any of them is about.
     pub items: ItemFilter,
-    /// Oldest first. These only spare refusals, so any may be dropped.
+    /// Oldest first.
     pub whole: Vec<SeenWhole>,
 }
 
-/// The session has made or seen every edit of the item with this hash that the vector covers.
+/// The session has seen every edit of the item that the vector covers. It made them, or an answer was about them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct SeenWhole {
-    pub item: u64,
+    pub item: ItemKey,
     pub seen: Seen,
+    /// It was told their quantity. Otherwise it loses nothing that it has made or been shown if this is dropped.
+    pub is_shown: bool,
 }
 
-impl SeenWhole {
-    pub fn new(item: &[u8], seen: Seen) -> Self {
-        Self { item: xxh3_64(item), seen }
+/// A hash of an item's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ItemKey(pub(super) u64);
+
+impl ItemKey {
+    pub fn of(item: &[u8]) -> Self {
+        Self(xxh3_64(item))
     }
 }
 
 impl OwnEdits {
     pub fn is_empty(&self) -> bool {
-        self.spans.is_empty() && self.blurred.is_empty()
+        self.spans.is_empty() && self.blurred.is_empty() && self.whole.is_empty()
     }
 
     pub fn extend(&mut self, spans: impl IntoIterator<Item = Span>, items: ItemFilter) {
@@ -48,18 +56,26 @@ impl OwnEdits {
     }
 
     pub fn seen_whole(&self, item: &[u8]) -> Option<&Seen> {
-        self.whole.iter().find(|it| it.item == xxh3_64(item)).map(|it| &it.seen)
+        self.whole.iter().find(|it| it.item == ItemKey::of(item)).map(|it| &it.seen)
     }
 
     pub fn note_whole(&mut self, mut new: SeenWhole) {
-        self.whole.retain(|it| {
-            if it.item == new.item {
-                new.seen.join(&it.seen);
-            }
-            it.item != new.item
-        });
+        if let Some(at) = self.whole.iter().position(|it| it.item == new.item) {
+            let old = self.whole.remove(at);
+            new.seen.join(&old.seen);
+            new.is_shown |= old.is_shown;
+        }
         self.whole.push(new);
-        self.whole.drain(..self.whole.len().saturating_sub(MAX_SEEN_WHOLE));
+        self.keep_whole(MAX_SEEN_WHOLE + MAX_BATCH);
+    }
+
+    /// Drops the oldest, but not the `newest`.
+    pub fn keep_whole(&mut self, newest: usize) {
+        let excess = self.whole.len().saturating_sub(newest.max(MAX_SEEN_WHOLE));
+        for dropped in self.whole.drain(..excess).filter(|it| it.is_shown) {
+            self.blurred.join(&dropped.seen);
+            self.items.join(ItemFilter::of(dropped.item.in_a_name()));
+        }
     }
 
     /// Lets `saw` stand for as much as it can, and bounds the rest.
@@ -67,6 +83,7 @@ impl OwnEdits {
         self.spans.move_into(saw);
         self.blurred.join(&self.spans.keep_newest(MAX_SPANS));
         self.blurred.retain(|dot| !saw.has(dot));
+        self.whole.retain(|it| !saw.covers(&it.seen));
         if self.is_empty() {
             *self = Self::default();
         }

@@ -16,3 +16,4 @@ mod tokens;
 mod verdicts;
 mod work;
 mod world;
+mod writers;

@@ -61,6 +61,11 @@ impl Sight {
     }
 }
 
+/// What the token has seen of that item alone.
+pub fn seen_of(token: &Token, item: &str) -> Seen {
+    token.seen_whole(if item.is_empty() { b"\xff" } else { item.as_bytes() }).cloned().unwrap_or_default()
+}
+
 pub fn is_in(spans: &[Span], dot: Dot) -> bool {
     spans.iter().any(|it| it.origin == dot.origin && it.after < dot.number && dot.number <= it.last)
 }
@@ -71,7 +76,8 @@ pub struct Copy {
     pub id: EditId,
     pub dot: Dot,
     pub parts: Vec<Part>,
-    pub saw: Seen,
+    /// Of each part.
+    pub saw: Vec<Seen>,
     pub spans: Vec<Span>,
     pub names: Vec<EditId>,
     /// Those in its `after` that neither its token nor its replica had.
@@ -109,7 +115,7 @@ pub struct Oracle<'a> {
 
 impl<'a> Oracle<'a> {
     fn covers(&self, by: &Copy, part: usize, edit: &Edit) -> bool {
-        let retired = &self.retired[(by.saw.retirements() as usize).min(self.retired.len() - 1)];
+        let retired = &self.retired[(by.saw[part].retirements() as usize).min(self.retired.len() - 1)];
         if by.id == edit.id() {
             return edit.part < part;
         }
@@ -117,7 +123,7 @@ impl<'a> Oracle<'a> {
             || edit
                 .copies
                 .iter()
-                .any(|it| by.saw.has(it.dot) || is_in(&by.spans, it.dot) || retired.has(it.dot))
+                .any(|it| by.saw[part].has(it.dot) || is_in(&by.spans, it.dot) || retired.has(it.dot))
     }
 
     /// Each edit goes at its lowest copy, or as much lower as it takes to come before all that have seen it.

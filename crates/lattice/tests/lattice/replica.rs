@@ -158,7 +158,7 @@ impl Replica {
         request: &EditRequest,
         token: &Token,
     ) -> Result<(Accepted, Option<Sent>), Rejected> {
-        let token = &self.taken_in(token.clone());
+        let token = &self.taken_in(request.sight(token).into_owned());
         let seen = token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
         let ahead = &seen.filter(|dot| !self.have.has(*dot)).collect();
         let (old_ids_before, is_unverified, mut change) =
@@ -220,10 +220,17 @@ impl Replica {
         outcome
     }
 
-    /// Collects as if it were the only replica, and every id were old.
+    /// Collects as if it were the only replica, and every id were from over a month ago.
     pub fn collect(&mut self, unsummed: u32) -> Entry {
         let (seen, turn) = (self.have.clone(), self.turn);
-        let cut = Cut { seen, turn, ids_before: u64::MAX, unsummed: Some(unsummed), ..Cut::default() };
+        let cut = Cut {
+            seen,
+            turn,
+            ids_before: u64::MAX,
+            unsummed: Some(unsummed),
+            days: (40, 40),
+            ..Cut::default()
+        };
         let entry = Entry { delta: self.delta(), cut: Some(cut), ..Entry::default() };
         self.take(&entry);
         entry
@@ -250,9 +257,10 @@ impl Replica {
         travelled(&token)
     }
 
-    pub fn fresh_token(&mut self, token: Token) -> Token {
+    pub fn fresh_token(&mut self, token: Token, request: &EditRequest) -> Token {
         let mut token = self.taken_in(token);
         token.refresh(
+            &self.object.taken_items(&request.edit),
             &self.frontier(),
             self.object.clock(),
             &self.object.unreplicated_edits(&self.everywhere),

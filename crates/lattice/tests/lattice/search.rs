@@ -258,7 +258,7 @@ fn search(history: fn(u64) -> (World, Vec<Step>), histories: u64) -> Met {
 #[test]
 fn random_histories_show_what_the_oracle_says() {
     let met = search(history, 20_000);
-    assert!(met.len() == 13 && met.values().all(|times| *times > 200), "too tame: {met:#?}");
+    assert!(met.len() == 14 && met.values().all(|times| *times > 200), "too tame: {met:#?}");
 }
 
 /// One more draw would give each seed another history, so each comes with the digest of the steps that found its bug.

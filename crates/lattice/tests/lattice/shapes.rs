@@ -116,7 +116,8 @@ fn numbered(number: u64) -> EditRequest {
 
 /// Returns the list's size.
 fn collect_on(list: &mut Replica, day: u32) -> usize {
-    let cut = Cut { seen: list.have.clone(), ids_before: u64::MAX, days: (day, day), ..Cut::default() };
+    let (seen, unsummed) = (list.have.clone(), Some(256));
+    let cut = Cut { seen, ids_before: u64::MAX, unsummed, days: (day, day), ..Cut::default() };
     list.take(&Entry { delta: list.delta(), cut: Some(cut), ..Entry::default() });
     list.reload();
     list.bytes().len()
@@ -165,7 +166,8 @@ fn numbers_may_begin_anywhere_and_have_any_gaps() {
     }
     (0..3).for_each(|_| _ = list.collect(16));
     assert_eq!(list.shown().quantity("milk"), 20_000);
-    assert!(list.bytes().len() < 1500, "{} bytes", list.bytes().len());
+    assert!(list.bytes().len() < 1500 + 6 * 4096, "{} bytes with 4,096 runs", list.bytes().len());
+    assert!(send(&mut list, &numbered(41_001 - 2 * 4096)).unwrap().is_some());
     assert!(send(&mut list, &numbered(40_998)).unwrap().is_none());
     assert!(send(&mut list, &numbered(40_997)).unwrap().is_some());
     assert_eq!(send(&mut list, &numbered(1000)).err(), Some(Rejected::IdExpired(0)));

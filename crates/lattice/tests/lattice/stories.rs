@@ -257,7 +257,7 @@ fn a_decrease_takes_no_later_add_that_a_restarted_replica_accepted_without_it() 
 }
 
 #[test]
-fn a_removal_that_its_token_names_is_stored_again_unless_it_would_take_more() {
+fn a_removal_that_its_token_names_is_stored_again_or_not_acknowledged() {
     tell(&[
         ("a0+5 * a0x &1,1 1:0", 0),
         ("a0+5 * a0-2 a0o a0r &1,1 1:3", 3),

@@ -2,9 +2,9 @@
 
 use rand::prelude::*;
 use trellis_lattice::list::Edit;
-use trellis_lattice::{EditRequest, Rejected, Token};
+use trellis_lattice::{EditRequest, ItemKey, Object, Rejected, Token};
 
-use crate::replica::{Replica, sealed, written};
+use crate::replica::{Replica, id, sealed, written};
 
 const REMOVE: Edit = Edit::Remove { item: "milk" };
 
@@ -87,7 +87,7 @@ fn a_token_with_too_many_gaps_is_refused_only_for_an_item_that_both_may_have_edi
         assert_eq!(ann.clone().edit(&mut at.clone(), Edit::Remove { item: "eggs" }), Ok(()));
         let request = EditRequest { only_seen: false, ..sealed(1, &[REMOVE]) };
         assert_eq!(at.submit(&request, &ann.token).err(), Some(Rejected::StaleToken));
-        let fresh = at.fresh_token(ann.token.clone());
+        let fresh = at.fresh_token(ann.token.clone(), &request);
         assert!(at.submit(&sealed(1, &[REMOVE]), &fresh).is_ok());
     }
     assert_eq!(west.shown().quantity("milk"), 0);
@@ -115,4 +115,74 @@ fn a_token_of_format_4_keeps_its_edits_in_format_5() {
     west.is_of_format_4 = false;
     (0..20).for_each(|_| ann.edit(&mut west, add("milk", 1)).unwrap());
     assert_eq!((ann.edit(&mut west, REMOVE), west.shown().quantity("milk")), (Ok(()), 100));
+}
+
+#[test]
+fn the_token_of_stale_token_has_seen_only_the_items_of_its_edit() {
+    let (mut west, mut ann) = (Replica::list(1), Session::default());
+    ["milk", "eggs"].into_iter().for_each(|item| _ = west.plain(add(item, 5)));
+    ann.token = west.fresh_token(Token::default(), &sealed(1, &[REMOVE]));
+    [REMOVE, Edit::Remove { item: "eggs" }].into_iter().for_each(|edit| ann.edit(&mut west, edit).unwrap());
+    assert_eq!(["milk", "eggs"].map(|item| west.shown().quantity(item)), [0, 5]);
+}
+
+#[test]
+fn a_token_that_was_told_of_more_items_than_it_has_room_for_takes_no_less_of_them() {
+    let (mut west, mut ann) = (Replica::list(1), Session::default());
+    let jars = Vec::from_iter((0..40).map(|nth| format!("jar {nth}")));
+    ann.token.extend();
+    for jar in &jars {
+        west.plain(add(jar, 1));
+        ann.token.show_items(&[ItemKey::of(jar.as_bytes())], &west.frontier(), west.object.clock(), &[]);
+    }
+    let results = Vec::from_iter(jars.iter().map(|item| ann.edit(&mut west, Edit::Remove { item })));
+    assert_eq!(results, [vec![Err(Rejected::TokenTooOld); 8], vec![Ok(()); 32]].concat());
+    assert_eq!(west.shown().items.len(), 8);
+}
+
+#[test]
+fn an_edit_that_is_resent_under_a_later_token_takes_no_later_edit() {
+    for (first, between, due) in
+        [(&[REMOVE][..], 0, 3), (&[REMOVE], 20, 3), (&[Edit::Set { item: "milk", quantity: 2 }], 0, 5)]
+    {
+        let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list), Session::default());
+        east.apply(&west.plain(add("milk", 1)));
+        let (read, request) = (east.read(Token::default()).unwrap(), sealed(1, first));
+        let (accepted, _) = east.submit(&request, &read).unwrap();
+        let answered = east.token_of_edit(read, &request, accepted);
+        ann.token = answered.clone();
+        ann.edit(&mut east, add("milk", 3)).unwrap();
+        (0..between).for_each(|_| ann.edit(&mut east, add("eggs", 1)).unwrap());
+
+        let mut joined = answered.clone();
+        joined.join(&ann.token);
+        let again = |answered| EditRequest { answered: Some(Box::new(answered)), ..request.clone() };
+        if between == 0 {
+            assert_eq!(west.submit(&again(joined), &ann.token).err(), Some(Rejected::LacksFirstCopy));
+        }
+        west.submit(&again(answered), &ann.token).unwrap();
+        assert_eq!(west.shown().quantity("milk"), due - 3);
+        west.merge(&east);
+        assert_eq!(west.shown().quantity("milk"), due);
+    }
+}
+
+#[test]
+fn the_repeat_of_an_edit_that_had_no_id_leaves_it_in_its_place() {
+    for (before, by) in [(&[5][..], -2), (&[1, -5], 3)] {
+        let [mut west, mut east] = [1, 2].map(Replica::list);
+        before.iter().for_each(|&by| _ = east.plain(Edit::Change { item: "milk", by }));
+        let again = EditRequest {
+            id: Some(id(9, 9).made_by_a_node()),
+            ..sealed(0, &[Edit::Change { item: "milk", by }])
+        };
+        east.submit(
+            &EditRequest { is_first_copy: true, only_seen: false, ..again.clone() },
+            &Token::default(),
+        )
+        .unwrap();
+        west.submit(&again, &Token::default()).unwrap();
+        west.merge(&east);
+        assert_eq!([west, east].map(|it| it.shown().quantity("milk")), [3, 3]);
+    }
 }

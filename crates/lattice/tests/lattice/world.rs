@@ -9,7 +9,7 @@ use trellis_lattice::{
     counter,
 };
 
-use crate::oracle::{self, Copy, Op, Oracle, Part, Sight, is_in};
+use crate::oracle::{self, Copy, Op, Oracle, Part, Sight, is_in, seen_of};
 use crate::promises;
 use crate::replica::{Entry, Replica, Sent, Shown, id};
 
@@ -371,6 +371,13 @@ impl World {
         self.facts.iter().filter(|fact| seen.has(fact.copy.dot)).map(|fact| fact.request).collect()
     }
 
+    /// A writer's edit is acknowledged without a row. It is then spent everywhere, or summed, and a token has nothing to cover.
+    fn is_collected(&self, index: usize, at: usize) -> bool {
+        let mut cuts = self.log[..=self.replicas[at].turn as usize].iter().flat_map(|it| &it.entry.cut);
+        self.requests[index].request.writer.is_some()
+            && cuts.any(|cut| self.under(&cut.seen).contains(&index))
+    }
+
     fn shares_item(&self, index: usize, parts: &[Part]) -> bool {
         self.requests[index].parts.iter().any(|it| parts.iter().any(|part| part.0 == it.0))
     }
@@ -412,8 +419,9 @@ impl World {
             refusal = self.send(index, &request, at, heard)?;
         }
         if heard && refusal == Some(Rejected::StaleToken) {
-            request.then.token = self.replicas[at].fresh_token(request.then.token);
-            request.then.may_take.extend(self.under(&self.replicas[at].have));
+            request.then.token = self.replicas[at].fresh_token(request.then.token, &request.request);
+            let had = self.under(&self.replicas[at].have);
+            request.then.may_take.extend(had.into_iter().filter(|it| self.shares_item(*it, &request.parts)));
             request.request.only_seen = true;
             self.requests[index] = Rc::new(request.clone());
             let refusal = self.send(index, &request, at, heard)?;
@@ -463,7 +471,9 @@ impl World {
                     || sight.names().any(|id| id == it.copy.id)
             })
         };
-        let is_right = rows.all(|it| !sent.contains(&it.request) || is_covered(it.request));
+        let is_right = rows.all(|it| {
+            !sent.contains(&it.request) || self.is_collected(it.request, at) || is_covered(it.request)
+        });
         demand!(is_right, "the answers to a resend cover only copies that are out of reach");
         Ok(())
     }
@@ -489,6 +499,10 @@ impl World {
                     }
                     Rejected::UnverifiedId => ("an unverified id", self.is_unverified[at]),
                     Rejected::LacksEarlierEdit => ("an edit out of order", !request.after.is_empty()),
+                    Rejected::LacksFirstCopy => (
+                        "a repeat without its first copy",
+                        then.may_take.contains(&index) && !then.token.dots().all(|it| before.have.has(it)),
+                    ),
                     Rejected::TokenTooOld => ("token_too_old", !is_fresh && self.may_be_summed()),
                     Rejected::StaleToken => {
                         let mut tried = before.clone();
@@ -538,6 +552,10 @@ impl World {
             self.check(at)?;
         } else {
             demand!(self.facts.iter().any(|fact| fact.request == index), "a new edit passed for a repeat");
+            demand!(
+                self.had_disk_fault || self.under(&before.have).contains(&index),
+                "an edit is answered, and not stored"
+            );
         }
         if request.answered.is_some() {
             self.last_answer = self.replicas[at].token_of_edit(then.token.clone(), request, accepted);
@@ -559,7 +577,15 @@ impl World {
             let mut again =
                 self.requests.iter().find(|it| it.request.edit_id() == **id).unwrap().request.clone();
             (again.only_seen, again.is_first_copy) = (true, false);
-            let is_here = matches!(replica.clone().submit(&again, &Token::default()), Ok((_, None)));
+            let (mut replica, none) = (replica.clone(), Token::default());
+            // The answer to a repeat covers the copy that is here, if its row is.
+            let is_here = match replica.submit(&again, &none) {
+                Ok((accepted, None)) => {
+                    let token = replica.token_of_edit(none, &again, accepted);
+                    token.spans().next().is_some() || !token.saw().is_empty()
+                }
+                _ => false,
+            };
             !is_here && sight.names().all(|it| it != **id)
         };
         if let unknown @ 1.. = after.iter().filter(is_unknown).count() as u64 {
@@ -582,7 +608,12 @@ impl World {
             base = answered.base_of_its_edit().unwrap();
             clock = clock.min(base);
         }
-        saw.join(&self.whole(&saw).meet(&self.log[replica.turn as usize].agreed));
+        let of_part = |part: &Part| {
+            let mut saw = Seen::from_iter(saw.iter().chain(seen_of(&then.token, part.0).iter()));
+            saw.join(&self.whole(&saw).meet(&self.log[replica.turn as usize].agreed));
+            saw
+        };
+        let saw = parts.iter().map(of_part).collect();
         let mut places = Vec::<u64>::new();
         for (nth, &(item, op)) in parts.iter().enumerate() {
             let own =
@@ -615,11 +646,7 @@ impl World {
     fn hear(&mut self, index: usize, sent: &Request, at: usize, token: Token) -> Verdict {
         let mut now = std::mem::take(&mut self.sessions[sent.session]);
         now.token.join(&token);
-        // A number that has no row left is spent everywhere, or summed. There is nothing for a token to cover.
-        let mut cuts = self.log[..=self.replicas[at].turn as usize].iter().flat_map(|it| &it.entry.cut);
-        let is_collected =
-            sent.request.id.is_none() && cuts.any(|cut| self.under(&cut.seen).contains(&index));
-        now.knew.extend((!is_collected).then_some(index));
+        now.knew.extend((!self.is_collected(index, at)).then_some(index));
         now.may_take.extend(sent.then.may_take.iter().chain([&index]));
         if sent.request.is_first_copy {
             now.may_take.extend(self.under(&self.replicas[at].have));
@@ -793,7 +820,8 @@ impl World {
             let names = Vec::from_iter(sight.names().chain(after).chain(resent.flat_map(|it| it.1.clone())));
             // A repeat with a newer token has seen what that covers.
             let has_one_token = edit.copies.iter().all(|it| it.clock == sight.clock);
-            if has_one_token { (self.whole(&sight.saw), sight.spans, names) } else { Default::default() }
+            let saw = Seen::from_iter(sight.saw.iter().chain(seen_of(&then.token, edit.item).iter()));
+            if has_one_token { (self.whole(&saw), sight.spans, names) } else { Default::default() }
         }));
         promises::quantities(&Vec::from_iter(edits.iter().map(|it| it.op)), |later, earlier| {
             let ((saw, spans, names), later, earlier) = (&sights[later], edits[later], edits[earlier]);

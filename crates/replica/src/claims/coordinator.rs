@@ -334,7 +334,7 @@ impl<O: Object> Visit<'_, O> {
             }
             let view = self.view_of_ask(&ask);
             let agreed = self.slot.frontier(Point::Agreed);
-            let token = self.token_that_has_seen(&ask.caller, &agreed, 0);
+            let token = self.token_of_first_answer(&ask, outcome.as_ref(), &agreed, 0);
             self.conclude(
                 ask,
                 outcome.clone(),
@@ -353,8 +353,10 @@ impl<O: Object> Visit<'_, O> {
         while let Some(ask) = self.take_ask(|ask| ask.id == verdict.id && usable(ask)) {
             let view = verdict.view.clone().filter(|_| !ask.brief);
             let may_be_own = verdict.outcome.as_ref().is_some_and(|it| ask.may_have_caused(it));
-            let token = match verdict.exact.is_some() || view.is_some() || may_be_own {
-                true => self.token_that_has_seen(&ask.caller, &verdict.agreed, verdict.clock),
+            let token = match verdict.exact.is_some() || verdict.outcome.is_none() || may_be_own {
+                true => {
+                    self.token_of_first_answer(&ask, verdict.outcome.as_ref(), &verdict.agreed, verdict.clock)
+                }
                 false => self.token_that_needs(&ask.caller, &verdict.agreed, verdict.clock),
             };
             self.conclude(
@@ -365,6 +367,23 @@ impl<O: Object> Visit<'_, O> {
                 &verdict.agreed,
                 token,
             );
+        }
+    }
+
+    /// It has seen what the answer shows, and no more.
+    fn token_of_first_answer(
+        &mut self,
+        ask: &Ask,
+        outcome: Option<&Outcome>,
+        agreed: &Frontier,
+        clock: u64,
+    ) -> Token {
+        let brief = ask.step.as_ref().zip(outcome).filter(|_| ask.brief);
+        match brief
+            .and_then(|(step, outcome)| trellis_lattice::items_told_by(&self.slot.key, step, &outcome.bytes))
+        {
+            Some(items) => self.token_that_has_seen_items(&ask.caller, &items, agreed, clock),
+            None => self.token_that_has_seen(&ask.caller, agreed, clock),
         }
     }
 

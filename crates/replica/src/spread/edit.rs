@@ -27,8 +27,8 @@ impl<O: Object> Visit<'_, O> {
     pub fn submit(&mut self, caller: Caller, edit: Edit) {
         let is_blind = (self.replica.is_refilling() || edit.lacks_object || !self.is_verified(&caller))
             && caller.token.frontier == Frontier::default()
-            && edit.request.is_first_copy
             && !edit.request.only_seen
+            && edit.request.answered.is_none()
             && self.slot.object.takes_away(&edit.request.edit);
         let must_wait = is_blind
             || self.needs_what_damage_hides(&caller, &edit.request)
@@ -96,9 +96,12 @@ impl<O: Object> Visit<'_, O> {
                 let (token, made) = (std::mem::take(&mut caller.token), self.made_since(before));
                 Answer::Edited { token: self.token_of_edit(token, &edit.request, accepted, made) }
             }
+            Err(Rejected::StaleToken) => {
+                Answer::Stale { token: self.fresh_token(std::mem::take(&mut caller.token), &edit.request) }
+            }
             Err(rejected) => match self.refusal_of(&edit.request, rejected) {
                 Some(refusal) => return self.refuse(&caller, refusal),
-                None => Answer::Stale { token: self.fresh_token(std::mem::take(&mut caller.token)) },
+                None => Answer::Unknown,
             },
         };
         self.answer(&caller, answer);
@@ -157,15 +160,15 @@ impl<O: Object> Visit<'_, O> {
             let have = self.replica.streams.have();
             have.iter().filter(|dot| !self.slot.seen().has(*dot)).for_each(|dot| _ = hidden.add(dot));
         }
-        let seen =
-            caller.token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
+        let token = request.sight(&caller.token);
+        let seen = token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
         let ahead = Seen::from_iter(seen.filter(|dot| !self.can_show(*dot)).chain(hidden.iter()));
         let may_be_old = is_in_hole || !self.is_verified(caller) && self.slot.verified.is_none();
         // A disk that may be old must refuse whatever may be forgotten. Any other follows no leap that a region disputes.
         let now = if may_be_old { self.cx.clock.wall_micros } else { self.cx.expiry.stamp(&self.cx.clock) };
         let submission = Submission {
             request,
-            token: &caller.token,
+            token: &token,
             ahead: &ahead,
             hidden: &hidden,
             unsalvaged: &unsalvaged,
@@ -193,11 +196,11 @@ impl<O: Object> Visit<'_, O> {
         accepted
     }
 
-    /// None for a stale token.
+    /// None for those that have answers of their own.
     fn refusal_of(&self, request: &EditRequest, rejected: Rejected) -> Option<Refusal> {
         let now = self.cx.clock.wall_micros / 1000;
         Some(match rejected {
-            Rejected::StaleToken => return None,
+            Rejected::StaleToken | Rejected::LacksFirstCopy => return None,
             Rejected::Malformed => Refusal::Invalid,
             Rejected::TooLarge => Refusal::TooLarge,
             Rejected::IdReused => Refusal::IdReused,

@@ -1,7 +1,7 @@
 //! The tokens of answers. Each covers the request's.
 
 use trellis_format::FORMAT_5;
-use trellis_lattice::{Accepted, Object, Point, RecentEdits, Span};
+use trellis_lattice::{Accepted, ItemKey, Object, Point, RecentEdits, Span};
 
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -12,6 +12,21 @@ impl<O: Object> Visit<'_, O> {
     /// For an answer that shows the object at this frontier, or that was decided by it.
     pub fn token_that_has_seen(&mut self, caller: &Caller, frontier: &Frontier, clock: u64) -> Token {
         self.show_to(caller.token.clone(), frontier, clock)
+    }
+
+    /// For a brief answer, whose outcome tells only of these items.
+    pub fn token_that_has_seen_items(
+        &mut self,
+        caller: &Caller,
+        items: &[ItemKey],
+        frontier: &Frontier,
+        clock: u64,
+    ) -> Token {
+        let mut token = caller.token.clone();
+        self.shorten(&mut token.frontier);
+        self.extend_token(&mut token);
+        token.show_items(items, frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
+        token
     }
 
     pub(super) fn show_to(&mut self, mut token: Token, frontier: &Frontier, clock: u64) -> Token {
@@ -51,9 +66,10 @@ impl<O: Object> Visit<'_, O> {
         token
     }
 
-    pub(super) fn fresh_token(&mut self, mut token: Token) -> Token {
-        token.refresh(&self.lasting_frontier(), self.slot.object.clock(), &self.unreplicated_edits());
-        self.unsalvaged().for_each(|it| token.refresh_by_unmerged(it.dot, it.payload));
+    pub(super) fn fresh_token(&mut self, mut token: Token, request: &EditRequest) -> Token {
+        let items = self.slot.object.taken_items(&request.edit);
+        token.refresh(&items, &self.lasting_frontier(), self.slot.object.clock(), &self.unreplicated_edits());
+        self.unsalvaged().for_each(|it| token.refresh_by_unmerged(&items, it.dot, it.payload));
         token
     }
 

@@ -59,7 +59,11 @@ fn edit_of(edit: &api::BatchRequest, new_id: impl FnOnce() -> RequestId) -> Edit
     let is_first_copy = edit.id.is_empty() && edit.number == 0;
     EditRequest {
         edit: Edit::encode_batch(&edit.edits.iter().map(part_of).collect::<Vec<_>>()),
-        id: if edit.id.is_empty() { is_first_copy.then(new_id) } else { Some(id_from(&edit.id)) },
+        id: if edit.id.is_empty() {
+            is_first_copy.then(|| new_id().made_by_a_node())
+        } else {
+            Some(id_from(&edit.id))
+        },
         is_first_copy,
         writer: (!edit.writer.is_empty()).then(|| Writer::new(&edit.writer)),
         number: edit.number,

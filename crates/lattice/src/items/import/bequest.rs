@@ -6,11 +6,11 @@
 use std::borrow::Cow;
 
 use super::{Draft, Pair};
-use crate::Seen;
 use crate::items::forgotten::{Forgotten, Memory};
 use crate::items::row::{Age, Kind, Row};
 use crate::items::{Items, MAX_TEXT, OWN_FIELDS};
 use crate::wire::Reader;
+use crate::{EditId, Seen};
 
 /// In hexadecimal, a row has room for so many writers with all their runs.
 const WRITERS_A_ROW: usize = 4;
@@ -25,9 +25,9 @@ impl Items {
     }
 
     /// [`Forgotten::recall`], with the bequests that no collection has taken in.
-    pub(in crate::items) fn recall_with_bequests(&self, age: Age) -> Memory {
+    pub(in crate::items) fn recall_with_bequests(&self, id: EditId, age: Age) -> Memory {
         let (own, bequests) = (&self.settled().forgotten, self.bequests(|_| true));
-        let mut memories = [own].into_iter().chain(&bequests).map(|it| it.recall(age));
+        let mut memories = [own].into_iter().chain(&bequests).map(|it| it.recall(id, age));
         memories.find(|it| *it != Memory::New).unwrap_or(Memory::New)
     }
 
@@ -71,5 +71,6 @@ fn encode(forgotten: &Forgotten) -> Vec<u8> {
 
 fn decode(text: &[u8]) -> Option<Forgotten> {
     let byte = |digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
-    Forgotten::read(&mut Reader(&text.chunks(2).map(byte).collect::<Option<Vec<_>>>()?)).ok()
+    let bytes = text.chunks(2).map(byte).collect::<Option<Vec<_>>>()?;
+    [true, false].into_iter().find_map(|has_ids| Forgotten::read(&mut Reader(&bytes), has_ids).ok())
 }

@@ -130,7 +130,7 @@ impl<'a> Pair<'a> {
             Had::Unknown if stands && !has_twin => Err(Doubt::Forgotten),
             Had::Unknown | Had::Yes => Ok(false),
             Had::No if has_twin => Ok(true),
-            Had::No if self.own.has_dropped_number_of(row) => Ok(false),
+            Had::No if self.own.has_dropped_edit_of(row) => Ok(false),
             // A migration forgets every id so far. What it may hold of this item is judged by its amount.
             Had::No if stands && !self.are_migrated_apart() => {
                 self.check_repeat(&self.own, row).map(|()| true)
@@ -162,7 +162,7 @@ impl<'a> Pair<'a> {
         own.piles.visit(own.context(), None, |item, pile| {
             let ids = BTreeSet::from_iter(theirs.piles.get(theirs.context(), item).rows().map(|row| row.id));
             let is_repeat = |row: Row| {
-                row.id > EditId::SUM && ids.contains(&row.id) || self.theirs.has_dropped_number_of(&row)
+                row.id > EditId::SUM && ids.contains(&row.id) || self.theirs.has_dropped_edit_of(&row)
             };
             has_repeat |= pile.rows().any(is_repeat);
         });

@@ -81,7 +81,7 @@ impl<'a> Side<'a> {
     /// For a live row of which this copy has none. A wrong yes would remove an acknowledged edit.
     pub fn has_dropped(&self, name: Dot, row: &Row) -> Had {
         match name.original() {
-            name if self.named.has(name) || self.has_dropped_number_of(row) => Had::Yes,
+            name if self.named.has(name) || self.has_dropped_edit_of(row) => Had::Yes,
             name if !self.possible.has(name) || self.cannot_have_dropped(row) => Had::No,
             name if self.certain.has(name) => Had::Yes,
             _ => Had::Unknown,
@@ -94,20 +94,20 @@ impl<'a> Side<'a> {
         self.items.settled().bought.is_empty() && !self.items.is_erasing() && seen.merged.retirements() == 0
     }
 
-    pub fn has_dropped_number_of(&self, row: &Row) -> bool {
-        matches!(row.age, Age::Numbered(..)) && self.forgotten.recall(row.age) == Memory::Taken
+    pub fn has_dropped_edit_of(&self, row: &Row) -> bool {
+        row.age != Age::Old && self.forgotten.recall(row.id, row.age) == Memory::Taken
     }
 
     /// Whether the row may repeat an edit that this copy has dropped, and knows only by its time.
     pub fn may_have_dropped_id_of(&self, row: &Row) -> bool {
-        row.age != LONG_AGO && matches!(self.forgotten.recall(row.age), Memory::Expired(_))
+        row.age != LONG_AGO && matches!(self.forgotten.recall(row.id, row.age), Memory::Expired(_))
     }
 
     /// Every row that is merged raises the clock, and every row that is dropped leaves its age.
     fn cannot_have_dropped(&self, row: &Row) -> bool {
         row.place > self.items.clock
             || self.cannot_have_dropped_any()
-            || row.age != LONG_AGO && self.forgotten.recall(row.age) == Memory::New
+            || row.age != LONG_AGO && self.forgotten.recall(row.id, row.age) == Memory::New
     }
 
     fn cannot_have_dropped_any(&self) -> bool {

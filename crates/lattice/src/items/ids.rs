@@ -1,0 +1,301 @@
+//! The ids whose rows a collection has passed, from format 5 on. One rule judges an id, whichever request names it.
+//!
+//! An id with a writer is kept whole, so its repeat is acknowledged. Any other is kept as its time and 16 bits, so its
+//! repeat is refused, also if that has gained a writer. An id that is not here never counted, however old it is.
+//!
+//! After 30 days, or for room, an id leaves only its time, and such times melt into a few stretches. Any id from those is
+//! refused. So an id that is refused once is refused for good, and no clock can make one count twice.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::forgotten::{Memory, REMEMBERED_DAYS};
+use super::gaps;
+use crate::wire::{Put, Reader};
+use crate::{EditId, Malformed};
+
+/// Each takes about 11 bytes on disk.
+const MAX_WHOLE_IDS: usize = 65_536;
+/// Each takes about 4.
+const MAX_MARKED_IDS: usize = 16_384;
+const MAX_STRETCHES: usize = 64;
+
+const DAY_MILLIS: u64 = 86_400_000;
+/// An id's time has 48 bits.
+const MAX_MILLIS: u64 = (1 << 48) - 1;
+
+/// Each list is in order.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Lists {
+    whole: Vec<Whole>,
+    marked: Vec<Mark>,
+    stretches: Vec<Range<u64>>,
+}
+
+/// Clones of an object share it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Ids(Option<Arc<Lists>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Whole {
+    millis: u64,
+    id: EditId,
+    /// The later of its own day and that of its collection. One of the two clocks may be slow.
+    day: u32,
+}
+
+/// An id's Unix millisecond, and below that 16 bits of its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Mark(u64);
+
+impl Mark {
+    fn of(id: EditId, millis: u64) -> Self {
+        Self(millis << 16 | u64::from(id.0 as u16))
+    }
+
+    fn millis(self) -> u64 {
+        self.0 >> 16
+    }
+}
+
+fn day_of(millis: u64) -> u32 {
+    (millis / DAY_MILLIS) as u32
+}
+
+impl Ids {
+    pub const NONE: Self = Self(None);
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let bytes = |it: &Lists| {
+            size_of::<Lists>()
+                + size_of_val(&it.whole[..])
+                + size_of_val(&it.marked[..])
+                + size_of_val(&it.stretches[..])
+        };
+        self.0.as_deref().map_or(0, bytes)
+    }
+
+    #[inline]
+    pub fn recall(&self, id: EditId, millis: u64) -> Memory {
+        let Some(Lists { whole, marked, stretches }) = self.0.as_deref() else { return Memory::New };
+        // Nearly every id is later than all of them.
+        let (mark, is_past) = (Mark::of(id, millis), |last: Option<u64>| last >= Some(millis));
+        if is_past(whole.last().map(|it| it.millis))
+            && whole.binary_search_by_key(&(millis, id), |it| (it.millis, it.id)).is_ok()
+        {
+            Memory::Taken
+        } else if let Some(stretch) =
+            stretches.iter().rev().take_while(|it| it.end > millis).find(|it| it.start <= millis)
+        {
+            Memory::Expired(stretch.end)
+        } else if is_past(marked.last().map(|it| it.millis())) && marked.binary_search(&mark).is_ok() {
+            Memory::Expired(millis + 1)
+        } else {
+            Memory::New
+        }
+    }
+
+    /// Each comes with its time, and whether it has a writer. The days are the least and the most that the date can be.
+    ///
+    /// A replica that is `away` may have taken a copy of any. So all are kept whole, however many, and that copy is spent.
+    pub fn note(&mut self, ids: &[(EditId, u64, bool)], (earliest, latest): (u32, u32), is_any_away: bool) {
+        if ids.is_empty() && self.is_empty() {
+            return;
+        }
+        let lists = Arc::make_mut(self.0.get_or_insert_default());
+        for &(id, millis, has_writer) in ids {
+            let millis = millis.min(MAX_MILLIS);
+            match has_writer || is_any_away {
+                true => lists.whole.push(Whole { millis, id, day: latest.max(day_of(millis)) }),
+                false => lists.marked.push(Mark::of(id, millis)),
+            }
+        }
+        lists.sort();
+        if !is_any_away {
+            lists.bound(earliest.saturating_sub(REMEMBERED_DAYS));
+        }
+    }
+
+    /// Lets it stand in for all that `other` does too.
+    pub fn join(&mut self, other: &Self) {
+        if let Some(theirs) = &other.0 {
+            let lists = Arc::make_mut(self.0.get_or_insert_default());
+            lists.whole.extend(&theirs.whole);
+            lists.marked.extend(&theirs.marked);
+            lists.stretches.extend_from_slice(&theirs.stretches);
+            lists.sort();
+        }
+    }
+
+    /// Whether `other` may have had every id that it stands in for.
+    pub fn is_within(&self, other: &Self) -> bool {
+        let Some(Lists { whole, marked, stretches }) = self.0.as_deref() else { return true };
+        let is_theirs = |id, millis| other.recall(id, millis) != Memory::New;
+        whole.iter().all(|it| is_theirs(it.id, it.millis))
+            && marked.iter().all(|it| is_theirs(EditId(it.0), it.millis()))
+            && stretches
+                .last()
+                .is_none_or(|it| Some(it.end - 1) <= other.0.as_deref().and_then(Lists::latest))
+    }
+
+    /// Each has at most so many ids, or only stretches. Together they stand in for what it does.
+    pub fn pieces(&self, most: usize) -> Vec<Self> {
+        let Some(Lists { whole, marked, stretches }) = self.0.as_deref() else { return Vec::new() };
+        let whole = whole.chunks(most).map(|it| Lists { whole: it.into(), ..Lists::default() });
+        let marked = marked.chunks(most).map(|it| Lists { marked: it.into(), ..Lists::default() });
+        let stretches = stretches.chunks(most).map(|it| Lists { stretches: it.into(), ..Lists::default() });
+        whole.chain(marked).chain(stretches).map(|it| Self(Some(Arc::new(it)))).collect()
+    }
+
+    /// Each time is written as the distance from the one before.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let Some(Lists { whole, marked, stretches }) = self.0.as_deref() else { return };
+        let from_zero = || {
+            let mut before = 0;
+            move |out: &mut Vec<u8>, millis: u64| {
+                out.put_number(millis - std::mem::replace(&mut before, millis))
+            }
+        };
+        [whole.len(), marked.len(), stretches.len()].into_iter().for_each(|it| out.put_number(it as u64));
+        let mut put_time = from_zero();
+        for Whole { millis, id, day } in whole {
+            put_time(out, *millis);
+            out.put(&id.0.to_le_bytes());
+            out.put_number((day - day_of(*millis)).into());
+        }
+        let mut put_time = from_zero();
+        for mark in marked {
+            put_time(out, mark.millis());
+            out.put(&(mark.0 as u16).to_le_bytes());
+        }
+        let mut put_time = from_zero();
+        stretches.iter().flat_map(|it| [it.start, it.end - 1]).for_each(|millis| put_time(out, millis));
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        let from_zero = || {
+            let mut before = 0;
+            move |reader: &mut Reader| {
+                before += reader.number_up_to(MAX_MILLIS - before)?;
+                Ok(before)
+            }
+        };
+        let (counts, mut lists) = ([reader.number()?, reader.number()?, reader.number()?], Lists::default());
+        let mut time = from_zero();
+        for _ in 0..counts[0] {
+            let (millis, id) = (time(reader)?, EditId(reader.fixed()?));
+            let later = reader.number_up_to((u32::MAX - day_of(millis)).into())? as u32;
+            lists.whole.push(Whole { millis, id, day: day_of(millis) + later });
+        }
+        let mut time = from_zero();
+        for _ in 0..counts[1] {
+            lists.marked.push(Mark(time(reader)? << 16 | u64::from(u16::from_le_bytes(reader.array()?))));
+        }
+        let mut time = from_zero();
+        for _ in 0..counts[2] {
+            lists.stretches.push(time(reader)?..time(reader)? + 1);
+        }
+        Ok(Self(Some(Arc::new(lists))))
+    }
+}
+
+impl Lists {
+    fn latest(&self) -> Option<u64> {
+        let marked = self.marked.last().map(|it| it.millis());
+        self.whole.last().map(|it| it.millis).max(marked).max(self.stretches.last().map(|it| it.end - 1))
+    }
+
+    fn sort(&mut self) {
+        let Self { whole, marked, stretches } = self;
+        whole.sort();
+        whole.dedup_by_key(|it| (it.millis, it.id));
+        marked.sort();
+        marked.dedup();
+        stretches.sort_by_key(|it| it.start);
+        melt(stretches, |_| false);
+    }
+
+    fn bound(&mut self, first_day: u32) {
+        let Self { whole, marked, stretches } = self;
+        let mut dropped = Vec::from_iter(whole.extract_if(.., |it| it.day < first_day).map(|it| it.millis));
+        dropped.extend(whole.drain(..whole.len().saturating_sub(MAX_WHOLE_IDS)).map(|it| it.millis));
+        let expired = marked.partition_point(|it| day_of(it.millis()) < first_day);
+        dropped.extend(
+            marked.drain(..expired.max(marked.len().saturating_sub(MAX_MARKED_IDS))).map(Mark::millis),
+        );
+
+        stretches.extend(dropped.into_iter().map(|millis| millis..millis + 1));
+        stretches.sort_by_key(|it| it.start);
+        melt(stretches, |_| false);
+        if stretches.len() > MAX_STRETCHES {
+            let mut worths =
+                Vec::from_iter(stretches.windows(2).map(|it| gaps::worth(&(it[0].end..it[1].start))));
+            let best_to_close = *worths.select_nth_unstable(stretches.len() - MAX_STRETCHES - 1).1;
+            melt(stretches, |gap| gaps::worth(gap) <= best_to_close);
+        }
+        whole.shrink_to_fit();
+        marked.shrink_to_fit();
+        stretches.shrink_to_fit();
+    }
+}
+
+/// Joins the stretches that touch, and those whose gap is to be closed.
+fn melt(stretches: &mut Vec<Range<u64>>, closes: impl Fn(&Range<u64>) -> bool) {
+    stretches.dedup_by(|next, kept| {
+        let melts = next.start <= kept.end || closes(&(kept.end..next.start));
+        kept.end = if melts { kept.end.max(next.end) } else { kept.end };
+        melts
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn id(serial: u64) -> EditId {
+        EditId(serial.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+
+    #[test]
+    fn beyond_its_room_it_refuses_only_the_times_at_which_the_object_was_busiest() {
+        let mut ids = Ids::NONE;
+        let busy = (0..4).flat_map(|hour| (0..10_000).map(move |nth| hour * 3_600_000 + 10 * nth));
+        ids.note(&Vec::from_iter(busy.map(|millis| (id(millis), millis, false))), (0, 0), false);
+        let is_new = |millis| ids.recall(id(millis), millis) == Memory::New;
+        assert!(!is_new(5) && !is_new(3 * 3_600_000), "one is from a stretch, and one was taken");
+        assert!(is_new(1_800_000) && is_new(3 * 3_600_000 + 5));
+        let mut bytes = Vec::new();
+        ids.write(&mut bytes);
+        assert!(bytes.len() < 4 * MAX_MARKED_IDS, "{} bytes", bytes.len());
+    }
+
+    proptest! {
+        #[test]
+        fn no_id_becomes_new_again(
+            passes in prop::collection::vec((prop::collection::vec((0..400u64, any::<bool>()), 0..60), 0..70u32), 1..6),
+        ) {
+            let (mut ids, millis) = (Ids::NONE, |serial: u64| serial * serial * 20_000);
+            for (noted, day) in passes {
+                let before = ids.clone();
+                ids.note(&Vec::from_iter(noted.iter().map(|it| (id(it.0), millis(it.0), it.1))), (day, day), false);
+                for serial in 0..400 {
+                    let [was, is] = [&before, &ids].map(|it| it.recall(id(serial), millis(serial)));
+                    prop_assert!(is != Memory::New || was == Memory::New && noted.iter().all(|it| it.0 != serial));
+                    prop_assert!(is == Memory::Taken || !noted.contains(&(serial, true)) || was != Memory::New);
+                    prop_assert!(is != Memory::Taken || was == Memory::Taken || noted.contains(&(serial, true)));
+                }
+                let (mut bytes, mut joined) = (Vec::new(), Ids::NONE);
+                ids.write(&mut bytes);
+                prop_assert!(ids.is_empty() || Ids::read(&mut Reader(&bytes)) == Ok(ids.clone()));
+                ids.pieces(7).iter().for_each(|it| joined.join(it));
+                prop_assert!(joined == ids && before.is_within(&ids));
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Ids and numbers whose rows are collected, with and without writers.
+
+use trellis_lattice::list::Edit;
+use trellis_lattice::{Cut, EditRequest, Rejected, Token, Writer};
+
+use crate::replica::{Entry, Replica, id, sealed};
+
+const REMOVE: Edit = Edit::Remove { item: "milk" };
+
+fn add(serial: u64, writer: Option<u64>) -> EditRequest {
+    EditRequest { writer: writer.map(Writer), ..sealed(serial, &[Edit::Add { item: "milk", quantity: 1 }]) }
+}
+
+/// Whether it is taken as a new edit.
+fn send(list: &mut Replica, request: &EditRequest) -> Result<bool, Rejected> {
+    list.submit(request, &Token::default()).map(|(_, change)| change.is_some())
+}
+
+fn forget_on(list: &mut Replica, day: u32, unsummed: Option<u32>) {
+    list.plain(REMOVE);
+    let (seen, turn) = (list.have.clone(), list.turn);
+    let cut = Cut { seen, turn, ids_before: u64::MAX, unsummed, days: (day, day), ..Cut::default() };
+    list.take(&Entry { delta: list.delta(), cut: Some(cut), ..Entry::default() });
+    list.reload();
+}
+
+fn forget(list: &mut Replica) {
+    forget_on(list, 0, Some(256));
+}
+
+#[test]
+fn an_id_is_judged_alike_whichever_writer_its_repeat_names() {
+    let writers = [None, Some(1), Some(2)];
+    for (first, second) in writers.into_iter().flat_map(|first| writers.map(|second| (first, second))) {
+        let mut list = Replica::list(1);
+        assert_eq!(send(&mut list, &add(100, first)), Ok(true));
+        forget(&mut list);
+        let due = if first.is_some() { Ok(false) } else { Err(Rejected::IdExpired(101)) };
+        assert_eq!(send(&mut list, &add(100, second)), due);
+        for millis in [99, 100] {
+            let other = EditRequest { id: Some(id(millis, 7)), ..add(0, second) };
+            assert_eq!(send(&mut list, &other), Ok(true), "an id that never counted");
+        }
+    }
+}
+
+#[test]
+fn an_edit_waits_for_just_those_ids_that_would_be_taken() {
+    for (earlier, later) in [(None, Some(1)), (Some(1), None)] {
+        let mut list = Replica::list(1);
+        send(&mut list, &add(100, earlier)).unwrap();
+        forget(&mut list);
+        let after = |serial| EditRequest {
+            after: vec![id(serial, serial)],
+            writer: later.map(Writer),
+            ..sealed(200 + serial, &[REMOVE])
+        };
+        assert_eq!(send(&mut list, &after(100)), Ok(true));
+        assert_eq!(send(&mut list, &after(50)), Err(Rejected::LacksEarlierEdit));
+        assert_eq!([add(50, earlier), after(50)].map(|it| send(&mut list, &it)), [Ok(true); 2]);
+        assert_eq!(list.shown().quantity("milk"), 0);
+    }
+}
+
+#[test]
+fn a_writers_ids_are_acknowledged_for_thirty_days_and_refused_for_ever() {
+    let mut list = Replica::list(1);
+    (0..40_000).for_each(|writer| assert_eq!(send(&mut list, &add(10 + 2 * writer, Some(writer))), Ok(true)));
+    forget_on(&mut list, 1000, Some(256));
+    forget_on(&mut list, 1030, Some(256));
+    assert_eq!([10, 11].map(|serial| send(&mut list, &add(serial, Some(u64::MAX)))), [Ok(false), Ok(true)]);
+    assert!(list.bytes().len() < 12 * 40_000, "{} bytes", list.bytes().len());
+    forget_on(&mut list, 1032, Some(256));
+    assert!(matches!(send(&mut list, &add(10, Some(0))), Err(Rejected::IdExpired(_))));
+    assert!(list.bytes().len() < 300, "{} bytes", list.bytes().len());
+}
+
+#[test]
+fn a_writers_skipped_numbers_are_taken_in_any_order() {
+    let (mut list, numbered) =
+        (Replica::list(1), |number| EditRequest { id: None, number, ..add(0, Some(1)) });
+    (1..1000).step_by(2).for_each(|number| assert_eq!(send(&mut list, &numbered(number)), Ok(true)));
+    forget(&mut list);
+    (1..1000).for_each(|number| assert_eq!(send(&mut list, &numbered(number)), Ok(number % 2 == 0)));
+}
+
+#[test]
+fn a_copy_at_a_replica_that_was_left_out_does_not_count_again() {
+    let [mut list, mut away] = [1, 2].map(Replica::list);
+    (1..=70_000).for_each(|serial| assert_eq!(send(&mut list, &add(serial, None)), Ok(true)));
+    [1, 70_000, 70_001]
+        .into_iter()
+        .for_each(|serial| assert_eq!(send(&mut away, &add(serial, None)), Ok(true)));
+    forget_on(&mut list, 0, None);
+    forget_on(&mut list, 100, None);
+    list.merge(&away);
+    assert_eq!(list.shown().quantity("milk"), 1);
+    forget_on(&mut list, 200, Some(256));
+    assert!(list.bytes().len() < 300, "{} bytes", list.bytes().len());
+}
+
+#[test]
+fn an_id_that_format_4_has_forgotten_stays_refused() {
+    let mut list = Replica { is_of_format_4: true, ..Replica::list(1) };
+    [100, 101].into_iter().for_each(|serial| assert_eq!(send(&mut list, &add(serial, None)), Ok(true)));
+    forget(&mut list);
+    list.is_of_format_4 = false;
+    send(&mut list, &add(200, None)).unwrap();
+    forget(&mut list);
+    assert_eq!(send(&mut list, &add(100, None)), Err(Rejected::IdExpired(102)));
+    assert_eq!(send(&mut list, &add(150, None)), Ok(true));
+}
+
+#[test]
+fn a_forgotten_id_without_a_writer_takes_four_bytes_and_all_of_them_64_kib() {
+    for (count, most) in [(1000, 4 * 1000 + 100), (50_000, 65 << 10)] {
+        let mut list = Replica::list(1);
+        (1..=count).for_each(|nth| assert_eq!(send(&mut list, &add(1000 * nth, None)), Ok(true)));
+        forget(&mut list);
+        assert!(list.bytes().len() <= most, "{} bytes", list.bytes().len());
+    }
+}
+
+#[test]
+fn the_summed_parts_of_a_batch_do_not_count_again_beside_one_that_stands() {
+    let put = Edit::Put { item: Some("milk"), field: "note", text: "oat" };
+    let batch = sealed(0, &[Edit::Add { item: "milk", quantity: 9 }, put]);
+    let batch = EditRequest { id: None, writer: Some(Writer(1)), number: 1, ..batch };
+    let [mut list, mut emptied] = [1, 2].map(Replica::list);
+    let (accepted, _) = list.submit(&batch, &Token::default()).unwrap();
+    let answered = Some(Box::new(list.token_of_edit(Token::default(), &batch, accepted)));
+    (0..2).for_each(|_| _ = list.collect(0));
+
+    assert_eq!(send(&mut list, &add(5, None)), Ok(true));
+    let decrease = Edit::Change { item: "milk", by: -1 };
+    list.plain(decrease);
+    assert_eq!(send(&mut list, &EditRequest { answered, after: vec![id(5, 5)], ..batch.clone() }), Ok(false));
+    assert_eq!(send(&mut emptied, &batch), Ok(true));
+    list.merge(&emptied);
+    assert_eq!(list.shown().quantity("milk"), 9);
+}
