@@ -159,7 +159,7 @@ pub fn many(
         }
     }
     // Without room for all, some lists would end at once and their client would ask for them again in a loop.
-    let bytes = |it: &WatchRequest| cost::CALL_BYTES + it.list.len() + it.token.len();
+    let bytes = |it: &WatchRequest| cost::WATCH_BYTES + it.list.len() + it.token.len();
     let memory = caller.account.try_hold_lasting(lists.iter().map(bytes).sum());
     let mut memory = memory.map_err(|reason| door.refuse(reason.into()))?;
     let follow = |request: WatchRequest| {

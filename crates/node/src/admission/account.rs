@@ -315,8 +315,8 @@ impl Account {
 
     /// For watches that have no call of their own.
     pub fn try_hold_lasting(&self, bytes: usize) -> Result<Hold, Overload> {
-        self.check_bytes(Share::lasting)?;
-        self.try_hold(bytes)
+        let hold = self.hold(bytes);
+        self.check_bytes(Share::lasting).map(|()| hold)
     }
 
     /// For a request that waits for other regions, and meanwhile holds `bytes` that are charged as usual.

@@ -11,7 +11,9 @@ use crate::call::Call;
 pub const CONNECTION_BYTES: usize = 48 << 10;
 /// What an open call or a watch takes, beside its answers.
 pub const CALL_BYTES: usize = 6 << 10;
-/// What a pipeline takes beside that: a batch that is arriving, and the refusals that it may leave unread.
+/// What one of many watches in a call takes, beside its name and token.
+pub const WATCH_BYTES: usize = 4 << 10;
+/// What a pipeline takes beside its call: a batch that is arriving, and the refusals that it may leave unread.
 pub const PIPELINE_BYTES: usize = 128 << 10;
 /// The same for gRPC's health and reflection, whose buffers we cannot see.
 pub const STANDARD_SERVICE_BYTES: usize = 128 << 10;
