@@ -29,7 +29,10 @@ class Outages:
             view = phone.view()
             return (view["list"]["items"], sorted(view["pending"])) == (items, sorted(pending))
 
-        eventually(f"the outbox shows {items}, with {pending} pending", is_shown)
+        try:
+            eventually(f"the outbox shows {items}, with {pending} pending", is_shown)
+        except AssertionError as error:
+            self.fail(f"{error}, and it shows {phone.view()}")
 
     def test_an_outbox_shows_its_edits_at_once_keeps_them_through_a_crash_and_takes_only_what_it_showed(self):
         folder, gateway = self.folder(), self.gateway(["west"])

@@ -34,11 +34,15 @@ class Way:
         with contextlib.suppress(OSError):
             while data := source.recv(4096):
                 if not (self.is_dark or is_of_answers and self.loses_answers):
-                    sink.sendall(data)
+                    sink.sendall(data if is_of_answers else self.passed_on(data))
                 if is_of_answers and self.bytes_a_second:
                     time.sleep(len(data) / self.bytes_a_second)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
+
+    def passed_on(self, data):
+        """What the target gets of these bytes."""
+        return data
 
     def reset(self):
         """Ends the connections so far. New ones work."""

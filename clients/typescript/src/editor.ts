@@ -6,8 +6,9 @@ import type { Answer } from "./wire.js";
 import { NOTHING_SENT, type Carried, type Past } from "./past.js";
 import { copyOf, independent, isReplaced } from "./resending.js";
 import type { Call, Cluster, EditCall } from "./retry.js";
-import { MAX_AFTER, isSameChange, limitedToSeen, takes, toText, type Sealed } from "./sealed.js";
+import { MAX_AFTER, isAbout, isSameChange, itemsOf, limitedToSeen, takes, toText, type Sealed } from "./sealed.js";
 import type { Entry } from "./unanswered.js";
+import { isValid } from "./validity.js";
 
 /** An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them. */
 const MAX_ROUNDS = 3;
@@ -22,6 +23,11 @@ const mayBeTakenLater = (code: Code): boolean => code === "forbidden" || code ==
 
 const notAfter = (edit: Sealed, spent: ReadonlySet<string>): Sealed => ({ ...edit, after: edit.after?.filter((id) => !spent.has(id)) });
 
+function mustFollow(edit: Sealed, earlier: Sealed): boolean {
+  const areIncreases = takes(edit) === "nothing" && takes(earlier) === "nothing";
+  return isAbout(earlier, itemsOf(edit)) && !areIncreases && edit.id !== earlier.id && isValid(earlier);
+}
+
 function asFailure(error: unknown): Failed {
   if (error instanceof Failed) return error;
   throw error;
@@ -35,21 +41,38 @@ export class Editor {
     readonly tokenToSend: (call: Call) => Promise<Carried>,
   ) {}
 
-  /** Seals an edit with what the session has seen so far. */
+  /** Seals an edit with what the session has seen so far, and with its calls that are still under way. */
   prepare(unbound: Sealed): string {
-    const edit = this.#withCluster(limitedToSeen(this.#bound(unbound, this.past.token)));
-    this.adopt({ edit, knew: this.past.log.answers });
+    const { log, token, underWay } = this.past;
+    const [place, calls] = [log.unanswered.nextPlace(), [...underWay].filter((call) => mustFollow(unbound, call.edit))];
+    const edit = this.#withCluster(limitedToSeen(this.#bound(unbound, token, place, calls)));
+    if (isValid(edit)) {
+      this.adopt(edit, log.answers, place);
+      for (const call of calls) call.isNamed = true;
+    }
     return toText(edit);
   }
 
   /** Makes a sealed edit one of the session's own, which later edits of its item come after. */
-  adopt(entry: Entry): void {
-    this.cluster.firstCopies.remember(entry.edit);
-    this.past.log.noteUnanswered(entry);
+  adopt(edit: Sealed, knew = 0, place = this.past.log.unanswered.nextPlace()): void {
+    this.cluster.firstCopies.remember(edit);
+    this.past.log.noteUnanswered({ edit, place, knew });
   }
 
   perform(call: EditCall, isSealed: boolean): Promise<void> {
-    return this.past.order.inTurn(call.edit, () => this.#send(call, isSealed || this.#recall(call)));
+    const { log, order, underWay } = this.past;
+    call.place = log.unanswered.nextPlace();
+    underWay.add(call);
+    return order.inTurn(call.edit, async () => {
+      try {
+        await this.#send(call, isSealed || this.#recall(call));
+      } catch (failure) {
+        if (call.isNamed && !log.get(call.id)) this.#keepForLater(call, isSealed);
+        throw failure;
+      } finally {
+        underWay.delete(call);
+      }
+    });
   }
 
   /** Sends the session's edits to the node that has said `session_unreachable`. Says whether it has a new token. */
@@ -75,7 +98,7 @@ export class Editor {
   async #send(call: EditCall, isSealed: boolean): Promise<void> {
     const { past } = this;
     call.own = past.token;
-    if (!isSealed) for (const entry of past.log.unanswered.before(call.edit).slice(0, -MAX_AFTER)) await this.#settle(call, entry);
+    if (!isSealed) for (const entry of past.log.unanswered.before(call.edit, call.place).slice(0, -MAX_AFTER)) await this.#settle(call, entry);
     const knew = isSealed ? 0 : past.log.answers;
     [call.hasSeen, call.own] = [past.hasSeen && !isSealed, past.token];
     const carried = await this.tokenToSend(call).catch((failure: unknown) => {
@@ -83,7 +106,7 @@ export class Editor {
       throw failure;
     });
     call.own = carried.token;
-    if (!isSealed) call.edit = this.#bound(call.edit, call.own);
+    if (!isSealed) call.edit = this.#bound(call.edit, call.own, call.place);
     // An answer stands only for the tokens that its request carried.
     const sent = call.edit.token === call.own ? carried.sent : NOTHING_SENT;
     const { token } = await this.#deliver(call).catch((failure: unknown) => {
@@ -93,14 +116,22 @@ export class Editor {
     });
     const edit = limitedToSeen(call.edit);
     if (takes(edit) !== "nothing") this.cluster.firstCopies.remember(edit);
-    await past.answered(sent, token, false, { edit, knew });
+    await past.answered(sent, token, false, { edit, place: call.place, knew });
   }
 
   /** For an unanswered edit that a new one has no room to name. */
   async #settle(call: EditCall, { edit, doubt }: Entry): Promise<void> {
-    const failure = await this.#send(call.aside(limitedToSeen(edit), doubt), true).catch(asFailure);
+    const failure = await this.#send(call.aside(edit, doubt), true).catch(asFailure);
     if (failure && failure.code !== "id_expired" && !isNeverTaken(failure)) throw failure;
     this.past.log.unanswered.pop(edit.id);
+  }
+
+  /** For a call that has failed without a trace, though a prepared edit waits for it. */
+  #keepForLater(call: EditCall, isSealed: boolean): void {
+    const bound = isSealed || call.edit.token ? call.edit : this.#bound(call.edit, this.past.token, call.place);
+    const edit = this.#withCluster(this.past.hasSeen ? limitedToSeen(bound) : bound);
+    this.adopt(edit, 0, call.place);
+    call.handover = toText(edit);
   }
 
   /** Gives a repeat the terms of its first copy, if those are known. */
@@ -112,8 +143,8 @@ export class Editor {
     return true;
   }
 
-  #bound(edit: Sealed, token: string): Sealed {
-    const after = this.past.log.unanswered.before(edit).map((entry) => entry.edit.id);
+  #bound(edit: Sealed, token: string, place: number, underWay: readonly EditCall[] = []): Sealed {
+    const after = [...new Set([...this.past.log.unanswered.before(edit, place), ...underWay].map((earlier) => earlier.edit.id))];
     if (after.length > MAX_AFTER) throw new Failed("too_large", `over ${MAX_AFTER} of the session's edits of this item have no answer; send those first`);
     return { ...edit, token, after: after.length > 0 ? after : undefined };
   }
@@ -129,7 +160,10 @@ export class Editor {
     const isOpen = !isVoid && call.mayBeRepeat;
     if (isOpen) firstCopies.remember(edit);
     else if (startsAfresh(code) || code === "invalid") firstCopies.forget(edit);
-    this.past.log.noteUnanswered({ edit, knew, doubt, isRefused: !isOpen && !mayHaveLanded });
+    const [{ log }, isRefused] = [this.past, !isOpen && !mayHaveLanded];
+    // If its caller has seen no list, `only_seen` would have it answered and take nothing.
+    const entry = { edit: call.hasSeen ? limitedToSeen(edit) : edit, place: call.place, knew, doubt, isRefused };
+    if (isSealed || !isRefused || log.get(edit.id)) log.noteUnanswered(entry);
     const first = firstCopies.get(edit);
     if (first) call.handover = toText(this.#withCluster(first));
   }
@@ -153,7 +187,7 @@ export class Editor {
     const spent = new Set<string>();
     for (const { edit, doubt } of earlier) {
       if (performance.now() >= call.until) break;
-      const aside = call.aside(notAfter(limitedToSeen(edit), spent), doubt);
+      const aside = call.aside(notAfter(edit, spent), doubt);
       const end = await this.cluster.sendEdit(aside, this.path, "behind").catch(asFailure);
       if (!(end instanceof Failed)) call.node = aside.node;
       else if (isNeverTaken(end)) spent.add(aside.id);

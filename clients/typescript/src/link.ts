@@ -5,12 +5,13 @@
 
 import type { Failed } from "./errors.js";
 import { Pings, TICK_MS } from "./pings.js";
-import { believed, decode, linesOf, type Answer, type Endpoint, type Identity } from "./wire.js";
+import { believed, decode, linesOf, piecesOf, type Answer, type Endpoint, type Identity } from "./wire.js";
 
 /** A browser has six connections to a node, and a watch and a ping need theirs. */
 const MAX_SINGLE_REQUESTS = 3;
 const GATHERED_PATHS = /^\/v1\/(lists|counters)\//;
 const GATHER_MS = 1;
+const STALL_MS = 3000;
 /** A node takes 256 calls and 1 MiB in one request. With fewer, it works on some while we write the next. */
 const MAX_CALLS_TOGETHER = 128;
 const MAX_CHARACTERS_TOGETHER = 256 << 10;
@@ -22,7 +23,9 @@ export interface Attempt {
   identity: Identity;
   /** A field that its answer has. */
   expected: string;
+  /** It moves on towards `deadline` while a response keeps coming. */
   until: number;
+  deadline: number;
   /** From then on it ends if the node is silent. */
   staysUntil: number;
   /** Gone once it has ended. */
@@ -79,15 +82,26 @@ export class Link {
     const settle = (attempt: Attempt, answer: unknown) => end(attempt, believed(answer, attempt.expected, isLabelled));
     this.pings.restart();
     if (isSingle || !response.ok) {
-      const answer = decode(await response.text());
+      let text = "";
+      for await (const piece of piecesOf(response)) {
+        this.#noteProgress(attempts);
+        text += piece;
+      }
+      const answer = decode(text);
       return attempts.forEach((attempt) => settle(attempt, answer));
     }
     for await (const lines of linesOf(response)) {
-      this.pings.restart();
+      this.#noteProgress(attempts);
       for (const line of lines.map(decode)) {
         if (Array.isArray(line) && typeof line[0] === "number" && attempts[line[0]]) settle(attempts[line[0]]!, line[1]);
       }
     }
+  }
+
+  #noteProgress(attempts: Attempt[]): void {
+    this.pings.restart();
+    const until = performance.now() + STALL_MS;
+    for (const attempt of attempts) attempt.until = Math.max(attempt.until, Math.min(until, attempt.deadline));
   }
 
   #tick(): void {

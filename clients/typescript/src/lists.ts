@@ -66,7 +66,7 @@ export class Session extends Subject {
 
   /** Wins all of up to 100 items, or none. The outcome has their `quantities`, or else the first `item` in the way. */
   claimAll(items: readonly string[], shopper: string, options: ClaimOptions = {}): Promise<Decided> {
-    return this.#order("claim", { items, shopper, ...lasting(options) }, options);
+    return this.#order("claim", { items: Array.isArray(items) ? [...items] : items, shopper, ...lasting(options) }, options);
   }
 
   release(item: string, shopper: string, options: ListOrderOptions = {}): Promise<Decided> {

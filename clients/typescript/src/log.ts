@@ -15,7 +15,7 @@ export type Answered = Entry & Answer;
 
 export class Log {
   answers = 1;
-  unanswered = new Unanswered();
+  readonly unanswered = new Unanswered();
   /** In the order of their answers, until a majority is known to have them. */
   readonly #answered = new Map<string, Answered>();
   /**
@@ -39,9 +39,9 @@ export class Log {
     if (!this.#answered.has(entry.edit.id)) this.unanswered.note(entry);
   }
 
-  noteAnswer({ edit, knew }: Entry, token: string): void {
+  noteAnswer({ edit, place, knew }: Entry, token: string): void {
     knew = Math.max(knew, this.unanswered.pop(edit.id)?.knew ?? 0);
-    if (!this.#answered.has(edit.id)) this.#answered.set(edit.id, { edit, knew, number: ++this.answers, token });
+    if (!this.#answered.has(edit.id)) this.#answered.set(edit.id, { edit, place, knew, number: ++this.answers, token });
     if (this.#answered.size > MAX_ANSWERED) {
       const oldest = this.#answered.values().next().value!;
       this.#answered.delete(oldest.edit.id);
@@ -54,7 +54,7 @@ export class Log {
   neededBy(edit: Sealed): Entry[] {
     const [needed, met] = [[] as Entry[], new Set([edit.id])];
     const step = (entry: Entry) => ({ entry, named: [...(entry.edit.after ?? [])].reverse() });
-    const path = [step({ edit, knew: 0 })];
+    const path = [step({ edit, place: 0, knew: 0 })];
     for (let last = path.at(-1); last; last = path.at(-1)) {
       const id = last.named.pop();
       if (id === undefined) {
@@ -89,7 +89,7 @@ export class Log {
   }
 
   clear(): void {
-    this.unanswered = new Unanswered();
+    this.unanswered.clear();
     this.noteAgreed(this.answers);
   }
 

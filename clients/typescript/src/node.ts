@@ -7,9 +7,13 @@ import { Endpoint, MAX_REQUEST_BYTES, believed, decode, linesOf, sizeOf, type An
 
 /** A node sends something on a watch every 15 seconds. */
 const WATCH_SILENCE_MS = 20_000;
+/** Nothing tells how far a long request has come. */
+const SLOWEST_BYTES_PER_MS = 10;
 
 export interface Terms {
   timeoutMs: number;
+  /** Of the call. A long request or answer may take until then. */
+  deadline: number;
   identity: Identity;
   /** From then on the attempt ends if the node is silent. */
   staysUntil: number;
@@ -29,11 +33,12 @@ export class Node extends Endpoint {
   }
 
   /** The answer, which has a token, the field `expected`, and the id of the body if that has one. */
-  async ask<A extends Answer>(path: string, fields: Body | undefined, expected: string, { timeoutMs, identity, staysUntil }: Terms): Promise<A> {
-    const [body, until] = [fields && JSON.stringify(fields), performance.now() + timeoutMs];
+  async ask<A extends Answer>(path: string, fields: Body | undefined, expected: string, { timeoutMs, deadline, identity, staysUntil }: Terms): Promise<A> {
+    const [body, due] = [fields && JSON.stringify(fields), performance.now() + timeoutMs];
+    const until = Math.max(due, Math.min(due + (body?.length ?? 0) / SLOWEST_BYTES_PER_MS, deadline));
     // A gateway's own refusal of it would be a doubt, and the call would be repeated without end.
     if (body && body.length > MAX_REQUEST_BYTES / 3 && sizeOf(body) > MAX_REQUEST_BYTES) throw new Oversize();
-    const answer = await new Promise<Answer | Failed>((end) => this.#link.start({ path, body, identity, expected, until, staysUntil, end }));
+    const answer = await new Promise<Answer | Failed>((end) => this.#link.start({ path, body, identity, expected, until, deadline, staysUntil, end }));
     if (answer instanceof Failed) throw answer;
     const { id } = answer as Answer & Body;
     if (fields?.id && id !== fields.id && id !== plainId(fields.id)) throw this.crossed();

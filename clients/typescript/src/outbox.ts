@@ -5,13 +5,14 @@
 
 import { canReplace } from "./discovery.js";
 import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
-import { Queue, check, looksAlike, type Entry, type FailedEdit } from "./queued.js";
+import { Queue, looksAlike, type Entry, type FailedEdit } from "./queued.js";
 import { FINAL, LONGEST_PAUSE_MS } from "./retry.js";
 import { itemsOf, oneOrBatch, spelledOut, takes, toText } from "./sealed.js";
 import { Seen } from "./seen.js";
 import type { Edit, JsonList, List } from "./shapes.js";
 import { changeIfDifferent, type Store } from "./stores.js";
 import type { Carrier } from "./subject.js";
+import { checkShape } from "./validity.js";
 import { settlesWithin, sleep, unlessAborted } from "./waiting.js";
 
 /** An id is drawn only this soon after some answer, so that it has the nodes' time and seldom waits long. */
@@ -65,7 +66,7 @@ export class Outbox {
   async queue(edit: Edit | readonly Edit[]): Promise<number> {
     try {
       const [fields, viewed] = [spelledOut(oneOrBatch(edit)), this.#seen.viewed ?? this.#state];
-      check(fields);
+      checkShape(fields);
       return (await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed)), viewed)).queued;
     } catch (error) {
       throw error instanceof Failed ? new Refused(error.code as RefusalCode, error.message) : error;
@@ -178,7 +179,15 @@ export class Outbox {
   }
 
   async #follow(stop: AbortSignal): Promise<void> {
-    await this.#checkCluster();
+    const isReplaced = await this.#checkCluster();
+    await this.#showEachList(stop).catch((error: unknown) => {
+      // A cluster with another secret cannot tell the old one's tokens from forged ones.
+      if (isReplaced && error instanceof Refused && error.code === "invalid") this.#carrier.past.lose();
+      throw error;
+    });
+  }
+
+  async #showEachList(stop: AbortSignal): Promise<void> {
     if (stop.aborted) return;
     const watch = this.#carrier.follow<{ list: JsonList; token: string }>(stop);
     for await (const event of watch.candidates((failure) => stop.aborted || this.#noteProblem(failure))) {
@@ -193,14 +202,18 @@ export class Outbox {
     }
   }
 
-  /** It takes another cluster's list only once that has replaced its own. */
-  async #checkCluster(): Promise<void> {
+  /** It takes another cluster's list only once that has replaced its own. Says whether one has. */
+  async #checkCluster(): Promise<boolean> {
     const [{ cluster, join }, own] = [this.#carrier, this.#state.cluster.id];
-    if (!own || own === cluster.discovery.current.id) return;
+    if (!own || own === cluster.discovery.current.id) return false;
     await join("", performance.now() + cluster.deadlineMs);
-    await cluster.discovery.find(performance.now() + cluster.deadlineMs, own).catch((failure: Failed) => {
-      if (failure.code !== "session_lost") throw failure;
-    });
+    try {
+      await cluster.discovery.find(performance.now() + cluster.deadlineMs, own);
+      return false;
+    } catch (failure) {
+      if ((failure as Failed).code !== "session_lost") throw failure;
+      return true;
+    }
   }
 
   /** Gives the new state. Changes are made in the order of the calls. `viewed` is given with one that queues an edit. */

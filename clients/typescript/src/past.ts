@@ -6,6 +6,7 @@
 
 import { Log } from "./log.js";
 import { Order } from "./order.js";
+import type { EditCall } from "./retry.js";
 import type { Entry } from "./unanswered.js";
 
 export const NOTHING_SENT = 0;
@@ -29,6 +30,8 @@ export interface Carried {
 export class Past {
   readonly log: Log;
   readonly order = new Order();
+  /** The calls of edits that have not ended. */
+  readonly underWay = new Set<EditCall>();
   /** The caller has been shown a list, or has given a token. */
   hasSeen: boolean;
   /** In the order of the marks. */

@@ -192,26 +192,6 @@ export function looksAlike(one: unknown, other: unknown): boolean {
   return spelled(one) === spelled(other);
 }
 
-const FIELDS: Record<string, Record<string, string>> = {
-  add: { quantity: "number" },
-  change: { by: "number" },
-  set: { quantity: "number" },
-  remove: {},
-  put: { field: "string", text: "string" },
-  unset: { field: "string" },
-};
-
-/** An edit of the wrong shape could not be shown. What its values may be is for a node to judge. */
-export function check(edit: Change): void {
-  if ((edit.op === "batch") !== Array.isArray(edit.edits)) throw new Failed("invalid", "only a batch has `edits`, and it must");
-  for (const part of partsOf(edit)) {
-    const shape: Record<string, string> = { op: "string", item: "string", ...FIELDS[part.op] };
-    const given: Record<string, unknown> = { ...part, item: part.item ?? (shape.field && "") };
-    const fits = Object.keys({ ...given, ...shape }).every((name) => typeof given[name] === (shape[name] ?? "undefined"));
-    if (!fits || part.op === "batch") throw new Failed("invalid", `that ${part.op} lacks a field, has one too many, or has one of the wrong type`);
-  }
-}
-
 function about(edit: Change, entries: Entry[]): Entry[] {
   const items = itemsOf(edit);
   return entries.filter((entry) => isAbout(entry.edit, items));

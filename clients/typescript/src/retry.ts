@@ -72,6 +72,10 @@ export class Call {
   hasSeen = false;
   /** Of an edit: the session's token when it was made. */
   own = "";
+  /** Of an edit: in its session's order. */
+  place = 0;
+  /** A prepared edit comes after it. So it keeps its id, and if it fails it may yet be sent for that one's sake. */
+  isNamed = false;
   /** Of an edit that has failed: the text by which another process can repeat it. */
   handover = "";
   /** Of a poll: until when it asks its nodes to hold the answer back. */
@@ -134,7 +138,7 @@ export class Call {
     if (!(last instanceof Failed)) return last;
     const hasRun = last.code === "outcome_erased" && this.kind === "ordered";
     // After `id_reused` the id is another request's, so this one can never have run under it.
-    if (hasRun || this.mayHaveLanded || (this.isGiven && last.code !== "id_reused")) {
+    if (hasRun || this.mayHaveLanded || ((this.isGiven || this.isNamed) && last.code !== "id_reused")) {
       return new Unknown(this.id, last.code, last.message, [this.own, this.handover].filter(Boolean).join(","));
     }
     return new Refused(last.code === "unknown" ? "no_replica" : last.code, last.message);
@@ -227,7 +231,7 @@ export class Attempts {
     const { edit, hasSeen, isGiven, inDoubt } = this.call;
     const isBlind = edit && takes(edit) !== "nothing" && !(hasSeen || isGiven || inDoubt || edit.only_seen);
     const staysUntil = !mayLeave ? Infinity : isBlind ? performance.now() + UNSEEN_STAY_MS : 0;
-    return { timeoutMs: Math.max(1, Math.min(ATTEMPT_MS + 1000 * this.call.waitSecondsLeft, until - performance.now())), identity, staysUntil };
+    return { timeoutMs: Math.max(1, Math.min(ATTEMPT_MS + 1000 * this.call.waitSecondsLeft, until - performance.now())), deadline: until, identity, staysUntil };
   }
 
   /** Resolves when it is time to try `node`, or else throws the failure. */
@@ -274,7 +278,7 @@ export class Attempts {
       call.edit = { ...call.edit, token, only_seen: true };
       return true;
     }
-    if (!unixMs || call.mayHaveLanded || this.#redrawnAt === this.node) return false;
+    if (!unixMs || call.mayHaveLanded || call.isNamed || this.#redrawnAt === this.node) return false;
     this.#redrawnAt = this.node;
     call.rename(this.cluster.clock.newIdFrom(unixMs));
     return true;
@@ -297,7 +301,7 @@ export class Attempts {
   /** Gives the call a new id, if the old one has the wrong time and is sure to have had no effect. */
   #renewId(): boolean {
     const [{ call }, { clock }] = [this, this.cluster];
-    if (call.mayBeRepeat || !clock.hasMovedSince(call.id, call.made)) return false;
+    if (call.mayBeRepeat || call.isNamed || !clock.hasMovedSince(call.id, call.made)) return false;
     call.rename(clock.newId(call.made.ageMs));
     return true;
   }

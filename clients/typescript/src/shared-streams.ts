@@ -72,7 +72,7 @@ export class SharedStream {
   async #readOneRequest(shares: readonly Share[], stop: AbortSignal): Promise<void> {
     const byName = new Map(shares.map((share) => [share.list, share]));
     const body = JSON.stringify({ lists: shares.map(({ list, token }) => ({ list, token })) });
-    const terms = { timeoutMs: ATTEMPT_MS, identity: this.#identity, staysUntil: Infinity };
+    const terms = { timeoutMs: ATTEMPT_MS, deadline: Infinity, identity: this.#identity, staysUntil: Infinity };
     for await (const { data, isLabelled } of this.node.events("/v1/watch", body, terms, stop)) {
       if (stop.aborted) return;
       if (!Array.isArray(data)) continue;

@@ -81,7 +81,7 @@ export abstract class Subject {
     const parts = token.split(",");
     this.#past = new Past(parts.filter((part) => !this.#ownEdit(part)).join(","));
     this.#editor = new Editor(cluster, this.#path, this.#past, (call) => this.#tokenToSend(call));
-    for (const edit of parts.flatMap((part) => this.#ownEdit(part) ?? [])) this.#editor.adopt({ edit, knew: 0 });
+    for (const edit of parts.flatMap((part) => this.#ownEdit(part) ?? [])) this.#editor.adopt(edit);
   }
 
   /** All that the session has seen. Another process can carry on from it. */

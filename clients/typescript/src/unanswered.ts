@@ -6,28 +6,35 @@ import { MAX_AFTER, itemsOf, takes, type Sealed } from "./sealed.js";
 
 export interface Entry {
   edit: Sealed;
+  place: number;
   /** Its token covers the session's answers up to this number. */
   knew: number;
   /** The cluster in which it may have taken effect. */
   doubt?: string;
-  /** No new edit names it, but one that was prepared before the refusal may. */
+  /** No new edit names it, but one that was prepared before the refusal, or by another session, may. */
   isRefused?: boolean;
 }
 
 export class Unanswered {
   readonly #entries = new Map<string, Entry>();
-  /** The ids of each item's entries, with numbers that give their order. */
+  /** The ids of each item's entries, with their places. */
   readonly #byItem = new Map<string, Map<string, number>>();
-  #added = 0;
+  #lastPlace = 0;
+
+  /** An edit gets its place in the session's order when it is called or prepared. */
+  nextPlace(): number {
+    return ++this.#lastPlace;
+  }
 
   get(id: string): Entry | undefined {
     return this.#entries.get(id);
   }
 
   /** Those that a new edit must name, oldest first. */
-  before(edit: Sealed): Entry[] {
-    const numbers = new Map([...itemsOf(edit)].flatMap((item) => [...(this.#byItem.get(item) ?? [])]));
-    const ids = [...numbers].filter(([, number]) => number < (numbers.get(edit.id) ?? Infinity)).sort(([, one], [, other]) => one - other);
+  before(edit: Sealed, place: number): Entry[] {
+    const places = new Map([...itemsOf(edit)].flatMap((item) => [...(this.#byItem.get(item) ?? [])]));
+    const own = Math.min(place, places.get(edit.id) ?? place);
+    const ids = [...places].filter(([, other]) => other < own).sort(([, one], [, other]) => one - other);
     const earlier = ids.map(([id]) => this.#entries.get(id)!).filter(({ isRefused }) => !isRefused);
     // Increases give the same sum in any order.
     return earlier.length > MAX_AFTER && takes(edit) === "nothing" ? earlier.filter((entry) => takes(entry.edit) !== "nothing") : earlier;
@@ -38,8 +45,8 @@ export class Unanswered {
     if (known) {
       const doubt = entry.doubt ?? known.doubt;
       const kept = entry.isRefused ? known : { ...entry, knew: Math.max(entry.knew, known.knew) };
-      this.#entries.set(entry.edit.id, { ...kept, doubt, isRefused: entry.isRefused && doubt === undefined });
-    } else if (!entry.isRefused) {
+      this.#entries.set(entry.edit.id, { ...kept, place: known.place, doubt, isRefused: entry.isRefused && doubt === undefined });
+    } else {
       this.#add(entry);
     }
   }
@@ -60,12 +67,16 @@ export class Unanswered {
     return entry;
   }
 
+  clear(): void {
+    this.#entries.clear();
+    this.#byItem.clear();
+  }
+
   #add(entry: Entry): void {
-    const number = ++this.#added;
     // A counter's edits have no item, and no order.
     for (const item of itemsOf(entry.edit)) {
       this.#entries.set(entry.edit.id, entry);
-      this.#byItem.set(item, (this.#byItem.get(item) ?? new Map()).set(entry.edit.id, number));
+      this.#byItem.set(item, (this.#byItem.get(item) ?? new Map()).set(entry.edit.id, entry.place));
     }
   }
 }

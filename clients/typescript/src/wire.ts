@@ -111,13 +111,18 @@ export class Endpoint {
   }
 }
 
+/** A body's text, as much at a time as has come. */
+export async function* piecesOf({ body }: Response): AsyncGenerator<string, void> {
+  if (!body) return;
+  const [reader, decoder] = [body.getReader(), new TextDecoder()];
+  for (let read = await reader.read(); !read.done; read = await reader.read()) yield decoder.decode(read.value, { stream: true });
+}
+
 /** The whole lines of a body, as many at a time as have come. */
 export async function* linesOf(response: Response): AsyncGenerator<string[], void> {
-  const [reader, decoder] = [response.body!.getReader(), new TextDecoder()];
-  for (let unfinished = ""; ; ) {
-    const { done, value } = await reader.read();
-    if (done) return;
-    const lines = decoder.decode(value, { stream: true }).split("\n");
+  let unfinished = "";
+  for await (const piece of piecesOf(response)) {
+    const lines = piece.split("\n");
     lines[0] = unfinished + lines[0];
     unfinished = lines.pop()!;
     yield lines;

@@ -3,12 +3,17 @@
 use std::error::Error;
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioIo;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Uri};
 use tonic::{Request, Status};
+use tower::ServiceExt;
 use trellis_api::{Access, CLUSTER_HEADER, ErrorCode};
+
+use crate::received::{Counted, Received};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const WINDOW_BYTES: u32 = 16 << 20;
@@ -43,11 +48,19 @@ impl Interceptor for Headers {
 
 /// With the id of a `cluster`, a node of any other refuses every call on the connection.
 pub(crate) async fn dial(address: &str, access: &Access, cluster: Option<&str>) -> Result<Channel, Status> {
+    dial_counting(address, access, cluster, Received::default()).await
+}
+
+pub(crate) async fn dial_counting(
+    address: &str,
+    access: &Access,
+    cluster: Option<&str>,
+    received: Received,
+) -> Result<Channel, Status> {
     let cluster = cluster.filter(|id| !id.is_empty()).and_then(|id| id.parse().ok());
     let headers = Headers { bearer: bearer_of(access)?, cluster };
     let mut endpoint = Endpoint::from_shared(access.url(address))
         .map_err(|_| Status::unavailable(format!("{address} is not a host:port")))?
-        .connect_timeout(DIAL_TIMEOUT)
         .max_frame_size(WINDOW_BYTES / 4)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES);
@@ -60,5 +73,16 @@ pub(crate) async fn dial(address: &str, access: &Access, cluster: Option<&str>) 
         let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)).domain_name(host);
         endpoint = endpoint.tls_config(tls.timeout(DIAL_TIMEOUT)).map_err(failed)?;
     }
-    Ok(InterceptedService::new(endpoint.connect().await.map_err(failed)?, headers))
+    let connector = tower::service_fn(move |uri: Uri| {
+        let (mut tcp, received) = (HttpConnector::new(), received.clone());
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(DIAL_TIMEOUT));
+        async move {
+            let (reading, writing) = tcp.oneshot(uri).await?.into_inner().into_split();
+            let counted = tokio::io::join(Counted(reading, received), writing);
+            Ok::<_, Box<dyn Error + Send + Sync>>(TokioIo::new(counted))
+        }
+    });
+    Ok(InterceptedService::new(endpoint.connect_with_connector(connector).await.map_err(failed)?, headers))
 }

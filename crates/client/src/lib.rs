@@ -37,6 +37,7 @@ pub mod outbox;
 mod past;
 mod pipeline;
 mod ramp;
+mod received;
 mod retry;
 mod routing;
 mod session;

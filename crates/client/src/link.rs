@@ -14,14 +14,17 @@ use trellis_api::lists_client::ListsClient;
 use trellis_api::{Access, ErrorCode, Map, Member, Request, Requests, Response};
 
 use crate::carrier::{Carrier, Consignment, Destination, divert};
-use crate::dial::{Channel, dial};
+use crate::dial::{Channel, dial_counting};
 use crate::discovery::map_at;
 use crate::health::Health;
 use crate::ramp::Ramp;
+use crate::received::Received;
 
 /// A ping is a request without a call. The node answers at the door, with its time.
 pub(crate) const PING_TAG: u64 = 0;
 const DIAL_PAUSE: Duration = Duration::from_millis(250);
+/// Far more than the frames with which a gateway keeps a connection to a dead node going.
+const MIN_PROGRESS_BYTES: usize = 8 << 10;
 const QUEUED_BATCHES: usize = 64;
 /// A batch of answers may hold several lists of 50,000 items.
 const MAX_ANSWER_BYTES: usize = 256 << 20;
@@ -72,6 +75,10 @@ pub(crate) struct Link {
     /// How many milliseconds the node's clock is ahead of ours, as of its last ping.
     pub clock_lead: Option<i64>,
     pub stream: Option<Stream>,
+    /// Since the last answer, or the last look.
+    pub received: Received,
+    /// When a long answer was last seen on its way.
+    pub progress_at: Option<Instant>,
     /// The map of another cluster, if one of its nodes answered the last dial.
     pub foreign: Option<Map>,
     /// Tags of attempts that are not yet handed to the stream.
@@ -96,6 +103,8 @@ impl Link {
             ramp,
             clock_lead: None,
             stream: None,
+            received: Received::default(),
+            progress_at: None,
             foreign: None,
             outbox,
             in_flight: 0,
@@ -143,6 +152,7 @@ impl Link {
             self.ramp.restart();
         }
         let (dial, to) = (self.dial, Destination { member: self.member.clone(), access, cluster });
+        let received = self.received.clone();
         let task = tokio::spawn(async move {
             tokio::time::sleep(pause).await;
             let (events, has_answered) = (&events, &AtomicBool::new(false));
@@ -151,7 +161,7 @@ impl Link {
                 drop(events.send(Event::Link { link, dial, news }).await)
             };
             let is_all_on_stream = carrier.is_none();
-            let Err(status) = relay(&to, carrier, &tell).await;
+            let Err(status) = relay(&to, carrier, received, &tell).await;
             let is_refusal = trellis_api::Error::from(status.clone()).code() == ErrorCode::NoReplica;
             let is_ours = has_answered.load(Relaxed);
             // A link that has answered gets calls until it is reported broken, so that must wait for no question.
@@ -172,6 +182,14 @@ impl Link {
         (self.stream, self.is_outdated) = (None, false);
         self.outbox.clear();
         self.health = Health::default();
+    }
+
+    pub fn note_long_answer(&mut self, now: Instant) {
+        if self.received.bytes() >= MIN_PROGRESS_BYTES {
+            self.received.reset();
+            self.health.heard();
+            self.progress_at = Some(now);
+        }
     }
 
     pub fn ping(&mut self, now: Instant) {
@@ -197,9 +215,10 @@ pub(crate) fn lists_client(channel: Channel) -> ListsClient<Channel> {
 async fn relay<F: Future<Output = ()>>(
     to: &Destination,
     carrier: Option<Carrier>,
+    received: Received,
     tell: impl Fn(News) -> F,
 ) -> Result<std::convert::Infallible, Status> {
-    let channel = dial(&to.member.grpc, &to.access, Some(&to.cluster)).await?;
+    let channel = dial_counting(&to.member.grpc, &to.access, Some(&to.cluster), received).await?;
     let (batches, outgoing) = mpsc::channel(QUEUED_BATCHES);
     tell(News::Connected(Stream { channel: channel.clone(), batches })).await;
     let outgoing = ReceiverStream::new(outgoing);

@@ -118,15 +118,18 @@ impl Router {
         (2 * moved.len() > all.len()).then(|| foreign.clone())
     }
 
-    /// Asks a live node for the map in the background.
-    pub fn refresh_map(&self, turn: usize) {
+    /// Asks a live node for the map in the background. If none is, all may have moved, so it asks the `seeds`.
+    pub fn refresh_map(&self, turn: usize, seeds: &Arc<[String]>) {
         let live: Vec<_> = self.links.iter().filter(|link| link.state() == State::Live).collect();
-        let Some(stream) = live.get(turn % live.len().max(1)).and_then(|link| link.stream.as_ref()) else {
-            return;
-        };
-        let (channel, events) = (stream.channel.clone(), self.events.clone());
+        let stream = live.get(turn % live.len().max(1)).and_then(|link| link.stream.as_ref());
+        let (channel, events) = (stream.map(|it| it.channel.clone()), self.events.clone());
+        let (seeds, access) = (seeds.clone(), self.access.clone());
         tokio::spawn(async move {
-            if let Ok(map) = ask_for_map(channel).await {
+            let map = match channel {
+                Some(channel) => ask_for_map(channel).await.ok(),
+                None => crate::fetch_map(&seeds, &access).await.ok(),
+            };
+            if let Some(map) = map {
                 let _ = events.send(Event::Map(map)).await;
             }
         });

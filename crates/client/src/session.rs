@@ -54,7 +54,7 @@ impl Session {
         let mut tokens = Vec::new();
         for part in token.split(',').filter(|part| !part.is_empty()) {
             match sealed::parse(part).filter(|it| it.edit.list() == &*self.list) {
-                Some(sealed) => sending::adopt(&self, sealed, 0),
+                Some(sealed) => sending::adopt(&self, sealed),
                 None => tokens.push(part),
             }
         }

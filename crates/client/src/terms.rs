@@ -8,6 +8,7 @@ use trellis_api::request::Call;
 
 use crate::call::{self, CallExt};
 use crate::clock::{Clock, parse_id};
+use crate::edit::under_way::UnderWay;
 
 #[derive(Clone)]
 pub(crate) struct Terms {
@@ -25,6 +26,8 @@ pub(crate) struct Terms {
     pub caller: Option<Weak<()>>,
     /// Of a stored edit: the only cluster that it may go to.
     pub cluster: Option<Arc<str>>,
+    /// Of a session's edit.
+    pub under_way: Option<Arc<UnderWay>>,
     pub trail: Trail,
 }
 
@@ -49,8 +52,18 @@ impl Terms {
     }
 
     pub fn verbatim(deadline: Instant) -> Self {
-        let (yields_on, caller, cluster, trail) = Default::default();
-        Self { deadline, is_given: false, is_fixed: true, has_seen: true, yields_on, caller, cluster, trail }
+        let (yields_on, caller, cluster, under_way, trail) = Default::default();
+        Self {
+            deadline,
+            is_given: false,
+            is_fixed: true,
+            has_seen: true,
+            yields_on,
+            caller,
+            cluster,
+            under_way,
+            trail,
+        }
     }
 
     /// For another request that is made on this call's behalf, at the same node.
@@ -70,6 +83,12 @@ impl Terms {
     /// Whether the call may take another id or token. That needs it to be sure that no copy has had an effect.
     pub fn may_change(&self) -> bool {
         !self.is_fixed && self.trail.doubt.is_none()
+    }
+
+    /// Says whether it could.
+    pub fn rename(&self, call: &mut Call, id: String) -> bool {
+        let is_free = self.under_way.as_ref().is_none_or(|it| it.try_rename(&id));
+        call.id_mut().filter(|_| is_free).map(|own| *own = id).is_some()
     }
 
     pub fn is_wanted(&self) -> bool {

@@ -4,7 +4,7 @@ import asyncio
 import os
 import socket
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from ipaddress import ip_address
 
@@ -39,13 +39,18 @@ class Connection:
             self.headers[name.lower()] = value.strip()
         return int(status)
 
-    async def body(self) -> bytes:
-        return b"".join([chunk async for chunk in self._chunks()])
+    async def body(self, on_progress: Callable[[], None] = lambda: None) -> bytes:
+        chunks = []
+        async for chunk in self._chunks():
+            on_progress()
+            chunks.append(chunk)
+        return b"".join(chunks)
 
-    async def lines(self) -> AsyncIterator[list[bytes]]:
+    async def lines(self, on_progress: Callable[[], None] = lambda: None) -> AsyncIterator[list[bytes]]:
         """The whole lines of the body, as many at a time as have come."""
         unfinished: list[bytes] = []
         async for chunk in self._chunks():
+            on_progress()
             unfinished.append(chunk)
             if b"\n" in chunk:
                 *lines, rest = b"".join(unfinished).split(b"\n")
@@ -61,14 +66,25 @@ class Connection:
         reader = self._reader
         if "chunked" in self.headers.get("transfer-encoding", "").lower():
             while size := int((await reader.readuntil()).partition(b";")[0], 16):
-                yield (await reader.readexactly(size + 2))[:-2]
+                while size:
+                    size -= len(piece := await self._piece(size))
+                    yield piece
+                await reader.readexactly(2)
             while (await reader.readuntil()).strip():
                 pass
         elif "content-length" in self.headers:
-            yield await reader.readexactly(int(self.headers["content-length"]))
+            size = int(self.headers["content-length"])
+            while size:
+                size -= len(piece := await self._piece(size))
+                yield piece
         else:
             while chunk := await reader.read(CHUNK_BYTES):
                 yield chunk
+
+    async def _piece(self, most: int) -> bytes:
+        if most < 0 or not (piece := await self._reader.read(most)):
+            raise EOFError("the response was cut short")
+        return piece
 
 
 class Pool:

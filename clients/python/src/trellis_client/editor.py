@@ -2,15 +2,25 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from .errors import Failed, Oversize
 from .forks import PerProcess
 from .past import NOTHING_SENT, Past
 from .resending import copy_of, independent, is_replaced
 from .retry import Call, Cluster
-from .sealed import MAX_AFTER, TERMS, Edit, limited_to_seen, to_text, without
+from .sealed import (
+    MAX_AFTER,
+    TERMS,
+    Edit,
+    items_of,
+    limited_to_seen,
+    takes,
+    to_text,
+    without,
+)
 from .unanswered import Entry
+from .validity import is_valid
 from .wire import Json
 
 # An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them.
@@ -30,21 +40,27 @@ class Editor:
         self._cluster, self._path, self._past, self._token_to_send = cluster, path, past, token_to_send
 
     def prepare(self, edit: Edit) -> str:
-        """Seals an edit with what the session has seen so far."""
-        knew = self._past.get().log.answers()
-        edit = self._with_cluster(limited_to_seen(self._bound(edit, self._past.get().token())))
+        """Seals an edit with what the session has seen so far, and with its calls that are still under way."""
+        past = self._past.get()
+        place, calls = past.log.unanswered.next_place(), [call for call in past.under_way.values() if _must_follow(edit, call.edit)]
+        edit = self._with_cluster(limited_to_seen(self._bound(edit, past.token(), place, [call.id for call in calls])))
         text = to_text(edit)
-        self.adopt(Entry(edit, knew))
+        if is_valid(edit):
+            self.adopt(edit, past.log.answers(), place)
+            for call in calls:
+                call.is_named = True
         return text
 
-    def adopt(self, entry: Entry) -> None:
+    def adopt(self, edit: Edit, knew: int = 0, place: int = 0) -> None:
         """Makes a sealed edit one of the session's own, which later edits of its item come after."""
-        self._cluster.first_copies.remember(entry.edit)
-        self._past.get().log.note_unanswered(entry)
+        log = self._past.get().log
+        self._cluster.first_copies.remember(edit)
+        log.note_unanswered(Entry(edit, place or log.unanswered.next_place(), knew))
 
     async def perform(self, call: Call, is_sealed: bool) -> None:
         past = self._past.get()
-        runs = past.order.join(call.edit)
+        call.place, runs = past.log.unanswered.next_place(), past.order.join(call.edit)
+        past.under_way[call.place] = call
         try:
             # The earlier calls have earlier deadlines, so the wait needs none.
             for run in runs:
@@ -52,7 +68,10 @@ class Editor:
                     await run.start.wait()
             await self._send(past, call, is_sealed or self._recall(call))
         finally:
+            del past.under_way[call.place]
             past.order.leave(runs)
+            if call.is_named and not past.log.get(call.id):
+                self._keep_for_later(past, call)
 
     async def resend(self, stranded: Call) -> bool:
         """Sends the session's edits to the node that has said `session_unreachable`. Says whether it has a new token."""
@@ -89,7 +108,7 @@ class Editor:
             call.own, call.handover = past.token(), to_text(self._with_cluster(call.edit)) if is_sealed else ""
             raise
         if not is_sealed:
-            call.edit = self._bound(call.edit, call.own)
+            call.edit = self._bound(call.edit, call.own, call.place)
         # An answer stands only for the tokens that its request carried.
         sent = mark if call.edit["token"] == call.own else NOTHING_SENT
         try:
@@ -110,13 +129,20 @@ class Editor:
 
     async def _make_room(self, past: Past, call: Call) -> None:
         """Settles the oldest unanswered edits of a new edit's items, until it can name the rest."""
-        for entry in past.log.unanswered.before(call.edit)[:-MAX_AFTER]:
+        for entry in past.log.unanswered.before(call.edit, call.place)[:-MAX_AFTER]:
             try:
-                await self._send(past, call.aside(limited_to_seen(entry.edit), entry.doubt), is_sealed=True)
+                await self._send(past, call.aside(entry.edit, entry.doubt), is_sealed=True)
             except Failed as failure:
                 if failure.code != "id_expired" and not _is_never_taken(failure):
                     raise
                 past.log.unanswered.pop(entry.edit["id"])
+
+    def _keep_for_later(self, past: Past, call: Call) -> None:
+        """For a call that has failed without a trace, though a prepared edit waits for it."""
+        edit = call.edit if "token" in call.edit else self._bound(call.edit, past.token(), call.place)
+        edit = self._with_cluster(limited_to_seen(edit) if past.has_seen else edit)
+        self.adopt(edit, place=call.place)
+        call.handover = to_text(edit)
 
     def _recall(self, call: Call) -> bool:
         """Gives a repeat the terms of its first copy, if those are known."""
@@ -127,8 +153,9 @@ class Editor:
         call.edit = limited_to_seen(first) if call.edit.get("only_seen") else first
         return True
 
-    def _bound(self, edit: Edit, token: str) -> Edit:
-        after = [entry.edit["id"] for entry in self._past.get().log.unanswered.before(edit)]
+    def _bound(self, edit: Edit, token: str, place: int, under_way: Sequence[str] = ()) -> Edit:
+        unanswered = [entry.edit["id"] for entry in self._past.get().log.unanswered.before(edit, place)]
+        after = list(dict.fromkeys([*unanswered, *under_way]))
         if len(after) > MAX_AFTER:
             raise Failed("too_large", f"over {MAX_AFTER} of the session's edits of this item have no answer; send those first")
         return {**edit, "token": token, **({"after": after} if after else {})}
@@ -145,7 +172,11 @@ class Editor:
             self._cluster.first_copies.remember(call.edit)
         elif code in STARTS_AFRESH or code == "invalid":
             self._cluster.first_copies.forget(call.edit)
-        self._past.get().log.note_unanswered(Entry(call.edit, knew, call.doubt, not (is_open or call.in_doubt)))
+        log, is_refused = self._past.get().log, not (is_open or call.in_doubt)
+        if is_sealed or not is_refused or log.get(call.id):
+            # If its caller has seen no list, `only_seen` would have it answered and take nothing.
+            edit = limited_to_seen(call.edit) if call.has_seen else call.edit
+            log.note_unanswered(Entry(edit, call.place, knew, call.doubt, is_refused))
         if first := self._cluster.first_copies.get(call.edit):
             call.handover = to_text(self._with_cluster(first))
 
@@ -169,7 +200,7 @@ class Editor:
         for entry in earlier:
             if time.monotonic() >= call.until:
                 break
-            aside = call.aside(_not_after(limited_to_seen(entry.edit), void), entry.doubt)
+            aside = call.aside(_not_after(entry.edit, void), entry.doubt)
             try:
                 await self._cluster.send_edit(aside, self._path, yields_on="behind")
                 call.node = aside.node
@@ -177,6 +208,11 @@ class Editor:
                 if _is_never_taken(failure):
                     void.add(aside.id)
         call.edit = _not_after(call.edit, void)
+
+
+def _must_follow(edit: Edit, earlier: Edit) -> bool:
+    are_increases = takes(edit) == takes(earlier) == "nothing"
+    return bool(items_of(edit) & items_of(earlier)) and not are_increases and edit["id"] != earlier["id"] and is_valid(earlier)
 
 
 def _is_never_taken(failure: Failed) -> bool:

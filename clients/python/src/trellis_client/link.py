@@ -16,6 +16,7 @@ from .tasks import spawn
 from .wire import Endpoint, Identity, Json, believed, decode, size_of
 
 MAX_SINGLE_REQUESTS = 4
+STALL_SECONDS = 3.0
 GATHERED_PATHS = ("/v1/lists/", "/v1/counters/")
 GATHER_SECONDS = 0.001
 # A node takes 256 calls and 1 MiB in one request. With fewer, it works on some while we write the next.
@@ -32,6 +33,8 @@ class Attempt:
     expected: str
     """A field that its answer has."""
     until: float
+    """It moves on towards `deadline` while a response keeps coming."""
+    deadline: float
     stays_until: float
     """From then on it ends if the node is silent."""
     answer: asyncio.Future[Json]
@@ -112,13 +115,19 @@ class Link:
         path, body = (first.path, first.body) if is_single else ("/v1/calls", _together(attempts))
         status, is_labelled = await self._endpoint.send(connection, path, body, first.identity)
         self.pings.restart()
+
+        def note_progress() -> None:
+            self.pings.restart()
+            until = time.monotonic() + STALL_SECONDS
+            for attempt in attempts:
+                attempt.until = max(attempt.until, min(until, attempt.deadline))
+
         if is_single or status != 200:
-            answer = decode(await connection.body())
+            answer = decode(await connection.body(note_progress))
             for attempt in attempts:
                 attempt.settle(answer, is_labelled)
             return
-        async for lines in connection.lines():
-            self.pings.restart()
+        async for lines in connection.lines(note_progress):
             answers = decode(b"[%b]" % b",".join(lines))
             for line in answers if isinstance(answers, list) else []:
                 match line:

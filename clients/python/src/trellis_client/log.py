@@ -42,7 +42,7 @@ class Log:
             knew = max(knew, known.knew)
         if edit["id"] not in self._answered:
             self._answers += 1
-            self._answered[edit["id"]] = Entry(edit, knew, number=self._answers, token=token)
+            self._answered[edit["id"]] = Entry(edit, knew=knew, number=self._answers, token=token)
         if len(self._answered) > MAX_ANSWERED:
             oldest = self._answered.pop(next(iter(self._answered)))
             self._kept = {**self._kept_since(oldest.knew), oldest.number: oldest.token}
@@ -80,7 +80,8 @@ class Log:
                 self.unanswered.pop(id)
 
     def clear(self) -> None:
-        self.unanswered, self._answered, self._kept, self._unknown_until = Unanswered(), {}, {}, 0
+        self.unanswered.clear()
+        self._answered, self._kept, self._unknown_until = {}, {}, 0
 
     def _kept_since(self, answers: int) -> dict[int, str]:
         return {number: token for number, token in self._kept.items() if number > answers}

@@ -13,6 +13,9 @@ from .events import Events
 from .link import Attempt, Link
 from .wire import MAX_REQUEST_BYTES, Endpoint, Identity, Json, encode, size_of
 
+# Nothing tells how far a long request has come.
+SLOWEST_BYTES_PER_SECOND = 10_000
+
 
 class Node(Endpoint):
     def __init__(self, address: str, tls: ssl.SSLContext | None, has_credential: bool, clock: Clock, patience: float) -> None:
@@ -20,14 +23,15 @@ class Node(Endpoint):
         self._patience = patience
         self._latest_link: Link | None = None
 
-    async def ask(self, path: str, body: Json | None, expected: str, timeout: float, identity: Identity, stay: float) -> Json:
+    async def ask(self, path: str, body: Json | None, expected: str, timeout: float, deadline: float, identity: Identity, stay: float) -> Json:
         """The answer, which has a token, the field `expected`, and the id of the body if that has one."""
         link, text = self._link(), "" if body is None else encode(body)
         if size_of(text) > MAX_REQUEST_BYTES:
             # A gateway's own refusal of it would be a doubt, and the call would be repeated without end.
             raise Oversize
         now = time.monotonic()
-        attempt = Attempt(path, text, identity, expected, now + timeout, now + stay, link.loop.create_future())
+        until = max(now + timeout, min(now + timeout + len(text) / SLOWEST_BYTES_PER_SECOND, deadline))
+        attempt = Attempt(path, text, identity, expected, until, deadline, now + stay, link.loop.create_future())
         link.start(attempt)
         answer = await attempt.answer
         if body and "id" in body and answer.get("id") != body["id"] and answer.get("id") != plain_id(body["id"]):

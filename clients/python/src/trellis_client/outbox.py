@@ -11,7 +11,6 @@ from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 
-from . import queued
 from .errors import Failed, Refused, TrellisError, Unknown
 from .past import Past
 from .queued import Entry, Queue
@@ -21,6 +20,7 @@ from .seen import Seen
 from .shapes import List, to_list
 from .stores import Store, change_if_different
 from .tasks import in_thread, spawn
+from .validity import check_shape
 from .watch import Watch
 from .wire import Json
 
@@ -89,7 +89,7 @@ class AsyncOutbox:
         """Stores an edit such as `{"op": "add", "item": "milk"}`, or a batch of them. Gives its number."""
         viewed = self._seen.viewed or self._state
         try:
-            queued.check(fields := spelled_out(one_or_batch(edit)))
+            check_shape(fields := spelled_out(one_or_batch(edit)))
             return (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed)), viewed)).queued
         except Failed as failure:
             raise Refused(failure.code, failure.message) from None
@@ -219,7 +219,16 @@ class AsyncOutbox:
                 task.cancel()
 
     async def _follow(self) -> None:
-        await self._check_cluster()
+        is_replaced = await self._check_cluster()
+        try:
+            await self._show_each_list()
+        except Refused as refusal:
+            # A cluster with another secret cannot tell the old one's tokens from forged ones.
+            if is_replaced and refusal.code == "invalid":
+                self._carrier.past.forget()
+            raise
+
+    async def _show_each_list(self) -> None:
         with closing(self._carrier.follow()) as watch:
             # Also a list that looks the same: an edit under the older token would not take what the view shows.
             while True:
@@ -229,17 +238,19 @@ class AsyncOutbox:
                     if state.token != event["token"] or state.entries:
                         return
 
-    async def _check_cluster(self) -> None:
-        """It takes another cluster's list only once that has replaced its own."""
+    async def _check_cluster(self) -> bool:
+        """It takes another cluster's list only once that has replaced its own. Says whether one has."""
         cluster, own = self._carrier.cluster, self._state.cluster.id
         if own in ("", cluster.discovery.current().id):
-            return
+            return False
         await self._carrier.join("", time.monotonic() + cluster.deadline)
         try:
             await cluster.discovery.find(time.monotonic() + cluster.deadline, own)
         except Failed as failure:
             if failure.code != "session_lost":
                 raise
+            return True
+        return False
 
     def _update(self, change: Callable[[Queue], None] | None, viewed: Queue | None = None) -> Awaitable[Queue]:
         """Gives the new state. A write cannot be called back, so its result is taken even if nobody waits for it.

@@ -12,6 +12,7 @@ from itertools import takewhile
 
 from .log import Log
 from .order import Order
+from .retry import Call
 from .sealed import Edit
 from .tasks import spawn
 
@@ -38,6 +39,8 @@ class Past:
         for token in filter(None, resumed.split(",")):
             self._take(NOTHING_SENT, token, shows_list=False)
         self.log, self.order = Log(resumed), Order()
+        self.under_way: dict[int, Call] = {}
+        """The calls of edits that have not ended, by their places."""
         self._joining: asyncio.Task[tuple[str, int]] | None = None
         self._watch_turn: asyncio.Task[None] | None = None
 

@@ -179,27 +179,6 @@ class Queue:
         return [entry for entry in self.pending() if entry.id == id]
 
 
-def check(edit: Json) -> None:
-    """An edit of the wrong shape could not be shown. What its values may be is for a node to judge."""
-    if (edit["op"] == "batch") != (edit.keys() == {"op", "edits"}):
-        raise Failed("invalid", "a batch has `edits`, and nothing else")
-    for part in edit["edits"] if edit["op"] == "batch" else [edit]:
-        shape = {"op": str, "item": str, **_FIELDS.get(part["op"], {"": object})}
-        given = {"item": "", **part} if "field" in shape else part
-        if given.keys() != shape.keys() or not all(isinstance(given[name], kind) for name, kind in shape.items()):
-            raise Failed("invalid", f"{part!r:.100} lacks a field, has one too many, or has one of the wrong type")
-
-
-_FIELDS: dict[str, dict[str, type]] = {
-    "add": {"quantity": int},
-    "change": {"by": int},
-    "set": {"quantity": int},
-    "remove": {},
-    "put": {"field": str, "text": str},
-    "unset": {"field": str},
-}
-
-
 def _typed(stored: Json) -> Json:
     return {**stored, "cluster": KnownCluster(*stored.get("cluster", ()))}
 

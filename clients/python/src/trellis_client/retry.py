@@ -73,6 +73,10 @@ class Call:
     seen no list does not: it could be acknowledged, and yet take nothing."""
     own: str = ""
     """Of an edit: the session's token when it was made."""
+    place: int = 0
+    """Of an edit: in its session's order."""
+    is_named: bool = False
+    """A prepared edit comes after it. So it keeps its id, and if it fails it may yet be sent for that one's sake."""
     handover: str = ""
     """Of an edit that has failed: the text by which another process can repeat it."""
     waits_until: float = 0.0
@@ -98,7 +102,7 @@ class Call:
     def error(self, last: Failed) -> TrellisError:
         has_run = last.code == "outcome_erased" and self.kind == "ordered"
         # After `id_reused` the id is another request's, so this one can never have run under it.
-        if has_run or self.in_doubt or (self.is_given and last.code != "id_reused"):
+        if has_run or self.in_doubt or ((self.is_given or self.is_named) and last.code != "id_reused"):
             return Unknown(self.id, last.code, last.message, f"{self.own},{self.handover}".strip(","))
         return Refused("no_replica" if last.code == "unknown" else last.code, last.message)
 
@@ -136,7 +140,7 @@ class Cluster:
             if body is not None and call.waits_until:
                 body = {**body, "wait_s": call.wait_left()}
             try:
-                answer = await node.ask(path, body, expected, attempts.timeout(), identity, attempts.stay())
+                answer = await node.ask(path, body, expected, attempts.timeout(), call.until, identity, attempts.stay())
             except Failed as failure:
                 if call.kind == "edit" and failure.code in ("unknown", "disk_full"):
                     node.health.note_edit(has_failed=True)
@@ -239,7 +243,7 @@ class Attempts:
         if refusal.code == "stale_token" and refusal.token and not call.edit.get("only_seen"):
             call.edit = {**call.edit, "token": refusal.token, "only_seen": True}
             return True
-        if refusal.unix_millis and self._redrawn_at is not self.node:
+        if refusal.unix_millis and not call.is_named and self._redrawn_at is not self.node:
             self._redrawn_at = self.node
             call.rename(self._clock.new_id_from(refusal.unix_millis))
             return True
@@ -261,7 +265,7 @@ class Attempts:
     def _renew_id(self) -> bool:
         """Gives the call a new id, if the old one has the wrong time and is sure to have had no effect."""
         call = self._call
-        if call.may_be_repeat() or not self._clock.has_moved_since(call.id, call.made):
+        if call.may_be_repeat() or call.is_named or not self._clock.has_moved_since(call.id, call.made):
             return False
         call.rename(self._clock.new_id(call.made.age()))
         return True

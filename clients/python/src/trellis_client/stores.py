@@ -42,7 +42,9 @@ class SqliteStore:
     """A table in an SQLite file. Any number of lists and processes may share it."""
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
-        self._path = path
+        if os.fspath(path) in ("", ":memory:"):
+            raise ValueError("give the path of a file: each step opens the database anew")
+        self._path = os.path.abspath(path)
 
     def update(self, key: str, change: Callable[[str | None], str]) -> None:
         with closing(sqlite3.connect(self._path, timeout=60)) as database, database:

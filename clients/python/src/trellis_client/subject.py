@@ -14,7 +14,6 @@ from .past import Past
 from .retry import Call, Cluster, Kind
 from .sealed import Edit, check_amounts, limited_to_seen, parse, spelled_out
 from .streams import Stream, own_stream
-from .unanswered import Entry
 from .watch import Opening, Watch
 from .wire import Identity, Json
 
@@ -39,7 +38,7 @@ class Subject:
         parts = {part: self._own_edit(part) for part in token.split(",")}
         self._past = PerProcess(Past(",".join(part for part, edit in parts.items() if not edit)), Past.after_fork)
         for edit in filter(None, parts.values()):
-            self._editor().adopt(Entry(edit))
+            self._editor().adopt(edit)
 
     @property
     def token(self) -> str:

@@ -4,7 +4,6 @@ None is dropped for lack of room: a later `remove` would be answered, and leave 
 """
 
 from dataclasses import dataclass, replace
-from itertools import count
 
 from .sealed import MAX_AFTER, Edit, items_of, takes
 
@@ -12,12 +11,13 @@ from .sealed import MAX_AFTER, Edit, items_of, takes
 @dataclass(frozen=True)
 class Entry:
     edit: Edit
+    place: int = 0
     knew: int = 0
     """Its token covers the session's answers up to this number."""
     doubt: str | None = None
     """The cluster in which it may have taken effect."""
     is_refused: bool = False
-    """No new edit names it, but one that was prepared before the refusal may."""
+    """No new edit names it, but one that was prepared before the refusal, or by another session, may."""
     number: int = 0
     """Of its answer."""
     token: str = ""
@@ -27,24 +27,30 @@ class Entry:
 class Unanswered:
     def __init__(self) -> None:
         self._entries: dict[str, Entry] = {}
-        # The ids of each item's entries, with numbers that give their order.
+        # The ids of each item's entries, with their places.
         self._by_item: dict[str, dict[str, int]] = {}
-        self._numbers = count()
+        self._last_place = 0
 
     def copy(self) -> "Unanswered":
         copy = Unanswered()
+        copy._last_place = self._last_place
         for entry in self._entries.copy().values():
             copy._add(entry)
         return copy
 
+    def next_place(self) -> int:
+        """An edit gets its place in the session's order when it is called or prepared."""
+        self._last_place += 1
+        return self._last_place
+
     def get(self, id: str) -> Entry | None:
         return self._entries.get(id)
 
-    def before(self, edit: Edit) -> list[Entry]:
+    def before(self, edit: Edit, place: int) -> list[Entry]:
         """Those that a new edit must name, oldest first."""
-        numbers = {id: number for item in items_of(edit) for id, number in self._by_item.get(item, {}).items()}
-        ids = sorted(numbers, key=numbers.__getitem__)
-        earlier = [self._entries[id] for id in (ids[: ids.index(edit["id"])] if edit["id"] in numbers else ids)]
+        places = {id: it for item in items_of(edit) for id, it in self._by_item.get(item, {}).items()}
+        place = min(place, places.get(edit["id"], place))
+        earlier = [self._entries[id] for id in sorted(places, key=places.__getitem__) if places[id] < place]
         earlier = [entry for entry in earlier if not entry.is_refused]
         if len(earlier) > MAX_AFTER and takes(edit) == "nothing":
             # Increases give the same sum in any order.
@@ -55,8 +61,8 @@ class Unanswered:
         if known := self._entries.get(id := new.edit["id"]):
             doubt = known.doubt if new.doubt is None else new.doubt
             kept = known if new.is_refused else replace(new, knew=max(new.knew, known.knew))
-            self._entries[id] = replace(kept, doubt=doubt, is_refused=new.is_refused and doubt is None)
-        elif not new.is_refused:
+            self._entries[id] = replace(kept, place=known.place, doubt=doubt, is_refused=new.is_refused and doubt is None)
+        else:
             self._add(new)
 
     def retire(self, id: str) -> None:
@@ -72,9 +78,11 @@ class Unanswered:
                 del self._by_item[item]
         return entry
 
+    def clear(self) -> None:
+        self._entries, self._by_item = {}, {}
+
     def _add(self, entry: Entry) -> None:
-        number = next(self._numbers)
         # A counter's edits have no item, and no order.
         for item in items_of(entry.edit):
             self._entries[entry.edit["id"]] = entry
-            self._by_item.setdefault(item, {})[entry.edit["id"]] = number
+            self._by_item.setdefault(item, {})[entry.edit["id"]] = entry.place

@@ -1,11 +1,12 @@
 //! The edits that a session may have to send again by itself.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use trellis_api::request::Call;
 
 use super::unanswered::{Unanswered, UnansweredEdits};
+use super::under_way::UnderWay;
 use crate::terms::Generation;
 use crate::{CallExt, call};
 
@@ -15,6 +16,8 @@ const MAX_KEPT_TOKENS: usize = 64;
 #[derive(Default)]
 pub(crate) struct Log {
     pub unanswered: UnansweredEdits,
+    /// By their places.
+    pub under_way: BTreeMap<u64, Arc<UnderWay>>,
     /// In the order of their answers, until a majority is known to have them.
     answered: VecDeque<Answered>,
     answers: u64,
@@ -97,8 +100,8 @@ impl Log {
         self.unknown_until.is_none().then(|| (self.answered.iter().cloned().collect(), kept.collect()))
     }
 
-    pub fn knows_any(&self, ids: &[String]) -> bool {
-        ids.iter().any(|id| self.get(id).is_some())
+    pub fn knows(&self, id: &str) -> bool {
+        self.get(id).is_some()
     }
 
     /// The ids of the known edits that a node must have before this one, each after those that it names itself.
@@ -127,9 +130,7 @@ impl Log {
     /// A copy of this edit for a node that lacks it, and the cluster in which it is in doubt.
     pub fn copy_of(&self, id: &str) -> Option<(Call, Option<Generation>)> {
         let (entry, doubt) = self.get(id)?;
-        let mut copy = Call::clone(&entry.edit);
-        call::limit_to_seen(&mut copy);
-        Some((copy, doubt))
+        Some((Call::clone(&entry.edit), doubt))
     }
 
     /// An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name.
@@ -144,6 +145,7 @@ impl Log {
     }
 
     pub fn clear(&mut self) {
-        *self = Self { answers: self.answers, ..Self::default() };
+        self.unanswered.clear();
+        (self.answered, self.kept, self.unknown_until) = Default::default();
     }
 }

@@ -3,6 +3,7 @@
 // An edit's id, body, token and `after` fix its meaning, so any copy may go to any node at any time. The modules
 // below choose those once, keep them for whoever sends the edit again, and keep a session's edits in their order.
 
+mod delivery;
 pub(crate) mod first_copies;
 pub(crate) mod log;
 pub(crate) mod order;
@@ -10,6 +11,8 @@ pub(crate) mod resending;
 pub(crate) mod sealed;
 pub(crate) mod sending;
 pub(crate) mod unanswered;
+pub(crate) mod under_way;
+mod validity;
 
 use std::borrow::Cow;
 

@@ -9,8 +9,8 @@ use futures_util::future::join_all;
 use trellis_api::request::Call;
 use trellis_api::{BatchEdit, ErrorCode, Op};
 
+use super::delivery::deliver;
 use super::log::Answered;
-use super::sending::deliver;
 use crate::terms::Terms;
 use crate::{Session, call};
 

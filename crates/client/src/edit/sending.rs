@@ -3,52 +3,65 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use prost::Message;
 use trellis_api::ErrorCode;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 
+use super::delivery::{deliver, is_never_taken};
 use super::first_copies::FirstCopy;
-use super::log::Entry;
+use super::log::{Entry, Log};
 use super::sealed::{self, Sealed};
 use super::unanswered::{MAX_AFTER, Unanswered};
+use super::under_way::UnderWay;
+use super::validity::is_valid;
 use crate::call::{self, Takes};
 use crate::client::{Ended, stopped};
 use crate::terms::Terms;
-use crate::{CallExt, Error, Sent, Session, retry};
+use crate::{CallExt, Error, Sent, Session};
 
-/// An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them.
-const MAX_ROUNDS: usize = 3;
-const MAX_REQUEST_BYTES: usize = 1 << 20;
-
-/// Seals an edit with what the session has seen so far. One that names too many others is not the session's.
+/// Seals an edit with what the session has seen so far, and with its calls that are still under way.
+/// One that no node would take does not become the session's.
 pub(crate) fn prepare(session: &Session, mut edit: Call) -> (String, Result<(), trellis_api::Error>) {
     Terms::new(&edit, Instant::now()).name(&mut edit, &session.client.clock);
-    let knew = session.past.log().answers();
-    let bound = bind(session, &mut edit, session.token());
+    // No call can end while this is held, so each is in the token, in the log or under way.
+    let mut log = session.past.log();
+    let (place, can_count) = (log.unanswered.next_place(), is_valid(&edit));
+    let mut after = log.unanswered.before(&edit, place);
+    for id in log.under_way.values().filter(|_| can_count).filter_map(|call| call.name_for(&edit)) {
+        if !after.contains(&id) {
+            after.push(id);
+        }
+    }
+    let bound = bind(&mut edit, session.token(), after);
     call::limit_to_seen(&mut edit);
     let cluster = session.client.cluster().id;
     let text = sealed::to_text(&edit, &cluster);
-    if bound.is_ok() {
-        adopt(session, Sealed { edit, cluster }, knew);
+    if can_count && bound.is_ok() {
+        let knew = log.answers();
+        adopt_at(session, &mut log, Sealed { edit, cluster }, knew, place);
     }
     (text, bound)
 }
 
 /// Makes a sealed edit one of the session's own, which later edits of its item come after.
-pub(crate) fn adopt(session: &Session, sealed: Sealed, knew: u64) {
+pub(crate) fn adopt(session: &Session, sealed: Sealed) {
+    let mut log = session.past.log();
+    let place = log.unanswered.next_place();
+    adopt_at(session, &mut log, sealed, 0, place);
+}
+
+fn adopt_at(session: &Session, log: &mut Log, sealed: Sealed, knew: u64, place: u64) {
     let entry = Entry { edit: sealed.edit.into(), knew };
     session.client.first_copies().remember(entry.edit.clone(), if_known(sealed.cluster));
-    session.past.log().note_unanswered(Unanswered { entry, doubt: None, is_refused: false });
+    log.note_unanswered(Unanswered { entry, place, doubt: None, is_refused: false });
 }
 
 fn if_known(cluster: String) -> Option<Arc<str>> {
     (!cluster.is_empty()).then(|| cluster.into())
 }
 
-fn bind(session: &Session, edit: &mut Call, token: String) -> Result<(), trellis_api::Error> {
+fn bind(edit: &mut Call, token: String, after: Vec<String>) -> Result<(), trellis_api::Error> {
     *edit.token_mut() = token;
-    let after = session.past.log().unanswered.before(edit);
     call::set_after(edit, after);
     if call::after(edit).len() > MAX_AFTER {
         let why =
@@ -59,12 +72,12 @@ fn bind(session: &Session, edit: &mut Call, token: String) -> Result<(), trellis
 }
 
 /// Settles the oldest unanswered edits of a new edit's items, until it can name the rest.
-async fn make_room(session: &Session, edit: &Call, terms: &Terms) -> Result<(), Error> {
-    let earlier = session.past.log().unanswered.before(edit);
+async fn make_room(session: &Session, edit: &Call, terms: &Terms, place: u64) -> Result<(), Error> {
+    let earlier = session.past.log().unanswered.before(edit, place);
     for id in &earlier[..earlier.len().saturating_sub(MAX_AFTER)] {
         let Some((copy, doubt)) = session.past.log().copy_of(id) else { continue };
         let terms = Terms { is_given: true, ..terms.aside(doubt) };
-        if let Err(error) = Box::pin(send(session, copy.clone(), true, terms)).await
+        if let Err(error) = Box::pin(send(session, copy.clone(), true, terms, place)).await
             && error.last().code() != ErrorCode::IdExpired
             && !is_never_taken(&copy, error.last().code())
         {
@@ -86,13 +99,41 @@ pub(crate) async fn perform(
     let (is_sealed, cluster) = (sealed_for.is_some(), sealed_for.and_then(if_known));
     let terms = Terms { caller: Some(Arc::downgrade(&caller)), cluster, ..terms };
     terms.name(&mut edit, &client.clock);
-    let (id, turn) = (edit.id().unwrap_or_default().to_owned(), session.past.join_order(&edit));
+    let id = edit.id().unwrap_or_default().to_owned();
+    let (under_way, turn) = {
+        let mut log = session.past.log();
+        let under_way = Arc::new(UnderWay::new(edit.clone(), log.unanswered.next_place()));
+        log.under_way.insert(under_way.place, under_way.clone());
+        (under_way, session.past.join_order(&edit))
+    };
+    let (place, terms) = (under_way.place, Terms { under_way: Some(under_way.clone()), ..terms });
     // The session must learn what became of the edit even if the caller stops waiting for it.
     let task = client.runtime.spawn(async move {
         turn.wait().await;
-        send(&session, edit, is_sealed, terms).await
+        let result = send(&session, edit, is_sealed, terms, place).await;
+        let mut log = session.past.log();
+        log.under_way.remove(&place);
+        result.map_err(|error| keep_if_named(&session, &mut log, &under_way, is_sealed, error))
     });
     task.await.map_err(|_| Error::unknown(&id, stopped()))?
+}
+
+/// A call may have failed without a trace, though a prepared edit waits for it. It may yet be sent for that one's sake.
+fn keep_if_named(session: &Session, log: &mut Log, call: &UnderWay, is_sealed: bool, error: Error) -> Error {
+    let Some(mut edit) = call.if_named().filter(|it| !log.knows(it.id().unwrap_or_default())) else {
+        return error;
+    };
+    if !is_sealed {
+        let after = log.unanswered.before(&edit, call.place);
+        let _ = bind(&mut edit, session.token(), after);
+    }
+    if session.past.has_seen() {
+        call::limit_to_seen(&mut edit);
+    }
+    let error = error.under_given_id(edit.id().unwrap_or_default());
+    let first = FirstCopy { edit: edit.clone().into(), cluster: None };
+    adopt_at(session, log, Sealed { edit, cluster: session.client.cluster().id }, 0, call.place);
+    handing_over(session, error, session.token(), Some(first))
 }
 
 async fn send(
@@ -100,6 +141,7 @@ async fn send(
     mut edit: Call,
     mut is_sealed: bool,
     mut terms: Terms,
+    place: u64,
 ) -> Result<Answer, Error> {
     if !is_sealed
         && terms.is_given
@@ -123,13 +165,14 @@ async fn send(
             reach(session, id, terms.deadline).await?;
         }
         if !is_sealed {
-            make_room(session, &edit, &terms).await?;
+            make_room(session, &edit, &terms, place).await?;
         }
         let knew = if is_sealed { 0 } else { session.past.log().answers() };
         let has_seen = !is_sealed && session.past.has_seen();
         let (own, sent) = session.token_to_send(terms.deadline).await?;
         if !is_sealed {
-            bind(session, &mut edit, own.clone()).map_err(Error::Refused)?;
+            let after = session.past.log().unanswered.before(&edit, place);
+            bind(&mut edit, own.clone(), after).map_err(Error::Refused)?;
         }
         Ok::<_, Error>((own, sent, knew, has_seen))
     };
@@ -170,8 +213,21 @@ async fn send(
             } else if matches!(code, ErrorCode::StaleToken | ErrorCode::SessionLost | ErrorCode::Invalid) {
                 session.client.first_copies().forget(&edit);
             }
-            let (entry, is_refused) = (Entry { edit: edit.clone(), knew }, !is_open && trail.doubt.is_none());
-            session.past.log().note_unanswered(Unanswered { entry, doubt: trail.doubt, is_refused });
+            let is_refused = !is_open && trail.doubt.is_none();
+            if is_sealed || !is_refused || session.past.log().knows(edit.id().unwrap_or_default()) {
+                let mut copy = Call::clone(&edit);
+                // If its caller has seen no list, `only_seen` would have it answered and take nothing.
+                if has_seen {
+                    call::limit_to_seen(&mut copy);
+                }
+                let entry = Entry { edit: copy.into(), knew };
+                session.past.log().note_unanswered(Unanswered {
+                    entry,
+                    place,
+                    doubt: trail.doubt,
+                    is_refused,
+                });
+            }
             if code == ErrorCode::SessionLost {
                 session.past.lose(sent);
             }
@@ -199,54 +255,4 @@ fn handing_over(session: &Session, mut error: Error, own: String, first: Option<
         *token = format!("{own},{first}").trim_matches(',').into();
     }
     error
-}
-
-/// Sends an edit and, if its node lacks those that it names, those first.
-pub(super) async fn deliver(session: &Session, mut edit: Call, mut terms: Terms) -> Ended {
-    for _ in 0..MAX_ROUNDS {
-        if !session.past.log().knows_any(call::after(&edit)) {
-            break;
-        }
-        let ended = session.submit(Terms { yields_on: Some(ErrorCode::Behind), ..terms.clone() }, edit).await;
-        if !ended.result.as_ref().is_err_and(|error| retry::is_curable(error.last(), ErrorCode::Behind)) {
-            return ended;
-        }
-        (edit, terms.trail) = (ended.call, ended.trail);
-        deliver_earlier(session, &mut edit, &mut terms).await;
-    }
-    session.submit(terms, edit).await
-}
-
-/// An id leaves an `after` only if its edit can never count. Any other change would alter what the later edit takes.
-async fn deliver_earlier(session: &Session, edit: &mut Call, terms: &mut Terms) {
-    let (earlier, mut void) = (session.past.log().needed_by(edit), Vec::new());
-    for id in earlier {
-        if Instant::now() >= terms.deadline {
-            break;
-        }
-        let Some((mut copy, doubt)) = session.past.log().copy_of(&id) else { continue };
-        strike(&mut copy, &void);
-        let ended =
-            session.submit(Terms { yields_on: Some(ErrorCode::Behind), ..terms.aside(doubt) }, copy).await;
-        match ended.result {
-            Ok(_) => terms.trail.link = ended.trail.link,
-            Err(error) if is_never_taken(&ended.call, error.last().code()) => void.push(id),
-            Err(_) => {}
-        }
-    }
-    strike(edit, &void);
-}
-
-fn strike(edit: &mut Call, void: &[String]) {
-    let after = call::after(edit).iter().filter(|id| !void.contains(id)).cloned().collect();
-    call::set_after(edit, after);
-}
-
-/// Whether no copy of an edit that is refused so can count, and yet a node would wait for it. It does not wait for an
-/// expired id.
-fn is_never_taken(edit: &Call, code: ErrorCode) -> bool {
-    use ErrorCode::*;
-    let bytes = || super::parts(edit).iter().map(Message::encoded_len).sum::<usize>();
-    matches!(code, Invalid | IdReused | StaleToken | TokenTooOld | SessionLost)
-        || code == TooLarge && bytes() > MAX_REQUEST_BYTES
 }

@@ -17,31 +17,38 @@ pub(crate) const MAX_AFTER: usize = 1000;
 #[derive(Clone)]
 pub(crate) struct Unanswered {
     pub entry: Entry,
+    pub place: u64,
     pub doubt: Option<Generation>,
-    /// No new edit names it, but one that was prepared before the refusal may.
+    /// No new edit names it, but one that was prepared before the refusal, or by another session, may.
     pub is_refused: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct UnansweredEdits {
-    /// By numbers that give their order.
+    /// By their places.
     edits: BTreeMap<u64, Unanswered>,
     by_id: HashMap<String, u64>,
     by_item: HashMap<String, BTreeSet<u64>>,
-    added: u64,
+    last_place: u64,
 }
 
 impl UnansweredEdits {
+    /// An edit gets its place in the session's order when it is called or prepared.
+    pub fn next_place(&mut self) -> u64 {
+        self.last_place += 1;
+        self.last_place
+    }
+
     pub fn get(&self, id: &str) -> Option<&Unanswered> {
         self.edits.get(self.by_id.get(id)?)
     }
 
     /// The ids that a new edit must name, oldest first.
-    pub fn before(&self, edit: &Call) -> Vec<String> {
+    pub fn before(&self, edit: &Call, place: u64) -> Vec<String> {
         if self.edits.is_empty() {
             return Vec::new();
         }
-        let own = edit.id().and_then(|id| self.by_id.get(id)).unwrap_or(&u64::MAX);
+        let own = edit.id().and_then(|id| self.by_id.get(id)).map_or(place, |known| place.min(*known));
         let items = super::items(edit);
         let numbers = items.iter().filter_map(|item| self.by_item.get(item)).flat_map(|it| it.range(..own));
         let earlier = BTreeSet::from_iter(numbers).into_iter().filter_map(|number| self.edits.get(number));
@@ -62,7 +69,6 @@ impl UnansweredEdits {
                     known.entry = Entry { knew: known.entry.knew.max(new.entry.knew), ..new.entry };
                 }
             }
-            None if new.is_refused => {}
             None => self.add(new),
         }
     }
@@ -85,6 +91,10 @@ impl UnansweredEdits {
         Some(removed)
     }
 
+    pub fn clear(&mut self) {
+        *self = Self { last_place: self.last_place, ..Self::default() };
+    }
+
     fn get_mut(&mut self, id: &str) -> Option<&mut Unanswered> {
         self.edits.get_mut(self.by_id.get(id)?)
     }
@@ -95,8 +105,7 @@ impl UnansweredEdits {
         if items.is_empty() {
             return;
         }
-        let number = self.added;
-        self.added += 1;
+        let number = new.place;
         for item in items {
             self.by_item.entry(item).or_default().insert(number);
         }

@@ -101,10 +101,16 @@ async fn follow_until_queued(shared: &Arc<Shared>, began: &Queue) -> Result<(), 
 async fn follow(shared: &Arc<Shared>) -> Result<(), Problem> {
     let client = &shared.session.client;
     // It takes another cluster's list only once that has replaced its own.
-    match client.require_cluster(&shared.queue().cluster.id).await {
-        Err(error) if error.code() == ErrorCode::SessionLost => {}
-        result => result?,
-    }
+    let is_replaced = match client.require_cluster(&shared.queue().cluster.id).await {
+        Err(error) if error.code() == ErrorCode::SessionLost => true,
+        result => result.map(|()| false)?,
+    };
+    // A cluster with another secret cannot tell the old one's tokens from forged ones.
+    let forget_if_foreign = |error: &Error| {
+        if is_replaced && error.code() == ErrorCode::Invalid {
+            shared.session.forget();
+        }
+    };
     // Also a list that looks the same: an edit under the older token would not take what the view shows.
     let mut watch = shared.session.watch().with_every_token();
     let mut changes = shared.state.subscribe();
@@ -112,7 +118,7 @@ async fn follow(shared: &Arc<Shared>) -> Result<(), Problem> {
         // The session has taken in this state before the watch compares a list with it.
         let covered = changes.borrow_and_update().queue.clone();
         let shown = tokio::select! {
-            shown = watch.next() => shown?,
+            shown = watch.next() => shown.inspect_err(forget_if_foreign)?,
             _ = changes.changed() => continue,
         };
         let (token, cluster) = (shown.token.clone(), client.cluster());

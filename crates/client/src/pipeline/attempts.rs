@@ -18,6 +18,8 @@ use crate::{Attempt, CallExt, Error, Route};
 
 /// A node answers every request within five seconds, if only with `unknown`.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+/// An attempt outlasts its timeout while a long answer keeps coming with shorter pauses than this.
+const STALL: Duration = Duration::from_secs(1);
 /// Until a node has been quiet for this long, its calls move only within a budget. It may just be overloaded, and
 /// sending them all twice would spread that.
 const SURELY_SILENT: Duration = Duration::from_millis(400);
@@ -81,10 +83,7 @@ impl<T> Pending<T> {
             return true;
         }
         let may_redraw = refusal.unix_millis > 0 && self.redrawn_at.replace(link) != Some(link);
-        if may_redraw && let Some(id) = call.id_mut() {
-            *id = clock.new_id_from(refusal.unix_millis);
-        }
-        may_redraw
+        may_redraw && self.terms.rename(call, clock.new_id_from(refusal.unix_millis))
     }
 }
 
@@ -123,7 +122,10 @@ impl<T> Pipeline<T> {
 
     pub(super) fn expire_attempts(&mut self, now: Instant) {
         let overdue = self.pending.iter().filter(|(_, pending)| match pending.place {
-            Place::Sent { at, .. } => pending.terms.deadline.min(at + ATTEMPT_TIMEOUT) <= now,
+            Place::Sent { link, at, .. } => {
+                let stalls_at = self.router.links[link].progress_at.map_or(at, |it| it + STALL);
+                pending.terms.deadline.min(stalls_at.max(at + ATTEMPT_TIMEOUT)) <= now
+            }
             Place::Waiting { .. } => false,
         });
         for key in overdue.map(|(key, _)| key).collect::<Vec<_>>() {
@@ -355,13 +357,11 @@ impl<T> Pipeline<T> {
     fn renew_id(&mut self, key: usize, now: Instant) -> bool {
         let pending = &mut self.pending[key];
         let age = self.options.deadline.saturating_sub(pending.terms.deadline - now);
-        let is_wrong = |id: &&mut String| parse_id(id).is_some_and(|id| self.clock.has_moved_since(id, age));
-        let Some(id) =
-            pending.submission.call.id_mut().filter(|id| pending.terms.may_change() && is_wrong(id))
-        else {
+        let (call, terms) = (&mut pending.submission.call, &pending.terms);
+        let is_wrong = call.id().and_then(parse_id).is_some_and(|id| self.clock.has_moved_since(id, age));
+        if !(terms.may_change() && is_wrong && terms.rename(call, self.clock.new_id())) {
             return false;
-        };
-        *id = self.clock.new_id();
+        }
         pending.avoid.clear();
         true
     }

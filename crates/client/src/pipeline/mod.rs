@@ -32,7 +32,7 @@ use attempts::{Pending, key_of, unknown};
 
 const QUEUED_EVENTS: usize = 1024;
 const BATCH_BYTES: usize = 64 << 10;
-const MAX_REQUEST_BYTES: usize = 1 << 20;
+pub(crate) const MAX_REQUEST_BYTES: usize = 1 << 20;
 const SETTLE_TIMEOUT: Duration = Duration::from_millis(700);
 const TICKS_PER_SWEEP: u64 = 8;
 const TICKS_PER_MAP: u64 = 400;
@@ -66,6 +66,8 @@ pub struct Finished<T> {
 pub struct Pipeline<T> {
     options: Options,
     router: Router,
+    /// The addresses that it was given.
+    seeds: Arc<[String]>,
     events: mpsc::Receiver<Event>,
     ticker: Interval,
     ticks: u64,
@@ -103,7 +105,9 @@ impl<T> Pipeline<T> {
         // A forked process would otherwise draw the same ids as its parent.
         let _ = rand::rng().reseed();
         options.access = fresh_access(&options).await.map_err(Error::Refused)?;
-        let mut pipeline = Self { clock, ..Self::new(fetch_map(addresses, &options.access).await?, options) };
+        let seeds = addresses.iter().map(|it| it.as_ref().into()).collect();
+        let mut pipeline =
+            Self { clock, seeds, ..Self::new(fetch_map(addresses, &options.access).await?, options) };
         if let Some(region) = &pipeline.options.region {
             pipeline.router.check(&Route::Near(region.as_str().into())).map_err(Error::Refused)?;
         }
@@ -125,6 +129,7 @@ impl<T> Pipeline<T> {
         Self {
             options,
             router,
+            seeds: Arc::default(),
             events,
             ticker,
             ticks: 0,
@@ -306,6 +311,7 @@ impl<T> Pipeline<T> {
             }
             News::Answers(responses) => {
                 link.health.heard();
+                link.received.reset();
                 link.foreign = None;
                 for response in responses {
                     if response.tag == PING_TAG {
@@ -352,6 +358,7 @@ impl<T> Pipeline<T> {
                 self.router.redial(index);
                 continue;
             }
+            link.note_long_answer(now);
             match link.health.tick(link.in_flight > 0, self.options.patience) {
                 Advice::Wait => {}
                 Advice::Ping => link.ping(now),
@@ -371,7 +378,7 @@ impl<T> Pipeline<T> {
             self.correct_clock();
         }
         if self.ticks.is_multiple_of(TICKS_PER_MAP) {
-            self.router.refresh_map((self.ticks / TICKS_PER_MAP) as usize);
+            self.router.refresh_map((self.ticks / TICKS_PER_MAP) as usize, &self.seeds);
         }
     }
 

@@ -1,0 +1,53 @@
+//! The call of an edit that has not ended. An edit that is prepared meanwhile names it, and from then on it keeps its id.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use trellis_api::request::Call;
+
+use super::validity::is_valid;
+use crate::CallExt;
+use crate::call::{self, Takes};
+
+pub(crate) struct UnderWay {
+    /// In its session's order.
+    pub place: u64,
+    state: Mutex<State>,
+}
+
+struct State {
+    edit: Call,
+    is_named: bool,
+}
+
+impl UnderWay {
+    pub fn new(edit: Call, place: u64) -> Self {
+        Self { place, state: Mutex::new(State { edit, is_named: false }) }
+    }
+
+    /// Its id, if a new edit must come after it.
+    pub fn name_for(&self, later: &Call) -> Option<String> {
+        let State { edit, is_named } = &mut *self.state();
+        let are_increases = [later, edit].into_iter().all(|it| call::takes(it) == Takes::Nothing);
+        let items = super::items(later);
+        let shares_an_item = super::items(edit).iter().any(|item| items.contains(item));
+        let is_needed = shares_an_item && !are_increases && edit.id() != later.id() && is_valid(edit);
+        *is_named |= is_needed;
+        edit.id().filter(|_| is_needed).map(Into::into)
+    }
+
+    /// Says whether it may still take another id.
+    pub fn try_rename(&self, id: &str) -> bool {
+        let State { edit, is_named } = &mut *self.state();
+        edit.id_mut().filter(|_| !*is_named).map(|own| id.clone_into(own)).is_some()
+    }
+
+    /// As it was called, under its present id.
+    pub fn if_named(&self) -> Option<Call> {
+        let State { edit, is_named } = &*self.state();
+        is_named.then(|| edit.clone())
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
