@@ -11,8 +11,8 @@ import { IS_BROWSER, MAX_REQUEST_BYTES, believed, sizeOf, type Identity } from "
 export const MAX_LISTS = 1000;
 /** Streams that open within this time do so in one request. */
 const GATHER_MS = 10;
-/** A new request brings every list again. It must have time for that before it gives way to the next. */
-const GATHER_MS_PER_LIST = 1;
+/** A new request brings every list again. From its first event it has time for that, before it gives way to the next. */
+const KEEP_MS_PER_LIST = 1;
 /** Over HTTP/1.1 a browser has six connections to a node, and calls need some. */
 const MAX_OWN_STREAMS = IS_BROWSER ? 1 : Infinity;
 
@@ -27,6 +27,7 @@ export class SharedStream {
   #identity: Identity = { cluster: "", credential: "" };
   #gathering?: ReturnType<typeof setTimeout>;
   #reading: AbortController[] = [];
+  #keptUntil = 0;
 
   constructor(readonly node: Node) {}
 
@@ -34,7 +35,7 @@ export class SharedStream {
     const share: Share = { list, token, stream: new Stream(this.node, () => this.#leave(share)) };
     this.#shares.add(share);
     this.#identity = identity;
-    this.#gathering ??= setTimeout(() => this.#reopen(), GATHER_MS + GATHER_MS_PER_LIST * this.#shares.size);
+    this.#gathering ??= setTimeout(() => this.#reopen(), GATHER_MS);
     return share.stream;
   }
 
@@ -44,13 +45,21 @@ export class SharedStream {
   }
 
   #stopReading(): void {
+    this.#keptUntil = 0;
     for (const reading of this.#reading.splice(0)) reading.abort();
   }
 
   #reopen(): void {
+    this.#gathering = performance.now() < this.#keptUntil ? setTimeout(() => this.#reopen(), GATHER_MS) : undefined;
+    if (this.#gathering !== undefined || this.#shares.size === 0) return;
     this.#stopReading();
-    this.#gathering = undefined;
-    for (const shares of split(this.#shares)) void this.#read(shares);
+    this.#keptUntil = performance.now() + ATTEMPT_MS;
+    // The newest first, since their sessions may be holding answers back for them.
+    for (const shares of split([...this.#shares].reverse())) void this.#read(shares);
+  }
+
+  #noteServed(): void {
+    this.#keptUntil = Math.min(this.#keptUntil, performance.now() + KEEP_MS_PER_LIST * this.#shares.size);
   }
 
   async #read(shares: Share[]): Promise<void> {
@@ -59,6 +68,7 @@ export class SharedStream {
     this.#reading.push(reading);
     while (shares.length > 0 && !stop.aborted) {
       await this.#readOneRequest(shares, stop).catch((failure: unknown) => {
+        this.#noteServed();
         // A node refuses the whole request for one list's sake, and says which.
         const isOfAList = failure instanceof Failed && (failure.code === "invalid" || failure.code === "forbidden");
         const blamed = isOfAList && shares[Number(/^lists\[(\d+)\]/.exec(failure.message)?.[1])];
@@ -76,6 +86,7 @@ export class SharedStream {
     for await (const { data, isLabelled } of this.node.events("/v1/watch", body, terms, stop)) {
       if (stop.aborted) return;
       if (!Array.isArray(data)) continue;
+      this.#noteServed();
       const [share, event] = [byName.get(data[0]), believed(data[1], "list", isLabelled)];
       if (share && !(event instanceof Failed)) share.token = event.token;
       share?.stream.tell(event);

@@ -2,7 +2,7 @@
 
 import functools
 import sys
-from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from .background import run, start
@@ -20,10 +20,19 @@ Twin = TypeVar("Twin")
 S = TypeVar("S", bound=Subject)
 
 
+def _consumed(argument: object) -> object:
+    """A lazy iterable must run on its caller's thread. On the loop's it would hold up every call, or wait for itself."""
+    if isinstance(argument, dict):
+        return {name: _consumed(value) for name, value in argument.items()}
+    return argument if isinstance(argument, str | bytes) or not isinstance(argument, Iterable) else list(map(_consumed, argument))
+
+
 def _awaited(method: Callable[Concatenate[Twin, P], Coroutine[Any, Any, T]]) -> Callable[Concatenate[Any, P], T]:
     @functools.wraps(method)
     def call(self: Any, /, *args: P.args, **options: P.kwargs) -> T:
-        return run(method(self._twin, *args, **options))
+        given: Any = map(_consumed, args)
+        named: Any = {name: _consumed(option) for name, option in options.items()}
+        return run(method(self._twin, *given, **named))
 
     return call
 

@@ -2,13 +2,11 @@
 
 import asyncio
 import os
-import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
-from ipaddress import ip_address
 
-from .tasks import in_thread
+from .lookups import addresses_of
 
 CONNECT_SECONDS = 2.0
 MAX_IDLE_CONNECTIONS = 32
@@ -112,17 +110,11 @@ class Pool:
             self._idle.pop().close()
 
     async def _connect(self) -> Connection:
-        *others, last = await self._addresses()
+        *others, last = await addresses_of(self._host, self._port)
         for address in others:
             with suppress(OSError):
                 return await self._connect_to(address)
         return await self._connect_to(last)
-
-    async def _addresses(self) -> list[str]:
-        with suppress(ValueError):
-            return [str(ip_address(self._host))]
-        found = await in_thread(lambda: socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM))
-        return [str(address[0]) for *_, address in found]
 
     async def _connect_to(self, address: str) -> Connection:
         reader, name = asyncio.StreamReader(), self._host if self._tls else None

@@ -5,6 +5,7 @@ import ssl
 import time
 import weakref
 from contextlib import suppress
+from typing import NamedTuple
 
 from .clock import Clock, plain_id
 from .connection import BROKEN, Pool
@@ -17,19 +18,25 @@ from .wire import MAX_REQUEST_BYTES, Endpoint, Identity, Json, encode, size_of
 SLOWEST_BYTES_PER_SECOND = 10_000
 
 
+class TimeLimit(NamedTuple):
+    timeout: float
+    deadline: float
+    """Of the call. A long request or answer may take until then."""
+
+
 class Node(Endpoint):
     def __init__(self, address: str, tls: ssl.SSLContext | None, has_credential: bool, clock: Clock, patience: float) -> None:
         super().__init__(address, tls, has_credential, clock)
         self._patience = patience
         self._latest_link: Link | None = None
 
-    async def ask(self, path: str, body: Json | None, expected: str, timeout: float, deadline: float, identity: Identity, stay: float) -> Json:
+    async def ask(self, path: str, body: Json | None, expected: str, time_limit: TimeLimit, identity: Identity, stay: float) -> Json:
         """The answer, which has a token, the field `expected`, and the id of the body if that has one."""
         link, text = self._link(), "" if body is None else encode(body)
         if size_of(text) > MAX_REQUEST_BYTES:
             # A gateway's own refusal of it would be a doubt, and the call would be repeated without end.
             raise Oversize
-        now = time.monotonic()
+        now, (timeout, deadline) = time.monotonic(), time_limit
         until = max(now + timeout, min(now + timeout + len(text) / SLOWEST_BYTES_PER_SECOND, deadline))
         attempt = Attempt(path, text, identity, expected, until, deadline, now + stay, link.loop.create_future())
         link.start(attempt)

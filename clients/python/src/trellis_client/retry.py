@@ -16,7 +16,7 @@ from .credentials import Credentials
 from .discovery import Discovery, replaced
 from .errors import Failed, Refused, TrellisError, Unknown
 from .first_copies import FirstCopies
-from .node import Node
+from .node import Node, TimeLimit
 from .sealed import NOT_IN_BODY, Edit, limited_to_seen, takes, without
 from .wire import Identity, Json
 
@@ -140,7 +140,7 @@ class Cluster:
             if body is not None and call.waits_until:
                 body = {**body, "wait_s": call.wait_left()}
             try:
-                answer = await node.ask(path, body, expected, attempts.timeout(), call.until, identity, attempts.stay())
+                answer = await node.ask(path, body, expected, TimeLimit(attempts.timeout(), call.until), identity, attempts.stay())
             except Failed as failure:
                 if call.kind == "edit" and failure.code in ("unknown", "disk_full"):
                     node.health.note_edit(has_failed=True)

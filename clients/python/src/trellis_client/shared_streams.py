@@ -5,6 +5,7 @@ A request cannot be added to. So a list that opens a stream makes the requests a
 
 import asyncio
 import re
+import time
 from collections.abc import Iterator
 from contextlib import closing
 
@@ -17,8 +18,8 @@ from .wire import MAX_REQUEST_BYTES, Identity, Json, decode, encode, size_of
 
 # Streams that open within this time do so in one request.
 GATHER_SECONDS = 0.01
-# A new request brings every list again. It must have time for that before it gives way to the next.
-GATHER_SECONDS_PER_LIST = 0.001
+# A new request brings every list again. From its first event it has time for that, before it gives way to the next.
+KEEP_SECONDS_PER_LIST = 0.001
 
 
 class Share(Stream):
@@ -37,37 +38,49 @@ class Share(Stream):
 class SharedStream:
     def __init__(self, node: Node) -> None:
         self.node = node
-        self._shares: set[Share] = set()
+        self._shares: dict[Share, None] = {}
         self._identity = Identity()
         self._gathering: asyncio.TimerHandle | None = None
         self._reading: list[asyncio.Task[None]] = []
+        self._kept_until = 0.0
 
     def join(self, name: str, token: str, identity: Identity) -> Share:
-        self._shares.add(share := Share(self, name, token))
+        self._shares[share := Share(self, name, token)] = None
         self._identity = identity
         if not self._gathering:
-            pause = GATHER_SECONDS + GATHER_SECONDS_PER_LIST * len(self._shares)
-            self._gathering = asyncio.get_running_loop().call_later(pause, self._reopen)
+            self._reopen_soon()
         return share
 
     def leave(self, share: Share) -> None:
-        self._shares.discard(share)
+        self._shares.pop(share, None)
         if not self._shares:
             self._stop_reading()
 
     def _stop_reading(self) -> None:
+        self._kept_until = 0.0
         while self._reading:
             self._reading.pop().cancel()
 
+    def _reopen_soon(self) -> None:
+        self._gathering = asyncio.get_running_loop().call_later(GATHER_SECONDS, self._reopen)
+
     def _reopen(self) -> None:
+        if time.monotonic() < self._kept_until:
+            return self._reopen_soon()
         self._stop_reading()
-        self._gathering, self._reading = None, [spawn(self._read(shares)) for shares in _split(list(self._shares))]
+        # The newest first, since their sessions may be holding answers back for them.
+        self._gathering, self._reading = None, [spawn(self._read(shares)) for shares in _split(list(reversed(self._shares)))]
+        self._kept_until = time.monotonic() + ATTEMPT_SECONDS if self._reading else 0.0
+
+    def _note_served(self) -> None:
+        self._kept_until = min(self._kept_until, time.monotonic() + KEEP_SECONDS_PER_LIST * len(self._shares))
 
     async def _read(self, shares: list[Share]) -> None:
         while shares:
             try:
                 await self._read_one_request(shares)
             except Failed as failure:
+                self._note_served()
                 # A node refuses the whole request for one list's sake, and says which.
                 blamed = failure.code in ("invalid", "forbidden") and re.match(r"lists\[(\d+)\]", failure.message)
                 for share in [shares[int(blamed[1]) % len(shares)]] if blamed else shares:
@@ -81,6 +94,7 @@ class SharedStream:
             while True:
                 match decode(await events.next(QUIET_SECONDS) or b"null"):
                     case [str(name), event] if name in by_name:
+                        self._note_served()
                         try:
                             by_name[name].tell(events.believed(event))
                         except Failed as failure:
