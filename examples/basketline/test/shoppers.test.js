@@ -309,3 +309,18 @@ test("a receipt that is no longer kept hides no other", async (t) => {
   await checksOut(ann);
   await eventually(() => ann.page.locator(".receipt li, aside .blank:not(:last-child)").allTextContents(), ["Jam  × 1"]);
 });
+
+test("two tabs without a signal show each other's edits, and each counts once", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Tea"]);
+  const tab = await ann.page.context().newPage();
+  await tab.goto(ann.page.url());
+  await tab.getByRole("listitem", { name: "Tea" }).waitFor();
+  await ann.signal(false);
+  await ann.add("Jam");
+  await tab.getByRole("listitem", { name: "Tea" }).getByLabel("One more").click();
+  await ann.sees("Jam | Not sent yet | 1", "Tea | Not sent yet | 2");
+  await tab.getByRole("listitem", { name: "Jam" }).getByLabel("Remove").click();
+  await ann.sees("Tea | Not sent yet | 2");
+  await ann.signal(true);
+  for (const { sees } of [ann, bob]) await sees("Tea | 2");
+});

@@ -195,10 +195,13 @@ const call = async (list, verb, body = {}) => {
   return response.json();
 };
 
+/** On a busy machine, a region may not be heard in time. */
+const erase = () => eventually(() => call("smiths", "erase", { sync: "all" }).then(() => true), true);
+
 /** The console, with just these items on the shoppers' list. */
 async function openWith(context, names) {
   const page = await open(context, `http://${demo.nodes[0].http}/`);
-  await call("smiths", "erase", { sync: "all" });
+  await erase();
   for (const item of names) await call("smiths", "add", { item });
   const cards = ["#ann", "#bob", "#browser"].map((card) => page.locator(card));
   for (const card of cards.slice(0, 2)) await eventually(items(card), names.length > 0 ? names.map((name) => `${name} | 1`) : [""]);
@@ -240,7 +243,7 @@ test("erased text leaves the shoppers' logs, an open receipt and the feed", asyn
   await press(feed, "Receipts");
   await feed.getByText(`round ${list.round}, by Ann`).waitFor();
 
-  await call("smiths", "erase", { sync: "all" });
+  await erase();
   await eventually(() => page.getByText(/secret c/).count(), 0);
   await feed.getByText(`round ${list.round}, by Ann`).waitFor({ state: "hidden" });
 });
@@ -262,7 +265,7 @@ test("a refusal that may be of the browser's second copy says so", async (contex
 
 test("one node's wrong clock dates no id, though it answered last", async (context) => {
   const [page] = await openWith(context, []);
-  await page.route("/livez", (route) => route.fulfill({ headers: { "trellis-time": String(Date.now() - 3 * 3_600_000) } }));
+  await page.route("**/livez", (route) => route.fulfill({ headers: { "trellis-time": String(Date.now() - 3 * 3_600_000) } }));
   const id = await page.evaluate(async () => {
     const { get, newId } = await import("/console/api.js");
     await get("/livez");
