@@ -12,4 +12,5 @@ Two models found these, one testing real deployments and one the libraries.
 
 A bad signature now also asks for a fetch, since a provider may change a key under its old `kid`.
 
-`reports-06` and `callers-11` show them. The last line of `security-09` expected `unauthenticated` from a node that has no keys and no provider. It now expects `no_replica`, which refuses as surely.
+`reports-06` and `callers-11` show them. The last line of `security-09` expected `unauthenticated` from a node that has no keys and no provider. It now expects `no_replica`, and a message that names the provider. A model that had not written the change asked for the second half.
+It also found that a new key under an old `kid` still got `unauthenticated` there (`afterfix-15`).

@@ -15,4 +15,7 @@ whole connection when the next frame is for a client that takes nothing. Whateve
 | Refuse a second household's pipeline on one connection | It breaks every gateway that shares connections soundly |
 | Send GOAWAY after each pipeline opens | A node cannot tell a gateway from a client until it is too late, and clients would need a connection for each |
 
+We called that a limit, and a model that tried to refute it did. With a shim before the node, the case passes if HAProxy is allowed one stream on a connection, or is sent GOAWAY after each request.
+HAProxy's SETTINGS look distinctive enough to do that for it alone. That is not built: it would take sharing away from every HAProxy, also from those that are set up soundly.
+
 With HAProxy's default, `http-reuse safe`, the same case passes. The manual says so, and `guards-07` stays an expected failure.

@@ -141,12 +141,11 @@ impl Provider {
     fn signer_of(&self, token: &SignedToken) -> Result<SignedBy, BadCredential> {
         let keys = self.keys.read().expect("nothing panics while holding it");
         let mut named = keys.iter().filter(|key| key.is_named_by(token)).peekable();
-        let is_current = self.is_current.load(SeqCst);
-        named.peek().ok_or(if is_current {
-            BadCredential::UnknownKey
-        } else {
-            BadCredential::ProviderAway
-        })?;
-        named.find(|key| key.has_signed(token)).map(SignedBy::key).ok_or(BadCredential::NotGenuine)
+        let reason = match (self.is_current.load(SeqCst), named.peek()) {
+            (false, _) => BadCredential::ProviderAway,
+            (true, None) => BadCredential::UnknownKey,
+            (true, Some(_)) => BadCredential::NotGenuine,
+        };
+        named.find(|key| key.has_signed(token)).map(SignedBy::key).ok_or(reason)
     }
 }
