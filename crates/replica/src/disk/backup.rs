@@ -168,6 +168,14 @@ pub fn export<S: Store>(
     mut take: impl FnMut(Item) -> ControlFlow<()>,
 ) -> Result<(), S::Error> {
     let (first, end) = (object_key(shard, &[]), object_key(ShardId(shard.0 + 1), &[]));
+    // A restored shard has no record of losses. So each head says which ids must not run for lack of an outcome.
+    let given_up = read_base(store, shard)?.and_then(|it| it.state).map(|it| it.losses.given_up_id_times());
+    let mut take = |mut item: Item| {
+        if let (Item::Object(_, head, _), Some(times)) = (&mut item, &given_up) {
+            head.note_forgotten(times.clone());
+        }
+        take(item)
+    };
     let (mut positions, mut flow) = (HashMap::new(), ControlFlow::Continue(()));
     let (mut have, mut retired) = (None, Seen::default());
     let mut take_object = |state: Option<&State>, key: Key, row: &[u8]| {

@@ -93,6 +93,13 @@ impl Head {
         self.expired.contains(id.unix_millis()) && self.forgotten.contains(id.unix_millis())
     }
 
+    /// Outcomes of ids from these times may be missing, as far as any such id can have run.
+    pub fn note_forgotten(&mut self, times: Range<u64>) {
+        if self.position > 0 {
+            self.forgotten.add(times.start..times.end.min((self.used_ids.newest() >> 16) + 1));
+        }
+    }
+
     /// What to tell a peer is forgotten of this object's outcomes. The source of this copy may have dropped more than
     /// this replica's `own`.
     pub fn all_forgotten(&self, own: &IdTimes) -> IdTimes {

@@ -9,12 +9,14 @@
 //!   pass it on, since every replica claims to have it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Object, Origin, Point, Seen};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::disk::job::object_key;
+use crate::object::history::EXPIRY_SLACK_MILLIS;
 use crate::object::visit::Visit;
 use crate::store::{Hole, Table, fingerprint};
 use crate::{Frontier, ShardId, wire};
@@ -95,6 +97,13 @@ pub struct LossRecord {
     orphans: BTreeMap<u64, Orphans>,
     /// Outcomes of ids from before this Unix millisecond may have been given up.
     outcomes_before: u64,
+}
+
+impl LossRecord {
+    /// An id from these times that has no outcome may have lost it by an operator's word.
+    pub fn given_up_id_times(&self) -> Range<u64> {
+        0..self.outcomes_before.saturating_sub(EXPIRY_SLACK_MILLIS)
+    }
 }
 
 /// The rest of the record, which a base of format 2 does not have. It only grows too.

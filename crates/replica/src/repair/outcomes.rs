@@ -383,7 +383,7 @@ impl<O: Object> Visit<'_, O> {
     /// Whether an id that has no outcome here may have lost it by an operator's word, and so must not run again.
     /// It makes no allowance for a device's clock, or a busy list would refuse new ids for that long.
     pub fn may_have_given_up(&self, id: RequestId) -> bool {
-        id.unix_millis() + EXPIRY_SLACK_MILLIS < self.replica.losses.outcomes_given_up_before()
+        self.replica.losses.record().given_up_id_times().contains(&id.unix_millis())
             && self.slot.head.may_have_run(id)
     }
 }
