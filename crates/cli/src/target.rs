@@ -35,7 +35,7 @@ impl Target {
     /// The gRPC addresses from which to learn the cluster. Never empty.
     pub fn addresses(&self) -> Result<Vec<String>> {
         if !self.nodes.is_empty() {
-            return Ok(self.nodes.clone());
+            return Ok(self.nodes.iter().map(|it| it.trim().into()).collect());
         }
         let manifest = Manifest::read(&self.dir)
             .map_err(|error| anyhow!("{error:#}, or name a cluster with --nodes"))?;

@@ -155,5 +155,7 @@ fn unusable(path: &Path) -> String {
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {
-    std::fs::read(path).with_context(|| format!("cannot read {} for TLS", path.display()))
+    trellis_security::read_pem(path)
+        .map(String::into_bytes)
+        .with_context(|| format!("cannot read {} for TLS", path.display()))
 }

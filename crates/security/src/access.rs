@@ -34,5 +34,5 @@ impl AccessArgs {
 }
 
 fn read(path: &Path) -> Result<String> {
-    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    crate::read_pem(path).with_context(|| format!("cannot read {}", path.display()))
 }

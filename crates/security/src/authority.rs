@@ -51,7 +51,7 @@ impl Authority {
     pub fn open(folder: &Path) -> Result<Self> {
         let read = |name| {
             let path = folder.join(name);
-            fs::read_to_string(&path)
+            crate::read_pem(&path)
                 .with_context(|| format!("cannot read {}; `trellis cert init` makes it", path.display()))
         };
         let (certificate, key) = (read(Self::CERTIFICATE)?, read(Self::KEY)?);
@@ -80,7 +80,7 @@ impl Authority {
             private_file::create(&files.key, &new_key()?.serialize_pem())?;
         }
         let context = || format!("cannot use {}", files.key.display());
-        let key = KeyPair::from_pem(&fs::read_to_string(&files.key).with_context(context)?);
+        let key = KeyPair::from_pem(&crate::read_pem(&files.key).with_context(context)?);
         // Left to itself, the serial number follows from the key, and a renewal would repeat it.
         params.serial_number = Some(rand::random::<u64>().into());
         write(&files.certificate, &params.signed_by(&key.with_context(context)?, &self.issuer)?.pem())?;

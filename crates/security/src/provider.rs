@@ -70,7 +70,7 @@ impl Provider {
         let place =
             self.jwks_url().strip_prefix("https://").context("`jwks_url` must begin with https://")?;
         let file = self.settings.authority.display();
-        let authority = std::fs::read_to_string(&self.settings.authority)
+        let authority = crate::read_pem(&self.settings.authority)
             .with_context(|| format!("cannot read the identity provider's `authority`, {file}"))?;
         ensure!(authority.contains("BEGIN CERTIFICATE"), "{file} holds no PEM certificate");
         Ok((Http::new(&Access::secured(authority, ""), FETCH_TIMEOUT)?, place))

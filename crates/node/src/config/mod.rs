@@ -234,6 +234,10 @@ impl Default for Config {
     }
 }
 
+fn is_wildcard(address: &str) -> bool {
+    address.starts_with("0.0.0.0:") || address.starts_with("[::]:")
+}
+
 fn default_threads(memory_mib: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     ((2 * cores + 1) / 3).min(crate::memory::max_useful_workers(memory_mib))
@@ -300,6 +304,9 @@ impl Config {
             replace_after_s: args.replace_after_s.unwrap_or(file.replace_after_s),
             moves_per_s: args.moves_per_s.unwrap_or(file.moves_per_s),
         };
+        for list in [&mut config.join, &mut config.allowed_hosts, &mut config.allowed_origins] {
+            list.iter_mut().for_each(|it| *it = it.trim().into());
+        }
         if !config.join.is_empty() {
             config.prepare_to_join()?;
         } else if config.members.is_empty() {
@@ -312,7 +319,7 @@ impl Config {
     /// How this node calls others over HTTP: as an admin, for a day.
     pub fn access(&self) -> Result<Access> {
         let (Some(tls), Some(secret)) = (&self.tls, &self.secret_file) else { return Ok(Access::default()) };
-        let authority = std::fs::read(&tls.authority)
+        let authority = trellis_security::read_pem(&tls.authority)
             .with_context(|| format!("cannot read {} for TLS", tls.authority.display()))?;
         let grant = Grant::new(Rights::Admin, None, Duration::from_secs(24 * 60 * 60))?;
         Ok(Access::secured(authority, &Signer::new(&Secret::read(secret)?).mint(&grant)))
@@ -359,21 +366,28 @@ impl Config {
     fn prepare_to_join(&mut self) -> Result<()> {
         ensure!(!self.name.is_empty(), "give a node that joins a name of its own, with `name` or --name");
         ensure!(self.secret_file.is_some(), "give a node that joins the members' `secret_file`");
-        let me = self.describe_self(
-            self.region.as_deref().context("say where this node is, with `region` or --region")?,
-        );
+        let region = self.region.as_ref().or(self.own_line().map(|it| &it.region));
+        let me = self.describe_self(region.context("say where this node is, with `region` or --region")?);
         ensure!(
-            [&me.http, &me.grpc, &me.peer]
-                .iter()
-                .all(|it| !it.starts_with("0.0.0.0:") && !it.starts_with("[::]:")),
+            ![&me.http, &me.grpc, &me.peer].iter().any(|it| is_wildcard(it)),
             "say by which host others reach this node, with `advertise` or --advertise"
         );
         self.others = std::mem::replace(&mut self.members, vec![me]);
         Ok(())
     }
 
+    /// Of a founder that is told where else to look for its cluster.
+    fn own_line(&self) -> Option<&Member> {
+        self.members.iter().find(|it| it.name == self.name)
+    }
+
+    /// A founder keeps the addresses of its line, unless it is given others. At others it would pass for a new machine.
     fn describe_self(&self, region: &str) -> Member {
-        let address = |listen: &Option<String>, usual_port| {
+        let line = self.own_line().filter(|_| self.advertise.is_none());
+        let address = |listen: &Option<String>, listed: Option<&String>, usual_port| {
+            if let Some(listed) = listed.filter(|_| listen.as_deref().is_none_or(is_wildcard)) {
+                return listed.clone();
+            }
             let listen = listen.clone().unwrap_or(format!("127.0.0.1:{usual_port}"));
             match (&self.advertise, listen.rsplit_once(':')) {
                 (Some(host), Some((_, port))) => format!("{host}:{port}"),
@@ -383,9 +397,9 @@ impl Config {
         Member {
             name: self.name.clone(),
             region: region.to_owned(),
-            http: address(&self.listen.http, 7001),
-            grpc: address(&self.listen.grpc, 7002),
-            peer: address(&self.listen.peer, 7003),
+            http: address(&self.listen.http, line.map(|it| &it.http), 7001),
+            grpc: address(&self.listen.grpc, line.map(|it| &it.grpc), 7002),
+            peer: address(&self.listen.peer, line.map(|it| &it.peer), 7003),
         }
     }
 
@@ -396,6 +410,10 @@ impl Config {
         ensure!(self.members.len() <= usize::from(u16::MAX), "a cluster has at most {} members", u16::MAX);
         ensure!(self.moves_per_s > 0, "moves_per_s must be at least 1");
         ensure!(!self.data.as_os_str().is_empty(), "`data` is empty; name a folder");
+        ensure!(
+            !self.data.starts_with("~") || self.data.exists(),
+            "`data` begins with ~, which only a shell takes for your home folder; write the whole path"
+        );
         check_name("cluster", &self.cluster)?;
         for origin in &self.allowed_origins {
             ensure!(
@@ -455,6 +473,31 @@ mod tests {
             config.members,
             ["local-1,local,127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003".parse().unwrap()]
         );
+    }
+
+    #[test]
+    fn a_founder_that_joins_keeps_its_line_unless_it_is_given_other_addresses() {
+        let me = |change: fn(&mut ServeArgs)| {
+            let mut args = ServeArgs {
+                name: Some("a".into()),
+                members: ["a,west,h:1,h:2,h:3", "b,east,i:1,i:2,i:3"].map(|it| it.parse().unwrap()).into(),
+                join: vec![" j:1".into()],
+                secret_file: Some("secret".into()),
+                ..ServeArgs::default()
+            };
+            change(&mut args);
+            Config::load(args).unwrap().me().clone()
+        };
+        assert_eq!(me(|_| ()), "a,west,h:1,h:2,h:3".parse().unwrap());
+        assert_eq!(me(|it| it.listen_peer = Some("0.0.0.0:3".into())).peer, "h:3");
+        assert_eq!(me(|it| it.listen_peer = Some("k:9".into())).peer, "k:9");
+        assert_eq!(me(|it| it.advertise = Some("k".into())).peer, "k:7003");
+    }
+
+    #[test]
+    fn a_tilde_makes_no_folder_of_that_name() {
+        let args = ServeArgs { data: Some("~/lists".into()), ..ServeArgs::default() };
+        assert!(Config::load(args).unwrap_err().to_string().contains("whole path"));
     }
 
     #[test]
