@@ -63,12 +63,12 @@ impl Admin {
             let Some(at) = self.map.members.iter().position(|it| it.name == *name) else { continue };
             let listed = &self.map.members[at];
             let moved = Member { http: map.answered_at, ..listed.clone() };
-            if moved.http == listed.http || self.status_in_this_cluster(&moved).is_err() {
+            if moved.http == listed.http || self.status(&moved).is_err() {
                 continue;
             }
             // Both addresses may lead to one machine.
             let is_same = || ask(listed.grpc.clone()).is_some_and(|it| it.answered_at == moved.http);
-            if self.status_in_this_cluster(listed).is_err() {
+            if self.status(listed).is_err() {
                 self.map.members[at] = moved;
             } else if !is_same() {
                 doubled.push(format!("{name} answers both at {} and at {}", listed.http, moved.http));
@@ -88,7 +88,32 @@ impl Admin {
 
     /// As the first node that answers has it.
     pub fn cluster(&self) -> Result<ClusterStatus> {
-        self.members().find_map(|member| self.get(member, "/v1/cluster").ok()).context("no node answers")
+        self.members().find_map(|member| self.cluster_at(member).ok()).context("no node answers")
+    }
+
+    /// Another cluster may have taken over the member's address, and even its name.
+    pub fn cluster_at(&self, member: &Member) -> Result<ClusterStatus, AskError> {
+        let cluster: ClusterStatus = self.get(member, "/v1/cluster")?;
+        if cluster.id == self.map.cluster { Ok(cluster) } else { Err(AskError::AnotherCluster) }
+    }
+
+    /// The awaited nodes that are no members any more, and run. One stays awaited while it has a folder to import.
+    pub fn awaited_that_run(&self, cluster: &ClusterStatus) -> Vec<(Member, NodeStatus)> {
+        let awaited = cluster.awaited_at.iter().map(|it| Member {
+            name: it.name.clone(),
+            region: it.region.clone(),
+            http: it.http.clone(),
+            grpc: it.grpc.clone(),
+        });
+        let ask = |member: Member| self.status(&member).ok().map(|status| (member, status));
+        in_parallel(awaited.collect(), ASKED_AT_ONCE, ask).into_iter().flatten().collect()
+    }
+
+    /// An import needs their answers too, and may be of a folder of theirs.
+    pub fn count_awaited_as_members(&mut self) -> Result<()> {
+        let awaited = self.awaited_that_run(&self.cluster()?);
+        self.map.members.extend(awaited.into_iter().map(|(member, _)| member));
+        Ok(())
     }
 
     /// For the commands that handle the cluster's own bytes. If no node answers, their next step says so.
@@ -126,17 +151,24 @@ impl Admin {
     /// Ask this before anything that is meant for one member alone. Another node may have taken over its address.
     pub fn status(&self, member: &Member) -> Result<NodeStatus, AskError> {
         let status: NodeStatus = self.get(member, "/v1/status")?;
-        if status.name == member.name { Ok(status) } else { Err(AskError::AnotherNode(status.name)) }
+        if status.name != member.name {
+            return Err(AskError::AnotherNode(status.name));
+        }
+        self.cluster_at(member).map(|_| status)
     }
 
-    /// The same before an operator's word, which must not go to the member's namesake in another cluster either.
-    pub fn status_in_this_cluster(&self, member: &Member) -> Result<NodeStatus, AskError> {
-        let status = self.status(member)?;
-        let ClusterStatus { id, .. } = self.get(member, "/v1/cluster")?;
-        if id == self.map.cluster { Ok(status) } else { Err(AskError::AnotherCluster) }
+    /// A `POST` that changes something, and so must reach no other cluster.
+    pub fn order<T: DeserializeOwned>(
+        &self,
+        member: &Member,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, AskError> {
+        self.cluster_at(member)?;
+        self.post(member, path, body)
     }
 
-    pub fn get<T: DeserializeOwned>(&self, member: &Member, path: &str) -> Result<T, AskError> {
+    fn get<T: DeserializeOwned>(&self, member: &Member, path: &str) -> Result<T, AskError> {
         read(self.http.get(&member.http, path).call())
     }
 

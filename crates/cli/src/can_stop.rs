@@ -74,7 +74,7 @@ fn obstacles(admin: &Admin, name: &str) -> Result<Vec<String>> {
         obstacles.push("shards are moving".into());
     }
     let ask = |member: &Member| {
-        let weakness = match admin.status_in_this_cluster(member) {
+        let weakness = match admin.status(member) {
             Ok(status) => weakness(&status, region, members)?,
             Err(error) => format!("does not answer: {error}"),
         };

@@ -65,6 +65,7 @@ pub fn run(args: ImportArgs) -> Result<ExitCode> {
     let (path, fingerprint) = (args.folder.display(), fingerprint_of_folder(&args.folder)?);
     let (mut admin, access) = (Admin::connect(&args.target)?, args.target.access()?);
     admin.follow_named_nodes(&args.target)?;
+    admin.count_awaited_as_members()?;
     if args.dismiss {
         ensure!(settle(&admin, fingerprint)?, "no node of this cluster has set {path} aside");
         say!("Dismissed {path}. Its edits are not imported.");

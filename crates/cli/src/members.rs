@@ -3,17 +3,23 @@
 //! The cluster does the work, so ending the command ends nothing, and giving it again picks up the progress.
 
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use trellis_client::api::Member;
 use trellis_node::{ClusterStatus, MemberCommand, MemberStatus, Standing, split_number};
 
-use crate::admin::{Admin, AskError};
+use crate::admin::{Admin, AskError, in_parallel};
 use crate::can_stop::{self, CanStopArgs};
+use crate::status::advice_on_imports;
 use crate::target::Target;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+const ASKED_AT_ONCE: usize = 64;
+/// How often the command looks for the cause while nothing moves. A node that only restarts is back sooner.
+const STALL_CHECK_EVERY: Duration = Duration::from_secs(15);
+/// After this long with no progress it gives up, if some node is unwell. Otherwise the shards are only large.
+const STALL_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
@@ -47,24 +53,28 @@ pub struct Change {
 
 pub fn run(command: NodeCommand) -> Result<ExitCode> {
     match command {
-        NodeCommand::Add(change) => follow(&change, |follower| follower.add(change.no_wait))?,
+        NodeCommand::Add(change) => follow(&change, MemberCommand::Add { name: change.name.clone() })?,
         NodeCommand::Remove { change, destroyed } => {
-            let command = MemberCommand::Remove { name: change.name.clone(), destroyed };
-            follow(&change, |follower| Ok(follower.order(&command)?))?
+            follow(&change, MemberCommand::Remove { name: change.name.clone(), destroyed })?
         }
         NodeCommand::CanStop(args) => return can_stop::run(args),
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn follow(change: &Change, begin: impl FnOnce(&mut Follower) -> Result<ClusterStatus>) -> Result<()> {
+fn follow(change: &Change, command: MemberCommand) -> Result<()> {
     let admin = Admin::connect(&change.target)?;
-    let mut follower = Follower { admin: &admin, name: &change.name, epoch: 0, said: String::new() };
-    let begun = begin(&mut follower)?;
-    let mut is_over = follower.show(&begun);
-    while !is_over && !change.no_wait {
+    let (name, said, said_at) = (&change.name, String::new(), Instant::now());
+    let mut follower = Follower { admin: &admin, name, command, said, said_at };
+    let mut status = if follower.is_adding() { follower.add(change.no_wait)? } else { follower.order()? };
+    let mut checked_at = Instant::now();
+    while !follower.show(&status)? && !change.no_wait {
+        if checked_at.max(follower.said_at).elapsed() >= STALL_CHECK_EVERY {
+            follower.check_stall(&status)?;
+            checked_at = Instant::now();
+        }
         std::thread::sleep(LOOK_EVERY);
-        is_over = admin.cluster().is_ok_and(|status| follower.show(&status));
+        status = admin.cluster().ok().filter(|it| it.epoch >= status.epoch).unwrap_or(status);
     }
     Ok(())
 }
@@ -72,25 +82,59 @@ fn follow(change: &Change, begin: impl FnOnce(&mut Follower) -> Result<ClusterSt
 struct Follower<'a> {
     admin: &'a Admin,
     name: &'a str,
-    epoch: u64,
+    command: MemberCommand,
     said: String,
+    said_at: Instant,
 }
 
 impl Follower<'_> {
-    /// Gives the command to the first node that answers, other than the one that it is about.
-    fn order(&self, command: &MemberCommand) -> Result<ClusterStatus, AskError> {
+    fn is_adding(&self) -> bool {
+        matches!(self.command, MemberCommand::Add { .. })
+    }
+
+    /// Gives the command to the first node of this cluster that answers, other than the one that it is about.
+    fn order(&self) -> Result<ClusterStatus, AskError> {
         let mut members: Vec<&Member> = self.admin.members().collect();
         members.sort_by_key(|member| member.name == split_number(self.name).0);
         let mut answers =
-            members.into_iter().map(|member| self.admin.post(member, "/v1/admin/members", command));
-        let answer = answers.find(|answer| !matches!(answer, Err(AskError::Silent(_))));
+            members.into_iter().map(|member| self.admin.order(member, "/v1/admin/members", &self.command));
+        let answer = answers.find(|it| !matches!(it, Err(AskError::Silent(_) | AskError::AnotherCluster)));
         answer.unwrap_or_else(|| Err(AskError::Silent("no node answers".into())))
+    }
+
+    fn subject<'a>(&self, status: &'a ClusterStatus) -> Option<&'a MemberStatus> {
+        let (plain, number) = split_number(self.name);
+        status.members.iter().find(|it| number.map_or(it.name == plain, |number| number == it.number))
+    }
+
+    /// Fails if the change will not end without an operator.
+    fn check_stall(&self, status: &ClusterStatus) -> Result<()> {
+        let name = self.name;
+        let ask = |member| (member, self.admin.status(member));
+        let answers = in_parallel(self.admin.map.members.iter().collect(), ASKED_AT_ONCE, ask);
+        if let Some(subject) = self.subject(status).filter(|it| it.standing == Standing::Leaving) {
+            let own = answers.iter().filter(|(member, _)| member.name == subject.name);
+            let imports = Vec::from_iter(own.flat_map(|it| &it.1).flat_map(|it| advice_on_imports(name, it)));
+            ensure!(imports.is_empty(), "{name} cannot finish leaving. {}", imports.join(" "));
+            // If it has died or its disk hangs, this goes on without it. A refusal leaves things as they are.
+            let _ = self.order();
+        }
+        let unwell = answers.iter().filter(|(_, answer)| !answer.as_ref().is_ok_and(|it| it.takes_claims));
+        let unwell = Vec::from_iter(unwell.map(|(member, _)| &*member.name));
+        ensure!(
+            unwell.is_empty() || self.said_at.elapsed() < STALL_TIMEOUT,
+            "no shard has moved for {} s, and these nodes take no claims: {}; see `trellis status`. \
+             The cluster goes on with the change when it can, and this command shows its progress if you give it again",
+            STALL_TIMEOUT.as_secs(),
+            unwell.join(", ")
+        );
+        Ok(())
     }
 
     fn add(&mut self, no_wait: bool) -> Result<ClusterStatus> {
         let name = self.name;
         loop {
-            match self.order(&MemberCommand::Add { name: name.into() }) {
+            match self.order() {
                 Err(AskError::Refused(refused)) if refused.code == "not_found" => {
                     let seed =
                         self.admin.members().next().ok_or_else(|| anyhow!("the cluster has no members"))?;
@@ -106,20 +150,20 @@ impl Follower<'_> {
         }
     }
 
-    /// Says whether the change is over.
-    fn show(&mut self, status: &ClusterStatus) -> bool {
-        if status.epoch < self.epoch {
-            return false;
+    /// Says whether the change is over. Fails if it has been undone.
+    fn show(&mut self, status: &ClusterStatus) -> Result<bool> {
+        let (name, subject) = (self.name, self.subject(status));
+        match (self.is_adding(), subject.is_some_and(|it| it.standing == Standing::Active)) {
+            (true, false) => bail!("{name} has since fallen silent or been removed; see `trellis status`"),
+            (false, true) => bail!("{name} has since been taken back; see `trellis status`"),
+            _ => {}
         }
-        self.epoch = status.epoch;
-        let name = self.name;
         let (plain, number) = split_number(name);
-        let is_meant = |it: &&MemberStatus| number.map_or(it.name == plain, |number| number == it.number);
         // A machine is renamed when a new one takes its name.
         let is_renamed = |name: &str| number.is_some_and(|number| name.ends_with(&format!(".old-{number}")));
         let awaited = status.awaited.iter().filter(|it| split_number(it).0 == plain || is_renamed(it));
         let awaited = Vec::from_iter(awaited.map(|it| awaiting(it))).join(" ");
-        let (line, is_over) = match status.members.iter().find(is_meant) {
+        let (line, is_over) = match subject {
             None if !awaited.is_empty() => (format!("{name} is removed. {awaited}"), true),
             None => (format!("{name} is removed, and holds nothing that the cluster waits for"), true),
             Some(member) => match progress(member) {
@@ -128,13 +172,13 @@ impl Follower<'_> {
             },
         };
         self.say(line);
-        is_over
+        Ok(is_over)
     }
 
     fn say(&mut self, line: String) {
         if line != self.said {
             say!("{line}");
-            self.said = line;
+            (self.said, self.said_at) = (line, Instant::now());
         }
     }
 }
@@ -143,7 +187,7 @@ impl Follower<'_> {
 pub fn awaiting(name: &str) -> String {
     format!(
         "{name} may have edits that no other node has, so its region counts as unheard and `sync: all` is refused. \
-         Start it, so that it hands them over; or, if its disk is gone, run `trellis node remove {name} --destroyed`."
+         Start it, so that it hands them over, and import any folder that `trellis status` then names; or, if its disk is gone, run `trellis node remove {name} --destroyed`."
     )
 }
 

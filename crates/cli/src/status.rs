@@ -49,6 +49,7 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
     }
     let cluster = admin.cluster().inspect(|cluster| admin.follow_swaps(cluster));
     let format = cluster.as_ref().ok().map(|cluster| cluster.format);
+    let former = Vec::from_iter(cluster.iter().flat_map(|cluster| admin.awaited_that_run(cluster)));
     let (in_map, awaited) = cluster.map(|cluster| (cluster.members, cluster.awaited)).unwrap_or_default();
     let nodes = ask_all(&admin, &in_map);
     for node in &nodes {
@@ -70,13 +71,17 @@ pub fn run(args: StatusArgs) -> Result<ExitCode> {
             node
         };
         let mut all = json!({"nodes": nodes.iter().map(node).collect::<Vec<_>>(), "awaited": awaited, "format": format});
+        all["awaited_nodes"] = json!(Vec::from_iter(former.iter().map(|(_, status)| status)));
         verdict.iter().for_each(|verdict| all["verify"] = json!(verdict));
         writeln!(out, "{all}")?;
     } else {
         write_table(&mut out, &nodes)?;
+        let answers = nodes.iter().filter_map(|it| Some((&it.member, it.status.as_ref().ok()?)));
+        let answers = answers.chain(former.iter().map(|(member, status)| (member, status)));
         awaited.iter().try_for_each(|name| writeln!(out, "{}", members::awaiting(name)))?;
         let advice = advice_on_rejoining(&nodes).into_iter().chain(advice_on_losses(&nodes));
-        advice.chain(advice_on_imports(&nodes)).try_for_each(|advice| writeln!(out, "{advice}"))?;
+        let imports = answers.flat_map(|(member, status)| advice_on_imports(&member.name, status));
+        advice.chain(imports).try_for_each(|advice| writeln!(out, "{advice}"))?;
         verdict.iter().try_for_each(|verdict| verdict.write(&mut out))?;
     }
     Ok(if verdict.is_none_or(|verdict| verdict.is_clean()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -155,15 +160,14 @@ fn advice_on_losses(asked: &[Asked]) -> Option<String> {
     })
 }
 
-fn advice_on_imports(asked: &[Asked]) -> impl Iterator<Item = String> {
-    asked.iter().flat_map(|it| &it.status).flat_map(|NodeStatus { name, folders_to_import, .. }| {
-        folders_to_import.iter().map(move |folder| {
-            format!(
-                "{name} has set aside a folder that may have edits which the cluster lacks, so no backup is whole. \
-                 On its machine, run `trellis import {folder}`, or add --dismiss to do without them."
-            )
-        })
-    })
+pub fn advice_on_imports(name: &str, status: &NodeStatus) -> Vec<String> {
+    let advise = |folder| {
+        format!(
+            "{name} has set aside a folder that may have edits which the cluster lacks, so no backup is whole. \
+             On its machine, run `trellis import {folder}`, or add --dismiss to do without them."
+        )
+    };
+    status.folders_to_import.iter().map(advise).collect()
 }
 
 /// Only an operator can end this, if the regions that are missing stay away or cannot write.

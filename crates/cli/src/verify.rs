@@ -77,7 +77,9 @@ pub fn doubtful_replicas(admin: &Admin) -> BTreeSet<(ShardId, String)> {
 fn verify_with(admin: &Admin, pauses: &[Duration]) -> Verdict {
     // Otherwise one node could be compared with itself, under two names.
     let look = |member: &Member| match admin.status(member) {
-        Err(error @ AskError::AnotherNode(_)) => Some((member.name.clone(), error.to_string())),
+        Err(error @ (AskError::AnotherNode(_) | AskError::AnotherCluster)) => {
+            Some((member.name.clone(), error.to_string()))
+        }
         _ => None,
     };
     let absent = in_parallel(admin.map.members.iter().collect(), NODES_AT_ONCE, look);

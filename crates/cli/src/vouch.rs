@@ -33,7 +33,7 @@ pub fn run(args: VouchArgs) -> Result<ExitCode> {
     // It follows a node only to an address that the operator names. What runs at another may be an old copy of its folder.
     let mut admin = Admin::connect(&args.target)?;
     admin.follow_named_nodes(&args.target)?;
-    let ask = |member| (member, admin.status_in_this_cluster(member));
+    let ask = |member| (member, admin.status(member));
     let mut waiting = Vec::new();
     for (member, status) in admin::in_parallel(admin.members().collect(), ASKED_AT_ONCE, ask) {
         match status.as_ref().map(|status| (status, status.obstacle_to_vouching())) {
@@ -60,7 +60,7 @@ pub fn run(args: VouchArgs) -> Result<ExitCode> {
             "nothing has been changed; add --yes if each node that waits is surely on the disk that it last ran on"
         );
     }
-    let vouch = |member| (member, admin.post::<NodeStatus>(member, "/v1/admin/vouch", &()));
+    let vouch = |member| (member, admin.order::<NodeStatus>(member, "/v1/admin/vouch", &()));
     let mut code = ExitCode::SUCCESS;
     for (member, taken) in admin::in_parallel(waiting, ASKED_AT_ONCE, vouch) {
         match taken {

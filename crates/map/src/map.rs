@@ -184,9 +184,13 @@ impl ClusterMap {
     }
 
     /// The number that an empty disk takes with no change of the map: that of the node which had its name at its
-    /// address, and whose disk it therefore replaces.
+    /// address, and whose disk it therefore replaces. A removed node's number stays in its region.
     pub fn number_at_address(&self, member: &Member) -> Option<NodeId> {
-        let is_vacant = |node: &NodeId| self.member(*node).is_some_and(|it| it.peer == member.peer);
+        let is_vacant = |node: &NodeId| {
+            self.member(*node).is_some_and(|it| {
+                it.peer == member.peer && (it.region == member.region || self.members.contains_key(node))
+            })
+        };
         self.node_once_named(&member.name).filter(is_vacant).filter(|node| !self.destroyed.contains(node))
     }
 

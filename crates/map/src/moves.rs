@@ -17,7 +17,8 @@ use trellis_replica::{RunId, Seat, ShardId, ShardStatus, Succession};
 
 use crate::{ClusterMap, Standing};
 
-/// How many seats one node may be taking, and giving up, at a time.
+/// How many seats one node may be taking, and giving up, at a time. A seat counts only until its heir has settled: a
+/// predecessor that never hands over, as on a hung disk, would otherwise stop every later move to that heir.
 const MOST_INCOMING: usize = 64;
 const MOST_OUTGOING: usize = 128;
 /// A seat with a successor does not lead, so most of a shard's seats must have none.
@@ -67,6 +68,18 @@ impl ClusterMap {
             }
         }
         progress
+    }
+
+    /// For a node that has set edits aside. Once the map had let it go, nobody would ask it for those, and its machine
+    /// would be wiped. So unless it is active, it stays a predecessor in one shard.
+    pub fn hold_back_departure(&self, node: NodeId, progress: &mut Progress) {
+        if self.standing(node) == Standing::Active {
+            return;
+        }
+        let awaits = |shard: &ShardId| self.tenants(*shard).iter().any(|it| it.predecessors.contains(&node));
+        let kept = self.shard_ids().find(awaits);
+        progress.handed_over.retain(|(shard, _)| Some(*shard) != kept);
+        progress.is_empty = false;
     }
 
     /// Takes every step that the nodes' progress allows, in a [draft](Self::draft). Says whether there was any.
@@ -164,8 +177,9 @@ impl ClusterMap {
             let tenant = &mut self.shards[shard.0 as usize][seat.index()];
             stepped |= tenant.successor.take_if(|successor| *successor != wanted).is_some();
             let tenant = &self.tenants(shard)[seat.index()];
-            let departing = self.departing(shard, seat).map(|from| (from, tenant.node));
-            for (from, to) in departing.chain(tenant.successor.map(|to| (tenant.node, to))) {
+            let departing = self.departing(shard, seat).filter(|_| self.is_settling(shard, seat));
+            let settling = departing.map(|from| (from, tenant.node));
+            for (from, to) in settling.chain(tenant.successor.map(|to| (tenant.node, to))) {
                 *outgoing.entry(from).or_default() += 1;
                 *incoming.entry(to).or_default() += 1;
             }

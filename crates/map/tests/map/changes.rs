@@ -168,3 +168,33 @@ fn a_third_seat_waits_for_both_of_two_heirs() {
     }
     cluster.come_to_rest();
 }
+
+#[test]
+fn a_node_that_never_hands_over_holds_up_neither_its_own_shards_nor_those_of_a_dead_node() {
+    let mut cluster = Cluster::found(&REGIONS.repeat(3), 1024);
+    let (hung, heir, dead) = (NodeId(0), NodeId(5), NodeId(10));
+    cluster.apply(Change::Leave(hung)).unwrap();
+    while cluster.step(|node| node != hung) {}
+    assert_eq!(cluster.map.shares()[&hung].seats, 0);
+    cluster.apply(Change::Lose(dead)).unwrap();
+    while cluster.step(|node| node != hung) {}
+    assert_eq!(cluster.map.shares()[&heir].seats, 1024);
+}
+
+#[test]
+fn a_node_with_edits_set_aside_is_not_let_go() {
+    for change in [Change::Leave(NodeId(0)), Change::Dismiss { node: NodeId(0), destroyed: false }] {
+        let mut cluster = Cluster::found(&REGIONS.repeat(2), 8);
+        cluster.apply(change).unwrap();
+        while cluster.step(|node| node != NodeId(0)) {}
+        let mut map = cluster.map;
+        for has_set_aside in [true, true, false] {
+            let mut progress = map.progress_of(NodeId(0), &[]);
+            if has_set_aside {
+                map.hold_back_departure(NodeId(0), &mut progress);
+            }
+            map.advance(&[(NodeId(0), progress)].into(), &mut 0);
+            assert_eq!(map.departed().is_empty(), has_set_aside);
+        }
+    }
+}

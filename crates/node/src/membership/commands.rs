@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use trellis_api::{Error, ErrorCode, Founded};
 use trellis_format::ClusterFormat;
-use trellis_map::{Change, Obstacle, Refusal, Standing};
+use trellis_map::{Change, Member, Obstacle, Refusal, Standing};
 
 use super::message::{Message, probe};
 use super::namesakes::{self, split_number};
@@ -57,6 +57,9 @@ pub struct ClusterStatus {
     /// Replaced or removed nodes that may have edits which nobody else has. Their regions count as unheard.
     /// One that shares its name with another machine is given as `NAME@NUMBER`.
     pub awaited: Vec<String>,
+    /// The same nodes with their addresses, but for those whose addresses members have taken.
+    #[serde(default)]
+    pub awaited_at: Vec<Member>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,7 +99,10 @@ impl ClusterStatus {
             arriving: shares[&node].arriving,
             departing: shares[&node].departing,
         });
+        let is_vacant = |it: &&Member| map.members.values().all(|member| member.http != it.http);
+        let awaited_at = map.awaited().into_keys().filter_map(|it| map.member(it)).filter(is_vacant);
         Self {
+            awaited_at: awaited_at.cloned().collect(),
             id: map.charter.id.to_string(),
             epoch: map.epoch,
             format: map.format,
@@ -113,7 +119,7 @@ impl MemberCommand {
     /// Returns once the map has it. The shards follow by themselves.
     pub(crate) async fn run(&self, node: &Node) -> Result<ClusterStatus, Error> {
         let (Self::Add { name } | Self::Remove { name, .. }) = self;
-        let (map, has_majority) = latest(node).await;
+        let (map, has_majority) = latest(node).await?;
         let subject = match self {
             Self::Add { .. } => map.node_once_named(name),
             Self::Remove { destroyed, .. } => namesakes::to_remove(&map, name, *destroyed)?,
@@ -156,7 +162,7 @@ impl MemberCommand {
         bring_about(node, change.clone()).await?;
         // This node's map may be old, and show the change as made although it has since been undone.
         if !has_majority {
-            if !latest(node).await.1 {
+            if !latest(node).await?.1 {
                 return Err(not_taken());
             }
             bring_about(node, change).await?;
@@ -180,17 +186,23 @@ pub fn already_founded(name: &str, map: &ClusterMap) -> Error {
 }
 
 /// An operator may know of a change sooner than gossip brings it here. Without a majority, this node's map must do.
-/// Also says whether there was one.
-pub(super) async fn latest(node: &Node) -> (Arc<ClusterMap>, bool) {
+/// Also says whether there was one. Fails if this node cannot go by the majority's map, as on a full disk.
+pub(super) async fn latest(node: &Node) -> Result<(Arc<ClusterMap>, bool), Error> {
     let read = register::read(node).await;
     let has_majority = read.is_ok();
     if let Ok((_, bytes)) = read
         && let Ok(stored) = ClusterMap::decode(&bytes)
     {
         Message::Map(bytes.into()).send(node, [node.id]);
-        let _ = timeout(WISH_EVERY, node.map.subscribe().wait_for(|map| map.epoch >= stored.epoch)).await;
+        let mut maps = node.map.subscribe();
+        if timeout(PATIENCE, maps.wait_for(|map| map.epoch >= stored.epoch)).await.is_err() {
+            return Err(Error::new(
+                ErrorCode::Behind,
+                "this node cannot save the cluster's latest map; see to its disk, or ask another",
+            ));
+        }
     }
-    (current(node), has_majority)
+    Ok((current(node), has_majority))
 }
 
 fn awaiting_new_machine(name: &str, here: &str) -> Error {

@@ -57,8 +57,7 @@ pub async fn run(node: &Node, mut mailbox: Mailbox) {
 fn take_in(node: &Node, from: NodeId, message: Message) -> bool {
     let (membership, own) = (&node.membership, node.map.borrow().epoch);
     if let Message::Epoch { epoch, .. } = message {
-        let latest = &mut *lock(&membership.latest_heard_of);
-        *latest = Some(epoch).max(*latest);
+        lock(&membership.epochs_heard).entry(from).and_modify(|it| *it = epoch.max(*it)).or_insert(epoch);
     }
     let asked = match message {
         // A later time is that of an earlier run.
@@ -125,8 +124,9 @@ pub async fn await_news(node: &Node, waited: Duration) {
     let patience = NEWS_PATIENCE.saturating_sub(waited).max(NEWS_PATIENCE / 3);
     let (map, deadline) = (current(node), Instant::now() + patience);
     let contacts = contacts(&map, node.id);
-    let is_current =
-        || lock(&node.membership.latest_heard_of).is_some_and(|epoch| epoch <= current(node).epoch);
+    let is_current = || {
+        lock(&node.membership.epochs_heard).values().max().is_some_and(|&epoch| epoch <= current(node).epoch)
+    };
     let is_open = || !node.membership.is_unconfirmed.load(Relaxed) && !node.membership.is_unmet.load(Relaxed);
     while !(contacts.is_empty() || is_current() && is_open()) && Instant::now() < deadline {
         Message::Epoch { epoch: map.epoch, echo: Echo::Request(uptime()) }

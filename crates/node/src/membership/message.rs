@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trellis_map::{Change, Progress};
+use trellis_map::{Change, Progress, Standing};
 use trellis_mesh::{Lane, NodeId};
 
 use super::{current, lock, register};
@@ -64,14 +64,19 @@ impl Message {
 /// Those of `nodes` that answer now. They need not be neighbours.
 ///
 /// No other message counts, since a link that heals can deliver those of a node that has died meanwhile.
+/// A node that is leaving must also have this node's map. One that cannot save maps answers, but never hands over.
 pub async fn probe(node: &Node, nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    let (began, mut silent) = (uptime(), nodes.clone());
+    let (began, map, mut silent) = (uptime(), current(node), nodes.clone());
+    let lags = |other: &NodeId| {
+        map.standing(*other) == Standing::Leaving
+            && lock(&node.membership.epochs_heard).get(other).is_none_or(|&epoch| epoch < map.epoch)
+    };
     while !silent.is_empty() && uptime() < began + PROBE_PATIENCE {
         Message::Epoch { epoch: current(node).epoch, echo: Echo::Request(uptime()) }
             .send(node, silent.iter().copied());
         tokio::time::sleep(PROBE_EVERY).await;
         let answered_at = lock(&node.membership.answered_at);
-        silent.retain(|other| answered_at.get(other).is_none_or(|&at| at < began));
+        silent.retain(|other| answered_at.get(other).is_none_or(|&at| at < began) || lags(other));
     }
     &nodes - &silent
 }

@@ -82,8 +82,8 @@ pub struct Membership {
     mailbox: mpsc::Sender<(NodeId, Message)>,
     /// Each node that has said anything here, with the uptime of the last question that it has answered, or zero.
     answered_at: Mutex<BTreeMap<NodeId, Duration>>,
-    /// The highest epoch that any other node has named.
-    latest_heard_of: Mutex<Option<u64>>,
+    /// The highest epoch that each node has named.
+    epochs_heard: Mutex<BTreeMap<NodeId, u64>>,
     desk: Desk,
     has_accepted_a_loss: Notify,
     pub has_lost_a_link: Notify,
@@ -114,7 +114,7 @@ impl Membership {
             is_superseded: AtomicBool::new(false),
             mailbox: sender,
             answered_at: Mutex::default(),
-            latest_heard_of: Mutex::default(),
+            epochs_heard: Mutex::default(),
             desk: Desk::default(),
             has_accepted_a_loss: Notify::new(),
             has_lost_a_link: Notify::new(),

@@ -36,6 +36,9 @@ pub async fn run(node: &Node) {
             is_moving = held.as_ref().is_none_or(|held| keep_in_touch(node, &map, &neighbours, held));
             progress = held.map(|held| map.progress_of(node.id, &held)).unwrap_or_default();
             is_moving |= progress != Progress::default();
+            if !node.set_aside.paths().is_empty() {
+                map.hold_back_departure(node.id, &mut progress);
+            }
         }
         let silent = silences.too_long(node, &map, &neighbours);
         if progress != Progress::default() || !silent.is_empty() {
@@ -78,6 +81,8 @@ fn keep_in_touch(node: &Node, map: &ClusterMap, neighbours: &BTreeSet<NodeId>, h
 }
 
 /// The neighbours that are out of reach, and the uptime since which they have been.
+///
+/// A node whose disk hangs still sends heartbeats, and never finishes leaving. So the stewards probe all that leave.
 #[derive(Default)]
 struct OutOfReach(BTreeMap<NodeId, Duration>);
 
@@ -88,7 +93,10 @@ impl OutOfReach {
         };
         let (peers, now) = (node.transport.peers(), uptime());
         let silent = neighbours.iter().filter(|&&other| peers.link(other).health == Health::Down);
-        self.0 = silent.map(|other| (*other, self.0.get(other).copied().unwrap_or(now))).collect();
+        let is_steward = map.is_seated(node.id, super::register::shard(map));
+        let leaving = map.members.keys().filter(|&&it| is_steward && map.standing(it) == Standing::Leaving);
+        self.0 =
+            silent.chain(leaving).map(|other| (*other, self.0.get(other).copied().unwrap_or(now))).collect();
         let overdue = self.0.iter().filter(|(_, since)| now - **since >= limit).map(|(&other, _)| other);
         overdue.filter(|&other| !map.standing(other).is_absent()).collect()
     }

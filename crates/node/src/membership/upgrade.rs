@@ -32,7 +32,7 @@ pub struct Finalised {
 
 /// Only the map says how far it has come, so it can be given again at any node.
 pub async fn finalise(node: &Node) -> Result<Finalised, Error> {
-    let (map, has_majority) = latest(node).await;
+    let (map, has_majority) = latest(node).await?;
     if !has_majority {
         let message = "cannot finalise, since the cluster's map has no majority; see `trellis status`";
         return Err(Error::new(ErrorCode::NoMajority, message));
