@@ -4,11 +4,11 @@
 
 **Cause.** Only `vouch`, `finalise` and a part of `accept-loss` compared the cluster's id. Each caller had to choose the careful method.
 
-**Fix.** `Admin` has no careless one: every status and every view of the cluster is checked against the id, and so is the node before each order.
-A header for the node to check would also close the moment between the two requests, but nodes of the previous build would ignore it.
+**Fix.** `Admin` has no careless one: every request has the `trellis-cluster` header, which a node of another cluster refuses.
+The first attempt asked for the id before each order. That took twice the requests, and left a moment between the two.
 
 The same review saw that a node checked a change of members against its own map if the majority's had not arrived in half a second. It now waits 5 s, and then answers `behind`. That part has no test.
 
 **Test:** `admin-16-commands-pass-over-another-cluster`.
 
-**Cost:** one more request to each node that a command asks.
+**Cost:** none.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trellis_client::api::{Map, Member};
+use trellis_client::api::{CLUSTER_HEADER, Map, Member};
 use trellis_format::Formats;
 use trellis_node::{ClusterStatus, NodeStatus};
 use trellis_security::{Access, Http, Refused};
@@ -88,13 +88,7 @@ impl Admin {
 
     /// As the first node that answers has it.
     pub fn cluster(&self) -> Result<ClusterStatus> {
-        self.members().find_map(|member| self.cluster_at(member).ok()).context("no node answers")
-    }
-
-    /// Another cluster may have taken over the member's address, and even its name.
-    pub fn cluster_at(&self, member: &Member) -> Result<ClusterStatus, AskError> {
-        let cluster: ClusterStatus = self.get(member, "/v1/cluster")?;
-        if cluster.id == self.map.cluster { Ok(cluster) } else { Err(AskError::AnotherCluster) }
+        self.members().find_map(|member| self.get(member, "/v1/cluster").ok()).context("no node answers")
     }
 
     /// The awaited nodes that are no members any more, and run. One stays awaited while it has a folder to import.
@@ -151,25 +145,11 @@ impl Admin {
     /// Ask this before anything that is meant for one member alone. Another node may have taken over its address.
     pub fn status(&self, member: &Member) -> Result<NodeStatus, AskError> {
         let status: NodeStatus = self.get(member, "/v1/status")?;
-        if status.name != member.name {
-            return Err(AskError::AnotherNode(status.name));
-        }
-        self.cluster_at(member).map(|_| status)
+        if status.name == member.name { Ok(status) } else { Err(AskError::AnotherNode(status.name)) }
     }
 
-    /// A `POST` that changes something, and so must reach no other cluster.
-    pub fn order<T: DeserializeOwned>(
-        &self,
-        member: &Member,
-        path: &str,
-        body: &impl Serialize,
-    ) -> Result<T, AskError> {
-        self.cluster_at(member)?;
-        self.post(member, path, body)
-    }
-
-    fn get<T: DeserializeOwned>(&self, member: &Member, path: &str) -> Result<T, AskError> {
-        read(self.http.get(&member.http, path).call())
+    pub fn get<T: DeserializeOwned>(&self, member: &Member, path: &str) -> Result<T, AskError> {
+        self.read(self.http.get(&member.http, path).header(CLUSTER_HEADER, &self.map.cluster).call())
     }
 
     pub fn post<T: DeserializeOwned>(
@@ -178,8 +158,24 @@ impl Admin {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, AskError> {
-        let request = self.http.post(&member.http, path).config().timeout_connect(Some(CONNECT_PATIENCE));
-        read(request.timeout_global(Some(POST_PATIENCE)).build().send_json(body))
+        let request = self.http.post(&member.http, path).header(CLUSTER_HEADER, &self.map.cluster);
+        let request = request.config().timeout_connect(Some(CONNECT_PATIENCE));
+        self.read(request.timeout_global(Some(POST_PATIENCE)).build().send_json(body))
+    }
+
+    /// Another cluster may have taken over a member's address, and even its name. So each request names this one, and
+    /// has no effect at another.
+    fn read<T: DeserializeOwned>(
+        &self,
+        answer: Result<ureq::http::Response<ureq::Body>, ureq::Error>,
+    ) -> Result<T, AskError> {
+        let silent = |error: ureq::Error| AskError::Silent(error.to_string());
+        let answer = answer.map_err(silent)?;
+        if answer.headers().get(CLUSTER_HEADER).is_some_and(|it| *it != self.map.cluster) {
+            return Err(AskError::AnotherCluster);
+        }
+        let mut body = Http::body(answer).map_err(AskError::Refused)?;
+        body.with_config().limit(LONGEST_ANSWER).read_json().map_err(silent)
     }
 }
 
@@ -187,14 +183,6 @@ impl Admin {
 pub fn fetch_map(addresses: &[String], access: &Access) -> Result<Map> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     Ok(runtime.block_on(trellis_client::fetch_map(addresses, access))?)
-}
-
-fn read<T: DeserializeOwned>(
-    answer: Result<ureq::http::Response<ureq::Body>, ureq::Error>,
-) -> Result<T, AskError> {
-    let silent = |error: ureq::Error| AskError::Silent(error.to_string());
-    let mut body = Http::body(answer.map_err(silent)?).map_err(AskError::Refused)?;
-    body.with_config().limit(LONGEST_ANSWER).read_json().map_err(silent)
 }
 
 /// The results come in the order of the inputs.

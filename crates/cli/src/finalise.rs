@@ -11,7 +11,7 @@ pub fn run(target: &Target) -> Result<()> {
     let mut members =
         admin.members().filter(|member| matches!(admin.status(member), Ok(_) | Err(AskError::Refused(_))));
     let member = members.next().context("no node answers")?;
-    let Finalised { from, to } = match admin.order(member, "/v1/admin/finalise", &()) {
+    let Finalised { from, to } = match admin.post(member, "/v1/admin/finalise", &()) {
         Err(silence @ AskError::Silent(_)) => {
             anyhow::bail!("{} does not answer: {silence}; it is safe to finalise again", member.name)
         }

@@ -109,7 +109,7 @@ pub fn run(args: LossArgs) -> Result<()> {
     // A sound node too may be waiting for entries that only a damaged one has told it of.
     // All are told at once: each answers only when it has stored the word, and one that is told waits only so long for the others.
     let tell = |member: &Member| {
-        let accepted = admin.order::<NodeStatus>(member, "/v1/admin/accept-loss", &loss);
+        let accepted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &loss);
         accepted.map(drop).with_context(|| format!("{} was not told; run this again", member.name))
     };
     std::thread::scope(|scope| {
@@ -128,14 +128,14 @@ pub fn run(args: LossArgs) -> Result<()> {
 /// counts as a note. By then every other folder makes a later run go beyond it.
 fn announce(admin: &Admin, members: &[&Member]) -> Result<u64> {
     let untold = |name: &str| format!("nothing is given up, since {name} was not told; run this again");
-    let view_of = |member: &&Member| admin.cluster_at(member).with_context(|| untold(&member.name));
+    let view_of = |member: &&Member| admin.get(member, "/v1/cluster").with_context(|| untold(&member.name));
     let views: Vec<ClusterStatus> = members.iter().map(view_of).collect::<Result<_>>()?;
     require_one_map(admin, members, &views)?;
     let latest = views.iter().map(|view| view.epoch.max(view.last_loss).max(view.announced_loss)).max();
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
     let notice = Loss { epoch: Loss::epoch_after(latest.unwrap_or(0), now), shards: Vec::new() };
     for member in members.iter().chain(members) {
-        let noted = admin.order::<NodeStatus>(member, "/v1/admin/accept-loss", &notice);
+        let noted = admin.post::<NodeStatus>(member, "/v1/admin/accept-loss", &notice);
         noted.with_context(|| untold(&member.name))?;
     }
     Ok(notice.epoch)

@@ -97,7 +97,7 @@ impl Follower<'_> {
         let mut members: Vec<&Member> = self.admin.members().collect();
         members.sort_by_key(|member| member.name == split_number(self.name).0);
         let mut answers =
-            members.into_iter().map(|member| self.admin.order(member, "/v1/admin/members", &self.command));
+            members.into_iter().map(|member| self.admin.post(member, "/v1/admin/members", &self.command));
         let answer = answers.find(|it| !matches!(it, Err(AskError::Silent(_) | AskError::AnotherCluster)));
         answer.unwrap_or_else(|| Err(AskError::Silent("no node answers".into())))
     }

@@ -60,7 +60,7 @@ pub fn run(args: VouchArgs) -> Result<ExitCode> {
             "nothing has been changed; add --yes if each node that waits is surely on the disk that it last ran on"
         );
     }
-    let vouch = |member| (member, admin.order::<NodeStatus>(member, "/v1/admin/vouch", &()));
+    let vouch = |member| (member, admin.post::<NodeStatus>(member, "/v1/admin/vouch", &()));
     let mut code = ExitCode::SUCCESS;
     for (member, taken) in admin::in_parallel(waiting, ASKED_AT_ONCE, vouch) {
         match taken {
