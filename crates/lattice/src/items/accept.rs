@@ -1,5 +1,7 @@
 //! Taking or refusing a request. This is the only place that refuses an edit. A repeat is answered as done, and binds nothing.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
 use super::bind::Terms;
@@ -10,9 +12,12 @@ use super::erased::Masks;
 use super::forgotten::Memory;
 use super::pile::Pile;
 use super::row::{Age, Kind, Row};
-use super::work::NAME_TAKEN;
+use super::work::{NAME_FOLLOWED, NAME_TAKEN};
 use super::{ITEM_OVERHEAD, Items, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS, sealed};
 use crate::{Accepted, Dot, EditId, EditRequest, Origin, Point, Rejected, RequestId, Submission};
+
+/// A resend that names other edits each time makes no more copies than this. Each further one would have to read them all.
+const MAX_COPIES: usize = 16;
 
 /// One edit of a request, whose names and amounts are within their bounds.
 #[derive(Clone, Copy, Debug)]
@@ -83,12 +88,17 @@ impl Items {
             return Ok(());
         }
         let (mut new, origins) = (Vec::new(), self.seen(Point::Merged).origins::<Vec<Origin>>());
+        let (after, mut copies_here) = (BTreeSet::from_iter(request.after.iter().map(|id| EditId::from(*id))), 0);
         let names_more = |(item, row, _): &(&[u8], Row, &[u8])| {
-            let copies =
-                self.piles.get(self.context(), item).rows_with(row.id).filter(|it| it.is_copy_of(row));
-            let named = Vec::from_iter(copies.flat_map(|copy| copy.binding.names()));
-            let mut after = request.after.iter().map(|id| EditId::from(*id));
-            after.any(|id| !named.contains(&id) && row.binding.names().any(|it| it == id))
+            let copies = self.piles.get(self.context(), item).rows_with(row.id).filter(|it| it.is_copy_of(row));
+            let mut unnamed = BTreeSet::from_iter(row.binding.names().filter(|id| after.contains(id)));
+            copies_here = 0;
+            for copy in copies {
+                self.work.add(copy.binding.names().count() * NAME_FOLLOWED);
+                copy.binding.names().for_each(|id| _ = unnamed.remove(&id));
+                copies_here += 1;
+            }
+            !unnamed.is_empty()
         };
         if self.write_change(terms, parts, &mut new).is_ok()
             && read_change(Row::NEXT_DOT, &origins, &new).is_ok_and(|rows| rows.iter().any(names_more))
@@ -96,6 +106,9 @@ impl Items {
             // A collection that is under way may drop the copy that is here, and would not wait for the new one.
             if terms.submission.is_old(terms.age) {
                 return Err(Rejected::IdExpired(terms.submission.old_ids_before));
+            }
+            if copies_here >= MAX_COPIES {
+                return Err(Rejected::TooLarge);
             }
             // Its other parts may be summed.
             if self.settled().forgotten.recall(terms.id, terms.age) == Memory::New {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trellis_lattice::list::{Edit, MAX_BATCH};
-use trellis_lattice::{EditRequest, Object, RequestId, Token};
+use trellis_lattice::{EditRequest, Object, Rejected, RequestId, Token};
 
 use crate::replica::{Replica, id, sealed};
 
@@ -73,4 +73,15 @@ fn a_resend_that_closes_a_ring_moves_each_row_once_and_is_charged_for_it() {
         assert_eq!(list.shown(), reloaded.shown());
         assert_costs(work, millis);
     }
+}
+
+#[test]
+fn resends_that_each_name_another_edit_make_only_so_many_copies() {
+    let (mut list, first) = chain(40);
+    let mut resend = |serial| {
+        let (after, answered) = (ids([serial]), Some(Box::new(first.clone())));
+        list.submit(&EditRequest { after, answered, ..sealed(1, &changes([2, -1])) }, &Token::default()).err()
+    };
+    assert_eq!((2..40).find_map(|serial| Some((serial, resend(serial)?))), Some((17, Rejected::TooLarge)));
+    assert_eq!(resend(2), None, "a repeat of a resend is refused");
 }

@@ -10,6 +10,7 @@ use super::spans::BySpan;
 use crate::items::count::{Effect, Fate};
 use crate::items::row::{Kind, Row};
 use crate::items::tree::{Entry, Only, Total, Tree};
+use crate::items::work::NAME_FOLLOWED;
 use crate::{Dot, EditId, Origin};
 
 #[derive(Clone, Debug, Default)]
@@ -260,6 +261,7 @@ impl Tally {
         id: EditId,
         group: Option<Group>,
     ) -> impl Iterator<Item = Row<'a>> {
+        source.cx.work.add(NAME_FOLLOWED);
         let has_any = move |dot: &Dot| {
             let first = |group| self.standing.first_from((group, *dot, 0));
             group.is_none_or(|group| first(group).is_some_and(|it| (it.key().0, it.dot) == (group, *dot)))
