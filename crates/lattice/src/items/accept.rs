@@ -88,17 +88,22 @@ impl Items {
             return Ok(());
         }
         let (mut new, origins) = (Vec::new(), self.seen(Point::Merged).origins::<Vec<Origin>>());
-        let (after, mut copies_here) = (BTreeSet::from_iter(request.after.iter().map(|id| EditId::from(*id))), 0);
+        let (after, mut copies_here) =
+            (BTreeSet::from_iter(request.after.iter().map(|id| EditId::from(*id))), 0);
         let names_more = |(item, row, _): &(&[u8], Row, &[u8])| {
-            let copies = self.piles.get(self.context(), item).rows_with(row.id).filter(|it| it.is_copy_of(row));
+            let copies =
+                self.piles.get(self.context(), item).rows_with(row.id).filter(|it| it.is_copy_of(row));
             let mut unnamed = BTreeSet::from_iter(row.binding.names().filter(|id| after.contains(id)));
+            // A copy that takes, and awaits nothing, has all that it saw. A collection may be about to drop it.
+            let mut may_lack_any = row.kind == Kind::Add;
             copies_here = 0;
             for copy in copies {
                 self.work.add(copy.binding.names().count() * NAME_FOLLOWED);
                 copy.binding.names().for_each(|id| _ = unnamed.remove(&id));
+                may_lack_any |= copy.binding.waits_beyond(&self.seen.merged);
                 copies_here += 1;
             }
-            !unnamed.is_empty()
+            may_lack_any && !unnamed.is_empty()
         };
         if self.write_change(terms, parts, &mut new).is_ok()
             && read_change(Row::NEXT_DOT, &origins, &new).is_ok_and(|rows| rows.iter().any(names_more))
@@ -107,6 +112,7 @@ impl Items {
             if terms.submission.is_old(terms.age) {
                 return Err(Rejected::IdExpired(terms.submission.old_ids_before));
             }
+            self.check_order(terms.submission)?;
             if copies_here >= MAX_COPIES {
                 return Err(Rejected::TooLarge);
             }

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use crate::spans::{read_spans, write_spans};
 use crate::wire::{Origins, Put, Reader};
-use crate::{Dot, EditId, Malformed, Span};
+use crate::{Dot, EditId, Malformed, Seen, Span};
 
 /// Sized parts, read only when they are needed: the dots that it saw, the ids that it names, the dots that it awaits,
 /// its [`Order`], and from format 5 on the spans that it saw. Empty parts at the end are left out.
@@ -115,6 +115,11 @@ impl<'a> Binding<'a> {
     /// What its session had and its replica lacked. Until that has come, there may be more for it to take.
     pub fn awaits(&self) -> impl Iterator<Item = Dot> + use<'a> {
         self.dots(2)
+    }
+
+    /// Whether it may have seen an edit that `seen` lacks.
+    pub fn waits_beyond(&self, seen: &Seen) -> bool {
+        self.order().awaited > 0 || self.awaits().any(|dot| !seen.has(dot))
     }
 
     #[inline]

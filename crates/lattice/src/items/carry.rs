@@ -42,7 +42,7 @@ impl Items {
 
 /// Whether it may have seen an increase that is not agreed.
 fn waits(pile: Pile, row: &Row) -> bool {
-    row.binding.order().awaited > 0 || row.binding.awaits().any(|dot| !pile.cx.seen.agreed.has(dot))
+    row.binding.waits_beyond(&pile.cx.seen.agreed)
 }
 
 /// How much each waiting decrease has yet to take. The others are served first, since they have seen nothing else.

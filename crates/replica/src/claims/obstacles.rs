@@ -78,9 +78,6 @@ impl<O: Object> Visit<'_, O> {
         if let Err(refusal) = self.check_room() {
             return refuse(refusal);
         }
-        if ask.offers == 0 && ask.step.as_ref().is_some_and(|step| !self.slot.object.has_room_for(step)) {
-            return refuse(Refusal::TooLarge);
-        }
         let waited = self.cx.since(ask.caller.arrived);
         let wait_until = |timeout| if waited < timeout { Some(Next::Wait) } else { refuse(too_late) };
         if !self.replica.has_majority(self.cx) {
@@ -116,6 +113,10 @@ impl<O: Object> Visit<'_, O> {
             }
             let barrier = Barrier::for_token(if lacks_only_turn { Refusal::TimedOut } else { refusal });
             *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
+        }
+        // That is final. A replica that is cut off, or behind the session, may lack the checkout that made room.
+        if ask.offers == 0 && ask.step.as_ref().is_some_and(|step| !self.slot.object.has_room_for(step)) {
+            return refuse(Refusal::TooLarge);
         }
         if ask.sync == SyncLevel::All && ask.offers == 0 {
             let others = self.replica.tenancy.others();
@@ -178,14 +179,18 @@ fn a_list_that_is_full_of_claims_refuses_a_new_one_and_no_other_step() {
     rig.slot.object.agree(&delta).unwrap();
     (0..CLAIMS).for_each(|number| rig.slot.object.step(&claim(number), &mut Vec::new()).unwrap());
 
-    let mut refuses = |number| {
+    let refuses = |rig: &mut Rig, number| {
         let (operation, sync) = (claim(number).into(), SyncLevel::Session);
         rig.visit().run(request(Action::Order { id: id(number), operation, sync, brief: true }));
         rig.visit().advance_asks();
         rig.output().answers.iter().any(|(_, answer)| *answer == Answer::Refused(Refusal::TooLarge))
     };
-    assert!(!refuses(0));
-    assert!(refuses(CLAIMS));
+    assert!(!refuses(&mut rig, CLAIMS + 1), "a minority cannot tell");
+    rig.slot.busy().asks.clear();
+    (rig.replica().standing.rejoined, rig.replica().standing.disk.filled) = (crate::Seats::first(5), true);
+    (1..5).for_each(|node| rig.hear(trellis_mesh::NodeId(node), |_| ()));
+    assert!(!refuses(&mut rig, 0));
+    assert!(refuses(&mut rig, CLAIMS));
 }
 
 #[test]
