@@ -193,6 +193,7 @@ impl World {
             let is_right = is_after(later.len()) || is_skewed && (0..later.len()).any(is_after);
             demand!(is_right, "a restore changed an object", "{key:?}: {view:?}\n{shown:?}");
         }
+        heir.demand_an_import_of(self, id.format)?;
         let key = heir.clients.keys[0].clone();
         let undecided = heir.claim_at(&key, &heir.replicas_of(&key), TIME_TO_DECIDE)?;
         demand!(undecided.is_empty(), "a restored cluster did not order", "{}", heir.describe_nodes());
@@ -200,6 +201,7 @@ impl World {
         heir.clients.decided.extend(backup.outcomes);
         heir.demand_equal_outcomes()?;
         self.trace.counts.add("demand: a restore", 1);
+        self.trace.counts.add("demand: an import", heir.trace.counts.get("demand: an import"));
         Ok(())
     }
 }

@@ -1,0 +1,93 @@
+//! Importing a cluster's replicas into the cluster that was restored from its backup.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use trellis_check::history::Fault;
+use trellis_format::FORMAT_5;
+use trellis_lattice::import::Migration;
+use trellis_lattice::{AnyObject, Key, Object, Point, counter, list};
+use trellis_replica::{Foreign, Import, Imported, Refusal, Relation};
+
+use super::{LOOK_EVERY, TIME_TO_RECOVER};
+use crate::failure::{Checked, Failure, demand};
+use crate::world::{World, store_failed};
+
+impl World {
+    /// Two replicas of each shard of `old`, which has ended, are imported twice, in any order. Each object must then show
+    /// what it did there, but for the items that are claimed, unless the import has said that it cannot tell.
+    pub(super) fn demand_an_import_of(&mut self, old: &World, backup_format: u8) -> Checked {
+        // Otherwise the backup may have edits that were lost later, and a store may have holes.
+        if !old.history.faults.iter().all(|fault| matches!(fault, Fault::Cut { .. })) {
+            return Ok(());
+        }
+        let mut copies = Vec::new();
+        for shard in old.map.shard_ids() {
+            for tenant in self.dice.shuffled(old.map.tenants(shard).iter()).into_iter().take(2) {
+                let Some(process) = old.machine(tenant.node).process() else { continue };
+                let visited =
+                    process.hosts[shard.host(old.shape.hosts)].visit_objects(shard, &process.store, |it| {
+                        copies.extend(self.clients.keys.contains(&it.key).then_some(it));
+                        ControlFlow::Continue(())
+                    });
+                if visited.map_err(store_failed)? {
+                    return Ok(());
+                }
+            }
+        }
+        let relation = Relation {
+            history: 0,
+            is_same_history: false,
+            is_own_have_exact: backup_format >= FORMAT_5,
+            is_their_have_exact: true,
+            migration: Migration::Same,
+            counts_possible_repeats: false,
+        };
+        let mut sure = BTreeMap::new();
+        for foreign in self.dice.shuffled(copies.iter().chain(&copies)) {
+            let imported = self.import(foreign, relation)?;
+            let is_sure = imported.doubt.is_none() && imported.withheld.is_empty();
+            self.trace.counts.add("demand: an import", u64::from(is_sure));
+            sure.entry(foreign.key.clone()).or_insert((foreign, true)).1 &= is_sure;
+        }
+        let views = self.demand_convergence()?;
+        for (key, view) in self.clients.keys.iter().zip(views) {
+            if let Some((foreign, true)) = sure.get(key) {
+                let (object, mut before) =
+                    (AnyObject::decode(key, &foreign.object).expect("a host wrote it"), Vec::new());
+                object.view(Point::Merged, &mut before);
+                let (before, after) =
+                    (unclaimed(key, &before, &before), unclaimed(key, &view.bytes, &before));
+                demand!(
+                    before == after,
+                    "an import has lost or repeated an edit",
+                    "{key:?}: {before:?}\n{after:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn import(&mut self, foreign: &Foreign, relation: Relation) -> Checked<Imported> {
+        let import = Import::new(foreign.clone(), relation).expect("a host wrote it");
+        let (shard, deadline) = (self.shard_of(&foreign.key), self.now() + TIME_TO_RECOVER);
+        let node = self.replicas_of(&foreign.key)[0];
+        loop {
+            match self.with_host(node, shard, |host| host.import(shard, &import)).flatten() {
+                Some(Ok(imported)) => return Ok(imported),
+                None | Some(Err(Refusal::LogBehind)) if self.now() < deadline => self.run_for(LOOK_EVERY)?,
+                other => return Err(Failure::new("an import is refused", format!("{other:?}"))),
+            }
+        }
+    }
+}
+
+/// All that `view` shows, less the quantities of the items that are claimed in `old`.
+fn unclaimed(key: &Key, view: &[u8], old: &[u8]) -> Vec<String> {
+    if key.kind() == Some(counter::KIND) {
+        return vec![format!("{:?}", counter::View::decode(view))];
+    }
+    let [view, old] = [view, old].map(|it| list::View::decode(it).expect("a list wrote it"));
+    let items = view.items().filter(|(item, _)| old.claims().all(|it| it.0 != *item));
+    items.map(|it| format!("{it:?}")).chain(view.fields().map(|it| format!("{it:?}"))).collect()
+}
