@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
 use trellis_backup::protocol::FolderHistory;
 use trellis_format::Format;
@@ -50,12 +50,23 @@ impl StoppedFolder {
         store.stop_waiting();
         let (_, log) = crate::disk::recover(&data, &store, &mut hosts)?;
         let [mut host] = hosts;
-        place.map.shard_ids().for_each(|shard| host.place(shard, place.map.tenants(shard)));
-        run_jobs(&mut host, &store)?;
         let kept = data.kept_shards();
         let is_kept = |shard: &ShardId| kept.as_ref().is_none_or(|kept| kept.contains(&shard.0));
         let shards = Vec::from_iter(place.map.shard_ids().filter(is_kept));
-        let is_damaged = log.damaged || shards.iter().any(|shard| host.has_known_gap(*shard));
+        let has_gap = |host: &Host| shards.iter().any(|shard| host.has_known_gap(*shard));
+        // A lone node that has its seats soon makes up for a gap, since nobody can know better.
+        let had_gap = log.damaged || has_gap(&host);
+        let is_missing =
+            |shard: &ShardId| place.map.is_seated(place.node, *shard) && !host.has_trace_of(*shard);
+        let had_gap = had_gap || !place.is_founding && shards.iter().any(is_missing);
+        place.map.shard_ids().for_each(|shard| host.place(shard, place.map.tenants(shard)));
+        run_jobs(&mut host, &store)?;
+        ensure!(
+            !shards.iter().any(|it| host.is_replaying(*it)),
+            "the log of {} cannot be replayed",
+            path.display()
+        );
+        let is_damaged = had_gap || has_gap(&host);
         for &shard in &shards {
             while !host.salvage_alone(shard) {
                 run_jobs(&mut host, &store)?;

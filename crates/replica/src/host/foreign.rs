@@ -61,6 +61,16 @@ impl<O: Object> Host<O> {
         done.unwrap_or(true)
     }
 
+    /// Whether the store or the log has anything of the shard. Ask before it is placed.
+    pub fn has_trace_of(&self, id: ShardId) -> bool {
+        self.shard(id).is_some()
+    }
+
+    /// Whether some object has yet to get what the log has for it.
+    pub fn is_replaying(&self, id: ShardId) -> bool {
+        self.shard(id).is_some_and(|shard| shard.replica.checkpoints.replaying > 0)
+    }
+
     /// Whether the shard's log has a hole, its store is older than its log, or it had found a loss that was not yet made up for.
     pub fn has_known_gap(&self, id: ShardId) -> bool {
         self.shard(id).is_some_and(|Shard { replica, .. }| {

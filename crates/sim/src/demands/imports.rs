@@ -9,16 +9,21 @@ use trellis_lattice::import::Migration;
 use trellis_lattice::{AnyObject, Key, Object, Point, counter, list};
 use trellis_replica::{Foreign, Import, Imported, Refusal, Relation};
 
-use super::{LOOK_EVERY, TIME_TO_RECOVER};
+use super::TIME_TO_RECOVER;
+use crate::dice::ms;
 use crate::failure::{Checked, Failure, demand};
 use crate::world::{World, store_failed};
+
+const MIN_CACHE_BYTES: usize = 20_000;
 
 impl World {
     /// Two replicas of each shard of `old`, which has ended, are imported twice, in any order. Each object must then show
     /// what it did there, but for the items that are claimed, unless the import has said that it cannot tell.
     pub(super) fn demand_an_import_of(&mut self, old: &World, backup_format: u8) -> Checked {
-        // Otherwise the backup may have edits that were lost later, and a store may have holes.
-        if !old.history.faults.iter().all(|fault| matches!(fault, Fault::Cut { .. })) {
+        // After harm the backup may have edits that were lost later. And an import needs an object to stay in memory for a moment.
+        if old.shape.cache_bytes < MIN_CACHE_BYTES
+            || !old.history.faults.iter().all(|fault| matches!(fault, Fault::Cut { .. }))
+        {
             return Ok(());
         }
         let mut copies = Vec::new();
@@ -75,7 +80,7 @@ impl World {
         loop {
             match self.with_host(node, shard, |host| host.import(shard, &import)).flatten() {
                 Some(Ok(imported)) => return Ok(imported),
-                None | Some(Err(Refusal::LogBehind)) if self.now() < deadline => self.run_for(LOOK_EVERY)?,
+                None | Some(Err(Refusal::LogBehind)) if self.now() < deadline => self.run_for(ms(1))?,
                 other => return Err(Failure::new("an import is refused", format!("{other:?}"))),
             }
         }
