@@ -29,7 +29,9 @@ Only the chosen column was built. The rest is reasoned.
 A `given-up-N` has the whole log, but only some of the store. The first version called each one damaged, and pieced together parts of the other shards' lists from the log.
 Such a folder now says which shards it was made for.
 
-## What it does not do
+## What it did not do
+
+[A later design](imports-in-doubt.md) has replaced the rules for removals, claims and sums.
 
 - A removal that the folder has collected is gone, so the cluster keeps that item. It is printed as a difference.
 - A claim that the folder had only witnessed, and not applied, is not seen. Its item's adds come without it.

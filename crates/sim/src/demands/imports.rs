@@ -14,7 +14,7 @@ use crate::dice::ms;
 use crate::failure::{Checked, Failure, demand};
 use crate::world::{World, store_failed};
 
-const MIN_CACHE_BYTES: usize = 20_000;
+const MIN_CACHE_BYTES: usize = 1 << 20;
 
 impl World {
     /// Two replicas of each shard of `old`, which has ended, are imported twice, in any order. Each object must then show
