@@ -140,7 +140,7 @@ groups:
           action: Grow the disk before it fills, or add a node to its region.
 
       - alert: TrellisPeerBreaksProtocol
-        expr: increase(trellis_messages_rejected_total[10m]) + increase(trellis_entries_out_of_turn_total[10m]) > 0
+        expr: increase(trellis_messages_rejected_total[10m]) + increase(trellis_entries_out_of_turn_total[10m]) + increase(trellis_entries_refused_total[10m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} was sent something that no sound peer sends, and has set it aside."

@@ -10,6 +10,8 @@ Found by a model testing receipts on real processes, in three forms.
 
 **Fix.** A replica serves a page only with [a proof](feed-that-knows-it-is-current.md) that it is current, and otherwise passes the request on. So every page that has no more also has the present time.
 
+A full disk at first served no page at all, so a lone node's receipts could not be read (`afterfix-13`). It now passes a request on at once only if it is known to be behind.
+
 **Tests.** Those cases, and the unit tests in `feed/proof.rs`. The simulator's reader compared the feed only in the end. It now demands of every last page that it has each checkout that was answered before.
 
 **Cost.** A round trip for each page.

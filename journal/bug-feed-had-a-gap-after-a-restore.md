@@ -8,6 +8,8 @@ Found by a model testing backups on real processes.
 
 **Fix.** The time comes from [the dates of all unread receipts](feed-that-knows-it-is-current.md), in whatever order they are. And a restore numbers receipts by their stamps, or a reader would have to get through a whole day's before the oldest expired.
 
+It does so only for a backup of format 5. At first it did for all, and a model that tried to break it restored one backup with two builds, whose replicas then disagreed on every index (`afterfix-11`).
+
 **Test.** The case `tools-06`.
 
 **Cost.** A reader with a backlog now and then scans the rest of a shard's feed.

@@ -147,6 +147,7 @@ impl Archive {
             old_regions: &self.manifest.regions,
             regions,
             index,
+            format: self.manifest.format,
         };
         let mut failed_store = None;
         let store = |row| store(row).map_err(|error| failed_store = Some(error)).ok().context("not stored");
@@ -189,7 +190,14 @@ impl Draft {
         let mut file = File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
         io::copy(&mut input, &mut file)?;
         file.sync_all()?;
-        let to = Destination { shard, shards, old_regions: &[], regions: ANY_REGIONS, index: 1 };
+        let to = Destination {
+            shard,
+            shards,
+            old_regions: &[],
+            regions: ANY_REGIONS,
+            index: 1,
+            format: Formats::SUPPORTED.newest,
+        };
         read_file(&path, |input| stream::read(input, to, |_| Ok(())))
     }
 

@@ -95,6 +95,8 @@ pub struct Destination<'a> {
     pub regions: &'a [String],
     /// Where the new Raft log starts.
     pub index: u64,
+    /// Of the backup.
+    pub format: trellis_format::Format,
 }
 
 impl Destination<'_> {
@@ -112,7 +114,7 @@ impl Destination<'_> {
 /// Checks every item, and gives `store` the rows of a restored shard. Only the last of them makes it a shard.
 pub fn read(input: impl Read, to: Destination, mut store: impl FnMut(Row) -> Result<()>) -> Result<Contents> {
     let mut reader = Reader::new(input)?;
-    let mut founding = Founding::new(to.shard, to.regions.len(), to.index);
+    let mut founding = Founding::new(to.shard, to.regions.len(), to.index, to.format);
     let mut contents = Contents::default();
     let belongs = |key: &Key| {
         key.as_bytes().len() <= MOST_KEY_BYTES && trellis_api::shard_of(key.name(), to.shards) == to.shard.0
@@ -163,7 +165,14 @@ mod tests {
         writer.write(&Item::Horizon(Default::default())).unwrap();
         let [old_regions, regions] =
             &[old_regions, regions].map(|names| Vec::from_iter(names.split_whitespace().map(String::from)));
-        let to = Destination { shard: ShardId(0), shards: 1, old_regions, regions, index: 1 };
+        let to = Destination {
+            shard: ShardId(0),
+            shards: 1,
+            old_regions,
+            regions,
+            index: 1,
+            format: trellis_format::FORMAT_5,
+        };
         let mut rows = Vec::new();
         let store = |row| {
             rows.push(row);

@@ -1,6 +1,6 @@
 //! When a seat speaks for the edits that it has acknowledged. Follows `replica/src/life/{earlier_edits,tenancy}.rs`.
 //!
-//! One seat has acknowledged one edit. Its disks are then harmed, each with a sign, and it moves from node to node.
+//! One seat has acknowledged one edit. Its disks are then harmed, with a sign or without, and it moves from node to node.
 //! If only peers have the edit, the seat must not count as heard: a claim that missed those peers would not name its region.
 //! Progress is read in one step, and the peers' own disks are sound.
 
@@ -13,12 +13,13 @@ const PEERS: u8 = crate::SEATS - 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Mistake {
-    DoubtNoHarmedDisk,
-    ForgetTheDoubtAtAStart,
+    /// It doubts only a disk that shows a sign.
+    TrustARestart,
     CompareWithAMajority,
     InheritNoDoubt,
     /// A last tenant whose disk is harmed says so only once it has rejoined in its seat.
     OverlookAHarmedPredecessor,
+    TrustARestartedPredecessor,
     /// An heir has no doubt if the last tenant has none, though that one has yet to hand over.
     TrustAnUndrainedPredecessor,
     /// A peer's progress counts though the last tenant may have sent it more since.
@@ -36,6 +37,7 @@ struct Node {
     /// Rejoining overwrites this sign.
     is_harmed: bool,
     is_heir: bool,
+    has_restarted: bool,
     doubts: bool,
 }
 
@@ -58,7 +60,12 @@ pub struct State {
 pub enum Step {
     SpreadToPeer(u8),
     SpreadToTenant,
-    Restart { is_harmed: bool },
+    Restart {
+        is_harmed: bool,
+    },
+    /// On a snapshot from before the edit, which shows no sign.
+    RollBack,
+    RollBackPredecessor,
     HarmPredecessor,
     Hear(u8),
     HearPredecessor,
@@ -91,17 +98,20 @@ impl Earlier {
         let is_whole = |it: Node| {
             (!it.doubts || self.errs(Mistake::InheritNoDoubt))
                 && (!it.is_harmed || self.errs(Mistake::OverlookAHarmedPredecessor))
+                && (!it.has_restarted || self.errs(Mistake::TrustARestartedPredecessor))
                 && (state.is_drained() || self.errs(Mistake::TrustAnUndrainedPredecessor))
         };
         state.predecessor.is_none() || state.last_word.is_some_and(is_whole)
     }
 
     fn rejoin(&self, state: &mut State) {
-        let Node { is_harmed, is_heir, doubts, .. } = state.tenant;
+        let Node { is_harmed, is_heir, has_restarted, doubts, .. } = state.tenant;
         let doubts = doubts
-            || is_harmed && !self.errs(Mistake::DoubtNoHarmedDisk)
+            || is_harmed
+            || has_restarted && !self.errs(Mistake::TrustARestart)
             || is_heir && !self.has_all_of_predecessor(state);
-        state.tenant = Node { is_harmed: false, is_heir: false, doubts, ..state.tenant };
+        state.tenant =
+            Node { is_harmed: false, is_heir: false, has_restarted: false, doubts, ..state.tenant };
         state.has_rejoined = true;
     }
 
@@ -128,12 +138,17 @@ impl Rules for Earlier {
             steps.extend((0..PEERS).map(Step::SpreadToPeer).chain([Step::SpreadToTenant]));
         }
         steps.extend([false, true].map(|is_harmed| Step::Restart { is_harmed }));
-        steps.extend((0..PEERS).map(Step::Hear).chain([Step::Rejoin]));
+        steps.extend((0..PEERS).map(Step::Hear).chain([Step::Rejoin, Step::RollBack]));
         if state.predecessor.is_none() {
             return steps.push(Step::Move);
         }
         if !state.is_destroyed {
-            steps.extend([Step::HarmPredecessor, Step::HearPredecessor, Step::Destroy]);
+            steps.extend([
+                Step::RollBackPredecessor,
+                Step::HarmPredecessor,
+                Step::HearPredecessor,
+                Step::Destroy,
+            ]);
         }
         if state.has_rejoined && (state.is_destroyed || state.is_drained()) {
             steps.push(Step::DropPredecessor);
@@ -147,8 +162,15 @@ impl Rules for Earlier {
             Step::SpreadToTenant => state.tenant.has_edit = true,
             Step::Restart { is_harmed } => {
                 state.tenant = if is_harmed { harmed } else { state.tenant };
-                state.tenant.doubts &= !self.errs(Mistake::ForgetTheDoubtAtAStart);
+                state.tenant.has_restarted = true;
                 state.begin_life();
+            }
+            Step::RollBack => {
+                state.tenant = Node { has_restarted: true, ..Node::default() };
+                state.begin_life();
+            }
+            Step::RollBackPredecessor => {
+                state.predecessor = Some(Node { has_restarted: true, ..Node::default() })
             }
             Step::HarmPredecessor => state.predecessor = Some(harmed),
             Step::Hear(peer) => {

@@ -34,6 +34,8 @@ const MAX_WAIT_SECONDS: u32 = 50;
 /// No further shard is asked once a page has so many bytes, or has taken so long.
 const ENOUGH_BYTES: usize = 1 << 20;
 const ENOUGH_TIME: Duration = Duration::from_secs(2);
+/// No request waits more than five seconds, however late its last shard was asked.
+const MAX_ROUND_TIME: Duration = Duration::from_millis(4700);
 const MAX_SHARDS_AT_ONCE: usize = 32;
 /// Between two rounds of the shards that found nothing.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -171,7 +173,7 @@ impl<'a> Reader<'a> {
         loop {
             let has_room = bytes < ENOUGH_BYTES && began.elapsed() < ENOUGH_TIME;
             while unasked > 0 && has_room && asking.len() < MAX_SHARDS_AT_ONCE {
-                asking.push(self.ask(self.next)?);
+                asking.push(self.ask(self.next, began + MAX_ROUND_TIME)?);
                 (self.next, unasked) = ((self.next + 1) % count, unasked - 1);
             }
             match asking.next().await {
@@ -191,7 +193,11 @@ impl<'a> Reader<'a> {
         Ok((page, failure))
     }
 
-    fn ask(&self, at: usize) -> Result<impl Future<Output = (usize, ShardAnswer)> + use<>, Error> {
+    fn ask(
+        &self,
+        at: usize,
+        deadline: Instant,
+    ) -> Result<impl Future<Output = (usize, ShardAnswer)> + use<>, Error> {
         let ((shard, after), door) = (self.shards[at], self.caller.door());
         let from = Box::new(FeedFrom { shard, after, prefixes: self.prefixes.clone() });
         let action = if self.format < FORMAT_5 {
@@ -200,7 +206,8 @@ impl<'a> Reader<'a> {
             Action::FeedSince(from, self.began.elapsed())
         };
         let call = door.admit(Ok(Call::new(self.prefixes[0].clone(), Token::default(), action)))?;
-        let answer = door::until(self.caller.deadline, door.submit(call, &self.caller.account));
+        let deadline = self.caller.deadline.map_or(deadline, |it| it.min(deadline));
+        let answer = door::until(Some(deadline), door.submit(call, &self.caller.account));
         Ok(async move {
             let page = |it: door::Rendered| Some((ShardPage::decode(it.message()).ok()?, it.into_message()));
             (at, answer.await.and_then(|it| it.and_then(page).ok_or_else(errors::unknown)))

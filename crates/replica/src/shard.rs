@@ -4,7 +4,7 @@ mod fast_path;
 
 use std::time::Duration;
 
-use trellis_lattice::{Key, Object, prefetch};
+use trellis_lattice::{Key, Malformed, Object, prefetch};
 use trellis_mesh::{Health, NodeId};
 
 use crate::disk::job::{JobResult, Loaded};
@@ -12,7 +12,7 @@ use crate::host::context::Context;
 use crate::host::notices::Glance;
 use crate::message::Message;
 use crate::object::cache::Cache;
-use crate::object::task::Task;
+use crate::object::task::{Parked, Task};
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
 use crate::spread::stream::Change;
@@ -219,16 +219,14 @@ impl<O: Object> Shard<O> {
                     {
                         self.replica.note_lost_row(&key, older_row.as_deref());
                     }
-                    for task in self.cache.loaded(cx, self.replica.id, &key, loaded) {
-                        self.run(cx, &key, task.into());
-                    }
+                    let tasks = self.cache.loaded(cx, self.replica.id, &key, loaded);
+                    self.run_parked(cx, &key, tasks);
                 }
             }
             JobResult::Decoded(decoded) => {
                 let key = decoded.key.clone();
-                for task in self.cache.decoded(cx, self.replica.id, *decoded) {
-                    self.run(cx, &key, task.into());
-                }
+                let tasks = self.cache.decoded(cx, self.replica.id, *decoded);
+                self.run_parked(cx, &key, tasks);
             }
             JobResult::Continue(key, task) => self.run(cx, &key, task),
             JobResult::Scanned(to, page) => self.replica.on_scanned(cx, to, page),
@@ -245,6 +243,19 @@ impl<O: Object> Shard<O> {
         if may_have_stored_receipts {
             self.replica.feed.note_write(self.replica.checkpoints.stored);
         }
+    }
+
+    /// A row that cannot be decoded is as good as lost. To stop for it would stop every replica that has it, at every start.
+    fn run_parked(&mut self, cx: &mut Context, key: &Key, tasks: Result<Vec<Parked>, Malformed>) {
+        let tasks = tasks.unwrap_or_else(|Malformed| {
+            if !self.replica.damage.is_provisional(key) {
+                cx.counters.holes_found += 1;
+                self.replica.note_new_damage(cx);
+            }
+            self.replica.note_lost_row(key, None);
+            self.cache.loaded(cx, self.replica.id, key, Loaded::Lost(None)).expect("it has no row to decode")
+        });
+        tasks.into_iter().for_each(|task| self.run(cx, key, task.into()));
     }
 
     /// Runs `work` on the object if it is in memory, and says whether it was.

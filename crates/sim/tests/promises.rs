@@ -243,7 +243,7 @@ fn a_restart_among_three_regions_needs_an_operator() {
         ann@east claim milk  -> no_majority
         vouch west
         wait 3000
-        ann@east claim milk  -> absent, unheard central south
+        ann@east claim milk  -> absent, unheard west central south
     ",
     );
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use trellis_replica::store::{Hole, Row, Store, Table};
+use trellis_replica::store::{Hole, Row, Store, Table, purge_row};
 use trellis_storage::{
     Disk, ObjectStore, SharedSimulatedDisk, SimulatedDisk, Sizes, StoreError, StoreOptions,
 };
@@ -299,6 +299,56 @@ fn a_lost_catalog_costs_nothing() {
     it.disk.lock().sync_names().unwrap();
     it.reopen();
     assert!(it.lost_keys().is_empty() && it.scrub().is_empty());
+}
+
+/// Writes that purge or rewrite a shard, a scrub that mends a page, the repair of a hole, and the start after any of them.
+#[test]
+fn a_loss_of_power_at_any_call_of_a_rare_path_loses_no_row_and_passes_for_no_damage() {
+    for (seed, spoilt_pages) in (0..8).flat_map(|seed| [0, 1, 3].map(|pages| (seed, pages))) {
+        for calls in 0.. {
+            let mut it = Fixture::new(seed, Sizes::TINY);
+            it.write_at_random(4);
+            it.write(0, 0..20);
+            let (name, length) =
+                it.files().into_iter().find(|(name, _)| name.starts_with("shard-0.")).unwrap();
+            it.overwrite(&name, length / 2 / 64 * 64, &vec![0xa5; spoilt_pages * 64]);
+            it.reopen();
+            let lost = it.lost_keys();
+            let row = |key: &Vec<u8>| Row {
+                table: Table::Objects,
+                key: key.clone(),
+                value: Some(it.model[key].clone()),
+            };
+            let rows = Vec::from_iter(
+                it.model
+                    .keys()
+                    .filter(|key| key.starts_with(&[0; 4]))
+                    .map(row)
+                    .chain([purge_row(0), base(0)]),
+            );
+
+            it.disk.lock().fail_after(calls);
+            let has_ended = it.store.scrub(0).is_ok_and(|found| {
+                it.store.write(rows).is_ok()
+                    && found.holes.iter().all(|hole| it.store.narrow(0, hole.id, Vec::new()).is_ok())
+                    && it.store.tidy().is_ok()
+            });
+            it.disk.lock().lose_power();
+            it.disk.lock().fail_after(calls % 7);
+            _ = ObjectStore::open_on(
+                Arc::new(it.disk.clone()),
+                StoreOptions { memory_bytes: 1 << 20 },
+                it.sizes,
+            );
+            it.reopen();
+            let case = format!("seed {seed}, {spoilt_pages} pages, after {calls} calls");
+            assert!(it.lost_keys().iter().all(|key| lost.contains(key) && !has_ended), "{case}");
+            assert!(spoilt_pages > 1 || it.scrub().is_empty(), "{case}");
+            if has_ended {
+                break;
+            }
+        }
+    }
 }
 
 #[test]

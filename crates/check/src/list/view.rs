@@ -11,7 +11,7 @@ use fixedbitset::FixedBitSet;
 
 use super::blame::{blame, blame_field};
 use super::causality::Causality;
-use super::edits::{Ack, Edit, Edits, Key, Kind};
+use super::edits::{Ack, Edits, Key, Kind};
 use super::knowledge::Knowledge;
 use super::quantity::{Part, Role, explain};
 use super::steps::Steps;
@@ -109,6 +109,8 @@ pub struct Judge<'a> {
     takes_known: FixedBitSet,
     /// The edits that a replica has shown which did not take them, and did not lose its disk afterwards.
     spread: FixedBitSet,
+    /// When each of those was first shown there.
+    spread_us: Vec<u64>,
     /// For each edit, the first such replica whose copy may have rotted afterwards.
     second_copies: Vec<Option<&'a Text>>,
     violations: u32,
@@ -148,6 +150,7 @@ impl<'a> Judge<'a> {
                 .map(|it| it.sent_us),
             takes_known: FixedBitSet::with_capacity(count),
             spread: FixedBitSet::with_capacity(count),
+            spread_us: vec![u64::MAX; count],
             second_copies: vec![None; count],
             violations: 0,
         }
@@ -176,6 +179,7 @@ impl<'a> Judge<'a> {
         for &edit in shown.iter().filter(|&&edit| self.edits.all[edit].attempts.iter().all(is_elsewhere)) {
             if !may_rot || *self.second_copies[edit].get_or_insert(node) != node {
                 self.spread.insert(edit);
+                self.spread_us[edit] = self.spread_us[edit].min(read.answered_us);
             }
         }
     }
@@ -276,7 +280,7 @@ impl<'a> Judge<'a> {
         for &index in &open {
             let edit = &all[index];
             let has_arrived = state.arrived[index] || (at_the_end && self.spread[index]);
-            if !has_arrived && self.owed_by(sight, edit).is_none() {
+            if !has_arrived && self.owed_by(sight, index).is_none() {
                 continue;
             }
             state.arrived.insert(index);
@@ -293,9 +297,9 @@ impl<'a> Judge<'a> {
     }
 
     /// The acknowledgement because of which the sight must include the edit.
-    pub fn owed_by<'e>(&self, sight: &Sight, edit: &'e Edit<'a>) -> Option<&'e Ack<'a>> {
+    pub fn owed_by(&self, sight: &Sight, edit: usize) -> Option<&Ack<'a>> {
         let in_time = |ack: &Ack| self.run.precedes(ack.attempt.answered_us, sight.sent_us);
-        edit.acks.iter().find(|ack| match sight.sources {
+        self.edits.all[edit].acks.iter().find(|ack| match sight.sources {
             Sources::None => false,
             Sources::OwnDisk => {
                 in_time(ack)
@@ -304,7 +308,11 @@ impl<'a> Judge<'a> {
             Sources::Heard { unheard } => {
                 let route = &ack.attempt.route;
                 let heard = unheard.is_empty() || !(route.passed_on || unheard.contains(&route.region));
-                in_time(ack) && heard && ack.was_held_until(sight.answered_us, self.run)
+                // A region whose disk has lost the edit must be named for as long as its other copy may be unheard.
+                let outlived_its_disk = ack.was_held_until(self.spread_us[edit], self.run);
+                in_time(ack)
+                    && heard
+                    && (ack.was_held_until(sight.answered_us, self.run) || outlived_its_disk)
             }
             Sources::Everything => !ack.custody.lost_for_good,
         })

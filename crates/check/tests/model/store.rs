@@ -63,6 +63,8 @@ pub struct Store {
     replicas: [State; 5],
     /// Which replicas are on an empty disk, and have not got the list yet.
     refilling: [bool; 5],
+    /// Those that have lost a disk, whose edits may be left only behind a cut.
+    harmed: [bool; 5],
     agreed: State,
     /// The claims and the round after each position.
     log: Vec<(BTreeMap<Text, Text>, u64)>,
@@ -142,6 +144,7 @@ impl Store {
 
     pub fn wipe(&mut self, node: usize) {
         (self.replicas[node], self.refilling[node]) = (State::default(), true);
+        self.harmed[node] = true;
     }
 
     pub fn heal(&mut self) {
@@ -318,8 +321,8 @@ impl Store {
 
     fn gather(&self, node: usize, session: &State, sync: SyncLevel) -> Result<(State, Vec<Text>), ErrorCode> {
         let reach = self.within_reach(node);
-        let unheard: Vec<_> =
-            (0..5).filter(|&other| self.cut[other]).map(|other| self.regions[other].clone()).collect();
+        let is_named = |other: &usize| self.cut[*other] || self.harmed[*other] && self.cut.contains(&true);
+        let unheard: Vec<_> = (0..5).filter(is_named).map(|other| self.regions[other].clone()).collect();
         if self.cut[node] && !self.makes(Mistake::MinorityOrders) {
             return Err(ErrorCode::NoMajority);
         } else if sync == SyncLevel::All && !unheard.is_empty() {

@@ -92,3 +92,14 @@ fn only_a_summed_item_may_be_miscounted_and_only_by_an_edit_from_a_harmed_disk()
         judge(&beginning, &[(&format!("{harm}; ann east remove milk -> ok; final -> milk=200"), broken)]);
     }
 }
+
+#[test]
+fn a_region_that_has_lost_an_edit_is_named_beside_the_one_that_has_its_last_copy() {
+    judge(
+        "ann west add milk 5 -> ok\ncat central read -> milk=5\nwipe west",
+        &[
+            ("bob north claim milk -> absent unheard=central", Some(ClaimsSeeSynced)),
+            ("bob north claim milk -> absent unheard=west,central", None),
+        ],
+    );
+}

@@ -131,7 +131,8 @@ impl Script {
         let position = option(&mut words, "@").map(|position| position.parse().unwrap());
         let round = option(&mut words, "round=").map_or(self.round, |round| round.parse().unwrap());
         let stamp = option(&mut words, "stamp=");
-        let unheard = option(&mut words, "unheard=").into_iter().map(Text::from).collect();
+        let unheard =
+            option(&mut words, "unheard=").into_iter().flat_map(|it| it.split(',')).map(Text::from).collect();
         let unverified = option(&mut words, "unverified").is_some();
         let pairs = |separator| words.iter().filter_map(move |word| word.split_once(separator));
         let items = pairs('=').map(|(name, quantity)| (name.into(), quantity.parse().unwrap())).collect();

@@ -3,17 +3,31 @@
 //! To run it as usual could give a second winner: a claim of an item whose add is lost would come out `absent`, though its
 //! shopper was told `won`. So a known outcome overrules the list.
 //!
-//! A claim without one is *in doubt*. It holds all its items, for as long as it asked, unless another shopper holds one. Then it
-//! holds none, and leaves that shopper's claim as it is. A later outcome can change that, so all that such claims hold is
-//! taken back before each step, and granted afresh after it.
+//! A claim without one is *in doubt*, unless an outcome since the last lost turn shows that another shopper held one of its
+//! items. A lost turn may have freed any other item, so none of them may be won again while that claim might stand. It holds
+//! those that are free, and the others' holders keep theirs for at least as long as it asked. A later outcome can change
+//! that, so all that such claims hold is taken back before each step, and granted afresh after it.
+
+use std::collections::BTreeSet;
 
 use super::{Operation, Outcome, Round, Verdict};
 use crate::Malformed;
 use crate::items::Items;
 
-/// The claims that may have won and may still stand, oldest first.
 #[derive(Default)]
-pub struct InDoubt(Vec<Claim>);
+pub struct InDoubt {
+    /// Those that may have won and may still stand, oldest first.
+    claims: Vec<Claim>,
+    /// The items whose holders an outcome has shown since the last lost turn.
+    shown: BTreeSet<String>,
+}
+
+impl InDoubt {
+    pub fn note_lost_turn(&mut self) {
+        self.shown.clear();
+        self.claims.iter_mut().for_each(|claim| claim.precedes_a_lost_turn = true);
+    }
+}
 
 struct Claim {
     shopper: String,
@@ -23,6 +37,8 @@ struct Claim {
     deadline: Option<u64>,
     /// What it has replaced on each item. Empty while it holds none.
     replaced: Vec<Hold>,
+    /// That may have released one of its items and left the rest.
+    precedes_a_lost_turn: bool,
 }
 
 struct Hold {
@@ -42,11 +58,11 @@ impl Round {
         items: &mut Items,
         operation: &[u8],
         outcome: Option<&[u8]>,
-        InDoubt(in_doubt): &mut InDoubt,
+        in_doubt: &mut InDoubt,
     ) -> Result<(), Malformed> {
         let outcome = outcome.filter(|it| !Outcome::is_redacted(it));
         let (decoded, outcome) = (Operation::decode(operation)?, outcome.map(Outcome::decode).transpose()?);
-        self.take_back(in_doubt);
+        self.take_back(&mut in_doubt.claims);
         if let Some(round) = outcome.map(|it| it.round) {
             if round > self.round {
                 self.open_round(round);
@@ -71,27 +87,33 @@ impl Round {
                 }
             }
             (Operation::Claim { shopper, for_s, .. } | Operation::ClaimAll { shopper, for_s, .. }, None) => {
-                in_doubt.push(Claim {
-                    shopper: shopper.into(),
-                    items: decoded.claimed().map(String::from).collect(),
-                    unix_micros: self.unix_micros,
-                    deadline: self.deadline_after(for_s),
-                    replaced: Vec::new(),
-                })
+                if !decoded
+                    .claimed()
+                    .any(|item| in_doubt.shown.contains(item) && self.is_anothers(item, shopper))
+                {
+                    in_doubt.claims.push(Claim {
+                        shopper: shopper.into(),
+                        items: decoded.claimed().map(String::from).collect(),
+                        unix_micros: self.unix_micros,
+                        deadline: self.deadline_after(for_s),
+                        replaced: Vec::new(),
+                        precedes_a_lost_turn: false,
+                    })
+                }
             }
             // Whatever its outcome, this shopper does not hold the item afterwards.
             (Operation::Release { item, shopper }, outcome) => {
                 if outcome.is_some_and(|it| it.verdict == Verdict::Released) {
                     self.settle(item, Some(shopper), in_doubt);
                 }
-                let own = in_doubt.iter_mut().filter(|it| it.shopper == shopper);
+                let own = in_doubt.claims.iter_mut().filter(|it| it.shopper == shopper);
                 own.for_each(|claim| claim.items.retain(|it| it != item));
                 if self.claims.get(item.as_bytes()) == Some(shopper.as_bytes()) {
                     self.set_holder(item.as_bytes(), None);
                 }
             }
             (Operation::Checkout { round, .. }, Some(outcome)) if outcome.verdict == Verdict::Won => {
-                in_doubt.clear();
+                in_doubt.claims.clear();
                 items.check_out();
                 self.open_round(round.wrapping_add(1));
             }
@@ -101,20 +123,31 @@ impl Round {
                 self.open_round(round.wrapping_add(1));
             }
             // It may have won, so its round must not come again. It may have lost, so it ends no claim.
-            (Operation::Checkout { round, .. }, None) => self.round = self.round.max(round.wrapping_add(1)),
+            (Operation::Checkout { round, .. }, None) => {
+                self.round = self.round.max(round.wrapping_add(1));
+                in_doubt.shown.clear();
+            }
             (Operation::Checkout { .. }, Some(_)) => {}
             (Operation::Erase, _) => {
-                in_doubt.clear();
+                in_doubt.claims.clear();
                 self.erase(items);
             }
         }
-        in_doubt.iter_mut().for_each(|claim| self.grant_all_or_none(claim));
+        in_doubt.claims.iter_mut().for_each(|claim| self.reserve(claim));
         Ok(())
     }
 
     /// A recorded outcome shows who held the item.
-    fn settle(&mut self, item: &str, holder: Option<&str>, in_doubt: &mut Vec<Claim>) {
-        in_doubt.retain(|it| !it.names(item) || Some(&*it.shopper) == holder);
+    fn settle(
+        &mut self,
+        item: &str,
+        holder: Option<&str>,
+        InDoubt { claims: in_doubt, shown }: &mut InDoubt,
+    ) {
+        shown.insert(item.into());
+        for claim in in_doubt.iter_mut().filter(|it| it.names(item) && Some(&*it.shopper) != holder) {
+            claim.items.retain(|it| it != item && claim.precedes_a_lost_turn);
+        }
         let holder = holder.map(str::as_bytes);
         if self.claims.get(item.as_bytes()) != holder {
             self.hold(item, holder, in_doubt.iter().find(|it| it.names(item)).and_then(|it| it.deadline));
@@ -125,22 +158,23 @@ impl Round {
         *self = Self { unix_micros: self.unix_micros, ..Self::new(round) };
     }
 
-    /// A lost step may have ended a claim that was due, or one of this shopper's own.
-    fn grant_all_or_none(&mut self, claim: &mut Claim) {
-        let holds = Vec::from_iter(claim.items.iter().map(String::as_bytes).map(|item| Hold {
-            holder: self.claims.get(item).map(Vec::from),
-            deadline: self.deadlines.get(item),
-        }));
-        let shopper = Some(claim.shopper.as_bytes());
-        let is_free =
-            |it: &Hold| it.holder.is_none() || it.deadline.is_some_and(|it| it <= claim.unix_micros);
-        if holds.iter().any(is_free) && holds.iter().all(|it| is_free(it) || it.holder.as_deref() == shopper)
-        {
-            for (item, hold) in claim.items.iter().zip(&holds) {
-                let later = claim.deadline.zip(hold.deadline).map(|(new, old)| new.max(old));
-                self.hold(item, shopper, if is_free(hold) { claim.deadline } else { later });
+    /// A claim that is due does not count, since a step may have ended it.
+    fn is_anothers(&self, item: &str, shopper: &str) -> bool {
+        self.claims.get(item.as_bytes()).is_some_and(|holder| holder != shopper.as_bytes())
+            && self.deadlines.get(item.as_bytes()).is_none_or(|it| it > self.unix_micros)
+    }
+
+    fn reserve(&mut self, claim: &mut Claim) {
+        for item in &claim.items {
+            let (holder, deadline) =
+                (self.claims.get(item.as_bytes()).map(Vec::from), self.deadlines.get(item.as_bytes()));
+            match holder.as_deref().filter(|_| deadline.is_none_or(|it| it > claim.unix_micros)) {
+                Some(holder) => {
+                    self.hold(item, Some(holder), claim.deadline.zip(deadline).map(|(new, old)| new.max(old)))
+                }
+                None => self.hold(item, Some(claim.shopper.as_bytes()), claim.deadline),
             }
-            claim.replaced = holds;
+            claim.replaced.push(Hold { holder, deadline });
         }
     }
 
@@ -309,6 +343,17 @@ mod tests {
         assert_eq!(both("ann").claim("cy", &["tea"], 0, LOST_TO_ANN).holders(), ["ann 3", "ann 3"]);
         let release = Operation::Release { item: "tea", shopper: "bob" };
         assert_eq!(both("bob").step(release, None).holders(), ["bob 3", ""]);
+    }
+
+    #[test]
+    fn no_item_of_a_claim_that_may_have_followed_a_lost_release_is_free_while_it_might_stand() {
+        let past_a_lost_turn = |mut list: Restored| (list.1.note_lost_turn(), list).1;
+        let both = |list: Restored, for_s| list.claim("bob", &["milk", "tea"], for_s, None);
+        assert_eq!(both(past_a_lost_turn(after_anns_tea()), 9).holders(), ["bob 9", "ann 9"]);
+        assert_eq!(both(past_a_lost_turn(after_anns_tea()), 0).holders(), ["bob", "ann"]);
+        let released_tea =
+            past_a_lost_turn(both(Restored::default(), 0)).claim("ann", &["tea"], 0, WON_BY_ANN);
+        assert_eq!(released_tea.holders(), ["bob", "ann"]);
     }
 
     #[test]

@@ -214,6 +214,7 @@ fn a_copy_has_no_end_if_its_shard_has_had_a_setback() {
         let mut sent = Vec::new();
         let written = write(&store, ShardId(0), trellis_format::FORMAT_5, &mut sent, || had_setback);
         let to = trellis_backup::stream::Destination {
+            format: trellis_format::FORMAT_5,
             shard: ShardId(0),
             shards: 1,
             old_regions: &[],

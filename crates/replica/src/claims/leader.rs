@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use trellis_format::FORMAT_5;
 use trellis_lattice::{Cut, Dot, Object, Seen};
 use trellis_mesh::Health;
 
@@ -315,8 +316,11 @@ impl<O: Object> Visit<'_, O> {
         self.cx.counters.settles += u64::from(is_for_itself && cut.is_none());
         self.cx.counters.collecting_entries += u64::from(is_for_itself && cut.is_some());
         let turn = state.tail.max(self.slot.head.turn) + 1;
-        let flags =
-            Flags { covers_earlier_edits: state.foreign <= self.slot.head.turn, mends: self.may_mend() };
+        let flags = Flags {
+            covers_earlier_edits: state.foreign <= self.slot.head.turn,
+            mends: self.may_mend(),
+            needs_its_edits: self.cx.format() >= FORMAT_5,
+        };
         if !entry.offered_edits.is_empty() {
             state.foreign = turn;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_lattice::seen_of_delta;
+use trellis_lattice::{Key, seen_of_delta};
 
 use super::gather::Tentative;
 use super::lateness::MAX_GRACE;
@@ -24,7 +24,8 @@ impl Replica {
     }
 
     /// Hands the newly committed entries to their objects, as far as they are decided.
-    pub fn dispatch_committed(&mut self, now: Duration) {
+    pub fn dispatch_committed(&mut self, cx: &mut Context) {
+        let now = cx.now();
         while self.group.dispatched < self.group.log().hard.commit {
             let index = self.group.dispatched + 1;
             let Some((term, command)) = self.group.log().get(index) else { break };
@@ -35,8 +36,12 @@ impl Replica {
                     self.group.log_mut().era = self.group.log().era.max(term);
                     self.take_as_confirmed(index);
                 }
-                // The empty entry with which Raft begins a term.
-                (_, Err(_)) => {}
+                // The entry with which Raft begins a term.
+                (_, Err(_)) if command.is_empty() => {}
+                (term, Err(_)) => {
+                    cx.counters.entries_refused += 1;
+                    self.stand_in_for_unreadable(LogEnd { term, index }, Command::place(command), now);
+                }
             }
             self.group.dispatched = index;
             if !self.is_open() {
@@ -59,6 +64,15 @@ impl Replica {
         }
         let (undecided, release) = self.undecided();
         undecided.push(at.index, entry, now, release);
+    }
+
+    /// It may have withdrawn any tentative entry of its object, so those turns and its own must be fetched from a peer.
+    fn stand_in_for_unreadable(&mut self, at: LogEnd, place: Option<(Key, u64)>, now: Duration) {
+        let (undecided, release) = self.undecided();
+        undecided.give_up(place.as_ref().map(|(key, _)| key), release);
+        if let Some((key, turn)) = place {
+            self.dispatch(at, Box::new(Entry::placeholder(key, turn)), now);
+        }
     }
 
     fn take_as_confirmed(&mut self, through: u64) {
@@ -139,5 +153,29 @@ impl Replica {
         for (at, late) in Vec::from_iter(run.map(|(index, entry, _)| (log.before(index + 1), entry.awaits))) {
             self.on_confirmed(cx, at, late);
         }
+    }
+}
+
+#[test]
+fn an_entry_that_cannot_be_read_lets_no_settlement_run_what_it_may_have_withdrawn() {
+    use super::samples::entry;
+    use crate::rig::{ME, Rig};
+
+    let tentative = wire::encode(&Command::take(Entry { awaits: Seats::first(1), ..entry(1) }));
+    let withdrawal = wire::encode(&Command::take(Entry { withdraws: Some(1), ..entry(2) }));
+    for (unreadable, turns) in [(&withdrawal[..withdrawal.len() - 3], &[1, 2][..]), (&[9], &[1])] {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        let (replica, commands) =
+            (&mut rig.shard.replica, [&tentative, unreadable, &wire::encode(&Command::Settle(2))]);
+        replica.group.log_mut().append(1, commands.map(|it| (1, it.to_vec().into()))).unwrap();
+        replica.group.log_mut().hard.commit = 3;
+        replica.tasks.clear();
+        replica.dispatch_committed(&mut rig.cx);
+        let fetched = |(_, task): &(Key, Task)| match task {
+            Task::Apply(_, entry) => Some(entry.is_placeholder().then_some(entry.turn)),
+            _ => None,
+        };
+        assert_eq!(replica.tasks.iter().filter_map(fetched).collect::<Option<Vec<_>>>().unwrap(), turns);
+        assert_eq!(rig.cx.counters.entries_refused, 1);
     }
 }

@@ -76,6 +76,17 @@ impl Undecided {
         }
     }
 
+    /// Puts placeholders in place of this object's tentative entries, or of every object's.
+    pub fn give_up(&mut self, key: Option<&Key>, mut release: impl Release) {
+        let is_in_doubt =
+            |it: &&mut Waiting| it.entry.is_tentative() && key.is_none_or(|key| *key == it.entry.key);
+        while let Some(Waiting { entry, .. }) = self.0.iter_mut().find(is_in_doubt) {
+            let key = entry.key.clone();
+            **entry = Entry::placeholder(key.clone(), entry.turn);
+            self.release(&key, &mut release);
+        }
+    }
+
     /// Gives up all, since a snapshot has brought their effects.
     pub fn drain(&mut self) -> impl Iterator<Item = u64> {
         self.0.drain(..).map(|it| it.index)

@@ -248,10 +248,13 @@ pub struct Founding {
     is_have_given: bool,
     unspoken: Option<(Key, Seen)>,
     deadlines: Vec<(u64, Key)>,
+    /// Of a backup of format 4: how many receipts have come. The builds of that format number them so, and any of them may
+    /// restore it for another seat.
+    receipts: Option<u64>,
 }
 
 impl Founding {
-    pub fn new(shard: ShardId, regions: usize, index: u64) -> Self {
+    pub fn new(shard: ShardId, regions: usize, index: u64, format: Format) -> Self {
         Self {
             shard,
             regions,
@@ -260,6 +263,7 @@ impl Founding {
             is_have_given: false,
             unspoken: None,
             deadlines: Vec::new(),
+            receipts: (format < FORMAT_5).then_some(0),
         }
     }
 
@@ -291,7 +295,10 @@ impl Founding {
                 }])
             }
             Item::Outcome(key, kept) => {
-                let index = self.index_by_stamp(kept.outcome.stamp);
+                self.receipts = self.receipts.map(|it| it + u64::from(kept.outcome.alias(&key).is_some()));
+                let index = self
+                    .receipts
+                    .map_or(self.index_by_stamp(kept.outcome.stamp), |it| it.clamp(1, self.index));
                 Ok(outcome_rows(self.shard, &key, &Kept { index, ..kept }).collect())
             }
             Item::Retired(retired) => {

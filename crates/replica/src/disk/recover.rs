@@ -76,7 +76,7 @@ impl Replica {
         state.raft.seats = cx.settings.regions as u64;
         self.group.dispatched = state.raft.start.index;
         *self.group.log_mut() = state.raft;
-        self.dispatch_committed(cx.now());
+        self.dispatch_committed(cx);
         Ok(())
     }
 
@@ -170,7 +170,7 @@ impl<O: Object> Shard<O> {
             Record::Hard(hard) if hard.commit > replica.group.log().end().index => return Err(Malformed),
             Record::Hard(hard) => {
                 replica.group.log_mut().hard = hard;
-                replica.dispatch_committed(cx.now());
+                replica.dispatch_committed(cx);
             }
             Record::Snapshot { start, era } => replica.skip_to(start, era),
             Record::Lives(lives) => replica.lives.restore(&lives),

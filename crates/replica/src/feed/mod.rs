@@ -205,7 +205,7 @@ impl FeedScan {
 impl Replica {
     /// Whether it is worth waiting for a proof. Otherwise the request had better go to another replica at once.
     pub fn may_serve_feed(&self, cx: &Context) -> bool {
-        self.has_every_object() && self.has_majority(cx) && !cx.disk_full
+        self.has_every_object() && self.has_majority(cx) && !(cx.disk_full && self.may_be_behind(cx))
     }
 
     /// The replica has every receipt that was decided before `proven_millis`.

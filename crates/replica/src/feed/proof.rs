@@ -101,6 +101,12 @@ impl Replica {
         }
     }
 
+    /// By the last answers, or for lack of any way to ask.
+    pub(super) fn may_be_behind(&self, cx: &Context) -> bool {
+        let is_behind = self.feed.proof.awaited.is_some_and(|(end, _)| self.group.applied_end() < end);
+        is_behind || cx.format() < FORMAT_5 && self.majority() > 1
+    }
+
     /// An uptime before which nothing was decided that the objects lack.
     pub fn current_as_of(&mut self, cx: &Context) -> Option<Duration> {
         // A peer of format 4 cannot be asked, so this is only what the replica believes.

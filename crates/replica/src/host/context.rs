@@ -166,7 +166,7 @@ impl Context {
 
     /// A Unix microsecond that is not ahead while the clocks of most regions are right. It is 0 until those have been heard.
     pub fn passed_micros(&self) -> u64 {
-        self.passed_time.micros().min(self.expiry.stamp(&self.clock))
+        self.passed_time.micros()
     }
 
     pub fn since(&self, then: Duration) -> Duration {

@@ -69,8 +69,8 @@ impl<O: Object> Host<O> {
         // Until it knows the time, it would give a cursor that has caught up no more life.
         match replica.current_as_of(cx).filter(|as_of| *as_of >= request.since && cx.passed_micros() > 0) {
             Some(as_of) => {
-                let proven_millis =
-                    (cx.passed_micros() / 1000).saturating_sub(cx.since(as_of).as_millis() as u64);
+                let proven_millis = (cx.passed_micros().min(cx.expiry.stamp(&cx.clock)) / 1000)
+                    .saturating_sub(cx.since(as_of).as_millis() as u64);
                 replica.begin_feed_page(cx, request.ticket, request.from, proven_millis);
             }
             None if cx.now() >= request.deadline => cx.outbox.turn_away(request.ticket, Refusal::NotHere),

@@ -122,6 +122,8 @@ counters! {
     messages_rejected,
     /// Committed entries that came before their turn, and waited for a fetch of their object. It should stay at zero.
     entries_out_of_turn,
+    /// Committed entries that could not be read, or whose edits or steps their object refused. It should stay at zero.
+    entries_refused,
     /// Raft snapshots installed.
     snapshots,
     /// Objects read from the store.
@@ -156,8 +158,13 @@ counters! {
 
 impl Counters {
     /// The names of those that no crash, cut or delay moves: only a defect does, or a peer that lies.
-    pub const ALARMS: [&str; 4] =
-        ["messages_rejected", "entries_out_of_turn", "differences_repaired", "contradictions_found"];
+    pub const ALARMS: [&str; 5] = [
+        "messages_rejected",
+        "entries_out_of_turn",
+        "entries_refused",
+        "differences_repaired",
+        "contradictions_found",
+    ];
 }
 
 #[derive(Clone, Debug, Default, Serialize)]

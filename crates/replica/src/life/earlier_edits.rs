@@ -2,7 +2,7 @@
 //!
 //! An edit that an empty, old or damaged disk has lost may be left at just one peer. A claim that hears this replica but not
 //! that peer lacks the edit, so it must name both regions in `unheard`. That lasts until every seat has been compared with.
-//! An old disk that shows no sign cannot be told from a restart, and is not covered: see docs/faults.md.
+//! An old disk that shows no sign cannot be told from a restart, so it holds after every restart.
 
 use trellis_lattice::{Dot, Origin};
 
@@ -17,7 +17,8 @@ impl Replica {
     pub(super) fn doubt_earlier_edits(&mut self, cx: &mut Context) {
         let disk = self.standing.disk;
         let is_whole = || self.has_all_it_showed(cx) && self.has_all_edits_of_predecessors();
-        if disk.forgot.is_some() || self.is_outrun() || !disk.founded && !is_whole() {
+        let has_restarted = self.tenancy.seat.is_some_and(|me| self.lives.of(me).count > 1);
+        if has_restarted || disk.forgot.is_some() || self.is_outrun() || !disk.founded && !is_whole() {
             self.set_may_lack_earlier_edits(cx, true);
             self.compare_earlier_edits(cx);
         }
@@ -56,10 +57,11 @@ impl Replica {
         }
     }
 
-    /// A node that has left its seat never rejoins, so its heir must hear of the signs themselves.
+    /// A node that has left its seat never rejoins, so its heir must hear of the signs themselves, and of a start without the seat.
     pub fn doubts_earlier_edits(&self) -> bool {
         self.standing.may_lack_earlier_edits
-            || self.tenancy.seat.is_none() && self.standing.disk.tenancy_of_log().is_none()
+            || self.tenancy.seat.is_none()
+                && (self.standing.disk.tenancy_of_log().is_none() || self.tenancy.left_promises.is_none())
     }
 
     /// `progress` is from the seat's present incarnation.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rand::Rng;
-use trellis_lattice::{Key, Object, Seen, prefetch};
+use trellis_lattice::{Key, Malformed, Object, Seen, prefetch};
 use trellis_mesh::NodeId;
 
 use super::decoding::{Decoded, Decoding};
@@ -195,25 +195,37 @@ impl<O: Object> Cache<O> {
         }
     }
 
-    /// Takes in an object from the store, and returns the tasks that waited for it. Those of a large one wait on.
-    pub fn loaded(&mut self, cx: &mut Context, shard: ShardId, key: &Key, loaded: Loaded) -> Vec<Parked> {
+    /// Takes in an object from the store, and returns the tasks that waited for it. Those of a large one wait on, and so do
+    /// those of one that cannot be decoded.
+    pub fn loaded(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        key: &Key,
+        loaded: Loaded,
+    ) -> Result<Vec<Parked>, Malformed> {
         self.decoding.cancel(key);
         if let Loaded::Sound(Some(row)) = &loaded
             && row.len() >= cx.settings.limits.decoded_apart_bytes
             && self.parked.get(key).is_some_and(|tasks| refused(cx, tasks, row.len()).is_none())
             && self.decoding.start::<O>(cx, shard, key, row)
         {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         let row = loaded.into_row();
         self.admit(cx, shard, key, row.as_ref().map_or(0, |it| it.len()), || {
-            Slot::new(key.clone(), row.as_deref()).expect("the store returns what was written to it")
+            Slot::new(key.clone(), row.as_deref())
         })
     }
 
-    pub fn decoded(&mut self, cx: &mut Context, shard: ShardId, decoded: Decoded) -> Vec<Parked> {
+    pub fn decoded(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        decoded: Decoded,
+    ) -> Result<Vec<Parked>, Malformed> {
         if !self.decoding.end(&decoded) {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         self.admit(cx, shard, &decoded.key.clone(), decoded.row.len(), || decoded.into_slot())
     }
@@ -224,23 +236,25 @@ impl<O: Object> Cache<O> {
         shard: ShardId,
         key: &Key,
         stored_bytes: usize,
-        slot: impl FnOnce() -> Slot<O>,
-    ) -> Vec<Parked> {
-        let Some(tasks) = self.parked.remove(key) else { return Vec::new() };
+        slot: impl FnOnce() -> Result<Slot<O>, Malformed>,
+    ) -> Result<Vec<Parked>, Malformed> {
+        let Some(tasks) = self.parked.get(key) else { return Ok(Vec::new()) };
+        let refused = refused(cx, tasks, stored_bytes);
+        let slot = refused.is_none().then(slot).transpose()?;
+        let tasks = self.parked.remove(key).unwrap_or_default();
         cx.parked_tasks -= weight_of(&tasks);
-        if let Some(tickets) = refused(cx, &tasks, stored_bytes) {
-            tickets.into_iter().for_each(|it| cx.outbox.turn_away(it, Refusal::ListMemory));
+        let Some(mut slot) = slot else {
+            refused.into_iter().flatten().for_each(|it| cx.outbox.turn_away(it, Refusal::ListMemory));
             cx.note_eviction();
-            return Vec::new();
-        }
-        let mut slot = slot();
+            return Ok(Vec::new());
+        };
         slot.recount(cx, shard);
         self.slots.insert(Box::new(slot));
         self.round.push_back(key.clone());
         if self.parked.is_empty() {
             self.parked.shrink_to(64);
         }
-        tasks
+        Ok(tasks)
     }
 
     /// Refuses requests that a stalled store has kept too long.

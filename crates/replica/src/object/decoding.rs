@@ -6,7 +6,7 @@
 use std::any::Any;
 
 use bytes::Bytes;
-use trellis_lattice::{Key, Object};
+use trellis_lattice::{Key, Malformed, Object};
 
 use super::slot::{Slot, decode_row};
 use crate::ShardId;
@@ -17,13 +17,13 @@ pub struct Decoded {
     job: u64,
     pub key: Key,
     pub row: Bytes,
-    object: Box<dyn Any + Send>,
+    object: Result<Box<dyn Any + Send>, Malformed>,
 }
 
 impl Decoded {
-    pub fn into_slot<O: Object>(self) -> Slot<O> {
-        let object = *self.object.downcast().expect("a host has one type of object");
-        Slot::with(self.key, Some(&self.row), |_, _| Ok(object)).expect("the job has read this row")
+    pub fn into_slot<O: Object>(self) -> Result<Slot<O>, Malformed> {
+        let object = *self.object?.downcast().expect("a host has one type of object");
+        Slot::with(self.key, Some(&self.row), |_, _| Ok(object))
     }
 }
 
@@ -43,7 +43,7 @@ impl Decoding {
         self.0.push((key.clone(), job));
         let decode = move || {
             let object = decode_row(&row).and_then(|(_, bytes)| O::decode(&key, bytes));
-            let object = Box::new(object.expect("the store returns what was written to it"));
+            let object = object.map(|it| Box::new(it) as _);
             Box::new(Decoded { job, key, row, object })
         };
         cx.outbox.run(Job { shard, work: Work::Decode(Box::new(decode)) });
@@ -100,6 +100,27 @@ mod tests {
         rig.shard.finished(&mut rig.cx, JobResult::Decoded(job()));
         assert!(rig.shard.cache.get(&key()).unwrap().seen().covers(&decode_row(&row).unwrap().0.1));
         assert_eq!((rig.cx.counters.repeated_edits, rig.cx.parked_tasks), (1, 0));
+    }
+
+    #[test]
+    fn a_row_that_cannot_be_decoded_counts_as_lost_and_stops_nothing() {
+        for decoded_apart_bytes in [0, usize::MAX] {
+            let (mut rig, mut row) = (Rig::new(Tenant::founder(ME)), Vec::new());
+            rig.cx.settings.limits.decoded_apart_bytes = decoded_apart_bytes;
+            let task = add(&rig, 1);
+            rig.visit().run(task);
+            rig.slot.encode_row(&mut row);
+            row.truncate(row.len() - 9);
+            rig.shard.run(&mut rig.cx, &key(), Task::Seek(Default::default()));
+            rig.shard
+                .finished(&mut rig.cx, JobResult::Loaded(vec![(key(), Loaded::Sound(Some(row.into())))]));
+            for job in rig.output().jobs {
+                if let Work::Decode(decode) = job.work {
+                    rig.shard.finished(&mut rig.cx, JobResult::Decoded(decode()));
+                }
+            }
+            assert!(rig.shard.replica.is_unusable(&key()) && rig.cx.parked_tasks == 0);
+        }
     }
 
     #[test]

@@ -72,6 +72,8 @@ pub enum Task {
     /// Its name lies in a hole.
     Examine,
     NewsOfLosses,
+    /// An operator has given up some of its outcomes.
+    GiveUpOutcomes,
     Testify(NodeId, Option<Case>, Coverage, Vec<Dot>),
     Testimony(NodeId, Option<Case>, Box<Testimony>),
 

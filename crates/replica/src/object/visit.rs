@@ -71,6 +71,7 @@ impl<O: Object> Visit<'_, O> {
 
             Task::Repair => self.advance_repair(),
             Task::Examine => self.examine(),
+            Task::GiveUpOutcomes => self.give_up_outcomes(),
             Task::NewsOfLosses => self.on_news_of_losses(),
             Task::Testify(to, case, coverage, short) => self.testify(to, case, coverage, short),
             Task::Testimony(from, case, testimony) => self.on_testimony(from, case, testimony),

@@ -53,6 +53,12 @@ impl Command {
         front.is_ok_and(|((kind, _, name), _)| kind == 0 && name == key.as_bytes())
     }
 
+    /// The object and the turn of its entry. It reads only the front.
+    pub fn place(encoded: &[u8]) -> Option<(Key, u64)> {
+        let ((kind, _, key, turn), _) = wire::decode_front::<(u32, Seats, Key, u64)>(encoded).ok()?;
+        (kind == 0).then_some((key, turn))
+    }
+
     pub fn entry(encoded: &[u8]) -> Option<Entry> {
         if let Ok(Self::Take(_, entry)) = wire::decode(encoded) { Some(*entry) } else { None }
     }
@@ -103,6 +109,9 @@ impl fmt::Debug for Entry {
         if flags.mends {
             entry.field("mends", &true);
         }
+        if flags.needs_its_edits {
+            entry.field("needs_its_edits", &true);
+        }
         entry.field("cut", cut).field("retires", retires).field("expires_at", expires_at);
         entry.field("operations", operations).finish()
     }
@@ -116,20 +125,28 @@ pub struct Flags {
     pub covers_earlier_edits: bool,
     /// It is of format 5, so the object is [mended](Object::mend) once it has agreed on the deltas.
     pub mends: bool,
+    /// Its operations do not run if the object refuses any of its edits, since they would miss their sessions'.
+    pub needs_its_edits: bool,
 }
 
 impl TryFrom<u8> for Flags {
     type Error = Malformed;
 
     fn try_from(bits: u8) -> Result<Self, Malformed> {
-        let flags = Self { covers_earlier_edits: bits & 1 != 0, mends: bits & 2 != 0 };
+        let flags = Self {
+            covers_earlier_edits: bits & 1 != 0,
+            mends: bits & 2 != 0,
+            needs_its_edits: bits & 4 != 0,
+        };
         (u8::from(flags) == bits).then_some(flags).ok_or(Malformed)
     }
 }
 
 impl From<Flags> for u8 {
     fn from(flags: Flags) -> Self {
-        Self::from(flags.covers_earlier_edits) | Self::from(flags.mends) << 1
+        Self::from(flags.covers_earlier_edits)
+            | Self::from(flags.mends) << 1
+            | Self::from(flags.needs_its_edits) << 2
     }
 }
 
@@ -167,9 +184,11 @@ impl EarlyEntries {
     }
 }
 
-/// What an entry has done to its object, beside agreeing on its delta.
+/// What an entry has done to its object before its operations.
 #[derive(Clone, Copy)]
 pub struct Tidied {
+    /// Only a defect makes an object refuse a delta, and that may be in this copy alone.
+    pub has_refused_edits: bool,
     pub has_mended: bool,
     pub has_collected: bool,
     pub has_retired: bool,
@@ -227,16 +246,21 @@ impl Entry {
 
     /// All that comes before the operations. It needs nothing but the object, so any thread can do it.
     pub fn agree_and_tidy(&self, object: &mut impl Object) -> Tidied {
-        // Bytes that are malformed are so at every replica, and change nothing at any.
         let is_agreed = object.agree(&self.delta).is_ok();
-        self.offered_edits.iter().filter(|_| is_agreed).for_each(|delta| _ = object.agree(delta));
+        let refused =
+            self.offered_edits.iter().filter(|delta| is_agreed && object.agree(delta).is_err()).count();
         let has_mended = self.flags.mends && object.mend(self.turn);
         let cut = self.cut.as_ref().filter(|_| is_agreed);
         cut.inspect(|cut| object.collect(self.turn, cut));
         let retirements = object.seen(Point::Merged).retirements();
         let dots = self.retires.as_ref().filter(|dots| dots.retirements() > retirements);
         dots.inspect(|dots| object.retire(dots));
-        Tidied { has_mended, has_collected: cut.is_some(), has_retired: dots.is_some() }
+        Tidied {
+            has_refused_edits: !is_agreed || refused > 0,
+            has_mended,
+            has_collected: cut.is_some(),
+            has_retired: dots.is_some(),
+        }
     }
 }
 
@@ -338,7 +362,12 @@ impl<O: Object> Visit<'_, O> {
         if let Some(unix_micros) = entry.expires_at {
             self.expire(unix_micros);
         }
-        for operation in &entry.operations {
+        if tidied.has_refused_edits {
+            self.cx.counters.entries_refused += 1;
+            self.compare_with_every_peer();
+        }
+        let may_run = !(tidied.has_refused_edits && entry.flags.needs_its_edits);
+        for operation in entry.operations.iter().filter(|_| may_run) {
             if self.replica.tenancy.seat != Some(operation.asker) {
                 self.slot.contention.note(self.cx.now());
             }
@@ -355,7 +384,10 @@ impl<O: Object> Visit<'_, O> {
     pub fn step(&mut self, operation: &Operation, step: &[u8]) -> Outcome {
         let slot = &mut *self.slot;
         slot.object.set_time(operation.start_time());
-        let bytes = self.cx.bytes(|out| slot.object.step(step, out).unwrap_or(()));
+        let mut is_refused = false;
+        let bytes = self.cx.bytes(|out| is_refused = slot.object.step(step, out).is_err());
+        // Every replica refuses it alike. Its outcome is empty, and no client is given that as a verdict.
+        self.cx.counters.entries_refused += u64::from(is_refused);
         if trellis_lattice::is_erasure(&self.slot.key, step) {
             self.note_erase(self.slot.head.position + 1);
         }
@@ -429,4 +461,16 @@ fn the_front_of_a_command_says_which_object_it_is_about() {
     let encoded = wire::encode(&Command::take(Entry::new(own.clone(), 1)));
     assert!(Command::is_about(&encoded, &own) && !Command::is_about(&encoded, &other));
     assert!(!Command::is_about(&wire::encode(&Command::Settle(0)), &own));
+}
+
+#[test]
+fn an_operation_does_not_run_without_edits_that_its_object_has_refused() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    let mut entry = crate::claims::samples::entry(1);
+    entry.operations[0].step = Some(trellis_lattice::list::Operation::Erase.encode().into());
+    (entry.delta, entry.flags.needs_its_edits) = (rig.visit().unagreed().0, true);
+    entry.offered_edits.push(vec![0xff; 3].into());
+    rig.visit().take_entry(&entry);
+    assert_eq!((rig.slot.head.turn, rig.slot.head.position, rig.cx.counters.entries_refused), (1, 0, 1));
+    assert!(rig.shard.replica.damage.is_provisional(&entry.key));
 }

@@ -660,7 +660,7 @@ impl Replica {
                 "invariant: term, vote and commit never go back: {before:?}, {hard:?}"
             );
             self.write(cx, &Record::Hard(hard));
-            self.dispatch_committed(cx.now());
+            self.dispatch_committed(cx);
         }
         self.group.node.advance_apply();
         let committed = self.group.awaited.partition_point(|index| *index <= hard.commit);

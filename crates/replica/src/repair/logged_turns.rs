@@ -110,10 +110,10 @@ impl Replica {
             objects.entry(entry.key.clone()).or_default().push(entry);
         }
         // A leader that was elected without the lost entries has a log that leads back to none of those behind them.
-        for entry in self.fragments.stranded() {
+        // Those come last, since another entry may have overwritten one and taken its turn.
+        for entry in untaken.into_iter().chain(self.fragments.stranded()) {
             objects.entry(entry.key.clone()).or_default().push(entry);
         }
-        untaken.into_iter().for_each(|entry| objects.entry(entry.key.clone()).or_default().push(entry));
         let mut ids = Ids::new();
         for (key, entries) in &objects {
             let row = object_key(self.id, key.as_bytes());
@@ -162,6 +162,8 @@ impl<O: Object> Visit<'_, O> {
         let outcomes = logged.outcomes.get(key).cloned().unwrap_or_default();
         entries.retain(|entry| !entry.is_placeholder());
         entries.sort_by_key(|entry| entry.turn);
+        // Only the first for a turn is taken, so no other may withdraw anything.
+        entries.dedup_by_key(|entry| entry.turn);
         let withdrawn: BTreeSet<_> = entries.iter().filter_map(|entry| entry.withdraws).collect();
         let (mut ids, mut restoration) = (BTreeSet::new(), None::<Restoration>);
         for mut entry in entries {
@@ -189,6 +191,9 @@ impl<O: Object> Visit<'_, O> {
                 self.expire(unix_micros);
             }
             let restoration = restoration.get_or_insert_default();
+            if !is_next {
+                restoration.in_doubt.note_lost_turn();
+            }
             for operation in std::mem::take(&mut entry.operations) {
                 match outcomes.get(&operation.id) {
                     None if self.replica.damage.logged_turns.never_committed.contains(&operation.id) => {
@@ -270,4 +275,22 @@ impl<O: Object> Visit<'_, O> {
             self.note_erase(self.slot.head.position + u64::from(!restoration.unanswerable.is_empty()));
         }
     }
+}
+
+#[test]
+fn a_withdrawal_whose_turn_another_entry_has_taken_cancels_no_claim() {
+    use trellis_lattice::list::Operation::Claim;
+
+    use crate::claims::samples::entry;
+    use crate::rig::{ME, Rig, key};
+
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    let delta = rig.visit().unagreed().0;
+    let mut claim = Entry { awaits: Seats::first(1), delta: delta.clone(), ..entry(1) };
+    claim.operations[0].step = Some(Claim { item: "milk", shopper: "ann", for_s: None }.encode().into());
+    let overwritten = Entry { turn: 2, awaits: Seats::NONE, withdraws: Some(1), ..claim.clone() };
+    let entries = vec![claim, Entry { delta, ..entry(2) }, overwritten];
+    rig.replica().damage.logged_turns.objects = Some([(key(), entries)].into());
+    rig.visit().take_logged_turns();
+    assert_eq!((rig.slot.head.turn, rig.slot.head.position), (2, 1));
 }

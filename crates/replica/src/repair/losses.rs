@@ -457,7 +457,7 @@ impl<O: Object> Visit<'_, O> {
         self.look_for_lost_edits();
         let lacks_one = self.replica.losses.found(&self.slot.key).any(|dot| !self.has_merged(dot));
         if lacks_one && !self.replica.is_refilling() {
-            self.seek_found_edit();
+            self.compare_with_every_peer();
         }
     }
 }

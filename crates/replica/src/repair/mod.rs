@@ -450,7 +450,7 @@ impl Replica {
     }
 
     /// Stops relying on anything that was begun while the replica took itself for whole.
-    fn note_new_damage(&mut self, cx: &mut Context) {
+    pub fn note_new_damage(&mut self, cx: &mut Context) {
         (self.damage.case, self.damage.is_accepted) = (None, false);
         self.setbacks += 1;
         for (_, seen) in self.strays.to_vec() {

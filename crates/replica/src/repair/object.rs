@@ -218,10 +218,12 @@ impl<O: Object> Visit<'_, O> {
             // Raft must not wait for it, or one lost object would stop its shard. So it counts as applied.
             Task::Apply(index, entry) => {
                 self.replica.group.unapplied.remove(&index);
+                let replayed = self.replica.group.replayed;
                 let entries = &mut self.provisional().entries;
                 entries.push_back((index, entry));
-                if entries.len() > most {
-                    // A later mark takes them in.
+                // Those from this node's own log may be in no row, and that log bounds them. Later ones are from a leader that
+                // has the object, so a later mark takes them in.
+                if entries.len() - entries.partition_point(|(index, _)| *index <= replayed) > most {
                     entries.clear();
                     self.replica.damage.case = None;
                 }
@@ -262,6 +264,7 @@ impl<O: Object> Visit<'_, O> {
             | Task::Repair
             | Task::Examine
             | Task::NewsOfLosses
+            | Task::GiveUpOutcomes
             | Task::Testify(..)
             | Task::Testimony(..)
             | Task::Salvage => return Some(task),
@@ -292,8 +295,8 @@ impl<O: Object> Visit<'_, O> {
         self.slot.changed = true;
     }
 
-    /// Asks every peer for the object. Only a provisional one disbelieves the shard's `have`, and so merges such an edit.
-    pub(super) fn seek_found_edit(&mut self) {
+    /// Asks every peer for the object. Only a provisional one disbelieves the shard's `have`, and so merges an edit that was found.
+    pub fn compare_with_every_peer(&mut self) {
         if self.replica.damage.is_provisional(&self.slot.key) {
             self.provisional().forget_answers();
             return self.provisional().is_disputed = true;
@@ -780,4 +783,16 @@ fn of_the_replicas_that_have_lost_an_object_only_the_first_begins_its_lineage() 
         rig.visit().provisional().testimonies[seat] = Some(Box::new(testimony));
         assert_eq!(rig.visit().leaves_lineage_to_a_peer(), leaves_it);
     }
+}
+
+#[test]
+fn a_lost_row_keeps_every_entry_that_the_log_had_for_it() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    (rig.cx.settings.limits.waiters, rig.replica().group.replayed) = (2, 5);
+    rig.replica().note_lost_row(&crate::rig::key(), None);
+    let mut kept_after = |last| {
+        rig.visit().run(Task::Apply(last, Box::new(crate::claims::samples::entry(last))));
+        rig.visit().provisional().untaken_entries().count()
+    };
+    assert_eq!([1, 2, 3, 4, 5, 6, 7, 8].map(&mut kept_after), [1, 2, 3, 4, 5, 6, 7, 0]);
 }

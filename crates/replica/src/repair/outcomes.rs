@@ -19,6 +19,7 @@ use super::{ASK_AGAIN, Case, RepairMessage, RepairResult, RepairWork, Retry, nex
 use crate::disk::job::{decode_outcome, outcome_key, outcome_owner, outcome_rows};
 use crate::host::context::Context;
 use crate::object::history::{EXPIRY_SLACK_MILLIS, Kept};
+use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
 use crate::shard::Shard;
@@ -381,10 +382,20 @@ impl Replica {
 
 impl<O: Object> Visit<'_, O> {
     /// Whether an id that has no outcome here may have lost it by an operator's word, and so must not run again.
-    /// It makes no allowance for a device's clock, or a busy list would refuse new ids for that long.
+    /// It makes no allowance for a device's clock, or every busy list would refuse new ids for that long.
     pub fn may_have_given_up(&self, id: RequestId) -> bool {
         self.replica.losses.record().given_up_id_times().contains(&id.unix_millis())
             && self.slot.head.may_have_run(id)
+    }
+
+    /// An object that has lost outcomes makes that allowance itself, as far as its ids have been ahead.
+    pub fn give_up_outcomes(&mut self) {
+        let (now, newest) = (self.cx.clock.wall_micros / 1000, self.slot.head.used_ids.newest() >> 16);
+        if newest >= now {
+            self.slot.head.forgotten.join(&IdTimes::of(now..newest + 1));
+            self.slot.changed = true;
+            self.replica.checkpoints.repaired_by = self.replica.want_checkpoint(self.cx);
+        }
     }
 }
 
@@ -477,6 +488,11 @@ impl<O: Object> Shard<O> {
                     cx.expiry.close_gaps();
                 }
                 let is_given_up = search.is_lost && replica.damage.is_accepted;
+                if is_given_up {
+                    replica
+                        .tasks
+                        .extend(search.wanted.iter().map(|(key, _)| (key.clone(), Task::GiveUpOutcomes)));
+                }
                 if search.holes.is_empty() || is_given_up {
                     search.wanted.clear();
                 }

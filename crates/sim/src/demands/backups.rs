@@ -114,7 +114,8 @@ impl World {
             return Ok(false);
         }
         self.trace.event(self.now(), || format!("BACKUP of shard {} from n{}", shard.0, source.0));
-        let mut founding = Founding::new(shard, self.shape.regions, self.unix_micros() / 1_000_000);
+        let mut founding =
+            Founding::new(shard, self.shape.regions, self.unix_micros() / 1_000_000, self.map.format.written);
         let (mut rows, mut is_whole) = (Vec::new(), false);
         let process = self.machine(source).process().expect("it has just made a checkpoint");
         let exported = export(&process.store, shard, self.map.format.required, |item| {

@@ -1355,11 +1355,12 @@ fn a_removal_with_an_id_waits_for_the_repair_that_shows_its_token_stale() {
 /// It would be told that it has lost the round which it has won.
 #[test]
 fn a_checkout_does_not_run_again_once_its_outcome_is_given_up() {
-    tell(
-        "
+    for age in [0, -600] {
+        tell(&format!(
+            "
         with checkpoints every 150
         annie@west add milk 1  -> ok
-        annie@west checkout 0  -> won, milk 1
+        annie@west checkout 0 aged {age} -> won, milk 1
         wait 3000
         crash west central north south east
         rot-rows annie west central north south east
@@ -1370,6 +1371,7 @@ fn a_checkout_does_not_run_again_once_its_outcome_is_given_up() {
         annie@south again      -> id_expired
         bobby@east checkout 1  -> won
         given-up annie
-    ",
-    );
+    "
+        ));
+    }
 }

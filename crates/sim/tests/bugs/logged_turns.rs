@@ -637,15 +637,23 @@ fn after_a_timed_claim_and_a_lost_turn(stranded: &str, after: &str) {
     ));
 }
 
+/// The lost turn may have been annie's release, and cathy would then have won.
 #[test]
-fn a_timed_claim_ends_though_a_rival_behind_a_lost_turn_has_lost_its_outcome() {
-    after_a_timed_claim_and_a_lost_turn(
-        "cathy@west claim milk -> lost to annie",
-        "eve@east claim milk   -> lost to annie
-         wait 30000
-         fay@east claim milk   -> won 1
-         given-up bobby cathy",
-    );
+fn a_timed_claim_stands_for_as_long_as_a_rivals_might_that_has_lost_its_outcome() {
+    for (time, release) in
+        [("for 2", ""), ("", "fay@east claim milk -> lost to annie\n annie@east release milk -> released")]
+    {
+        after_a_timed_claim_and_a_lost_turn(
+            &format!("cathy@west claim milk {time} -> lost to annie"),
+            &format!(
+                "eve@east claim milk   -> lost to annie
+                 wait 30000
+                 {release}
+                 fay@east claim milk   -> won 1
+                 given-up bobby cathy"
+            ),
+        );
+    }
 }
 
 /// A row with a deadline and without its claim could be neither fetched nor read from the store.

@@ -106,7 +106,7 @@ fn a_word_stands_in_for_a_region_whose_disk_is_full_or_has_stalled() {
 
 /// North rejoins while only west, the leader, has an entry that it never commits. West dies for good, and south returns.
 /// No three regions are ever down or rejoining at once.
-fn a_bar_and_an_empty_disk(south: &str, unheard: &str) {
+fn a_bar_and_an_empty_disk(south: &str) {
     let story = |coordinator| {
         format!(
             "
@@ -122,7 +122,7 @@ fn a_bar_and_an_empty_disk(south: &str, unheard: &str) {
         crash west
         mend south
         wait 30000
-        bob@central claim milk  -> won 1, unheard {unheard}
+        bob@central claim milk  -> won 1, unheard west north south
     "
         )
     };
@@ -132,12 +132,12 @@ fn a_bar_and_an_empty_disk(south: &str, unheard: &str) {
 /// `bar-by-the-leaders-log`: south takes north's bar, which no log meets, and the two never vote.
 #[test]
 fn four_regions_order_though_one_has_an_empty_disk_and_another_has_heard_the_dead_leader() {
-    a_bar_and_an_empty_disk("wipe south", "west south");
+    a_bar_and_an_empty_disk("wipe south");
 }
 
 #[test]
 fn no_bar_outlives_a_leader_that_had_not_committed_it() {
-    a_bar_and_an_empty_disk("", "west");
+    a_bar_and_an_empty_disk("");
 }
 
 /// West, central and north decide ann's claim behind a cut. West is then rolled back, to a snapshot that `copy` takes.
@@ -227,7 +227,7 @@ fn a_bar_outlives_the_only_log_that_met_it(word: &str) {
         wait 5000
         {word}
         wait 3000
-        bob@south claim milk    -> won 1, unheard west central
+        bob@south claim milk    -> won 1, unheard west central north
     "
     ));
 }
