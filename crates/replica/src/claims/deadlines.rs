@@ -19,6 +19,8 @@ use crate::object::visit::Visit;
 use crate::order::operation::Operation;
 use crate::replica::Replica;
 
+/// In format 4 only the stamp can carry a later start. One that a fast clock has raised keeps its list ahead until that time.
+const MAX_RAISE_OF_STAMP_MICROS: u64 = 60_000_000;
 const MAX_A_TICK: usize = 256;
 /// Longer than a quiescent shard sleeps.
 const WAKE_AHEAD_MICROS: u64 = 6_000_000;
@@ -48,10 +50,11 @@ impl<O: Object> Visit<'_, O> {
         let mut operation = offered.clone();
         if offered.step.as_ref().is_some_and(|step| is_timed(&self.slot.key, step)) {
             let latest = Some(self.cx.clock.latest_micros).filter(|micros| *micros > 0)?;
-            // Where the stamp must carry it, a fast clock may leave the list's stamps ahead.
-            let has_room = self.cx.format() >= FORMAT_5;
-            let time = if has_room { &mut operation.doubts.latest_time } else { &mut operation.time };
-            *time = latest.max(*time);
+            if self.cx.format() >= FORMAT_5 {
+                operation.doubts.latest_time = latest;
+            } else if latest < operation.time.saturating_add(MAX_RAISE_OF_STAMP_MICROS) {
+                operation.time = operation.time.max(latest);
+            }
         }
         Some(operation)
     }

@@ -3,12 +3,14 @@
 //! The regions' votes are offsets from this node's uptime. When that leaps, they all leap with it until the next heartbeats.
 //! So this time moves no faster than either of the machine's clocks, and follows a vote that is ahead only once that has lasted.
 
-use std::time::Duration;
-
 use trellis_mesh::Clock;
 
 /// A vote must last for one to two of these.
-const PERIOD: Duration = Duration::from_millis(1500);
+const PERIOD_MICROS: u64 = 1_500_000;
+/// A host reads the clocks at least once a second. After a longer gap the votes are old, and both clocks may have leapt.
+const MAX_STEP_MICROS: u64 = 1_100_000;
+/// So much of each step of the uptime counts towards a period even if the other clock stands still.
+const MIN_STEP_MICROS: u64 = 100_000;
 
 #[derive(Default)]
 pub struct PassedTime {
@@ -17,16 +19,18 @@ pub struct PassedTime {
     counted: u64,
     /// The least by which the vote was ahead of that, in this period and in the one before.
     leads: [Option<i128>; 2],
-    period_began: Duration,
+    period_micros: u64,
 }
 
 impl PassedTime {
     pub fn advance(&mut self, clock: Clock) {
         let last = std::mem::replace(&mut self.last, clock);
         let by_uptime = clock.uptime.as_micros().saturating_sub(last.uptime.as_micros()) as u64;
-        self.counted += by_uptime.min(clock.system_micros.saturating_sub(last.system_micros));
-        if clock.uptime >= self.period_began + PERIOD {
-            (self.leads, self.period_began) = ([None, self.leads[0]], clock.uptime);
+        let step = by_uptime.min(clock.system_micros.saturating_sub(last.system_micros)).min(MAX_STEP_MICROS);
+        self.counted += step;
+        self.period_micros += step.max(by_uptime.min(MIN_STEP_MICROS));
+        if self.period_micros >= PERIOD_MICROS {
+            (self.leads, self.period_micros) = ([None, self.leads[0]], 0);
         }
         let lead =
             (clock.passed_micros > 0).then(|| i128::from(clock.passed_micros) - i128::from(self.counted));
@@ -46,7 +50,7 @@ fn a_vote_that_leaps_is_followed_only_once_it_has_lasted() {
     let mut at = |uptime, system: u64, passed: u64| {
         let (system_micros, passed_micros) = (system * SECOND, passed * SECOND);
         time.advance(Clock {
-            uptime: Duration::from_secs(uptime),
+            uptime: std::time::Duration::from_secs(uptime),
             system_micros,
             passed_micros,
             ..Clock::default()
@@ -54,7 +58,12 @@ fn a_vote_that_leaps_is_followed_only_once_it_has_lasted() {
         time.micros() / SECOND
     };
     assert_eq!([at(1, 100, 0), at(2, 101, 101)], [0, 101]);
-    assert_eq!([at(60, 102, 159), at(61, 103, 103)], [102, 103], "the uptime leaps");
-    assert_eq!(at(81, 123, 123), 123, "the process is paused");
-    assert_eq!([82, 83, 85].map(|uptime| at(uptime, uptime + 42, uptime + 900)), [124, 125, 985]);
+    assert_eq!(
+        [at(60, 101, 159), at(120, 101, 219), at(121, 102, 102)],
+        [101, 101, 102],
+        "the uptime leaps twice"
+    );
+    assert_eq!([at(900, 881, 881), at(901, 882, 104)], [103, 104], "both clocks leap");
+    let followed = [902, 903, 904, 905, 906].map(|uptime| at(uptime, uptime - 19, uptime + 900));
+    assert_eq!((followed[0], followed[4]), (105, 1806));
 }

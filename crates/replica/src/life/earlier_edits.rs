@@ -57,11 +57,11 @@ impl Replica {
         }
     }
 
-    /// A node that has left its seat never rejoins, so its heir must hear of the signs themselves, and of a start without the seat.
+    /// A node that has left its seat never rejoins, so its heir must hear of the signs themselves, and of a start after which it never rejoined.
     pub fn doubts_earlier_edits(&self) -> bool {
         self.standing.may_lack_earlier_edits
             || self.tenancy.seat.is_none()
-                && (self.standing.disk.tenancy_of_log().is_none() || self.tenancy.left_promises.is_none())
+                && (self.standing.disk.tenancy_of_log().is_none() || !self.left_its_seat_rejoined())
     }
 
     /// `progress` is from the seat's present incarnation.
