@@ -33,4 +33,4 @@ Each new row visited every row of every edit that it named, and searched its nam
 
 ## What it costs
 
-One edit can still take time in proportion to its item, once. A list that sends many such edits is refused for up to 30 s. A full batch with 1,000 ids costs a household 0.1 s of its allowance.
+One edit can still take time in proportion to its item, once. A list may take 2 s of such work at once, since an honest outbox can. Beyond that it is refused for up to 30 s. A full batch with 1,000 ids costs a household 0.1 s of its allowance.

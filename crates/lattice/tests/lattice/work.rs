@@ -85,3 +85,15 @@ fn resends_that_each_name_another_edit_make_only_so_many_copies() {
     assert_eq!((2..40).find_map(|serial| Some((serial, resend(serial)?))), Some((17, Rejected::TooLarge)));
     assert_eq!(resend(2), None, "a repeat of a resend is refused");
 }
+
+/// With the 0.4 s that its requests are charged, that is within what a replica lets a list take at once.
+#[test]
+fn an_outbox_that_names_all_its_earlier_edits_of_an_item_is_merged_in_about_a_second() {
+    let (mut list, mut total) = (Replica::list(1), Duration::ZERO);
+    for serial in 1..=MAX_AFTER {
+        let edit = Edit::Change { item: "milk", by: [-1, 2][serial as usize % 2] };
+        let request = EditRequest { after: ids(1..serial), ..sealed(serial, &[edit]) };
+        total += send(&mut list, &request).1;
+    }
+    assert_costs(total, 200..1500);
+}

@@ -11,8 +11,8 @@ use trellis_lattice::Key;
 
 /// Such objects share one part in this many of the host's time. An entry that agrees on the edits may take as much again.
 const SHARE: u32 = 8;
-/// An object may use so many seconds' share at once.
-const BURST: Duration = Duration::from_secs(2);
+/// An object may use so many seconds' share at once. That is enough for an outbox with a thousand edits of one item.
+const BURST: Duration = Duration::from_secs(16);
 /// One stall that was long, as in a long backlog, must not shut an object for minutes.
 const MAX_DEBT: Duration = Duration::from_secs(30);
 
@@ -46,7 +46,7 @@ fn objects_that_take_all_they_can_get_share_an_eighth_of_the_time_and_leave_othe
     let (mut objects, millis) = (DearObjects::default(), Duration::from_millis);
     let (greedy, modest) = ([0, 1, 2, 3].map(|it| Key::new('l', &it.to_string())), Key::new('l', "modest"));
     let mut taken = Duration::ZERO;
-    for now in (0..100_000).step_by(100).map(millis) {
+    for now in (0..1_000_000).step_by(100).map(millis) {
         for key in greedy.iter().filter(|key| !objects.refuses(key, now)).collect::<Vec<_>>() {
             objects.charge(key, millis(200), now);
             taken += millis(200);
@@ -54,5 +54,5 @@ fn objects_that_take_all_they_can_get_share_an_eighth_of_the_time_and_leave_othe
         assert!(!objects.refuses(&modest, now));
         objects.charge(&modest, millis(1), now);
     }
-    assert!((millis(10_000)..millis(16_000)).contains(&taken), "{taken:?}");
+    assert!((millis(110_000)..millis(135_000)).contains(&taken), "{taken:?}");
 }
