@@ -101,6 +101,31 @@ class Outages:
             self.views(phone, {"milk": 30})
         self.assertEqual(self.open("north").claim("milk", "ann", sync="all")["outcome"]["quantity"], 30)
 
+    def test_a_queued_edit_takes_what_its_last_view_showed_though_the_outbox_has_more(self):
+        folder, nodes = self.folder(), self.gateway(["west"]).nodes
+        self.post("west", "add", item="milk")
+        phone, other = self.phone(folder, nodes), self.phone(folder, nodes)
+        self.views(phone, {"milk": 1})
+        phone.queue(add("milk", 2)), phone.flush()
+        self.post("west", "add", item="milk", quantity=4)
+        self.views(other, {"milk": 7})
+        phone.flush(), phone.queue({"op": "remove", "item": "milk"})
+        self.views(phone, {"milk": 4})
+
+    def test_an_edit_that_was_pending_when_its_store_was_emptied_is_reported(self):
+        folder, gateway = Path(self.folder(), "store"), self.gateway(["west"])
+        folder.symlink_to(self.folder())
+        self.post("west", "add", item="tea")
+        phone = self.phone(str(folder), gateway.nodes)
+        self.views(phone, {"tea": 1})
+        gateway.script("overloaded…")
+        lost = phone.queue(add("milk"))
+        eventually("it has been tried", lambda: phone.view().get("problem"))
+        (empty := folder.with_name("empty")).symlink_to(self.folder())
+        empty.replace(folder)
+        self.views(phone, {"tea": 1})
+        self.assertEqual(self.failures(phone), [(lost, "session_lost")])
+
     def test_an_outbox_sends_an_earlier_edit_again_if_its_node_is_out_of_reach(self):
         folder, gateway = self.folder(), self.gateway(["east", "west"])
         self.disturb().cut("east")

@@ -158,6 +158,18 @@ class Rehearsals:
         phone.queue(add("jam")), phone.flush()
         self.assertEqual(machines.items("west", self.name), {"jam": 1})
 
+    def test_adds_that_went_to_a_rehearsal_at_most_addresses_reach_their_own_cluster_too(self):
+        machines = self.machines()
+        folder = self.queue_in_an_outage(machines, add("milk"), add("milk", 2))
+        machines.found("rehearsal", ["west", "central"])
+        phone = self.phone(folder, machines.nodes)
+        self.views(phone, {"milk": 3})
+        phone.driver.close()
+        machines.kill("west", "central")
+        machines.restart(*NAMES)
+        self.views(self.phone(folder, machines.nodes), {"milk": 3, "tea": 1})
+        eventually("our cluster has the adds", lambda: machines.items("east", self.name) == {"milk": 3, "tea": 1})
+
     def test_an_outbox_delivers_its_adds_after_a_restore_at_most_addresses(self):
         machines = self.machines()
         ann = self.open_at(machines.nodes[:1])

@@ -79,19 +79,26 @@ export class Editor {
   async resend(stranded: Call): Promise<boolean> {
     const { token: latest, sent } = await this.tokenToSend(stranded);
     const { answered, tokens } = this.past.log.toResend();
-    const resent: Answered[] = [];
-    for (let left = answered.filter((entry) => !isReplaced(entry, answered)); left.length > 0; ) {
+    const [copies, needed] = [this.past.log.copiesUnder(latest), answered.filter((entry) => !isReplaced(entry, answered))];
+    const resent = needed.filter(({ edit }) => copies.has(edit.id));
+    for (let left = needed.filter(({ edit }) => !copies.has(edit.id)); left.length > 0; ) {
       const together = independent(left);
       left = left.filter((entry) => !together.includes(entry));
       const send = async (old: Answered) => ({ old, end: await this.#deliver(stranded.aside(copyOf(old, answered, resent, latest))).catch(asFailure) });
       for (const { old, end } of await Promise.all(together.map(send))) {
-        if (end instanceof Failed && end.code !== "id_expired" && !end.unixMs) return false;
-        // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-        tokens.push(end instanceof Failed ? old.token : end.token);
-        if (!(end instanceof Failed)) resent.push(old);
+        if (!(end instanceof Failed)) {
+          copies.set(old.edit.id, end.token);
+          resent.push(old);
+        } else if (end.code === "id_expired" || end.unixMs) {
+          // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
+          tokens.push(old.token);
+        } else {
+          return false;
+        }
       }
     }
-    if (resent.length > 0) this.past.resent(sent, tokens.join(","));
+    if (resent.length > 0) this.past.resent(sent, [...tokens, ...copies.values()].join(","));
+    copies.clear();
     return resent.length > 0;
   }
 

@@ -25,6 +25,7 @@ export class Log {
   #kept: Answer[];
   /** Up to this answer even `#kept` has had no room, so nothing is resent until a majority has those edits. */
   #unknownUntil = 0;
+  #copies = { under: "", tokens: new Map<string, string>() };
 
   constructor(resumed: string) {
     this.#kept = resumed ? [{ number: 1, token: resumed }] : [];
@@ -48,6 +49,12 @@ export class Log {
       this.#kept = [...this.#keptSince(oldest.knew), { number: oldest.number, token: oldest.token }];
     }
     if (this.#kept.length > MAX_KEPT_TOKENS) [this.#kept, this.#unknownUntil] = [[], this.answers];
+  }
+
+  /** The tokens of the new copies so far, by id. A rescue that has run out of time goes on from these. */
+  copiesUnder(token: string): Map<string, string> {
+    if (this.#copies.under !== token) this.#copies = { under: token, tokens: new Map() };
+    return this.#copies.tokens;
   }
 
   /** The known edits that a node must have before this one, each after those that it names itself. */

@@ -46,6 +46,7 @@ export class Outbox {
   #view?: View;
   #isViewCurrent = false;
   #problem?: string;
+  #readProblem?: string;
   #contactUntil = 0;
   #storing: Promise<unknown> = Promise.resolve();
 
@@ -110,14 +111,18 @@ export class Outbox {
     if (this.#view && this.#isViewCurrent) return this.#view;
     const state = this.#state;
     const pending = new Set(state.pending.flatMap(({ edit }) => [...itemsOf(edit)]));
-    const view = { list: state.expected(), pending, failed: state.failed, problem: this.#problem };
+    const view = { list: state.expected(), pending, failed: state.failed, problem: this.#problem ?? this.#readProblem };
     this.#isViewCurrent = true;
     return (this.#view = this.#view && looksAlike(view, this.#view) ? this.#view : view);
   }
 
   async #reread(): Promise<void> {
     await sleep(REREAD_MS, this.#closing.signal);
-    if (!this.#closing.signal.aborted) await this.#update();
+    if (this.#closing.signal.aborted) return;
+    const problem = await this.#update().then(() => undefined, describe);
+    if (problem === this.#readProblem) return;
+    [this.#readProblem, this.#isViewCurrent] = [problem, false];
+    this.#announce();
   }
 
   async #repeat(step: () => Promise<void>): Promise<void> {
@@ -271,7 +276,7 @@ export class Outbox {
 
   #noteProblem(error: unknown): void {
     this.#contactUntil = 0;
-    this.#report(error instanceof Failed ? `${error.code}: ${error.message}` : String((error as Error)?.message ?? error));
+    this.#report(describe(error));
   }
 
   #report(problem: string | undefined): void {
@@ -283,4 +288,8 @@ export class Outbox {
   #announce(): void {
     for (const look of this.#listeners) look();
   }
+}
+
+function describe(error: unknown): string {
+  return error instanceof Failed ? `${error.code}: ${error.message}` : String((error as Error)?.message ?? error);
 }

@@ -54,6 +54,8 @@ export class Queue {
   failed: FailedEdit[] = [];
   /** The latest entries that `shown` has replaced. An older view may still show them. */
   done: [number: number, id: string][] = [];
+  /** Increases that went to a cluster which seemed to have replaced theirs. If theirs returns, it gets them too. */
+  owed: Entry[] = [];
 
   static parse(text: string | undefined): Queue {
     const queue: Queue = Object.assign(new Queue(), JSON.parse(text ?? "{}"));
@@ -134,7 +136,9 @@ export class Queue {
   startAfresh(id: string, cluster: KnownCluster): void {
     for (const entry of this.#open(id)) {
       entry.token = "";
-      if (entry.cluster.id !== cluster.id) [entry.cluster, entry.after] = [cluster, []];
+      if (entry.cluster.id === cluster.id) continue;
+      this.owed.push({ ...entry, after: [] });
+      [entry.cluster, entry.after] = [cluster, []];
     }
   }
 
@@ -147,6 +151,8 @@ export class Queue {
     if (this.pending.length > 0 || this.writer !== covered.writer || this.queued !== covered.queued || this.session !== covered.session) return;
     this.done = [...this.done, ...this.entries.map(({ number, id }): [number, string] => [number, id])].slice(-MAX_ENTRIES);
     [this.shown, this.token, this.session, this.entries, this.cluster] = [list, token, token, [], cluster];
+    for (const entry of this.owed.filter((it) => it.cluster.id === cluster.id)) this.entries.push({ ...entry, number: ++this.queued });
+    this.owed = this.owed.filter((it) => it.cluster.id !== cluster.id);
   }
 
   /** The list as it will be, if nobody else edits it. */

@@ -12,8 +12,8 @@ CONNECT_SECONDS = 2.0
 MAX_IDLE_CONNECTIONS = 32
 CHUNK_BYTES = 1 << 16
 
-BROKEN = (OSError, EOFError, ValueError, asyncio.LimitOverrunError, asyncio.TimeoutError)
-"""All that a connection raises when it fails, or carries something other than HTTP."""
+BROKEN = (OSError, EOFError, ValueError, RuntimeError, asyncio.LimitOverrunError, asyncio.TimeoutError)
+"""All that a connection raises when it fails, gets no thread for its lookup, or carries something other than HTTP."""
 
 
 class Connection:

@@ -77,14 +77,14 @@ class Editor:
         """Sends the session's edits to the node that has said `session_unreachable`. Says whether it has a new token."""
         latest, sent = await self._token_to_send(stranded)
         answered, tokens = self._past.get().log.to_resend()
-        resent: list[Entry] = []
-        left = [entry for entry in answered if not is_replaced(entry, answered)]
+        copies, needed = self._past.get().log.copies_under(latest), [entry for entry in answered if not is_replaced(entry, answered)]
+        resent, left = ([entry for entry in needed if (entry.edit["id"] in copies) == is_done] for is_done in (True, False))
         while together := independent(left):
             left = [entry for entry in left if all(entry is not other for other in together)]
             sending = (self._deliver(stranded.aside(copy_of(old, answered, resent, latest))) for old in together)
             for old, end in zip(together, await asyncio.gather(*sending, return_exceptions=True), strict=True):
                 if not isinstance(end, BaseException):
-                    tokens.append(end["token"])
+                    copies[old.edit["id"]] = end["token"]
                     resent.append(old)
                 elif not isinstance(end, Failed):
                     raise end
@@ -94,7 +94,8 @@ class Editor:
                 else:
                     return False
         if resent:
-            self._past.get().resent(sent, ",".join(tokens))
+            self._past.get().resent(sent, ",".join([*tokens, *copies.values()]))
+            copies.clear()
         return bool(resent)
 
     async def _send(self, past: Past, call: Call, is_sealed: bool) -> None:

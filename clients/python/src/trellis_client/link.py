@@ -90,7 +90,7 @@ class Link:
     async def _request(self, attempts: list[Attempt]) -> None:
         try:
             connection = await self.pool.take()
-        except Exception as error:  # noqa: BLE001 - Nothing else would end these attempts.
+        except BROKEN as error:
             self._endpoint.shun()
             return self._give_up(attempts, repr(error))
         is_whole, why = False, "its response was not the answer"

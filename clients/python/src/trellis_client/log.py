@@ -18,6 +18,7 @@ class Log:
         self._kept = {1: resumed} if resumed else {}
         # Up to this answer even `_kept` has had no room, so nothing is resent until a majority has those edits.
         self._unknown_until = 0
+        self._copies: tuple[str, dict[str, str]] = ("", {})
 
     def after_fork(self) -> "Log":
         inherited = Log("")
@@ -52,6 +53,12 @@ class Log:
     def to_resend(self) -> tuple[list[Entry], list[str]]:
         """The answered edits, and tokens for all others that the session has made."""
         return [] if self._unknown_until else list(self._answered.values()), list(self._kept.values())
+
+    def copies_under(self, token: str) -> dict[str, str]:
+        """The tokens of the new copies so far, by id. A rescue that has run out of time goes on from these."""
+        if self._copies[0] != token:
+            self._copies = token, {}
+        return self._copies[1]
 
     def needed_by(self, edit: Edit) -> list[Entry]:
         """The known edits that a node must have before this one, each after those that it names itself."""

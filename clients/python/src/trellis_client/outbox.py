@@ -75,6 +75,7 @@ class AsyncOutbox:
         # The ids that the session may hold as unanswered.
         self._tried: set[str] = set()
         self._problem: str | None = None
+        self._read_problem: str | None = None
         self._storing, self._changed = asyncio.Lock(), asyncio.Event()
         self._worker: asyncio.Task[None] | None = None
 
@@ -98,7 +99,7 @@ class AsyncOutbox:
         """The caller's next edits take away only what this shows."""
         state = self._seen.viewed = self._state
         pending = frozenset(item for entry in state.pending() for item in items_of(entry.edit))
-        return View(to_list(state.expected()), pending, [FailedEdit(**failure) for failure in state.failed], self._problem)
+        return View(to_list(state.expected()), pending, [FailedEdit(**failure) for failure in state.failed], self._problem or self._read_problem)
 
     async def watch(self) -> AsyncGenerator[View, None]:
         """The view now, and again whenever it changes, until the outbox is closed."""
@@ -151,7 +152,14 @@ class AsyncOutbox:
 
     async def _reread(self) -> None:
         await asyncio.sleep(REREAD_SECONDS)
-        await self._update(None)
+        problem = None
+        try:
+            await self._update(None)
+        except Exception as error:  # noqa: BLE001 - The caller's store may raise anything.
+            problem = repr(error)
+        if problem != self._read_problem:
+            self._read_problem = problem
+            self._announce()
 
     async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
         while True:

@@ -55,11 +55,14 @@ class Queue:
     failed: list[Json] = field(default_factory=list)
     done: list[tuple[int, str]] = field(default_factory=list)
     """The numbers and ids of the latest entries that `shown` has replaced. An older view may still show them."""
+    owed: list[Entry] = field(default_factory=list)
+    """Increases that went to a cluster which seemed to have replaced theirs. If theirs returns, it gets them too."""
 
     @staticmethod
     def parse(text: str | None) -> "Queue":
         stored = json.loads(text or "{}")
-        return Queue(**{**_typed(stored), "entries": [Entry(**_typed(entry)) for entry in stored.get("entries", [])]})
+        entries = {name: [Entry(**_typed(entry)) for entry in stored.get(name, [])] for name in ("entries", "owed")}
+        return Queue(**{**_typed(stored), **entries})
 
     def text(self) -> str:
         return json.dumps(self, default=vars, separators=(",", ":"))
@@ -128,6 +131,7 @@ class Queue:
         for entry in self._open(id):
             entry.token = ""
             if entry.cluster.id != cluster.id:
+                self.owed.append(replace(entry, after=[]))
                 entry.cluster, entry.after = cluster, []
 
     def dismiss(self, number: int) -> None:
@@ -140,6 +144,10 @@ class Queue:
         self.done = [*self.done, *((entry.number, entry.id) for entry in self.entries)][-MAX_ENTRIES:]
         self.shown, self.token, self.session, self.entries = event["list"], event["token"], event["token"], []
         self.cluster = cluster
+        for entry in [entry for entry in self.owed if entry.cluster.id == cluster.id]:
+            self.owed.remove(entry)
+            self.queued += 1
+            self.entries.append(replace(entry, number=self.queued))
 
     def expected(self) -> Json:
         """The list as it will be, if nobody else edits it."""

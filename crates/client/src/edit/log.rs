@@ -1,6 +1,6 @@
 //! The edits that a session may have to send again by itself.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use trellis_api::request::Call;
@@ -26,6 +26,7 @@ pub(crate) struct Log {
     kept: Vec<(u64, String)>,
     /// Up to this answer even `kept` has had no room, so nothing is resent until a majority has those edits.
     unknown_until: Option<u64>,
+    copies: (String, HashMap<String, String>),
 }
 
 #[derive(Clone)]
@@ -98,6 +99,14 @@ impl Log {
     pub fn to_resend(&self) -> Option<(Vec<Answered>, Vec<String>)> {
         let kept = self.kept.iter().map(|(_, token)| token.clone());
         self.unknown_until.is_none().then(|| (self.answered.iter().cloned().collect(), kept.collect()))
+    }
+
+    /// The tokens of the new copies so far, by id. A rescue that has run out of time goes on from these.
+    pub fn copies_under(&mut self, token: &str) -> &mut HashMap<String, String> {
+        if self.copies.0 != token {
+            self.copies = (token.into(), HashMap::new());
+        }
+        &mut self.copies.1
     }
 
     pub fn knows(&self, id: &str) -> bool {

@@ -18,27 +18,34 @@ use crate::{Session, call};
 pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
     let Ok((latest, sent)) = session.token_to_send(terms.deadline).await else { return false };
     let Some((answered, mut tokens)) = session.past.log().to_resend() else { return false };
-    let mut resent: Vec<&Answered> = Vec::new();
-    let mut left = Vec::from_iter(answered.iter().filter(|old| !is_replaced(old, &answered)));
+    let mut copies = session.past.log().copies_under(&latest).clone();
+    let needed = answered.iter().filter(|old| !is_replaced(old, &answered));
+    let (mut resent, mut left): (Vec<_>, Vec<_>) =
+        needed.partition(|old| copies.contains_key(old.entry.id()));
     while !left.is_empty() {
         let together = take_independent(&mut left);
-        let copies = together.iter().map(|old| copy_of(old, &answered, &resent, &latest));
-        let ends = join_all(copies.map(|copy| deliver(session, copy, terms.aside(None)))).await;
+        let sent_again = together.iter().map(|old| copy_of(old, &answered, &resent, &latest));
+        let ends = join_all(sent_again.map(|copy| deliver(session, copy, terms.aside(None)))).await;
         for (old, ended) in together.into_iter().zip(ends) {
             match ended.result {
                 Ok(answer) => {
-                    tokens.push(call::token_of(&answer).into());
+                    copies.insert(old.entry.id().into(), call::token_of(&answer).into());
                     resent.push(old);
                 }
                 // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
                 Err(error) if error.code() == ErrorCode::IdExpired || error.last().unix_millis > 0 => {
                     tokens.push(old.token.clone());
                 }
-                Err(_) => return false,
+                Err(_) => {
+                    *session.past.log().copies_under(&latest) = copies;
+                    return false;
+                }
             }
         }
     }
+    session.past.log().copies_under(&latest).clear();
     if !resent.is_empty() {
+        tokens.extend(copies.into_values());
         session.past.answered(sent, &tokens.join(","), false).await;
     }
     !resent.is_empty()

@@ -64,6 +64,7 @@ pub struct Outbox {
 struct State {
     queue: Arc<Queue>,
     problem: Option<String>,
+    read_problem: Option<String>,
 }
 
 struct Shared {
@@ -107,10 +108,15 @@ impl Outbox {
 
     /// The caller's next edits take away only what this shows.
     pub fn view(&self) -> View {
-        let State { queue, problem } = &*self.changes.borrow();
+        let State { queue, problem, read_problem } = &*self.changes.borrow();
         lock(&self.shared.seen).viewed = Some(queue.clone());
         let pending = queue.pending().flat_map(|entry| &entry.edits).map(|part| part.item().into()).collect();
-        View { list: queue.expected(), pending, failed: queue.failed.clone(), problem: problem.clone() }
+        View {
+            list: queue.expected(),
+            pending,
+            failed: queue.failed.clone(),
+            problem: problem.as_ref().or(read_problem.as_ref()).cloned(),
+        }
     }
 
     /// The view at once, and after that whenever it has changed. Safe to cancel.
@@ -152,9 +158,12 @@ impl Shared {
     /// Outlasts a store that fails.
     async fn read(self: &Arc<Self>) -> Arc<Queue> {
         loop {
-            match self.update(|_| {}).await {
-                Ok(queue) => return queue,
-                Err(error) => self.report(Some(error.to_string())),
+            let read = self.update(|_| {}).await;
+            let problem = read.as_ref().err().map(ToString::to_string);
+            self.state
+                .send_if_modified(|it| std::mem::replace(&mut it.read_problem, problem) != it.read_problem);
+            if let Ok(queue) = read {
+                return queue;
             }
             tokio::time::sleep(REREAD).await;
         }

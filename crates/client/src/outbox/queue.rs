@@ -104,6 +104,9 @@ pub(super) struct Queue {
     /// The latest entries that `shown` has replaced. An older view may still show them.
     #[prost(message, repeated, tag = "9")]
     done: Vec<Done>,
+    /// Increases that went to a cluster which seemed to have replaced theirs. If theirs returns, it gets them too.
+    #[prost(message, repeated, tag = "10")]
+    owed: Vec<Entry>,
 }
 
 impl Queue {
@@ -271,7 +274,9 @@ impl Queue {
         if let Some(entry) = self.open(id).map(|at| &mut self.entries[at]) {
             entry.token.clear();
             if entry.cluster.id != cluster.id {
-                (entry.cluster, entry.after) = (cluster.clone(), Vec::new());
+                entry.after.clear();
+                self.owed.push(entry.clone());
+                entry.cluster.clone_from(cluster);
             }
         }
     }
@@ -283,6 +288,10 @@ impl Queue {
             self.done.drain(..self.done.len().saturating_sub(MAX_ENTRIES));
             self.cluster.clone_from(cluster);
             (self.shown, self.session) = (shown.clone(), shown.token.clone());
+            for entry in self.owed.extract_if(.., |it| it.cluster.id == cluster.id) {
+                self.queued += 1;
+                self.entries.push(Entry { number: self.queued, ..entry });
+            }
         }
     }
 
