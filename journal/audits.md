@@ -180,7 +180,7 @@ The [older one](#the-audit-of-an-older-commit-on-35-machines) ran on 35 machines
 ## Where it stood
 
 **The audit fails, but no run since `d29d969` has shown a forked list, a second winner, an edit that counts twice, or one that is lost for good** beyond [the one excuse](#runs).
-The last commit that it ran on is `256f2ee`, with 22 of the 37 profiles. Later changes have not been audited. The [known issues](../docs/known-issues.md) include worse faults, which its random runs have not met.
+The last commit that it ran on is `256f2ee`, with 22 of the 37 profiles. Later changes have not been audited. The [known issues](../README.md#known-issues) include worse faults, which its random runs have not met.
 
 What it still finds:
 

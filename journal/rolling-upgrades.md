@@ -49,3 +49,8 @@ So the third run failed. Its 11 came at the first stop, two seconds into the loa
 
 Recorded traffic would lack the rare messages of repair. So samples come from decoding a million random byte strings, and keeping each that shows two neighbouring words not seen before in its `Debug` text.
 That reaches every kind of message and record with no list to keep up. Such samples have no real lists inside, so three real folders and a backup are kept too.
+
+## With a real format 5
+
+The made-up format and its patch are gone, since `0a842926` is now a real previous build. `tests/upgrade/prove` with `KILLS=1` and `SCALE=0.001` passed once on an early `quick` build of format 5, on a busy machine:
+821,000 attempts, 20 kills, no violation, and all replicas alike. Five calls failed. The simulator's `--with upgrade` runs one build in both formats, so it cannot show what only the old build does.
