@@ -1,6 +1,6 @@
 # A removed add was bought through its twin
 
-Status: fixed for a session's own last 8 edits, and for the 24 newest that it saw and that some replica lacked. It is open for older ones, and cannot be fixed for all.
+Status: fixed. For edits that a token has no room to name, see [the sequel](bug-full-token-let-a-removed-add-be-bought.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The repeat of an edit that had no id moved it back
 
-Status: fixed for ids that this release's nodes make.
+Status: fixed for ids that this release's nodes make, but for a decrease whose token has seen some of the item, or that is in a batch. That one still goes with its token, and may take less than its first copy.
 
 ## Who found it
 
@@ -16,7 +16,8 @@ The first copy had seen all that its replica had, and was placed above that. The
 
 ## Fix
 
-A node marks the ids that it makes for edits, in three of their random bytes. A repeat under such an id goes 2^24 higher, as an edit does whose `after` has an unknown one. The first copy then speaks once the two meet.
+A node marks the ids that it makes for edits, in four of their random bytes. A repeat under such an id goes 2^24 higher, as an edit does whose `after` has an unknown one. The first copy then speaks once the two meet.
+At first every repeat went higher. A model that tried to break the fix had such a decrease take its session's later add (`tests/cases/afterfix-22`). So a decrease goes higher only if it has seen no increase, and cannot count by itself.
 To let a marked row speak whatever its place would have changed the rule of counting, and so waited for format 5.
 
 ## Test
@@ -25,4 +26,4 @@ To let a marked row speak whatever its place would have changed the rule of coun
 
 ## Cost
 
-Such an id has 50 random bits for each millisecond, where it had 74. If the first replica's clock was over 2^24 ahead, by such a jump of its own, the repeat still speaks.
+Such an id has 42 random bits for each millisecond, where it had 74. If the first replica's clock was over 2^24 ahead, by such a jump of its own, the repeat still speaks.

@@ -22,7 +22,7 @@ A named edit whose id has expired now gets `id_expired` from a replica that lack
 
 Ann removes milk at west, Bob adds milk at east, and Ann reads both at west. Or Bob adds it first, Ann reads, removes it, and reads again. East is cut off from west's edits, and gets the same repeat with the same token.
 It must take Bob's milk in the second history, and must not in the first. To refuse would tell Ann that an edit failed which she has seen succeed.
-At first east still said "done" on the strength of the first answer, which broke the promise that an answer means a copy on that disk. It now says `unknown`, which is true in both histories, until the first copy has come. To tell the two apart, a token would need a version vector for each edit.
+At first east still said "done" on the strength of the first answer, which broke the promise that an answer means a copy on that disk. It now tries for up to a second to get the first copy, and otherwise says `unknown`, which is true in both histories. Without that wait, a repeat that overtook its first copy failed in a healthy cluster. To tell the two apart, a token would need a version vector for each edit.
 
 The first version also stored a batch that decreases an item and then adds to it. The oracle objected: the newer token covers the batch's own add, so the decrease began to count. Such a batch gets `unknown` too.
 

@@ -1,6 +1,6 @@
 # A resent remove took its own session's later add
 
-Status: fixed.
+Status: fixed from format 5 on. Under a token of format 4 that no longer names the edit, it still takes the later add.
 
 ## Who found it
 
@@ -17,6 +17,8 @@ Behind a cut, Ann removes the milk and adds 3. She resends both at the majority,
 ## Fix
 
 If the token is from after the first answer, the copy is bound to that answer's token, less the edit itself. If `answered` is a join, or of format 4, nobody knows what the edit had seen, and the answer is `unknown`.
+
+The first form of that lost the new copies of earlier resent edits, once the first answer no longer named them. A model that tried to break the fix found it. The copy now also names each row that the sent token covers, if it is below the first answer's clock and fits its filter of unnamed ids (`tests/cases/afterfix-20`). And an answer keeps the vectors of all its batch's items, where it kept 32 (`afterfix-23`).
 
 ## Test
 

@@ -27,7 +27,7 @@ A long item's tally files each span as aligned blocks, so that a late row finds 
 ## A vector that is stuck
 
 One unseen edit of the eggs holds `saw` back for good. A session that went on changing the milk would then get `token_too_old` once its own edits were summed.
-So each edit of a long item moves a vector for that item alone over the session's rows. A token keeps 32 of those.
+So each further edit of an item moves a vector for that item alone over the session's rows. A token keeps 32 of those.
 
 ## The limit
 

@@ -21,17 +21,18 @@ The sizes are those of `crates/lattice/tests/lattice/writers.rs`. Only the last 
 | Every id whole | 11 | Three times the room, only to acknowledge what may be refused |
 | **Whole ids for writers, and the time and 16 bits of the rest** | 11 or 4 | See the limit |
 
-An id stays for 31 days. Then, or beyond 65,536 whole ids and 16,384 others, only its millisecond stays, and those melt into 64 stretches. The narrowest gaps close first.
+An id that a node made is [marked](bug-repeat-moved-an-edit-that-had-no-id.md), and is never a late first copy. One watermark does for those, so an edit without an id costs nothing.
+Any other id stays for 31 days. Then, or beyond 65,536 whole ids and 16,384 others, only its millisecond stays, and those melt into 64 stretches. The narrowest gaps close first.
 An id from a stretch is refused, so nothing counts twice whatever the clocks do.
 
 Each row says whether it is of format 5, and a collection treats its id by that. So replicas agree without a flag in the entry, and format 4's watermarks stop rising by themselves.
 
 ## The limit
 
-On a list that has had over 16,384 edits without a writer since, a writer's id that never counted gets `id_expired` if it was drawn while the list was busy. Under watermarks it was taken, at the price of the repeat that counts twice.
+On a list that has had over 16,384 edits with ids and no writer since, a writer's id that never counted gets `id_expired` if it was drawn while the list was busy. Under watermarks it was taken, at the price of the repeat that counts twice.
 Numbers do not depend on others' edits.
 
 ## Cost
 
-A list stores about 4 bytes for each collected edit of its last 30 days, up to 64 KiB, and 11 for each with a writer and an id, up to about 700 KiB. In memory those are 8 and 24 bytes.
+A list stores about 4 bytes for each collected edit of its last 30 days whose caller gave an id, up to 64 KiB, and 11 for each with a writer and an id, up to about 700 KiB. In memory those are 8 and 24 bytes.
 At rest a list of 12 items had about 500 bytes, so 125 edits a month double it. Ids leave only at a collection, so an idle list keeps them. Speed was not measured.

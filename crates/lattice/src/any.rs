@@ -125,6 +125,14 @@ impl Object for AnyObject {
         dispatch!(self, object => object.clock(), Self::Unknown(_) => 0)
     }
 
+    fn may_be_in_doubt(&self) -> bool {
+        dispatch!(self, object => object.may_be_in_doubt(), Self::Unknown(_) => false)
+    }
+
+    fn is_in_doubt(&mut self, everywhere: &Seen, operation: Option<&[u8]>) -> bool {
+        dispatch!(self, object => object.is_in_doubt(everywhere, operation), Self::Unknown(_) => false)
+    }
+
     fn unreplicated_edits(&mut self, everywhere: &Seen) -> RecentEdits {
         dispatch!(self, object => object.unreplicated_edits(everywhere), Self::Unknown(_) => RecentEdits::new())
     }

@@ -33,6 +33,10 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
         false
     }
     fn lacked_of(own: &Edited<Self>, other: &Edited<Self>, kinship: &Kinship) -> Result<Lacked, Doubt>;
+    /// Whether what the item shows can change the operation's outcome.
+    fn depends_on(_operation: &[u8], _item: &[u8]) -> bool {
+        true
+    }
     fn round(&self) -> u64 {
         0
     }
@@ -114,6 +118,14 @@ impl<T: Ordered> Object for Edited<T> {
 
     fn may_show_what_was_taken(&self) -> bool {
         self.items.may_show_what_was_taken()
+    }
+
+    fn may_be_in_doubt(&self) -> bool {
+        self.items.may_be_in_doubt()
+    }
+
+    fn is_in_doubt(&mut self, everywhere: &Seen, operation: Option<&[u8]>) -> bool {
+        self.items.is_in_doubt(everywhere, |item| operation.is_none_or(|it| T::depends_on(it, item)))
     }
 
     fn unreplicated_edits(&mut self, everywhere: &Seen) -> RecentEdits {

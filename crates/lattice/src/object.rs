@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::import::{Doubt, Kinship, Lacked};
 use crate::list::InDoubt;
-use crate::token::{ItemFilter, Name, SeenWhole};
+use crate::token::{IdBound, ItemFilter, Name, SeenWhole};
 use crate::{Dot, EditId, EditRequest, ItemKey, Key, Purpose, RecentEdits, Seen, Token};
 
 /// Two points in one lattice, `agreed ⊑ merged`.
@@ -57,6 +57,17 @@ pub trait Object: Clone + Send + 'static {
 
     /// Whether `merged` may show what one of its edits has taken away, if this is an old disk that lacks a retirement.
     fn may_show_what_was_taken(&self) -> bool {
+        false
+    }
+
+    /// Whether some edit was made under a token that covered more than it named, and `merged` still lacks that.
+    /// Costs the same however large the object is. Otherwise nothing [is in doubt](Self::is_in_doubt).
+    fn may_be_in_doubt(&self) -> bool {
+        false
+    }
+    /// Whether `merged` shows an edit that may be another copy of one which a later edit has seen. With an `operation`,
+    /// whether its outcome could depend on that. No edit that is `everywhere` has a copy that is yet to come.
+    fn is_in_doubt(&mut self, _everywhere: &Seen, _operation: Option<&[u8]>) -> bool {
         false
     }
 
@@ -236,7 +247,9 @@ pub struct Submission<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Accepted {
     pub(crate) name: Name,
+    pub(crate) ids: IdBound,
     pub(crate) items: ItemFilter,
+    pub(crate) parts: usize,
     pub(crate) seen_whole: Vec<SeenWhole>,
     /// Of a repeat: the dot of a copy that the object has.
     pub(crate) copy: Option<Dot>,

@@ -12,12 +12,12 @@ use crate::{EditBytes, Token};
 pub struct RequestId(pub [u8; 16]);
 
 impl RequestId {
-    /// In place of the last three random bytes. Another id that has them by chance comes to no harm.
-    const NODES_MARK: [u8; 3] = *b"\x7e\x11\x15";
+    /// In place of the last four random bytes. Another id that has them by chance comes to no harm.
+    const NODES_MARK: [u8; 4] = *b"\x7e\x11\x15\xed";
 
     /// An id that a node makes for an edit. Its first copy has seen all that its replica had, and a repeat has not.
     pub fn made_by_a_node(mut self) -> Self {
-        self.0[13..].copy_from_slice(&Self::NODES_MARK);
+        self.0[12..].copy_from_slice(&Self::NODES_MARK);
         self
     }
 
@@ -90,7 +90,9 @@ impl EditRequest {
     /// The token that says what it has seen. One from after its first answer may cover later edits, which it must not take.
     pub fn sight<'a>(&self, token: &'a Token) -> Cow<'a, Token> {
         let answered = self.answered.as_deref().filter(|it| token.is_from_after(self.edit_id(), Some(it)));
-        answered.and_then(|it| it.before_its_edit(self.edit_id())).map_or(Cow::Borrowed(token), Cow::Owned)
+        answered
+            .and_then(|it| it.before_its_edit(self.edit_id(), token))
+            .map_or(Cow::Borrowed(token), Cow::Owned)
     }
 
     pub fn edit_id(&self) -> EditId {

@@ -181,6 +181,11 @@ pub fn refused(refusal: Refusal) -> Error {
             "no replica in reach has all that the token covers; \
              ask the region that gave it, try again later, or drop it to read an older state",
         ),
+        Refusal::CopiesApart => (
+            ErrorCode::Behind,
+            "an item may show an edit that was also sent to a region out of reach, and has since been taken away; \
+             try again later, or remove or set that item; edits still work",
+        ),
         Refusal::Damaged => (
             ErrorCode::Behind,
             "this node's copy of the list is damaged, and no replica in reach has made up for it; try another \

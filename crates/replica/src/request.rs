@@ -193,6 +193,8 @@ pub enum Refusal {
     NotItsAnswer,
     /// The feed may have dropped receipts that follow the cursor.
     CursorExpired,
+    /// An edit here may be another copy of one that a later edit has seen, and the copy that would tell is out of reach.
+    CopiesApart,
 }
 
 impl Refusal {
@@ -213,6 +215,7 @@ impl Refusal {
                 | Self::NotAllHeard
                 | Self::SessionUnreachable
                 | Self::Behind
+                | Self::CopiesApart
                 | Self::UnverifiedId { .. }
                 | Self::LacksEarlierEdit
                 | Self::DiskFull

@@ -399,8 +399,16 @@ impl Teller {
             ["weigh", node, "under", most] => {
                 let (node, key) = (self.node(node)?, self.world.clients.keys[0].clone());
                 let bytes = self.world.stored(node, ShardId(0))?.object_bytes.get(&key).copied();
+                // Beside the ids that it remembers, at four bytes each.
+                let ids = self
+                    .world
+                    .history
+                    .attempts
+                    .iter()
+                    .filter(|it| it.call.is_edit() && it.list == key.name())
+                    .count();
                 demand!(
-                    bytes.is_some() && bytes < Some(number(most)?),
+                    bytes.is_some() && bytes < Some(number::<usize>(most)? + 4 * ids),
                     "the story went otherwise",
                     "{bytes:?} bytes"
                 );

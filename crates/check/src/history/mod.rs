@@ -99,6 +99,9 @@ pub struct Setup {
     pub no_replica_excused: bool,
     /// Shards may have moved, so a request that was passed on may have ended at a node that was still copying its list.
     pub shards_move: bool,
+    /// The cluster may have written format 4, whose tokens cover more than was seen, and whose writers' ids expire early.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_write_format_4: bool,
     /// How long the cluster remembers an outcome, if not the default hour.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outcome_memory_us: Option<u64>,
@@ -124,6 +127,7 @@ impl Setup {
             shorter(self.most_clocks_wrong_since_us, other.most_clocks_wrong_since_us);
         self.no_replica_excused |= other.no_replica_excused;
         self.shards_move |= other.shards_move;
+        self.may_write_format_4 |= other.may_write_format_4;
         self.outcome_memory_us = shorter(self.outcome_memory_us, other.outcome_memory_us);
         self.edit_memory_us = shorter(self.edit_memory_us, other.edit_memory_us);
         self.number_memory_us = shorter(self.number_memory_us, other.number_memory_us);

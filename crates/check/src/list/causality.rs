@@ -1,7 +1,8 @@
 //! What the edits of a slot had seen of each other, and so what its sets and removes take away.
 //!
 //! Tokens are opaque, so there are two bounds. An edit *surely saw* what its session had made or been shown, and what
-//! it names. It *may have seen* whatever was sent before its token was given, unless a cut lay between them. One without
+//! it names. It *may have seen* its session's edits, and whatever was sent before an answer last told that session of
+//! others', unless a cut lay between them. One without
 //! an id also surely saw what its replica had acknowledged, and may have seen whatever was sent before its answer.
 
 use fixedbitset::FixedBitSet;
@@ -17,6 +18,8 @@ use crate::{Promise, Report};
 
 /// The bounds take room for each pair of an item's edits. With more than this, its decreases may take anything.
 const MAX_EDITS_RELATED: usize = 4096;
+/// How far back a session's past is searched for an edit, before it is taken to have made that.
+const MAX_ANCESTORS: usize = 500;
 
 pub struct Causality<'a> {
     timeline: &'a Timeline<'a>,
@@ -161,7 +164,19 @@ impl<'a> Causality<'a> {
             })
         };
         let in_time = edit.parts != other.parts && !self.run.precedes(edit.horizon_us, other.sent_us);
-        other.namers.contains(&index) || in_time && !other.sides.iter().copied().any(is_cut_off)
+        let may_know = || edit.makers.iter().any(|&maker| self.may_know(maker, other));
+        other.namers.contains(&index) || in_time && may_know() && !other.sides.iter().copied().any(is_cut_off)
+    }
+
+    /// Whether the session of that attempt had made the edit, or can have been told of it.
+    fn may_know(&self, attempt: usize, edit: &Edit) -> bool {
+        let first = edit.attempts.iter().min().copied().unwrap_or(0);
+        let mut since = self.timeline.ancestors(attempt).take_while(|at| *at >= first).enumerate();
+        self.run.may_write_format_4
+            || self.timeline.attempts[attempt].may_see_replica()
+            || !self.run.precedes(self.timeline.links[attempt].told_us, edit.sent_us)
+            || !edit.is_genuine()
+            || since.any(|(count, at)| count == MAX_ANCESTORS || edit.attempts.contains(&at))
     }
 
     /// Whether its one copy was made, by an attempt of that `manner`, at a replica that had acknowledged the other edit.

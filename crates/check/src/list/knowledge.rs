@@ -247,37 +247,12 @@ impl<'a> Walk<'a> {
         slots.ones().flat_map(|slot| &edits.slots[slot].edits).for_each(|&edit| past.gone.remove(edit));
     }
 
-    /// An edit with two copies is gone for the session that took it only while its token covers the copy that it saw.
-    /// What a repeated edit takes is settled at the repeat, whose token may cover only the other copy: the session may have
-    /// dropped its first token, or let go of that copy in a resend.
-    fn make(&mut self, edit: usize, attempt: usize, past: &mut Knowledge) {
-        let (timeline, Edits { all, slots, .. }) = (self.timeline, &self.judge.edits);
-        let has_other_token = |at: &usize| timeline.attempts[*at].token != timeline.attempts[attempt].token;
-        let mut escaped = Vec::new();
-        for other in all[edit].makers.iter().copied().filter(has_other_token) {
-            let since = |first: usize| timeline.ancestors(attempt).take_while(move |at| *at >= first);
-            let was_dropped =
-                timeline.links[other].parents.iter().any(|&giver| since(giver).all(|at| at != giver));
-            let has_resent = since(other).any(|at| !timeline.attempts[at].answered_token.is_empty());
-            let is_uncovered = |it: &usize| was_dropped || has_resent && self.let_go.contains(it);
-            let copied = slots[all[edit].slot]
-                .edits
-                .iter()
-                .copied()
-                .filter(|&it| all[it].copies > 1 && !past.gone[it]);
-            escaped.extend(copied.filter(is_uncovered));
-        }
-        self.judge.make(edit, attempt, past);
-        escaped.retain(|it| !self.judge.edits.all[edit].takes.contains(it));
-        escaped.into_iter().for_each(|it| past.gone.remove(it));
-    }
-
     fn visit_attempt(&mut self, index: usize, position: u64, report: &mut Report) {
         let attempt = self.timeline.attempts[index];
         let (mut past, edits) = (self.past_of(index), self.judge.edits.of_attempt[index].clone());
         let mut shown_by_repeats: Option<Knowledge> = None;
         if !edits.is_empty() {
-            edits.for_each(|edit| self.make(edit, index, &mut past));
+            edits.for_each(|edit| self.judge.make(edit, index, &mut past));
             if !attempt.answered_token.is_empty() {
                 self.carry_over(index, &mut past);
             }

@@ -13,6 +13,10 @@ use crate::history::{Attempt, Call, SyncLevel};
 use crate::{Promise, Report};
 
 const MOST_ITEMS: usize = 50_000;
+/// A token names so many edits, and can tell so many more from others. A list remembers so many gaps between numbers.
+const MIN_NAMED: usize = 8;
+const MIN_UNTOLD: usize = 64;
+const MIN_REMEMBERED: usize = 4096;
 /// Longer tokens than this, in all, may fairly be turned away for their size.
 const MODEST_TOKEN: usize = 4096;
 
@@ -56,7 +60,8 @@ impl<'a> Causes<'a> {
         self.run.is_aged(self.run.born_us(request, first_sent_us), attempt.answered_us, memory_us)
     }
 
-    /// An id lasts for a minute. A writer's id or number lasts until a higher one is that old, or for 30 days.
+    /// An id lasts for a minute, and a writer's id or number for 30 days. Those last only until a higher one is a minute
+    /// old in format 4, and in a list that has had more edits than it remembers.
     fn may_have_expired(&self, edit: &'a Attempt) -> bool {
         let is_old = |it: &'a Attempt| self.is_aged(it, edit, self.run.edit_memory_us);
         let Some(ours) = &edit.numbered else { return edit.is_named() && is_old(edit) };
@@ -72,7 +77,30 @@ impl<'a> Causes<'a> {
             })
         };
         self.is_aged(edit, edit, self.run.number_memory_us)
-            || self.timeline.iter().any(|(_, other)| is_higher(other) && is_old(other))
+            || self.under_id(edit).iter().any(|it| it.numbered.is_none()) && is_old(edit)
+            || (self.run.may_write_format_4 || self.timeline.attempts.len() > MIN_REMEMBERED)
+                && self.timeline.iter().any(|(_, other)| is_higher(other) && is_old(other))
+            || self.timeline.attempts.len() > MIN_REMEMBERED && !edit.id.is_empty() && is_old(edit)
+    }
+
+    /// Whether the replica may have held a later edit of some item, whose token had no room to name an earlier one that
+    /// was out of reach. That one was sent to two nodes, or was one of too many to tell.
+    fn may_be_in_doubt(&self, asker: &Attempt) -> bool {
+        let is_sent = |it: &&Attempt| {
+            it.call.is_edit() && !it.answer.is_refusal() && !self.run.precedes(asker.answered_us, it.sent_us)
+        };
+        let edits = Vec::from_iter(self.timeline.attempts.iter().copied().filter(is_sent));
+        let is_sent_twice = |it: &&&'a Attempt| {
+            self.under_id(it).iter().any(|other| other.route.node != it.route.node || other.route.passed_on)
+        };
+        let items = HashSet::from_iter(
+            edits.iter().filter(is_sent_twice).flat_map(|it| it.call.parts()).map(Call::item),
+        );
+        let may_lack_a_name = |(earlier, edit): (usize, &&Attempt)| {
+            let is_of_items = || edit.call.parts().iter().any(|part| items.contains(&part.item()));
+            !edit.token.is_empty() && (earlier > MIN_UNTOLD || earlier > MIN_NAMED && is_of_items())
+        };
+        !self.run.was_healthy_for(asker) && edits.iter().enumerate().any(may_lack_a_name)
     }
 
     /// Whether the replica of `attempt` surely had a copy from one of these attempts under one name.
@@ -155,7 +183,15 @@ impl<'a> Causes<'a> {
                 )
                 && related.enumerate().all(|(count, it)| count < self.run.max_standing_edits && only_adds(it))
         };
-        if let Some(first) = self.under_id(accepted).iter().find(is_known) {
+        // Two replicas that each took one body have both in the end, and acknowledge a repeat of either.
+        let is_copy = |it: &&Attempt| {
+            it.call == accepted.call
+                && it.route.node != accepted.route.node
+                && !it.answer.is_refusal()
+                && !self.run.precedes(accepted.answered_us, it.sent_us)
+        };
+        let same_name = self.under_id(accepted);
+        if let Some(first) = same_name.iter().find(is_known).filter(|_| !same_name.iter().any(is_copy)) {
             let what = "a replica took two different edits under one number";
             report.violated(Promise::EditsCountOnce, what, [Attempt::clone(first), accepted.clone()]);
         }
@@ -224,9 +260,12 @@ impl<'a> Causes<'a> {
                 (!self.may_be_behind(attempt), "the node can judge the id, and has all that `after` names")
             }
             ErrorCode::SessionUnreachable | ErrorCode::Behind => {
-                let may_be_refilling = code == ErrorCode::Behind && self.run.may_lack_list(attempt);
+                let has_other_cause = || {
+                    code == ErrorCode::Behind
+                        && (self.run.may_lack_list(attempt) || self.may_be_in_doubt(attempt))
+                };
                 (
-                    attempt.token.is_empty() && !may_be_refilling && !attempt.route.through_library,
+                    attempt.token.is_empty() && !attempt.route.through_library && !has_other_cause(),
                     "no token was sent",
                 )
             }

@@ -22,6 +22,8 @@ pub struct Link {
     pub carried: SmallVec<[usize; 2]>,
     /// Every token that was sent came from a recorded answer.
     pub traced: bool,
+    /// The last time at which an answer behind its tokens can have told of others' edits.
+    pub told_us: u64,
     /// The furthest position that the tokens sent cover.
     pub floor: Reach,
     /// The furthest position that the answer's token covers.
@@ -62,7 +64,16 @@ impl<'a> Timeline<'a> {
                 Some(position) if position > floor.position => Reach { position, witness: index },
                 _ => floor.max(furthest(&carried)),
             };
-            links.push(Link { traced: parents.len() == tokens().count(), parents, carried, floor, reach });
+            let traced = parents.len() == tokens().count();
+            let is_known = traced && carried.len() == attempt.answered_token.split_terminator(',').count();
+            let told_by = |&at: &usize| {
+                if tells_of_others(attempts[at]) { attempts[at].answered_us } else { links[at].told_us }
+            };
+            let told_us = match is_known && !attempt.route.through_library {
+                true => parents.iter().chain(&carried).map(told_by).max().unwrap_or(0),
+                false => u64::MAX,
+            };
+            links.push(Link { traced, parents, carried, told_us, floor, reach });
             if let Some(token) = attempt.token_given() {
                 own_givers.insert((session, token.as_str()), index);
                 givers.insert(token.as_str(), index);
@@ -95,6 +106,11 @@ impl<'a> Timeline<'a> {
             Some(at)
         })
     }
+}
+
+/// The answer to an edit adds only that edit to what its session has seen, unless the edit has seen its replica.
+fn tells_of_others(attempt: &Attempt) -> bool {
+    !matches!(attempt.answer, Answer::Edited { .. }) || attempt.may_see_replica()
 }
 
 pub fn ended_us(attempt: &Attempt) -> u64 {

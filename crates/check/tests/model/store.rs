@@ -190,7 +190,6 @@ impl Store {
             if self.makes(Mistake::ResendForgetsWhatWasRead) {
                 session = State::default();
             }
-            session.join(&self.replicas[node]);
         }
         if !(self.makes(Mistake::AnswerBeforeSync) && random.random_bool(0.05)) {
             self.edits.deliver(&mut self.replicas[node], edit);

@@ -177,3 +177,22 @@ fn a_remove_that_found_nothing_left_outlives_the_one_that_was_lost() {
         &[("wipe east; final ->", None), ("wipe east; final -> milk=5", Some(RemovalsHold))],
     );
 }
+
+#[test]
+fn an_edits_answer_tells_its_session_of_no_other_edit() {
+    judge(
+        "ann west read ->\nbob west add milk 5 -> ok",
+        &[
+            (
+                "ann west add tea 1 #t -> ok; ann west remove milk #r only_seen -> ok; final -> tea=1",
+                Some(EditsSurvive),
+            ),
+            (
+                "ann west add tea 1 #t -> ok; ann west remove milk #r only_seen -> ok; final -> milk=5 tea=1",
+                None,
+            ),
+            ("ann west add milk 1 #t -> ok; ann west remove milk #r only_seen -> ok; final -> milk=5", None),
+            ("ann west add tea 1 -> ok; ann west remove milk #r only_seen -> ok; final -> tea=1", None),
+        ],
+    );
+}

@@ -71,7 +71,7 @@ fn a_token_is_too_old_only_after_many_edits() {
 }
 
 #[test]
-fn an_id_expires_after_a_minute_and_a_writers_a_minute_after_a_higher_one() {
+fn an_id_expires_after_a_minute_and_a_writers_after_thirty_days() {
     judge(
         "ann west add milk 5 #x -> ?\nann west add tea 1 n=2 -> ?\nbob west add eggs 1 #b n=0 -> ?",
         &[
@@ -79,9 +79,10 @@ fn an_id_expires_after_a_minute_and_a_writers_a_minute_after_a_higher_one() {
             ("wait 61; ann east add milk 5 #x -> id_expired", None),
             ("wait 61; ann east add milk 5 -> id_expired", Some(ErrorsJustified)),
             ("wait 61; ann east add tea 1 n=2 -> id_expired", Some(ErrorsJustified)),
-            ("wait 61; ann east add tea 1 n=1 -> id_expired", None),
+            ("wait 61; ann east add tea 1 n=1 -> id_expired", Some(ErrorsJustified)),
             ("wait 50; ann east add tea 1 n=1 -> id_expired", Some(ErrorsJustified)),
-            ("wait 61; bob east add eggs 1 #a n=0 -> id_expired", None),
+            ("wait 61; bob east add eggs 1 #a n=0 -> id_expired", Some(ErrorsJustified)),
+            ("wait 2600000; bob east add eggs 1 #b n=0 -> id_expired", None),
             ("wait 61; bob east add eggs 1 #c n=0 -> id_expired", Some(ErrorsJustified)),
         ],
     );

@@ -225,9 +225,9 @@ fn an_edit_that_a_resend_has_let_go_of_is_kept_once_it_is_read_at_another_node()
     );
 }
 
-/// The removal has seen only west's copy of the add, and its repeat changes nothing.
+/// A token with room names the add, so the removal takes either copy.
 #[test]
-fn a_repeated_removal_takes_no_second_copy_once_its_session_has_let_go_of_the_first() {
+fn a_repeated_removal_takes_a_second_copy_also_if_its_session_has_let_go_of_the_first() {
     let story = |between| {
         format!(
             "{between}bob east add milk 5 #m -> ok; ann east read -> milk=5 tea=2; \
@@ -238,9 +238,17 @@ fn a_repeated_removal_takes_no_second_copy_once_its_session_has_let_go_of_the_fi
         "bob west add milk 5 #m -> ok\nann west remove milk #r -> stale_token\nann west remove milk #r -> ok\n\
          ann west add tea 2 #x -> ok",
         &[
-            (&story("ann east add tea 2 #x token=shown answered=first -> ok; "), None),
-            (&story("ann east add tea 2 #x token=none -> ok; "), None),
+            (&story("ann east add tea 2 #x token=shown answered=first -> ok; "), Some(RemovalsHold)),
+            (&story("ann east add tea 2 #x token=none -> ok; "), Some(RemovalsHold)),
             (&story(""), Some(RemovalsHold)),
         ],
     );
+}
+
+/// Seed 8605949 of the simulator, on 0a842926.
+#[test]
+fn a_number_that_two_replicas_took_with_two_bodies_may_be_repeated_with_either() {
+    let again = "ann east add milk 7 n=1 token=none -> ok; ann east add milk 5 n=1 token=none -> ok";
+    judge("ann west add milk 5 n=1 -> ok", &[(again, None)]);
+    judge("ann west add tea 5 n=2 -> ok", &[(again, Some(EditsCountOnce))]);
 }

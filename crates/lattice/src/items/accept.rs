@@ -195,14 +195,17 @@ impl Items {
     fn check_order(&self, submission: &Submission) -> Result<Vec<EditId>, Rejected> {
         let EditRequest { after, writer, id: own, .. } = submission.request;
         let is_lacking = |id: &&RequestId| Some(**id) != *own && self.is_unknown(submission, (**id).into());
-        let judge =
-            |id: &RequestId| match self.judge_unknown(submission, (*id).into(), Age::of_id(*id, *writer)) {
-                Ok(false) if !submission.unsalvaged.contains(&(*id).into()) => {
-                    Some(Err(Rejected::LacksEarlierEdit))
-                }
-                Ok(false) | Err(Rejected::UnverifiedId) => Some(Ok(EditId::from(*id))),
-                _ => None,
-            };
+        let judge = |id: &RequestId| match self.judge_unknown(
+            submission,
+            (*id).into(),
+            Age::of_id(*id, *writer, submission.token),
+        ) {
+            Ok(false) if !submission.unsalvaged.contains(&(*id).into()) => {
+                Some(Err(Rejected::LacksEarlierEdit))
+            }
+            Ok(false) | Err(Rejected::UnverifiedId) => Some(Ok(EditId::from(*id))),
+            _ => None,
+        };
         after.iter().filter(is_lacking).filter_map(judge).collect()
     }
 

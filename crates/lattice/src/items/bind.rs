@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::binding::{NewBinding, Order};
 use super::pile::Pile;
-use super::row::{Age, Kind, MAX_PLACE, Row};
+use super::row::{Age, Kind, MAX_PLACE, Row, unpack};
 use super::{Items, Part, order};
 use crate::token::{ItemFilter, Name, OwnEdits};
 use crate::{Accepted, Dot, EditId, Point, Rejected, RequestId, Seen, Submission};
@@ -32,6 +32,8 @@ pub(super) struct Terms<'a> {
     clock: u64,
     /// The session's edits beyond `saw`.
     pub own: Option<&'a OwnEdits>,
+    /// It repeats an edit that had no id, and so does not know what that had seen.
+    is_blind_repeat: bool,
     /// Those in its `after` that only this replica would refuse.
     pub unverified: Vec<EditId>,
 }
@@ -64,7 +66,7 @@ impl Items {
         let Submission { request, token, ahead, hidden, lacks_object, .. } = *submission;
         let (id, merged) = (request.edit_id(), self.seen(Point::Merged));
         let age = match (request.id, request.writer) {
-            (Some(id), writer) => Age::of_id(id, writer),
+            (Some(id), writer) => Age::of_id(id, writer, token),
             (None, Some(writer)) if request.number > 0 => Age::Numbered(writer, request.number),
             (None, _) => return Err(Rejected::Malformed),
         };
@@ -77,8 +79,9 @@ impl Items {
         let is_blind_repeat = !request.is_first_copy
             && request.answered.is_none()
             && request.id.is_some_and(RequestId::is_made_by_a_node);
-        if let unknown @ 1.. =
-            request.after.iter().filter(is_unknown).count() as u64 + u64::from(is_blind_repeat)
+        // A decrease that went higher could take later adds.
+        let goes_higher = is_blind_repeat && parts.iter().all(|it| it.amount >= 0);
+        if let unknown @ 1.. = request.after.iter().filter(is_unknown).count() as u64 + u64::from(goes_higher)
         {
             base = base.saturating_add(unknown * ROOM_FOR_UNKNOWN_EDIT).min(MAX_PLACE);
             clock = base;
@@ -105,7 +108,9 @@ impl Items {
         parts.iter().for_each(|part| items.join(ItemFilter::of(Name::hash_of_item(part.item))));
         let accepted = Accepted {
             name,
+            ids: age.bound(),
             items,
+            parts: parts.len(),
             seen_whole: Vec::new(),
             copy: None,
             base,
@@ -114,8 +119,18 @@ impl Items {
             is_resent,
             is_repeat: false,
         };
-        let mut terms =
-            Terms { submission, id, age, batch, accepted, saw, clock, own, unverified: Vec::new() };
+        let mut terms = Terms {
+            submission,
+            id,
+            age,
+            batch,
+            accepted,
+            saw,
+            clock,
+            own,
+            is_blind_repeat,
+            unverified: Vec::new(),
+        };
         terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
         Ok(terms)
     }
@@ -138,6 +153,9 @@ impl Items {
     pub(super) fn bind(&self, terms: &Terms, item: &[u8], pile: Pile, takes: bool) -> Bound {
         let (Submission { request, token, ahead, .. }, hash) = (terms.submission, Name::hash_of_item(item));
         let in_token = token.names().filter(|it| [hash, Name::ANY_ITEM].contains(&it.item)).map(|it| it.id);
+        let unseen = token.stands_in().then(|| unpack(pile.beyond(&terms.saw))).into_iter().flatten();
+        let in_token =
+            in_token.chain(unseen.filter(|it| token.has_resent(it.id, it.dot, it.place)).map(|it| it.id));
         let in_after = request.after.iter().map(|id| EditId::from(*id));
         let [mut of_adds, mut of_takers] = <[SmallVec<[(EditId, Role); 8]>; 2]>::default();
         let (mut clock, saw) = (terms.clock, self.saw_of(terms, item));
@@ -179,17 +197,28 @@ impl Items {
         });
         let is_named = |id| of_takers.iter().any(|it| it.0 == id);
         let spans = if takes { self.spans_of(terms, item, pile, is_named) } else { Vec::new() };
+        let unnamed = self.unnamed_of(terms, item);
         let binding = |own: Option<EditId>| {
             let (names, awaits) =
                 (of_takers.iter().map(|it| it.0).chain(own), ahead.iter().filter(Dot::is_edit));
-            NewBinding::with_spans(saw.iter(), names, awaits, order, spans.iter().copied())
+            NewBinding::with_spans(saw.iter(), names, awaits, order, spans.iter().copied(), &unnamed)
         };
+        // A decrease that has seen no increase takes nothing by itself, wherever it goes.
+        if takes && terms.is_blind_repeat && terms.batch == 0 && ahead.is_empty() && request.after.is_empty()
+        {
+            let seen = binding(None);
+            if !pile.rows().any(|row| row.kind.is_increase() && pile.cx.covers(seen.get(), &row)) {
+                clock = clock.max(terms.accepted.base.saturating_add(ROOM_FOR_UNKNOWN_EDIT));
+            }
+        }
         Bound {
-            of_adds: NewBinding::new(
+            of_adds: NewBinding::with_spans(
                 [].into_iter(),
                 of_adds.iter().map(|it| it.0),
                 [].into_iter(),
                 add_order,
+                [].into_iter(),
+                &unnamed,
             ),
             of_takers: takes.then(|| binding(None)),
             with_own: (takes && terms.batch != 0).then(|| binding(Some(terms.id))),

@@ -7,7 +7,7 @@ use crate::wire::{Origins, Put, Reader};
 use crate::{Dot, EditId, Malformed, Seen, Span};
 
 /// Sized parts, read only when they are needed: the dots that it saw, the ids that it names, the dots that it awaits,
-/// its [`Order`], and from format 5 on the spans that it saw. Empty parts at the end are left out.
+/// its [`Order`], and from format 5 on the spans that it saw and the edits that it could not name. Empty parts at the end are left out.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Binding<'a> {
     bytes: &'a [u8],
@@ -36,18 +36,20 @@ impl NewBinding {
         awaits: impl Iterator<Item = Dot>,
         order: Order,
     ) -> Self {
-        Self::with_spans(saw, names, awaits, order, [].into_iter())
+        Self::with_spans(saw, names, awaits, order, [].into_iter(), &[])
     }
 
+    /// `unnamed` is as [`Binding::unnamed`] gives it.
     pub fn with_spans(
         saw: impl Iterator<Item = Dot>,
         names: impl Iterator<Item = EditId>,
         awaits: impl Iterator<Item = Dot>,
         order: Order,
         spans: impl Iterator<Item = Span>,
+        unnamed: &[u8],
     ) -> Self {
         let mut bytes = SmallVec::new();
-        write(&mut bytes, Origins::default(), saw, names, awaits, order, spans);
+        write(&mut bytes, Origins::default(), (saw, spans), (names, unnamed), awaits, order);
         Self(bytes)
     }
 
@@ -70,7 +72,7 @@ impl<'a> Binding<'a> {
         awaits: impl Iterator<Item = Dot>,
         order: Order,
     ) -> NewBinding {
-        NewBinding::with_spans(saw, names, awaits, order, self.spans())
+        NewBinding::with_spans(saw, names, awaits, order, self.spans(), self.unnamed())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -91,6 +93,9 @@ impl<'a> Binding<'a> {
         if !reader.0.is_empty() {
             read_spans(reader.sized()?, self.origins).try_for_each(|span| span.map(drop))?;
         }
+        if !reader.0.is_empty() {
+            reader.sized()?;
+        }
         reader.finish()
     }
 
@@ -104,6 +109,12 @@ impl<'a> Binding<'a> {
     #[inline]
     pub fn spans(&self) -> impl Iterator<Item = Span> + use<'a> {
         read_spans(self.part(4), self.origins).flatten()
+    }
+
+    /// Says which edits it has seen that its replica lacked, and its token did not name. See [`doubt`](super::doubt).
+    #[inline]
+    pub fn unnamed(&self) -> &'a [u8] {
+        if self.is_empty() { &[] } else { self.part(5) }
     }
 
     /// The edits that it covers whatever dots their copies have.
@@ -147,7 +158,14 @@ impl<'a> Binding<'a> {
         } else if self.reads_the_same_under(origins) {
             out.put(self.bytes);
         } else {
-            write(out, origins, self.saw(), self.names(), self.awaits(), self.order(), self.spans());
+            write(
+                out,
+                origins,
+                (self.saw(), self.spans()),
+                (self.names(), self.unnamed()),
+                self.awaits(),
+                self.order(),
+            );
         }
     }
 
@@ -167,11 +185,10 @@ impl<'a> Binding<'a> {
 fn write(
     out: &mut impl Put,
     origins: Origins,
-    saw: impl Iterator<Item = Dot>,
-    names: impl Iterator<Item = EditId>,
+    (saw, spans): (impl Iterator<Item = Dot>, impl Iterator<Item = Span>),
+    (names, unnamed): (impl Iterator<Item = EditId>, &[u8]),
     awaits: impl Iterator<Item = Dot>,
     Order { awaited, followed, held, clock }: Order,
-    spans: impl Iterator<Item = Span>,
 ) {
     let (mut part, mut skipped) = (SmallVec::<[u8; 128]>::new(), 0);
     let mut end = |part: &mut SmallVec<[u8; 128]>| {
@@ -193,5 +210,7 @@ fn write(
     }
     end(&mut part);
     write_spans(&mut part, origins, spans);
+    end(&mut part);
+    part.put(unnamed);
     end(&mut part);
 }

@@ -132,6 +132,7 @@ impl Items {
             self.retired.idle_elders(&self.seen.agreed, &pass.in_use).iter().len() as u32;
         (settled.left, settled.has_seal, self.young) = (pass.left, pass.has_seal, pass.young);
         (self.settled, self.index) = (Some(settled), None);
+        self.doubt_anew();
         if self.is_erasing() {
             self.go_on_erasing();
         }

@@ -5,6 +5,7 @@
 
 use smallvec::SmallVec;
 
+use super::doubt::Doubts;
 use super::erased::Masks;
 use super::forgotten::{Memory, stands_for};
 use super::order::PartOrder;
@@ -112,6 +113,7 @@ impl Items {
                 cx.work.add(row.binding.names().count() * NAME_TAKEN);
                 self.needs_mending |= !order.admits(&Row { is_spent, ..row });
                 retirements = retirements.max(row.binding.retirements());
+                Doubts::note(&mut self.doubts, item, &row);
                 self.index.iter_mut().for_each(|index| index.note(item, &row));
                 self.unreplicated.take_if(|record| !record.note(item, &row));
             }

@@ -82,6 +82,7 @@ impl Items {
     pub fn erase(&mut self) {
         let settled = self.settled.get_or_insert_default();
         (settled.is_erasing, settled.has_seal, settled.left.sealed_in) = (true, false, None);
+        self.doubt_anew();
         self.mask_rows(None, |_, pile| {
             pile.rows().filter(|row| pile.cx.seen.agreed.has(row.dot)).map(|row| (row, Fate::Spent)).collect()
         });

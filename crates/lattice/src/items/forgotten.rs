@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::MAX_WRITERS;
 use super::gaps::Gaps;
-use super::ids::Ids;
+use super::ids::{Ids, Kept};
 use super::row::{Age, Row};
 use crate::wire::{Put, Reader};
 use crate::{Cut, EditId, Malformed, Writer};
@@ -103,7 +103,7 @@ impl Forgotten {
     /// What has become of an edit that has no row.
     #[inline]
     pub fn recall(&self, id: EditId, age: Age) -> Memory {
-        match age.millis().map(|millis| self.ids.recall(id, millis)) {
+        match age.millis().map(|millis| self.ids.recall(id, millis, matches!(age, Age::DatedByANode(_)))) {
             None | Some(Memory::New) => self.recall_unlisted(age),
             Some(memory) => memory,
         }
@@ -117,7 +117,7 @@ impl Forgotten {
         };
         match age {
             Age::Old => Memory::Taken,
-            Age::Dated(millis) => dated(millis, self.ids_before),
+            Age::Dated(millis) | Age::DatedByANode(millis) => dated(millis, self.ids_before),
             Age::DatedBy(writer, millis) => dated(
                 millis,
                 self.writers.get(&writer).map_or(self.writers_ids_before, |past| past.ids_before),
@@ -203,8 +203,9 @@ impl Forgotten {
         passed.sort_unstable();
         for &Passed { age, id, is_listed } in &*passed {
             match age {
-                Age::Dated(millis) if is_listed => listed.push((id, millis, false)),
-                Age::DatedBy(_, millis) if is_listed => listed.push((id, millis, true)),
+                Age::Dated(millis) if is_listed => listed.push((id, millis, Kept::Marked)),
+                Age::DatedByANode(millis) => listed.push((id, millis, Kept::ByWatermark)),
+                Age::DatedBy(_, millis) if is_listed => listed.push((id, millis, Kept::Whole)),
                 Age::Numbered(writer, number) if is_listed => {
                     self.note_run(writer, (number, number), today, true)
                 }
@@ -223,7 +224,7 @@ impl Forgotten {
         age.millis().into_iter().for_each(|millis| self.gaps.note(millis, self.ids_before));
         self.ids_before = self.ids_before.max(after);
         match age {
-            Age::Old | Age::Dated(_) => {}
+            Age::Old | Age::Dated(_) | Age::DatedByANode(_) => {}
             // An id that expires early is only refused, so such writers leave room for those that have only numbers.
             Age::DatedBy(writer, _) => match self.past_of(writer, MAX_WRITERS / 2, today) {
                 Some(past) => past.ids_before = past.ids_before.max(after),

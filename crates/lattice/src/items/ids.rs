@@ -2,6 +2,7 @@
 //!
 //! An id with a writer is kept whole, so its repeat is acknowledged. Any other is kept as its time and 16 bits, so its
 //! repeat is refused, also if that has gained a writer. An id that is not here never counted, however old it is.
+//! An id that a node made is never a late first copy, so one watermark does for all those.
 //!
 //! After 30 days, or for room, an id leaves only its time, and such times melt into a few stretches. Any id from those is
 //! refused. So an id that is refused once is refused for good, and no clock can make one count twice.
@@ -30,6 +31,14 @@ struct Lists {
     whole: Vec<Whole>,
     marked: Vec<Mark>,
     stretches: Vec<Range<u64>>,
+    nodes_ids_before: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kept {
+    Whole,
+    Marked,
+    ByWatermark,
 }
 
 /// Clones of an object share it.
@@ -80,14 +89,18 @@ impl Ids {
     }
 
     #[inline]
-    pub fn recall(&self, id: EditId, millis: u64) -> Memory {
-        let Some(Lists { whole, marked, stretches }) = self.0.as_deref() else { return Memory::New };
+    pub fn recall(&self, id: EditId, millis: u64, is_a_nodes: bool) -> Memory {
+        let Some(Lists { whole, marked, stretches, nodes_ids_before }) = self.0.as_deref() else {
+            return Memory::New;
+        };
         // Nearly every id is later than all of them.
         let (mark, is_past) = (Mark::of(id, millis), |last: Option<u64>| last >= Some(millis));
         if is_past(whole.last().map(|it| it.millis))
             && whole.binary_search_by_key(&(millis, id), |it| (it.millis, it.id)).is_ok()
         {
             Memory::Taken
+        } else if is_a_nodes && millis < *nodes_ids_before {
+            Memory::Expired(*nodes_ids_before)
         } else if let Some(stretch) =
             stretches.iter().rev().take_while(|it| it.end > millis).find(|it| it.start <= millis)
         {
@@ -99,19 +112,20 @@ impl Ids {
         }
     }
 
-    /// Each comes with its time, and whether it has a writer. The days are the least and the most that the date can be.
+    /// Each comes with its time. The days are the least and the most that the date can be.
     ///
     /// A replica that is `away` may have taken a copy of any. So all are kept whole, however many, and that copy is spent.
-    pub fn note(&mut self, ids: &[(EditId, u64, bool)], (earliest, latest): (u32, u32), is_any_away: bool) {
+    pub fn note(&mut self, ids: &[(EditId, u64, Kept)], (earliest, latest): (u32, u32), is_any_away: bool) {
         if ids.is_empty() && self.is_empty() {
             return;
         }
         let lists = Arc::make_mut(self.0.get_or_insert_default());
-        for &(id, millis, has_writer) in ids {
+        for &(id, millis, kept) in ids {
             let millis = millis.min(MAX_MILLIS);
-            match has_writer || is_any_away {
-                true => lists.whole.push(Whole { millis, id, day: latest.max(day_of(millis)) }),
-                false => lists.marked.push(Mark::of(id, millis)),
+            match if is_any_away { Kept::Whole } else { kept } {
+                Kept::Whole => lists.whole.push(Whole { millis, id, day: latest.max(day_of(millis)) }),
+                Kept::Marked => lists.marked.push(Mark::of(id, millis)),
+                Kept::ByWatermark => lists.nodes_ids_before = lists.nodes_ids_before.max(millis + 1),
             }
         }
         lists.sort();
@@ -126,6 +140,7 @@ impl Ids {
             let lists = Arc::make_mut(self.0.get_or_insert_default());
             lists.whole.extend(&theirs.whole);
             lists.marked.extend(&theirs.marked);
+            lists.nodes_ids_before = lists.nodes_ids_before.max(theirs.nodes_ids_before);
             lists.stretches.extend_from_slice(&theirs.stretches);
             lists.sort();
         }
@@ -133,9 +148,12 @@ impl Ids {
 
     /// Whether `other` may have had every id that it stands in for.
     pub fn is_within(&self, other: &Self) -> bool {
-        let Some(Lists { whole, marked, stretches }) = self.0.as_deref() else { return true };
-        let is_theirs = |id, millis| other.recall(id, millis) != Memory::New;
-        whole.iter().all(|it| is_theirs(it.id, it.millis))
+        let Some(Lists { whole, marked, stretches, nodes_ids_before }) = self.0.as_deref() else {
+            return true;
+        };
+        let is_theirs = |id, millis| other.recall(id, millis, false) != Memory::New;
+        *nodes_ids_before <= other.0.as_ref().map_or(0, |it| it.nodes_ids_before)
+            && whole.iter().all(|it| is_theirs(it.id, it.millis))
             && marked.iter().all(|it| is_theirs(EditId(it.0), it.millis()))
             && stretches
                 .last()
@@ -144,22 +162,27 @@ impl Ids {
 
     /// Each has at most so many ids, or only stretches. Together they stand in for what it does.
     pub fn pieces(&self, most: usize) -> Vec<Self> {
-        let Some(Lists { whole, marked, stretches }) = self.0.as_deref() else { return Vec::new() };
+        let Some(Lists { whole, marked, stretches, nodes_ids_before }) = self.0.as_deref() else {
+            return Vec::new();
+        };
         let whole = whole.chunks(most).map(|it| Lists { whole: it.into(), ..Lists::default() });
         let marked = marked.chunks(most).map(|it| Lists { marked: it.into(), ..Lists::default() });
         let stretches = stretches.chunks(most).map(|it| Lists { stretches: it.into(), ..Lists::default() });
-        whole.chain(marked).chain(stretches).map(|it| Self(Some(Arc::new(it)))).collect()
+        let watermark = (*nodes_ids_before > 0)
+            .then(|| Lists { nodes_ids_before: *nodes_ids_before, ..Lists::default() });
+        whole.chain(marked).chain(stretches).chain(watermark).map(|it| Self(Some(Arc::new(it)))).collect()
     }
 
     /// Each time is written as the distance from the one before.
     pub fn write(&self, out: &mut Vec<u8>) {
-        let Some(Lists { whole, marked, stretches }) = self.0.as_deref() else { return };
+        let Some(Lists { whole, marked, stretches, nodes_ids_before }) = self.0.as_deref() else { return };
         let from_zero = || {
             let mut before = 0;
             move |out: &mut Vec<u8>, millis: u64| {
                 out.put_number(millis - std::mem::replace(&mut before, millis))
             }
         };
+        out.put_number(*nodes_ids_before);
         [whole.len(), marked.len(), stretches.len()].into_iter().for_each(|it| out.put_number(it as u64));
         let mut put_time = from_zero();
         for Whole { millis, id, day } in whole {
@@ -184,7 +207,8 @@ impl Ids {
                 Ok(before)
             }
         };
-        let (counts, mut lists) = ([reader.number()?, reader.number()?, reader.number()?], Lists::default());
+        let mut lists = Lists { nodes_ids_before: reader.number()?, ..Lists::default() };
+        let counts = [reader.number()?, reader.number()?, reader.number()?];
         let mut time = from_zero();
         for _ in 0..counts[0] {
             let (millis, id) = (time(reader)?, EditId(reader.fixed()?));
@@ -210,7 +234,7 @@ impl Lists {
     }
 
     fn sort(&mut self) {
-        let Self { whole, marked, stretches } = self;
+        let Self { whole, marked, stretches, .. } = self;
         whole.sort();
         whole.dedup_by_key(|it| (it.millis, it.id));
         marked.sort();
@@ -220,7 +244,7 @@ impl Lists {
     }
 
     fn bound(&mut self, first_day: u32) {
-        let Self { whole, marked, stretches } = self;
+        let Self { whole, marked, stretches, .. } = self;
         let mut dropped = Vec::from_iter(whole.extract_if(.., |it| it.day < first_day).map(|it| it.millis));
         dropped.extend(whole.drain(..whole.len().saturating_sub(MAX_WHOLE_IDS)).map(|it| it.millis));
         let expired = marked.partition_point(|it| day_of(it.millis()) < first_day);
@@ -266,8 +290,8 @@ mod tests {
     fn beyond_its_room_it_refuses_only_the_times_at_which_the_object_was_busiest() {
         let mut ids = Ids::NONE;
         let busy = (0..4).flat_map(|hour| (0..10_000).map(move |nth| hour * 3_600_000 + 10 * nth));
-        ids.note(&Vec::from_iter(busy.map(|millis| (id(millis), millis, false))), (0, 0), false);
-        let is_new = |millis| ids.recall(id(millis), millis) == Memory::New;
+        ids.note(&Vec::from_iter(busy.map(|millis| (id(millis), millis, Kept::Marked))), (0, 0), false);
+        let is_new = |millis| ids.recall(id(millis), millis, false) == Memory::New;
         assert!(!is_new(5) && !is_new(3 * 3_600_000), "one is from a stretch, and one was taken");
         assert!(is_new(1_800_000) && is_new(3 * 3_600_000 + 5));
         let mut bytes = Vec::new();
@@ -283,9 +307,9 @@ mod tests {
             let (mut ids, millis) = (Ids::NONE, |serial: u64| serial * serial * 20_000);
             for (noted, day) in passes {
                 let before = ids.clone();
-                ids.note(&Vec::from_iter(noted.iter().map(|it| (id(it.0), millis(it.0), it.1))), (day, day), false);
+                ids.note(&Vec::from_iter(noted.iter().map(|it| (id(it.0), millis(it.0), if it.1 { Kept::Whole } else { Kept::Marked }))), (day, day), false);
                 for serial in 0..400 {
-                    let [was, is] = [&before, &ids].map(|it| it.recall(id(serial), millis(serial)));
+                    let [was, is] = [&before, &ids].map(|it| it.recall(id(serial), millis(serial), false));
                     prop_assert!(is != Memory::New || was == Memory::New && noted.iter().all(|it| it.0 != serial));
                     prop_assert!(is == Memory::Taken || !noted.contains(&(serial, true)) || was != Memory::New);
                     prop_assert!(is != Memory::Taken || was == Memory::Taken || noted.contains(&(serial, true)));

@@ -6,7 +6,7 @@ use super::Items;
 use super::erased::is_mask;
 use super::row::Row;
 use super::tree::{Only, Tree};
-use crate::token::MAX_SHOWN;
+use crate::token::{IdBound, MAX_RECENT};
 use crate::{EditId, Origin, Recent, RecentEdits, Seen};
 
 /// Of a large object. It is made when it is first needed, and whatever drops rows drops it.
@@ -15,11 +15,14 @@ pub(super) struct Index {
     ids: Tree<Only<EditId>>,
     /// Oldest first.
     newest: Vec<(Origin, VecDeque<Recent>)>,
+    /// Of all that it has noted as new.
+    new_ids: IdBound,
 }
 
 impl Index {
     pub fn heap_bytes(&self) -> usize {
-        self.ids.heap_bytes() + self.newest.len() * MAX_SHOWN * size_of::<Recent>()
+        self.ids.heap_bytes()
+            + self.newest.iter().map(|it| it.1.capacity()).sum::<usize>() * size_of::<Recent>()
     }
 
     pub fn note(&mut self, item: &[u8], row: &Row) {
@@ -31,7 +34,11 @@ impl Index {
         let mut edits = RecentEdits::new();
         for (origin, newest) in &self.newest {
             let number = since.get(*origin);
-            edits.extend(newest.range(newest.partition_point(|it| it.dot.number <= number)..).copied());
+            let (first, start) = (newest.partition_point(|it| it.dot.number <= number), edits.len());
+            edits.extend(newest.range(first..).copied());
+            if first == 0 && newest.len() == MAX_RECENT {
+                (edits[start].follows_unlisted, edits[start].ids) = (true, self.new_ids);
+            }
         }
         edits
     }
@@ -41,13 +48,14 @@ impl Index {
             self.newest.push((row.dot.origin, VecDeque::new()));
             self.newest.len() - 1
         });
+        self.new_ids.join(row.age.bound());
         let newest = &mut self.newest[at].1;
-        if newest.len() == MAX_SHOWN && row.dot < newest[0].dot {
+        if newest.len() == MAX_RECENT && row.dot < newest[0].dot {
             return;
         }
         if let Err(at) = newest.binary_search_by_key(&row.dot, |it| it.dot) {
             newest.insert(at, row.recent(item));
-            newest.drain(..newest.len().saturating_sub(MAX_SHOWN));
+            newest.drain(..newest.len().saturating_sub(MAX_RECENT));
         }
     }
 }

@@ -10,6 +10,7 @@
 //! - [`order`] keeps each edit before those that have seen it, and [`mend`] repairs the batches that lack that order;
 //! - [`accept`] takes or refuses a request, with the help of [`index`], [`forgotten`] and [`ids`], and [`bind`] makes its rows;
 //! - [`unread`] binds it to the edits that its session has made since it last read;
+//! - [`doubt`] finds the items that cannot be counted until an edit's copies have met;
 //! - [`piles`] stores the rows, [`pile`] reads one item's, and [`shown`] spares a read the walk over them;
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
 //! - [`import`] takes rows from another history;
@@ -27,6 +28,7 @@ mod carry;
 mod collect;
 mod count;
 mod delta;
+mod doubt;
 mod erased;
 mod forgotten;
 mod gaps;
@@ -57,6 +59,7 @@ use std::time::Duration;
 pub(crate) use accept::{Part, Parts};
 use count::Context;
 pub use delta::seen_of_delta;
+use doubt::Doubts;
 use index::Index;
 use piles::Piles;
 use retired::Retired;
@@ -64,7 +67,7 @@ pub(crate) use row::{Kind, MAX_PLACE};
 use settled::Settled;
 pub use shadow::{changes_of_delta, shadow_of_change};
 pub use unmerged::id_of_change;
-pub(crate) use unmerged::name_of_change;
+pub(crate) use unmerged::recent_of_change;
 use unreplicated::Unreplicated;
 use work::Work;
 
@@ -120,6 +123,7 @@ pub(crate) struct Items {
     retired: Retired,
     index: Option<Box<Index>>,
     unreplicated: Option<Box<Unreplicated>>,
+    doubts: Option<Box<Doubts>>,
 }
 
 impl Items {
@@ -129,16 +133,27 @@ impl Items {
         let settled = Settled::read(&mut reader, seen.origins())?;
         let mut items = Self { seen, clock, retired, settled, ..Self::default() };
         let (mut unagreed, mut young, mut retirements, mut needs_mending) = (0, 0, 0, false);
+        let mut has_unnamed = false;
         items.piles = Piles::decode(reader, items.context(), |packed, row, is_in_order| {
             needs_mending |= !is_in_order;
             if !items.seen.agreed.has(row.dot) {
                 unagreed += 1;
                 retirements = retirements.max(row.binding.retirements());
             }
+            has_unnamed |= !row.binding.unnamed().is_empty();
             young += if items.settled().passed.has(row.dot) { 0 } else { packed.weight() };
         })?;
         (items.unagreed, items.young, items.needs_mending) = (unagreed, young, needs_mending);
         items.retired.note_named(retirements, &items.seen);
+        if has_unnamed {
+            let mut doubts = None;
+            items.piles.visit(items.context(), None, |item, pile| {
+                pile.rows()
+                    .filter(|_| !erased::is_mask(item))
+                    .for_each(|row| Doubts::note(&mut doubts, item, &row));
+            });
+            items.doubts = doubts;
+        }
         if items.piles.has_long() {
             items.warm_up();
         }
@@ -269,6 +284,7 @@ impl Items {
             self.settled.get_or_insert_default().note_checkout(bought);
             let (cx, piles) = self.piles_mut();
             piles.check_out(cx);
+            self.doubt_anew();
         }
     }
 

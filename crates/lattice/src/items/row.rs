@@ -6,9 +6,9 @@ use super::binding::Binding;
 use super::collect::MANY_ROWS;
 use super::{ITEM_OVERHEAD, MAX_BATCH, MAX_TEXT, is_name};
 use crate::table::Body;
-use crate::token::Name;
+use crate::token::{IdBound, Name};
 use crate::wire::{Few, Origins, Put, Reader, is_text};
-use crate::{Dot, EditId, MAX_AMOUNT, Malformed, Origin, Recent, RequestId, Seen, Writer};
+use crate::{Dot, EditId, MAX_AMOUNT, Malformed, Origin, Recent, RequestId, Seen, Token, Writer};
 
 /// Far beyond any real place, and low enough that no sum with one overflows.
 pub(crate) const MAX_PLACE: u64 = 1 << 60;
@@ -80,15 +80,30 @@ pub(super) enum Age {
     Dated(u64),
     DatedBy(Writer, u64),
     Numbered(Writer, u64),
+    /// As `Dated`, from format 5 on, for an id that a node made.
+    DatedByANode(u64),
 }
 
 impl Age {
-    pub fn of_id(id: RequestId, writer: Option<Writer>) -> Self {
-        writer.map_or(Self::Dated(id.unix_millis()), |writer| Self::DatedBy(writer, id.unix_millis()))
+    pub fn of_id(id: RequestId, writer: Option<Writer>, token: &Token) -> Self {
+        match writer {
+            _ if id.is_made_by_a_node() && token.is_extended() => Self::DatedByANode(id.unix_millis()),
+            Some(writer) => Self::DatedBy(writer, id.unix_millis()),
+            None => Self::Dated(id.unix_millis()),
+        }
+    }
+
+    /// The least that covers it.
+    pub fn bound(self) -> IdBound {
+        IdBound { last_millis: self.millis().unwrap_or(0), has_numbers: matches!(self, Self::Numbered(..)) }
     }
 
     pub fn millis(self) -> Option<u64> {
-        if let Self::Dated(millis) | Self::DatedBy(_, millis) = self { Some(millis) } else { None }
+        if let Self::Dated(millis) | Self::DatedBy(_, millis) | Self::DatedByANode(millis) = self {
+            Some(millis)
+        } else {
+            None
+        }
     }
 }
 
@@ -167,7 +182,13 @@ impl<'a> Row<'a> {
 
     pub fn recent(&self, item: &[u8]) -> Recent {
         let leaves_something = self.kind.can_stand() || self.batch != 0;
-        Recent { dot: self.dot, name: self.name(item), place: leaves_something.then_some(self.place) }
+        Recent {
+            dot: self.dot,
+            name: self.name(item),
+            place: leaves_something.then_some(self.place),
+            ids: self.age.bound(),
+            follows_unlisted: false,
+        }
     }
 
     /// What a standing put counts for in its list's size.
@@ -217,13 +238,16 @@ impl<'a> Row<'a> {
     fn write_numbers(&self, out: &mut Few) {
         let (age, writer, number) = match self.age {
             Age::Old => (0, None, None),
+            Age::DatedByANode(millis) => (0, None, Some(millis)),
             Age::Dated(millis) => (1, None, Some(millis)),
             Age::DatedBy(writer, millis) => (2, Some(writer), Some(millis)),
             Age::Numbered(writer, number) => (3, Some(writer), Some(number)),
         };
         let has_part = self.part != 0 || self.batch != 0;
         let flags = (u8::from(self.is_spent) * IS_SPENT) | (u8::from(has_part) * HAS_PART);
-        let is_listed = u8::from(self.is_listed && self.age != Age::Old) * IS_LISTED;
+        let is_listed =
+            u8::from(self.is_listed && self.age != Age::Old || matches!(self.age, Age::DatedByANode(_)))
+                * IS_LISTED;
         out.put_byte(self.kind as u8 | age << AGE_SHIFT | flags | is_listed);
         out.put(&self.id.0.to_le_bytes());
         if has_part {
@@ -249,6 +273,7 @@ impl<'a> Row<'a> {
             (row.part, row.batch) = (reader.byte()?, u32::from_le_bytes(reader.array()?));
         }
         row.age = match head >> AGE_SHIFT & 3 {
+            0 if row.is_listed => Age::DatedByANode(reader.number()?),
             0 => Age::Old,
             1 => Age::Dated(reader.number()?),
             2 => Age::DatedBy(Writer(reader.fixed()?), reader.number()?),

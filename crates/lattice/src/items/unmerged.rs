@@ -3,9 +3,8 @@
 //! Their object does not show them. A removal that overlooked one would be answered as done, and leave its item on the list.
 
 use super::row::{Kind, Row};
-use crate::token::Name;
 use crate::wire::{Origins, Reader};
-use crate::{Dot, EditId, Submission};
+use crate::{Dot, EditId, Recent, Submission};
 
 /// Their bindings cannot be read without their author.
 fn rows(change: &[u8]) -> impl Iterator<Item = (&[u8], Row<'_>)> {
@@ -16,8 +15,8 @@ fn rows(change: &[u8]) -> impl Iterator<Item = (&[u8], Row<'_>)> {
     })
 }
 
-pub(crate) fn name_of_change(change: &[u8]) -> Option<Name> {
-    rows(change).next().map(|(item, row)| row.name(item))
+pub(crate) fn recent_of_change(dot: Dot, change: &[u8]) -> Option<Recent> {
+    rows(change).next().map(|(item, row)| Row { dot, ..row }.recent(item))
 }
 
 /// None if it is empty.

@@ -1,4 +1,4 @@
-//! What an edit has seen of one item through its session's [own edits](OwnEdits), which lie between others' that it has not seen.
+//! What an edit has seen of one item through its session's [own edits](crate::token::OwnEdits), which lie between others' that it has not seen.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -8,8 +8,8 @@ use super::count::Fate;
 use super::pile::Pile;
 use super::row::Row;
 use super::{Items, Part};
-use crate::token::{OwnEdits, SeenWhole};
-use crate::{Dot, EditId, ItemKey, Origin, Point, Rejected, Seen, Span};
+use crate::token::SeenWhole;
+use crate::{Dot, EditId, ItemKey, Point, Rejected, Seen, Span};
 
 /// So many of an origin's rows are looked at for one request. The next goes on from there.
 const MAX_ROWS_PASSED: usize = 256;
@@ -69,41 +69,48 @@ impl Items {
         }
     }
 
-    /// How far the session has made or seen every edit of its long items.
+    /// How far the session has made or seen every edit of the items that it keeps editing.
     ///
     /// One unseen edit of another item holds its vector back for good. Its own edits would then be summed and blurred as
     /// if they were others', and it would get `token_too_old`.
     pub(super) fn seen_whole(&self, terms: &Terms, parts: &[Part]) -> Vec<SeenWhole> {
-        let Some(own) = terms.own.filter(|_| self.piles.has_long()) else { return Vec::new() };
-        let items = BTreeSet::from_iter(parts.iter().map(|part| part.item)).into_iter();
-        let piles =
-            items.map(|item| (item, self.piles.get(self.context(), item))).filter(|it| it.1.long.is_some());
-        let whole = |(item, pile)| {
-            Some(SeenWhole {
-                item: ItemKey::of(item),
-                seen: self.pass_own_rows(own, pile, &self.saw_of(terms, item))?,
-                is_shown: false,
-            })
+        if terms.accepted.was_current || terms.accepted.saw_all || terms.own.is_none() && parts.len() == 1 {
+            return Vec::new();
+        }
+        let whole = |item: &[u8]| {
+            let (seen, passed) = self.pass_own_rows(terms, item)?;
+            let own_rows = passed + parts.iter().filter(|part| part.item == item).count();
+            let is_kept = terms.own.is_some_and(|own| own.seen_whole(item).is_some());
+            (is_kept || own_rows > 1).then(|| SeenWhole { item: ItemKey::of(item), seen, is_shown: false })
         };
-        piles.filter_map(whole).collect()
+        BTreeSet::from_iter(parts.iter().map(|part| part.item)).into_iter().filter_map(whole).collect()
     }
 
-    fn pass_own_rows(&self, own: &OwnEdits, pile: Pile, saw: &Seen) -> Option<Seen> {
+    /// Goes through each origin's rows of the item until one is another's. Also says how many it has passed.
+    fn pass_own_rows(&self, terms: &Terms, item: &[u8]) -> Option<(Seen, usize)> {
+        let (pile, saw) = (self.piles.get(self.context(), item), self.saw_of(terms, item));
         // A sum's rows have the dots of some edits, and the amounts of others.
         let has_seen = |dot: Dot| saw.iter().any(|it| self.retired.reach(it, dot.origin) >= dot.number);
-        if !pile.count(Point::Merged).seals().all(|seal| seal.binding.saw().all(has_seen)) {
+        if self.settled().has_seal
+            && !pile.count(Point::Merged).seals().all(|seal| seal.binding.saw().all(has_seen))
+        {
             return None;
         }
-        let last_own = |origin: Origin| {
-            let rows = pile.within(Span { origin, after: saw.get(origin), last: u64::MAX });
-            rows.map(|row| row.dot)
-                .take_while(|dot| own.spans.around(*dot).is_some())
-                .take(MAX_ROWS_PASSED)
-                .last()
-        };
-        let has_no_shadow = |dot: &Dot| self.seen.merged.get(dot.shadow().origin) == 0;
-        let passed = self.seen.merged.iter().filter(has_no_shadow).filter_map(|last| last_own(last.origin));
-        Some(passed.collect()).filter(|it: &Seen| !it.is_empty())
+        let (mut seen, mut passed) = (Seen::NONE, 0);
+        let is_own = |dot: Dot| terms.own.is_some_and(|own| own.spans.around(dot).is_some());
+        let has_no_shadow = |last: &Dot| self.seen.merged.get(last.shadow().origin) == 0;
+        for last in self.seen(Point::Merged).iter().filter(|it| !saw.has(*it)).filter(has_no_shadow) {
+            let span = Span { origin: last.origin, after: saw.get(last.origin), last: last.number };
+            let mut dots = pile.within(span).map(|row| row.dot).enumerate().peekable();
+            while let Some((_, dot)) = dots.next_if(|(nth, dot)| *nth < MAX_ROWS_PASSED && is_own(*dot)) {
+                seen.add(dot);
+                passed += 1;
+            }
+            if dots.peek().is_none() {
+                seen.add(last);
+            }
+        }
+        Some((seen, passed))
     }
 
     fn lacks(&self, terms: &Terms, span: Span) -> bool {

@@ -265,6 +265,12 @@ impl Ordered for Round {
         })
     }
 
+    fn depends_on(operation: &[u8], item: &[u8]) -> bool {
+        Operation::decode(operation).is_ok_and(|it| {
+            matches!(it, Operation::Checkout { .. }) || it.claimed().any(|claimed| claimed.as_bytes() == item)
+        })
+    }
+
     fn round(&self) -> u64 {
         self.round
     }

@@ -7,7 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::{
-    Answer, Extension, ItemFilter, ItemKey, MAX_OWN, MAX_SHOWN, Name, Named, Role, SeenWhole, Token,
+    Answer, Extension, IdBound, ItemFilter, ItemKey, MAX_OWN, MAX_SHOWN, Name, Named, Role, SeenWhole, Token,
+    Unnamed,
 };
 use crate::items::MAX_PLACE;
 use crate::spans::{read_spans, write_spans};
@@ -31,6 +32,8 @@ const NAME_BYTES: usize = 12;
 const HAS_OWN_EDITS: u8 = 1;
 const HAS_UNREAD_DOTS: u8 = 2;
 const IS_ONE_ANSWER: u8 = 4;
+const HAS_UNNAMED: u8 = 8;
+const HAS_ID_BOUND: u8 = 16;
 
 impl Token {
     pub fn write(&self, out: &mut impl Put) {
@@ -137,11 +140,13 @@ fn read_near(reader: &mut Reader, seen: &Seen) -> Result<Option<Dot>, Malformed>
 
 impl Extension {
     fn write(&self, out: &mut impl Put, origins: Origins) {
-        let Self { own, unread_others, is_one_answer } = self;
+        let Self { own, unread_others, unnamed, ids, is_one_answer, sent: _ } = self;
         let parts = [
             (HAS_OWN_EDITS, !own.is_empty()),
             (HAS_UNREAD_DOTS, !unread_others.is_empty()),
             (IS_ONE_ANSWER, *is_one_answer),
+            (HAS_UNNAMED, !unnamed.dots.is_empty()),
+            (HAS_ID_BOUND, *ids != IdBound::default()),
         ];
         out.put_byte(parts.iter().map(|(flag, is_set)| flag * u8::from(*is_set)).sum());
         if !own.is_empty() {
@@ -159,6 +164,12 @@ impl Extension {
         }
         if !unread_others.is_empty() {
             origins.put_seen(out, unread_others);
+        }
+        if !unnamed.dots.is_empty() {
+            unnamed.write(out, origins);
+        }
+        if *ids != IdBound::default() {
+            ids.write(out);
         }
     }
 
@@ -179,6 +190,12 @@ impl Extension {
         }
         if parts & HAS_UNREAD_DOTS != 0 {
             extension.unread_others = origins.read_seen(reader)?;
+        }
+        if parts & HAS_UNNAMED != 0 {
+            extension.unnamed = Unnamed::read(reader, origins)?;
+        }
+        if parts & HAS_ID_BOUND != 0 {
+            extension.ids = IdBound::read(reader)?;
         }
         Ok(extension)
     }

@@ -8,15 +8,17 @@
 mod encoding;
 mod names;
 mod own;
+mod unnamed;
 
-use names::{MAX_OWN, Named, Role};
-pub(crate) use names::{MAX_SHOWN, Name};
+use names::{MAX_OWN, MAX_SHOWN, Named, Role};
+pub(crate) use names::{MAX_RECENT, Name};
 pub use names::{Recent, RecentEdits};
 pub use own::ItemKey;
 pub(crate) use own::{ItemFilter, OwnEdits, SeenWhole};
 use serde::{Deserialize, Serialize};
+pub(crate) use unnamed::{IdBound, Unnamed};
 
-use crate::items::{MAX_PLACE, name_of_change};
+use crate::items::{MAX_PLACE, recent_of_change};
 use crate::{Accepted, Dot, EditId, Frontier, Seen, Span};
 
 /// It shares a byte with the flags.
@@ -50,8 +52,13 @@ struct Extension {
     own: OwnEdits,
     /// Others' edits that `saw` has passed and some replica may lack, until a read puts them in `others`.
     unread_others: Seen,
+    unnamed: Unnamed,
+    /// Of the edits that it names, or has no room to.
+    ids: IdBound,
     /// It is the token of an edit's answer, and nothing has been joined to it.
     is_one_answer: bool,
+    /// The token that was sent, if this one [stands in](Token::before_its_edit) for it. It never travels.
+    sent: Option<Token>,
 }
 
 /// What a second copy of an edit needs in order to mean the same as the one that was answered.
@@ -108,6 +115,10 @@ impl Token {
         self.extension.as_ref().map(|it| &it.own).filter(|it| !it.is_empty())
     }
 
+    pub(crate) fn unnamed(&self) -> Option<(&Unnamed, IdBound)> {
+        self.extension.as_ref().map(|it| (&it.unnamed, it.ids))
+    }
+
     /// Whether its edits take that copy by its dot.
     pub(crate) fn has_seen(&self, dot: Dot) -> bool {
         self.saw.has(dot) || self.own().is_some_and(|own| own.spans.around(dot).is_some())
@@ -152,15 +163,30 @@ impl Token {
     }
 
     /// Of the answer to that edit: a token that has seen what the edit had.
-    pub(crate) fn before_its_edit(&self, id: EditId) -> Option<Self> {
+    pub(crate) fn before_its_edit(&self, id: EditId, sent: &Self) -> Option<Self> {
         let answer = self.answer.filter(|it| it.is_to(id))?;
         let (mut token, copy) = (Self { clock: answer.base, ..self.clone() }, self.named(id)?.dot?);
         let extension = token.extension.as_mut().filter(|it| it.is_one_answer)?;
+        extension.sent = Some(sent.clone());
         extension.own.spans.drop_if_last(copy);
         let before = |dot: Dot| Dot { number: dot.number - u64::from(dot == copy), ..dot };
-        token.saw = token.saw.iter().map(before).collect();
+        for seen in extension.own.whole.iter_mut().map(|it| &mut it.seen).chain([&mut token.saw]) {
+            *seen = seen.iter().map(before).collect();
+        }
         token.names.retain(|it| it.name.id != id);
         Some(token)
+    }
+
+    /// Of a token that stands in for a later one: whether that covers a new copy of an edit which this had no room to name.
+    /// A resent edit keeps its place, so those that came later are above this one's clock.
+    pub(crate) fn has_resent(&self, id: EditId, dot: Dot, place: u64) -> bool {
+        let is_sent = |it: &Extension| it.sent.as_ref().is_some_and(|sent| sent.has_seen(dot));
+        place <= self.clock
+            && self.extension.as_ref().is_some_and(|it| is_sent(it) && it.unnamed.ids.may_have(id))
+    }
+
+    pub(crate) fn stands_in(&self) -> bool {
+        self.extension.as_ref().is_some_and(|it| it.sent.is_some())
     }
 
     /// For an answer that shows no edits, from an object that had come so far.
@@ -181,6 +207,8 @@ impl Token {
         }
         if let Some(extension) = &mut self.extension {
             self.others.join(&std::mem::take(&mut extension.unread_others));
+            // `recent` has all of them that some replica may still lack.
+            (extension.unnamed, extension.ids) = Default::default();
         }
         let of_others = |last: Dot| match self.last_new_of_others(last, recent) {
             Some(number) => Dot { number: number.max(self.others.get(last.origin)), ..last },
@@ -219,6 +247,19 @@ impl Token {
             own.keep_whole(items.len());
         }
         let is_of_items = |it: &&Recent| items.iter().any(|item| item.in_a_name() == it.name.item);
+        // The name of a batch would cover its other items too.
+        for other in recent.iter().filter(|it| !items.is_empty() && seen.has(it.dot) && !is_of_items(it)) {
+            let is_unnamed = other.name.item == Name::ANY_ITEM && self.named(other.name.id).is_none();
+            let Some(extension) = self.extension.as_mut().filter(|_| is_unnamed || other.follows_unlisted)
+            else {
+                continue;
+            };
+            extension.ids.join(other.ids);
+            match other.follows_unlisted {
+                true => extension.unnamed.add_all_before(other),
+                false => extension.unnamed.add(other.dot, other.name),
+            }
+        }
         self.name_shown(&Vec::from_iter(recent.iter().filter(is_of_items).copied()), seen);
         self.undisturbed = 0;
         self.shorten();
@@ -226,11 +267,11 @@ impl Token {
 
     /// The same for a change that the object has yet to get back. The frontier leaves it out, since it may turn out to be lost.
     pub fn refresh_by_unmerged(&mut self, items: &[ItemKey], dot: Dot, change: &[u8]) {
-        let Some(name) = name_of_change(change).filter(|_| !self.saw.has(dot)) else { return };
+        let Some(recent) = recent_of_change(dot, change).filter(|_| !self.saw.has(dot)) else { return };
         if !self.is_extended() {
             self.saw.add(dot);
         }
-        let (seen, recent) = (Seen::from_iter([dot]), [Recent { dot, name, place: Some(0) }]);
+        let (seen, recent) = (Seen::from_iter([dot]), [recent]);
         match self.is_extended() {
             true => self.see_items(items, &seen, false, &recent),
             false => self.name_shown(&recent, &seen),
@@ -242,7 +283,19 @@ impl Token {
     /// `made` has the dot that the request has added to the object, if any, and no other edit of the object.
     pub fn note_edit(
         &mut self,
-        Accepted { name, items, seen_whole, copy, base, was_current, saw_all, is_resent, is_repeat }: Accepted,
+        Accepted {
+            name,
+            ids,
+            items,
+            parts,
+            seen_whole,
+            copy,
+            base,
+            was_current,
+            saw_all,
+            is_resent,
+            is_repeat,
+        }: Accepted,
         made: Option<Span>,
         frontier: &Frontier,
         clock: u64,
@@ -257,8 +310,21 @@ impl Token {
         };
         if let Some(extension) = &mut self.extension {
             extension.own.extend(made.into_iter().chain(copy.map(Span::of)), items);
-            seen_whole.into_iter().for_each(|it| extension.own.note_whole(it));
-            extension.own.keep_whole(0);
+            for mut whole in seen_whole {
+                whole.seen.join(
+                    extension
+                        .own
+                        .whole
+                        .iter()
+                        .find(|it| it.item == whole.item)
+                        .map_or(&Seen::NONE, |it| &it.seen),
+                );
+                let follows = |it: &Span| it.after <= whole.seen.get(it.origin).max(self.saw.get(it.origin));
+                made.filter(follows).into_iter().for_each(|it| _ = whole.seen.add(it.last_dot()));
+                extension.own.note_whole(whole);
+            }
+            extension.own.keep_whole(parts);
+            extension.ids.join(ids);
             extension.own.spans.move_into(&mut self.saw);
             let dot = if is_repeat { copy } else { made.map(Span::last_dot) };
             self.add_name(Named { name, role: Role::Own, dot });
@@ -324,6 +390,12 @@ impl Token {
             ours.own.blurred.join(&theirs.own.blurred);
             ours.own.items.join(theirs.own.items);
             theirs.own.whole.iter().for_each(|it| ours.own.note_whole(it.clone()));
+            // A token that covers those edits has accounted for them, and may know that they have spread.
+            if other.saw.covers(&ours.unnamed.dots) {
+                ours.unnamed = Unnamed::default();
+            }
+            ours.unnamed.join(&theirs.unnamed);
+            ours.ids.join(theirs.ids);
             ours.unread_others.join(&theirs.unread_others);
         }
         self.extension.iter_mut().for_each(|it| it.is_one_answer = false);
@@ -379,12 +451,11 @@ impl Token {
     /// Of an origin's edits up to `last` that some replica may lack, the last that is new to the session, or else 0.
     /// None if there are no such edits.
     fn last_new_of_others(&self, last: Dot, recent: &[Recent]) -> Option<u64> {
-        let listed = recent.iter().filter(|it| it.dot.origin == last.origin);
-        let shown = listed.clone().filter(|it| it.dot <= last);
-        let oldest = shown.clone().map(|it| it.dot).min()?;
+        let shown = recent.iter().filter(|it| it.dot.origin == last.origin && it.dot <= last);
+        let oldest = shown.clone().min_by_key(|it| it.dot)?;
         let new = shown.filter(|it| !self.has_seen(it.dot) && !self.is_own(it.name.id));
         // A run of the session's own may have crowded the others out.
-        let run = self.own().filter(|_| listed.count() >= MAX_SHOWN).and_then(|own| own.spans.around(oldest));
+        let run = self.own().filter(|_| oldest.follows_unlisted).and_then(|own| own.spans.around(oldest.dot));
         Some(new.map(|it| it.dot.number).fold(run.map_or(0, |it| it.after), u64::max))
     }
 }

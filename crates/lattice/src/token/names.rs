@@ -5,11 +5,14 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Token;
+use super::unnamed::IdFilter;
+use super::{IdBound, Token};
 use crate::{Dot, EditId, Seen};
 
 pub(super) const MAX_OWN: usize = 8;
-pub(crate) const MAX_SHOWN: usize = 24;
+pub(super) const MAX_SHOWN: usize = 24;
+/// Of each origin, so many of the newest are [recent](RecentEdits).
+pub(crate) const MAX_RECENT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Name {
@@ -62,9 +65,12 @@ pub struct Recent {
     pub(crate) name: Name,
     /// None if it leaves nothing that a later edit could take.
     pub(crate) place: Option<u64>,
+    /// Covers its id.
+    pub(crate) ids: IdBound,
+    /// Its origin may have earlier ones, which are left out. `ids` covers those too.
+    pub(crate) follows_unlisted: bool,
 }
 
-/// It has at least each origin's newest [`MAX_SHOWN`].
 pub type RecentEdits = SmallVec<[Recent; 4]>;
 
 impl Token {
@@ -95,7 +101,7 @@ impl Token {
     /// Names the newest that `seen` covers, as far as there is room beside those that it names already.
     pub(super) fn name_shown(&mut self, recent: &[Recent], seen: &Seen) {
         let room = MAX_SHOWN.saturating_sub(self.count(Role::Shown));
-        if recent.is_empty() || room == 0 {
+        if recent.is_empty() {
             return;
         }
         let mut named = IdFilter::default();
@@ -105,7 +111,15 @@ impl Token {
         let mut new: SmallVec<[_; MAX_SHOWN]> = recent.iter().filter(is_new).collect();
         new.sort_unstable_by_key(|it| (it.place, it.dot));
         new.dedup_by_key(|it| it.name.id);
-        let newest = &new[new.len().saturating_sub(room)..];
+        let (older, newest) = new.split_at(new.len().saturating_sub(room));
+        if let Some(extension) = &mut self.extension {
+            older.iter().for_each(|it| extension.unnamed.add(it.dot, it.name));
+            recent
+                .iter()
+                .filter(|it| it.follows_unlisted)
+                .for_each(|it| extension.unnamed.add_all_before(it));
+            recent.iter().for_each(|it| extension.ids.join(it.ids));
+        }
         self.names.reserve(newest.len());
         for &&Recent { name, dot, .. } in newest {
             let new = Named { name, role: Role::Shown, dot: self.is_extended().then_some(dot) };
@@ -114,6 +128,13 @@ impl Token {
                 false => self.names.push(new),
             }
             named.add(name.id);
+        }
+    }
+
+    /// Every replica has these edits, so none needs their names.
+    pub fn note_spread(&mut self, everywhere: &Seen) {
+        if let Some(extension) = self.extension.as_mut().filter(|it| everywhere.covers(&it.unnamed.dots)) {
+            extension.unnamed = Default::default();
         }
     }
 
@@ -137,21 +158,11 @@ impl Token {
         let mut excess = [shown.saturating_sub(MAX_SHOWN), own.saturating_sub(MAX_OWN), 0, 0];
         self.names.retain(|it| {
             let left = &mut excess[it.role as usize];
-            std::mem::replace(left, left.saturating_sub(1)) == 0
+            let stays = std::mem::replace(left, left.saturating_sub(1)) == 0;
+            if let (false, Some(dot), Some(extension)) = (stays, it.dot, &mut self.extension) {
+                extension.unnamed.add(dot, it.name);
+            }
+            stays
         });
-    }
-}
-
-/// A Bloom filter, which spares most searches through a token's names. An id is a hash already.
-#[derive(Default)]
-struct IdFilter([u64; 4]);
-
-impl IdFilter {
-    fn add(&mut self, id: EditId) {
-        self.0[id.0 as usize / 64 % 4] |= 1 << (id.0 % 64);
-    }
-
-    fn may_have(&self, id: EditId) -> bool {
-        self.0[id.0 as usize / 64 % 4] & 1 << (id.0 % 64) != 0
     }
 }

@@ -69,12 +69,15 @@ impl OwnEdits {
         self.keep_whole(MAX_SEEN_WHOLE + MAX_BATCH);
     }
 
-    /// Drops the oldest, but not the `newest`.
+    /// Drops the oldest, those that were shown last, but none of the `newest`.
     pub fn keep_whole(&mut self, newest: usize) {
-        let excess = self.whole.len().saturating_sub(newest.max(MAX_SEEN_WHOLE));
-        for dropped in self.whole.drain(..excess).filter(|it| it.is_shown) {
-            self.blurred.join(&dropped.seen);
-            self.items.join(ItemFilter::of(dropped.item.in_a_name()));
+        while self.whole.len() > newest.max(MAX_SEEN_WHOLE) {
+            let older = &self.whole[..self.whole.len() - newest];
+            let dropped = self.whole.remove(older.iter().position(|it| !it.is_shown).unwrap_or(0));
+            if dropped.is_shown {
+                self.blurred.join(&dropped.seen);
+                self.items.join(ItemFilter::of(dropped.item.in_a_name()));
+            }
         }
     }
 

@@ -2,15 +2,17 @@
 //!
 //! It knows no rule of counting. It demands that what shows follows from the edits and the entries alone: a replica
 //! agrees with its own reload, and with twins that get the same in another order, never collect, or keep every item long.
+//! And each token must take what its session has [seen](crate::seen).
 
 use std::sync::Mutex;
 
 use rand::prelude::*;
 use trellis_lattice::list::{MAX_BATCH, Operation};
-use trellis_lattice::{Cut, EditRequest, MAX_AMOUNT, Object, Point, RequestId, Seen, Token, Writer};
+use trellis_lattice::{Cut, Dot, EditRequest, MAX_AMOUNT, Object, Point, RequestId, Seen, Token, Writer};
 
 use crate::oracle::{Op, Part};
 use crate::replica::{Entry, Replica, Sent, id};
+use crate::seen::Known;
 use crate::world::{Met, Verdict, encode, plain_result};
 
 const REPLICAS: usize = 3;
@@ -21,7 +23,7 @@ const MAX_SHORT_ROWS: usize = 32;
 #[derive(Default)]
 struct Session {
     /// Of all its answers, oldest first.
-    tokens: Vec<Token>,
+    tokens: Vec<Known>,
     writer: u64,
     numbers: u64,
 }
@@ -31,9 +33,13 @@ struct Request {
     session: usize,
     parts: Vec<Part>,
     request: EditRequest,
-    token: Token,
+    token: Known,
     /// The tokens of its answers.
-    answers: Vec<Token>,
+    answers: Vec<Known>,
+    /// The one of those that it is sent with.
+    answered: Option<Known>,
+    /// Of its copies.
+    dots: Vec<Dot>,
 }
 
 /// Each seed has its own.
@@ -52,6 +58,8 @@ struct History {
     sessions: Vec<Session>,
     requests: Vec<Request>,
     changes: Vec<Sent>,
+    /// So many changes came before any request, and every replica has them.
+    first_edits: u64,
     /// With the outcome of each.
     log: Vec<(Entry, Vec<u8>)>,
     /// What all replicas had when they last met.
@@ -78,6 +86,7 @@ impl History {
             habits,
             requests: vec![],
             changes: vec![],
+            first_edits: 0,
             log: vec![],
             stable: Cut::default(),
             told: vec![],
@@ -87,8 +96,15 @@ impl History {
 
     fn run(&mut self) -> Verdict {
         for nth in 0..*[0, 0, MAX_SHORT_ROWS - 6, MAX_SHORT_ROWS + 2].choose(&mut self.rng).unwrap() {
-            let edit = encode(&[("milk", Op::Change([1, -1][nth % 2]))]);
-            self.changes.push(self.replicas[0].try_plain(&edit).unwrap());
+            let parts = vec![("milk", Op::Change([1, -1][nth % 2]))];
+            let request = EditRequest {
+                edit: encode(&parts),
+                id: Some(id(1, nth as u64)),
+                is_first_copy: true,
+                ..Default::default()
+            };
+            self.changes.extend(self.replicas[0].submit(&request, &Token::default()).unwrap().1);
+            self.first_edits += 1;
         }
         self.heal()?;
         let weights = [12, 6, 3, 4, 1, 1, 1].map(|most| most * self.rng.random_range(1..5));
@@ -113,7 +129,8 @@ impl History {
             }
         }
         self.heal()?;
-        (0..REPLICAS).try_for_each(|at| self.check(at))
+        (0..REPLICAS).try_for_each(|at| self.check(at))?;
+        self.check_tokens()
     }
 
     fn note(&mut self, case: &'static str, is_so: bool) {
@@ -140,9 +157,9 @@ impl History {
     }
 
     /// Mostly its latest. Otherwise an older one, several joined, or none.
-    fn draw_token(&mut self, session: usize) -> Token {
+    fn draw_token(&mut self, session: usize) -> Known {
         let (r, tokens) = (&mut self.rng, &self.sessions[session].tokens);
-        let mut token = Token::default();
+        let mut token = Known::default();
         match r.random_range(0..8) {
             0 => {}
             1 => token = tokens.choose(r).cloned().unwrap_or_default(),
@@ -197,7 +214,15 @@ impl History {
             5 => request.id = Some(id(r.random_range(50..200), now)),
             _ => {}
         }
-        self.requests.push(Request { session, parts, request, token, answers: vec![] });
+        self.requests.push(Request {
+            session,
+            parts,
+            request,
+            token,
+            answers: vec![],
+            answered: None,
+            dots: vec![],
+        });
         self.send(self.requests.len() - 1, self.requests[self.requests.len() - 1].clone(), at)
     }
 
@@ -214,13 +239,15 @@ impl History {
             again.request.after = self.draw_after();
         }
         if self.rng.random() {
-            again.request.answered = again.answers.choose(&mut self.rng).cloned().map(Box::new);
+            again.answered = again.answers.choose(&mut self.rng).cloned();
+            again.request.answered = again.answered.as_ref().map(|it| it.token.clone().into());
         }
         self.send(index, again, at)
     }
 
     fn send(&mut self, index: usize, sent: Request, at: usize) -> Verdict {
-        let (Request { session, parts, request, token, .. }, replica) = (&sent, &mut self.replicas[at]);
+        let (Request { session, parts, request, .. }, replica) = (&sent, &mut self.replicas[at]);
+        let token = &sent.token.token;
         let (due, is_behind) = (plain_result(replica.shown(), parts), replica.read(token.clone()).is_none());
         let taken = replica.submit(request, token);
         self.told.push(format!(
@@ -236,7 +263,16 @@ impl History {
         if request.is_first_copy && !request.only_seen && !is_behind && replica.shown() != due {
             return Err(format!("an edit that has seen everything does not give {due:?}"));
         }
-        let answer = replica.token_of_edit(token.clone(), request, accepted);
+        let (token, mut answer) =
+            (replica.token_of_edit(token.clone(), request, accepted), sent.token.clone());
+        self.requests[index].dots.extend(change.as_ref().map(|it| it.dot));
+        sent.answered.iter().for_each(|it| answer.join(it));
+        answer.requests.insert(index);
+        if request.is_first_copy && !request.only_seen {
+            answer.requests.extend(self.requests_at(at));
+            answer.has_seen_a_replica = true;
+        }
+        (answer.token, answer.may_lack_some) = (token, answer.may_lack_some || sent.answered.is_some());
         self.requests[index].answers.push(answer.clone());
         self.sessions[*session].tokens.push(answer);
         self.note("a resent batch", change.is_some() && request.answered.is_some() && parts.len() > 1);
@@ -248,9 +284,38 @@ impl History {
     fn read(&mut self, at: usize) {
         let session = self.rng.random_range(0..self.sessions.len());
         let token = self.draw_token(session);
-        let answer = self.replicas[at].read(token);
+        let answer = self.replicas[at].read(token.token.clone());
+        let requests = self.requests_at(at).chain(token.requests).collect();
+        let answer = answer.map(|it| Known { token: it, requests, has_seen_a_replica: true, ..token });
         self.told.extend(answer.as_ref().map(|_| format!("session {session} reads at {at}")));
         self.sessions[session].tokens.extend(answer);
+    }
+
+    fn requests_at(&self, at: usize) -> impl Iterator<Item = usize> {
+        (0..self.requests.len())
+            .filter(move |it| self.requests[*it].dots.iter().any(|dot| self.replicas[at].have.has(*dot)))
+    }
+
+    /// Of each session, the latest token and a join of all. No `after` can name an edit that has only a number.
+    fn check_tokens(&mut self) -> Verdict {
+        let whole = self.replay(0, Replica::list(REPLICAS as u64 + 2), false)?;
+        for tokens in Vec::from_iter(self.sessions.iter().map(|it| it.tokens.clone())) {
+            let mut joined = Known::default();
+            tokens.iter().for_each(|it| joined.join(it));
+            for (known, item) in
+                tokens.last().into_iter().chain([&joined]).flat_map(|it| ITEMS.map(|item| (it, item)))
+            {
+                let requests = known.requests.iter().map(|it| &self.requests[*it]);
+                let of_item = requests.filter(|it| it.parts.iter().any(|part| part.0 == item));
+                let ids: Option<Vec<_>> = of_item.map(|it| it.request.id).collect();
+                self.note("a token whose edits can be named", ids.as_ref().is_some_and(|it| it.len() > 8));
+                let first = (0..self.first_edits)
+                    .filter(|_| known.has_seen_a_replica && item == ITEMS[0])
+                    .map(|nth| id(1, nth));
+                ids.map_or(Ok(()), |ids| known.check(&whole, item, first.chain(ids).collect()))?;
+            }
+        }
+        Ok(())
     }
 
     fn pass(&mut self, source: &Seen, to: usize) -> Verdict {
@@ -388,4 +453,14 @@ fn what_shows_follows_from_the_edits_and_the_entries_alone() {
     let shortest = Vec::from_iter(failures.iter().take(3).map(|it| it.join("\n")));
     assert!(failures.is_empty(), "{} fail, among them\n{}", failures.len(), shortest.join("\n\n"));
     assert!(met.values().all(|times| *times > 200), "too tame: {met:#?}");
+}
+
+#[test]
+fn it_finds_that_the_tokens_of_format_4_cover_what_their_sessions_never_saw() {
+    let fails = |seed| {
+        let mut history = History::new(seed);
+        history.replicas.iter_mut().for_each(|it| it.is_of_format_4 = true);
+        history.run().is_err_and(|why| why.starts_with("a token takes more"))
+    };
+    assert!((0..1000).any(fails));
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use trellis_lattice::list::{self, Edit, Operation};
-use trellis_lattice::{EditRequest, Garbage, Object, Origin, Point, Rejected, Token};
+use trellis_lattice::{Cut, EditRequest, Garbage, Object, Origin, Point, Rejected, Token};
 
 use crate::replica::{Entry, Replica, id, sealed, written};
 
@@ -218,7 +218,7 @@ fn a_token_stays_short_after_any_run_of_calls() {
     }
 }
 
-/// A copy of a folder takes an add behind a cut, unknown to the cluster. The cluster has removed and forgotten either
+/// A copy of a folder takes an add behind a cut, unknown to the cluster. The cluster has removed, and a month later forgotten, either
 /// that very add, or another. So the add must stay away in one history and show in the other.
 #[test]
 fn limit_the_repeat_of_a_forgotten_add_at_an_unknown_copy_looks_like_an_add_that_only_it_has() {
@@ -228,7 +228,9 @@ fn limit_the_repeat_of_a_forgotten_add_at_an_unknown_copy_looks_like_an_add_that
         cluster.submit(&add_with(serial), &Token::default()).unwrap();
         unknown.submit(&add_with(1), &Token::default()).unwrap();
         cluster.plain(Edit::Remove { item: "milk" });
-        cluster.collect(256);
+        let (seen, unsummed) = (cluster.have.clone(), Some(256));
+        let a_month_later = Cut { seen, ids_before: u64::MAX, unsummed, days: (40, 40), ..Cut::default() };
+        cluster.take(&Entry { delta: cluster.delta(), cut: Some(a_month_later), ..Entry::default() });
         let before_the_heal = (cluster.bytes(), unknown.bytes());
         cluster.merge(&unknown);
         (before_the_heal, cluster.shown().quantity("milk"))

@@ -10,6 +10,7 @@ mod oracle;
 mod promises;
 mod replica;
 mod search;
+mod seen;
 mod shapes;
 mod stories;
 mod tokens;

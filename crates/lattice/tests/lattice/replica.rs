@@ -183,7 +183,9 @@ impl Replica {
 
     /// An edit whose caller gave neither id nor token.
     pub fn try_plain(&mut self, edit: &[u8]) -> Result<Sent, Rejected> {
-        let id = id(1, self.origin.0 << 40 | self.have.get(self.origin));
+        let serial =
+            xxhash_rust::xxh3::xxh3_64_with_seed(&self.origin.0.to_le_bytes(), self.have.get(self.origin));
+        let id = RequestId((1 << 80 | u128::from(serial >> 16) << 32).to_be_bytes()).made_by_a_node();
         let request =
             EditRequest { edit: edit.into(), id: Some(id), is_first_copy: true, ..Default::default() };
         self.submit(&request, &Token::default()).map(|(_, sent)| sent.unwrap())
@@ -220,17 +222,10 @@ impl Replica {
         outcome
     }
 
-    /// Collects as if it were the only replica, and every id were from over a month ago.
+    /// Collects as if it were the only replica, and every id were old.
     pub fn collect(&mut self, unsummed: u32) -> Entry {
         let (seen, turn) = (self.have.clone(), self.turn);
-        let cut = Cut {
-            seen,
-            turn,
-            ids_before: u64::MAX,
-            unsummed: Some(unsummed),
-            days: (40, 40),
-            ..Cut::default()
-        };
+        let cut = Cut { seen, turn, ids_before: u64::MAX, unsummed: Some(unsummed), ..Cut::default() };
         let entry = Entry { delta: self.delta(), cut: Some(cut), ..Entry::default() };
         self.take(&entry);
         entry
@@ -254,6 +249,7 @@ impl Replica {
         token.note_edit(accepted, self.made, &frontier, clock, || {
             self.object.unreplicated_edits(&self.everywhere)
         });
+        token.note_spread(&self.everywhere);
         travelled(&token)
     }
 

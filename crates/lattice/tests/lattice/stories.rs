@@ -7,9 +7,10 @@
 //! `@2,1` brings a copy of the third request to replica 1, and `&2,1` one with its session's latest token.
 //! `0>1` passes changes, `$0` checks out, `*` heals, `~` collects twice, and `_` collects on the last reports.
 //! `%0` restarts a replica, `!0` gives it an empty disk, and `^` returns the real one.
-//! `1:4` demands that replica 1 shows 4, and `60#` repeats a word. After `short`, items are summed above 32 edits.
+//! `1:4` demands that replica 1 shows 4, and `1:?` that it is in doubt.
+//! `60#` repeats a word. After `short`, items are summed above 32 edits.
 
-use trellis_lattice::list;
+use trellis_lattice::{Object, list};
 
 use crate::oracle::Op;
 use crate::world::{Manner, Step, Way, World};
@@ -64,8 +65,14 @@ fn tell(stories: &[(&str, i64)]) {
         let mut world = World::new(list::KIND, 3, 4, if story.starts_with("short ") { 16 } else { 256 });
         for word in format!("{} * 0:{due} 1:{due} 2:{due}", story.trim_start_matches("short ")).split(' ') {
             if let Some((at, due)) = word.split_once(':') {
-                let shown = world.replicas[at.parse::<usize>().unwrap()].shown().quantity("milk");
-                assert_eq!(shown.to_string(), due, "at replica {at}: {story}");
+                let mut replica = world.replicas[at.parse::<usize>().unwrap()].clone();
+                replica.reload();
+                for mut replica in [replica, world.replicas[at.parse::<usize>().unwrap()].clone()] {
+                    let is_in_doubt = replica.object.is_in_doubt(&replica.everywhere, None);
+                    let shown =
+                        if is_in_doubt { "?".into() } else { replica.shown().quantity("milk").to_string() };
+                    assert_eq!(shown, due, "at replica {at}: {story}");
+                }
                 continue;
             }
             let (times, word) = word.split_once('#').unwrap_or(("1", word));
@@ -245,10 +252,31 @@ fn limit_they_may_miscount_against_a_sum_or_a_forgotten_id() {
     ]);
 }
 
-/// This is a limit too.
 #[test]
-fn limit_an_add_that_no_token_has_room_to_name_shows_through_its_other_copy_until_they_meet() {
-    tell(&[("a1+5? @0,0 7#a0o a1x 1:0", 0), ("a1+5? @0,0 8#a0o a1x 1:5", 0)]);
+fn an_item_is_in_doubt_while_it_has_a_copy_of_an_edit_that_a_token_had_no_room_to_name() {
+    tell(&[
+        ("a1+5? @0,0 7#a0o a1x 1:0", 0),
+        ("a1+5? @0,0 8#a0o a1x 1:? 0>1 1:0", 0),
+        ("a1+5? @0,0 8#a0o a2x 2:0 1>2 2:?", 0),
+        ("a1+5? @0,0 8#a0o a1=2 1:?", 2),
+        ("a1+5? @0,0 8#a0o a1-2 1:?", 3),
+        ("b1+5? @0,0 8#b0o b1x 1:?", 0),
+        // The session has only read it, among too many others.
+        ("a1+5? @0,0 23#B0o c0r c1x 1:0", 0),
+        ("a1+5? @0,0 24#B0o c0r c1x 1:?", 0),
+        ("a1+5? @0,0 300#B0o c0r c1x 1:?", 0),
+        // Whoever removes it there ends the doubt.
+        ("a1+5? @0,0 8#a0o a1x 1:? B1x 1:0", 0),
+    ]);
+}
+
+#[test]
+fn an_edit_that_is_no_such_copy_brings_no_doubt() {
+    tell(&[
+        ("B1+5 a0+1 12#a0o a1x 1:5", 5),
+        ("a0+1 300#B0o c0r c1x c1+2 B1+5 1:7", 7),
+        ("a0+5 * 300#a0o a1x 1:0", 0),
+    ]);
 }
 
 #[test]

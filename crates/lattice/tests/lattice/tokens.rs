@@ -186,3 +186,46 @@ fn the_repeat_of_an_edit_that_had_no_id_leaves_it_in_its_place() {
         assert_eq!([west, east].map(|it| it.shown().quantity("milk")), [3, 3]);
     }
 }
+
+#[test]
+fn a_session_that_has_some_short_items_to_itself_is_never_refused() {
+    let (mut west, mut ann) = (Replica::list(1), Session::default());
+    let jars = Vec::from_iter((0..30).map(|nth| format!("jar {nth}")));
+    for jar in jars.iter().cycle().take(600) {
+        west.plain(add("eggs", 1));
+        ann.edit(&mut west, add(jar, 1)).unwrap();
+    }
+    jars.iter().for_each(|item| assert_eq!(ann.edit(&mut west, Edit::Remove { item }), Ok(())));
+    assert_eq!(Vec::from_iter(west.shown().items), [("eggs".into(), 600)]);
+}
+
+/// Seed 8616372 of the simulator, on 0a842926, had `stale_token` here.
+#[test]
+fn a_sessions_own_batch_is_not_sealed_away_from_it() {
+    let mut west = Replica::list(1);
+    west.plain(add("eggs", 1));
+    let batch = sealed(1, &[add("milk", 1); 4]);
+    let (accepted, _) = west.submit(&batch, &Token::default()).unwrap();
+    let token = west.token_of_edit(Token::default(), &batch, accepted);
+    (0..2).for_each(|_| _ = west.collect(1));
+    assert!(west.submit(&EditRequest { only_seen: false, ..sealed(1 << 40, &[REMOVE]) }, &token).is_ok());
+    assert_eq!(west.shown().quantity("milk"), 0);
+}
+
+#[test]
+fn an_edit_that_is_resent_under_a_later_token_takes_its_sessions_earlier_resent_edits() {
+    for (last, due) in [(REMOVE, 3), (Edit::Change { item: "milk", by: -2 }, 6)] {
+        let ([mut west, mut east], mut token) = ([1, 2].map(Replica::list), Token::default());
+        let edits = [add("milk", 5)].into_iter().chain([add("eggs", 1); 12]).chain([last, add("milk", 3)]);
+        let mut send = |at: &mut Replica, request: &EditRequest| {
+            let (accepted, _) = at.submit(request, &token).unwrap();
+            token = at.token_of_edit(token.clone(), request, accepted);
+            EditRequest { answered: Some(token.clone().into()), ..request.clone() }
+        };
+        let again =
+            Vec::from_iter(edits.zip(1..).map(|(edit, serial)| send(&mut east, &sealed(serial, &[edit]))));
+        again.iter().for_each(|request| _ = send(&mut west, request));
+        assert!(!west.object.is_in_doubt(&Default::default(), None));
+        assert_eq!(west.shown().quantity("milk"), due);
+    }
+}

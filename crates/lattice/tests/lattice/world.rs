@@ -836,6 +836,28 @@ impl World {
         })
     }
 
+    /// A standing edit that a removal's session had made or been shown, by its answers alone.
+    fn escaped(&self, oracle: &Oracle, standing: &[oracle::Edit]) -> Option<usize> {
+        let request_of = |id| self.facts.iter().find(|it| it.copy.id == id).unwrap().request;
+        let is_removed = |edit: &&oracle::Edit| {
+            let removes = |by: &&&Copy| {
+                by.id != edit.id() && by.parts.iter().any(|it| it.0 == edit.item && it.1.removes(edit.op))
+            };
+            oracle
+                .copies
+                .iter()
+                .filter(removes)
+                .any(|by| self.requests[request_of(by.id)].then.knew.contains(&request_of(edit.id())))
+        };
+        // Where it is erased, no read shows it.
+        let erased = self.under(&self.log[self.log.len() - 1].erased);
+        standing
+            .iter()
+            .filter(|it| !erased.contains(&request_of(it.id())))
+            .find(is_removed)
+            .map(|it| request_of(it.id()))
+    }
+
     fn check(&mut self, at: usize) -> Verdict {
         let replica = &self.replicas[at];
         let (turn, mut is_exact) = (&self.log[replica.turn as usize], true);
@@ -881,6 +903,13 @@ impl World {
                 );
             }
             demand!(shown == due, "replica {at} shows {shown:?} at {point:?}, not {due:?}");
+            if point == Point::Merged
+                && !self.had_disk_fault
+                && let Some(escaped) = self.escaped(&oracle, &standing)
+            {
+                let is_in_doubt = replica.object.clone().is_in_doubt(&Seen::NONE, None);
+                demand!(is_in_doubt, "replica {at} shows request {escaped}, which a removal there had seen");
+            }
         }
         if turn.entry.operation == Some(list::Operation::Erase.encode()) && turn.agreed.covers(&replica.have)
         {

@@ -139,3 +139,15 @@ fn the_summed_parts_of_a_batch_do_not_count_again_beside_one_that_stands() {
     list.merge(&emptied);
     assert_eq!(list.shown().quantity("milk"), 9);
 }
+
+#[test]
+fn an_id_that_a_node_made_leaves_only_a_watermark_which_holds_for_no_other() {
+    let mut list = Replica::list(1);
+    let made =
+        |nth: u64, writer| EditRequest { id: Some(id(1000 * nth, 0).made_by_a_node()), ..add(0, writer) };
+    (1..=1000).for_each(|nth| assert_eq!(send(&mut list, &made(nth, None)), Ok(true)));
+    forget(&mut list);
+    assert!(list.bytes().len() < 100, "{} bytes", list.bytes().len());
+    assert_eq!(send(&mut list, &made(5, Some(1))), Err(Rejected::IdExpired(1_000_001)));
+    assert_eq!(send(&mut list, &add(5000, Some(1))), Ok(true));
+}

@@ -253,7 +253,10 @@ impl<O: Object> Visit<'_, O> {
         let known = self.replica.sources.get(self.replica.tenancy.node(leader));
         let known = known.map(|it| self.slot.seen().meet(&it.progress.have)).unwrap_or_default();
         let is_known = |dot: Dot| known.has(dot) || !dot.is_edit();
-        if self.slot.seen().iter().all(is_known) || object.unagreed_edits() >= limits.backlog_edits {
+        if self.slot.seen().iter().all(is_known)
+            || object.unagreed_edits() >= limits.backlog_edits
+            || object.may_be_in_doubt()
+        {
             return None;
         }
         // The leader's progress counts the whole shard's edits, and it will look for these dots in this object.

@@ -205,6 +205,12 @@ impl<O: Object> Visit<'_, O> {
             let may_go = is_free && (state.long <= turn || withdraws.is_some()) && (goes_alone || !is_paced);
             let Some(unheard) = self.gather(tally, offer, timeouts).filter(|_| may_go) else { return true };
             let Some(operation) = self.with_start_time(&offer.operation) else { return true };
+            // Its coordinator refuses it, once that has the same edits.
+            let is_unmerged = state.foreign > turn && self.slot.object.may_be_in_doubt();
+            if is_unmerged || self.depends_on_a_doubt(offer.operation.step.as_deref(), offer.operation.brief)
+            {
+                return true;
+            }
             let is_new = self.is_new(state, offer, &together);
             if is_new == Some(true) {
                 self.cx.counters.gathers_cut_short += u64::from(!unheard.is_empty());
@@ -298,6 +304,7 @@ impl<O: Object> Visit<'_, O> {
     /// A delta that every replica refused would leave the operation without its session's edits.
     fn can_agree_on_edits_of(&self, offer: &Offer) -> bool {
         offer.edits.as_ref().is_some_and(|(left_out, _)| self.has_all(left_out))
+            && !self.slot.object.may_be_in_doubt()
             && offer.frontier.seen.retirements() == self.slot.seen().retirements()
             && lineage_of(offer.frontier.turn) == lineage_of(self.slot.head.turn)
     }

@@ -118,6 +118,9 @@ impl<O: Object> Visit<'_, O> {
         if ask.offers == 0 && ask.step.as_ref().is_some_and(|step| !self.slot.object.has_room_for(step)) {
             return refuse(Refusal::TooLarge);
         }
+        if ask.barrier.is_none() && self.depends_on_a_doubt(ask.step.as_deref(), ask.brief) {
+            return self.seek_copies(&ask.caller).map_or(Some(Next::Wait), refuse);
+        }
         if ask.sync == SyncLevel::All && ask.offers == 0 {
             let others = self.replica.tenancy.others();
             if self.replica.peers_in_reach(self.cx) != others && !self.cx.is_greeting() {
@@ -141,6 +144,14 @@ impl<O: Object> Visit<'_, O> {
             None
         } else {
             wait_until(ELECTION_TIMEOUT)
+        }
+    }
+
+    /// Whether its outcome, or the list in its answer, could be wrong for an edit whose copies have yet to meet.
+    pub(super) fn depends_on_a_doubt(&mut self, step: Option<&[u8]>, is_brief: bool) -> bool {
+        match (step, is_brief) {
+            (None, true) => false,
+            (step, _) => self.is_in_doubt(step.filter(|_| is_brief)),
         }
     }
 

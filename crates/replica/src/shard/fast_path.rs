@@ -69,8 +69,10 @@ impl<O: Object> Shard<O> {
         session: &Token,
     ) -> Option<Visit<'a, O>> {
         let (slot, session) = (self.cache.slots.get_mut(key).filter(|_| self.is_healthy)?, &session.frontier);
-        let is_readable =
-            !slot.is_long() && slot.head.turn >= session.turn && slot.seen().covers(&session.seen);
+        let is_readable = !slot.is_long()
+            && slot.head.turn >= session.turn
+            && slot.seen().covers(&session.seen)
+            && !slot.object.may_be_in_doubt();
         is_readable.then_some(Visit { replica: &mut self.replica, cx, slot })
     }
 

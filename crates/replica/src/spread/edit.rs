@@ -36,7 +36,7 @@ impl<O: Object> Visit<'_, O> {
         if must_wait && self.slot.busy().edits.len() < self.cx.settings.limits.waiters {
             self.slot.busy().edits.push((caller, edit));
         } else {
-            self.edit(caller, &edit);
+            self.edit(caller, edit);
         }
     }
 
@@ -66,7 +66,7 @@ impl<O: Object> Visit<'_, O> {
             } else if self.cx.since(caller.arrived) < OBJECT_TIMEOUT && self.awaits_object(&caller) {
                 self.slot.busy().edits.push((caller, edit));
             } else {
-                self.edit(caller, &Edit { lacks_object: self.lacks_object(), ..edit });
+                self.edit(caller, Edit { lacks_object: self.lacks_object(), ..edit });
             }
         }
     }
@@ -78,7 +78,7 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    fn edit(&mut self, mut caller: Caller, edit: &Edit) {
+    fn edit(&mut self, mut caller: Caller, edit: Edit) {
         if self.cx.now() >= caller.deadline() {
             return self.refuse(&caller, Refusal::TimedOut);
         }
@@ -91,7 +91,7 @@ impl<O: Object> Visit<'_, O> {
         }
         self.extend_token(&mut caller.token);
         let before = self.slot.seen().get(self.replica.origin);
-        let answer = match self.take_edit(&caller, edit) {
+        let answer = match self.take_edit(&caller, &edit) {
             Ok(accepted) => {
                 let (token, made) = (std::mem::take(&mut caller.token), self.made_since(before));
                 Answer::Edited { token: self.token_of_edit(token, &edit.request, accepted, made) }
@@ -99,12 +99,23 @@ impl<O: Object> Visit<'_, O> {
             Err(Rejected::StaleToken) => {
                 Answer::Stale { token: self.fresh_token(std::mem::take(&mut caller.token), &edit.request) }
             }
+            Err(Rejected::LacksFirstCopy) if self.awaits_first_copy(&caller) => {
+                return self.slot.busy().edits.push((caller, edit));
+            }
             Err(rejected) => match self.refusal_of(&edit.request, rejected) {
                 Some(refusal) => return self.refuse(&caller, refusal),
                 None => Answer::Unknown,
             },
         };
         self.answer(&caller, answer);
+    }
+
+    /// A repeat can overtake its first copy, which is then on its way or at a peer in reach.
+    fn awaits_first_copy(&mut self, caller: &Caller) -> bool {
+        self.cx.since(caller.arrived) < OBJECT_TIMEOUT
+            && self.slot.busy().edits.len() < self.cx.settings.limits.waiters
+            && !self.covers_session(&caller.token.frontier)
+            && self.seek_session(caller, Refusal::Behind).is_none()
     }
 
     /// The dot that this replica has just made, if any, with the numbers since its last for this object.

@@ -63,6 +63,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let (frontier, clock) = (self.lasting_frontier(), self.slot.object.clock());
         token.note_edit(accepted, made, &frontier, clock, || self.unreplicated_edits());
+        token.note_spread(self.replica.stability.everywhere());
         token
     }
 

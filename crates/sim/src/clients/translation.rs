@@ -155,9 +155,11 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::NotAllHeard => ErrorCode::NotAllHeard,
         Refusal::SessionUnreachable => ErrorCode::SessionUnreachable,
         Refusal::SessionLost => ErrorCode::SessionLost,
-        Refusal::Behind | Refusal::Damaged | Refusal::UnverifiedId { .. } | Refusal::LacksEarlierEdit => {
-            ErrorCode::Behind
-        }
+        Refusal::Behind
+        | Refusal::CopiesApart
+        | Refusal::Damaged
+        | Refusal::UnverifiedId { .. }
+        | Refusal::LacksEarlierEdit => ErrorCode::Behind,
         Refusal::DiskFull => ErrorCode::DiskFull,
     }
 }

@@ -156,6 +156,7 @@ impl World {
             outcome_memory_us: Some(shape.outcome_life.as_micros() as u64),
             max_standing_edits: Some((2 * shape.limits().unsummed_edits).into()),
             zero_us: machine::FIRST_UNIX_MICROS,
+            may_write_format_4: shape.has(crate::feature::Feature::Upgrade),
             ..Setup::default()
         };
         Self {

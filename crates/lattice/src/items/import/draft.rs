@@ -81,7 +81,8 @@ impl<'a> Draft<'a> {
                 self.live_dots(span.last_dot()).iter().map(|dot| Span { origin: dot.origin, ..span }),
             );
         }
-        let binding = NewBinding::with_spans(saw.iter(), names, awaits, row.binding.order(), spans.iter());
+        let binding =
+            NewBinding::with_spans(saw.iter(), names, awaits, row.binding.order(), spans.iter(), &[]);
         let age = if row.age == Age::Old { LONG_AGO } else { row.age };
         self.piles.entry(item).or_default().push((Row { dot, age, is_spent: false, ..row }, binding));
         Ok(())

@@ -1,0 +1,138 @@
+//! Items that a replica cannot count yet, since one of their rows may be another copy of an edit that a later one has seen.
+//!
+//! A token covers an edit's other copies by its name, and has room for only so many. An edit that is made under such a
+//! token, at a replica that lacks the [unnamed](Unnamed) edits, carries what is known of them. Until they come, a standing row
+//! that fits them may have escaped a removal, or be out of its order. Edits go on, but the item is neither shown nor claimed.
+
+use std::collections::BTreeMap;
+
+use super::Items;
+use super::bind::Terms;
+use super::count::Fate;
+use super::pile::{Counted, Pile};
+use super::row::{Age, Kind, Row, unpack};
+use crate::token::{IdBound, Unnamed};
+use crate::wire::{Origins, Reader};
+use crate::{Dot, Point, Seen};
+
+/// Each item with rows that may lack unnamed edits. With it, the rows that were found in doubt, unless it has changed since.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Doubts(BTreeMap<Vec<u8>, Suspects>);
+
+#[derive(Clone, Debug, Default)]
+struct Suspects {
+    lacking: Seen,
+    /// The last of each origin, and what `merged` was when they were looked for.
+    found: Option<(Seen, Seen)>,
+}
+
+/// Once a row is old, every replica has had what it lacked.
+fn read(row: &Row) -> Option<(Unnamed, IdBound)> {
+    let mut reader = Reader(Some(row.binding.unnamed()).filter(|it| !it.is_empty() && row.age != Age::Old)?);
+    Some((Unnamed::read(&mut reader, Origins::default()).ok()?, IdBound::read(&mut reader).ok()?))
+}
+
+impl Doubts {
+    /// For each row that the object gains.
+    #[inline]
+    pub fn note(doubts: &mut Option<Box<Self>>, item: &[u8], row: &Row) {
+        if let Some((unnamed, _)) = read(row) {
+            doubts.get_or_insert_default().0.entry(item.into()).or_default().lacking.join(&unnamed.dots);
+        }
+    }
+}
+
+impl Items {
+    /// For the binding of an edit of that item. Nearly always empty.
+    pub(super) fn unnamed_of(&self, terms: &Terms, item: &[u8]) -> Vec<u8> {
+        let (ahead, mut bytes) = (terms.submission.ahead, Vec::new());
+        if let Some((unnamed, ids)) = terms.submission.token.unnamed().filter(|it| it.0.items.may_have(item))
+        {
+            let dots = Seen::from_iter(
+                unnamed.dots.iter().filter(|dot| ahead.get(dot.origin) > 0 && self.lacks_edit(*dot)),
+            );
+            if !dots.is_empty() {
+                Unnamed { dots, ..*unnamed }.write(&mut bytes, Origins::default());
+                ids.write(&mut bytes);
+            }
+        }
+        bytes
+    }
+
+    fn lacks_edit(&self, dot: Dot) -> bool {
+        !self.seen.merged.has(dot)
+    }
+
+    pub fn may_be_in_doubt(&self) -> bool {
+        self.doubts.is_some()
+    }
+
+    /// Only caches change here.
+    pub fn is_in_doubt(&mut self, everywhere: &Seen, matters: impl Fn(&[u8]) -> bool) -> bool {
+        let Some(mut doubts) = self.doubts.take() else { return false };
+        let mut is_in_doubt = false;
+        doubts.0.retain(|item, suspects| {
+            suspects.lacking.retain(|dot| self.lacks_edit(dot));
+            if suspects.lacking.is_empty() || is_in_doubt || !matters(item) {
+                return !suspects.lacking.is_empty();
+            }
+            if suspects.found.as_ref().is_none_or(|(_, merged)| *merged != self.seen.merged) {
+                let rows = self.rows_in_doubt(self.piles.get(self.context(), item));
+                suspects.found = rows.map(|rows| (rows, self.seen.merged.clone()));
+            }
+            is_in_doubt = suspects.found.as_ref().is_some_and(|(rows, _)| !everywhere.covers(rows));
+            suspects.found.is_some()
+        });
+        self.doubts = Some(doubts).filter(|it| !it.0.is_empty());
+        is_in_doubt
+    }
+
+    /// After a step or a collection, which spends or drops rows without a new dot.
+    pub(super) fn doubt_anew(&mut self) {
+        self.doubts.iter_mut().flat_map(|it| it.0.values_mut()).for_each(|it| it.found = None);
+    }
+
+    /// None if no row lacks unnamed edits any more.
+    fn rows_in_doubt(&self, pile: Pile) -> Option<Seen> {
+        let (counted, young) = (pile.count(Point::Merged), || unpack(pile.beyond(&self.settled().passed)));
+        let lacks = |it: &(Row, Unnamed, IdBound)| it.1.dots.iter().any(|dot| self.lacks_edit(dot));
+        let later =
+            pile.rows().filter_map(|row| read(&row).map(|(unnamed, ids)| (row, unnamed, ids))).filter(lacks);
+        let later = Vec::from_iter(later);
+        let mut all = later.first().map(|it| (it.1.clone(), it.2))?;
+        for (_, unnamed, ids) in &later {
+            all.0.join(unnamed);
+            all.1.join(*ids);
+        }
+        let fits = |row: &Row, unnamed: &Unnamed, ids: IdBound| {
+            ids.covers(row.age.bound()) && unnamed.ids.may_have(row.id)
+        };
+        let is_in_doubt = |row: &Row| {
+            row.age != Age::Old
+                && fits(row, &all.0, all.1)
+                && counted.fate(row) != Fate::Spent
+                && later.iter().any(|(by, unnamed, ids)| {
+                    by.id != row.id
+                        && fits(row, unnamed, *ids)
+                        && !pile.cx.covers(by.binding, row)
+                        && would_change(&counted, by, row)
+                })
+        };
+        Some(young().filter(is_in_doubt).map(|row| row.dot).collect())
+    }
+}
+
+/// Whether the item could show something else if `later` had seen `earlier`.
+fn would_change(counted: &Counted, later: &Row, earlier: &Row) -> bool {
+    let stands = || counted.fate(later) != Fate::Spent;
+    match later.kind {
+        Kind::Decrease if earlier.kind.is_increase() && stands() => {
+            counted.fate(later) == Fate::Idle
+                || counted.effect().take > 0 && counted.place(earlier) > counted.place(later)
+        }
+        Kind::Add if earlier.kind == Kind::Decrease && stands() => {
+            counted.fate(earlier) != Fate::Idle && counted.place(earlier) >= counted.place(later)
+        }
+        kind => kind.reaches(later.field, earlier.field),
+    }
+}
