@@ -20,4 +20,4 @@ The codec is imported with the package. That was not enough: at the 18th start a
 
 ## Cost
 
-A fork may wait up to a second.
+A fork may wait up to two seconds.

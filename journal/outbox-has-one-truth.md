@@ -16,7 +16,7 @@ None was timed. They were settled by the histories that each option gets wrong.
 **What the user saw.**
 - The copy in memory when `queue` is called. The copy now moves each second, so a slow page would remove what it had never drawn.
 - **Chosen:** the last view that was handed out, with the caller's own edits since. If the store shows the edit's items just as that view did, the edit takes the store's newer token.
-  A program that asks for a view once, and then removes what it has learnt of elsewhere, must now ask again. One that never asks keeps the old rule.
+  A program that never asks for a view keeps the old rule, and so does one that [has got a list from the session since](bug-early-view-voided-queued-removals.md).
 
 **Which list is newer.** Tokens cannot be compared. So a list replaces only the very state that its watch was known to cover.
 

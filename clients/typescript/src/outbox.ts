@@ -66,7 +66,7 @@ export class Outbox {
   /** Stores an edit, or a batch of them. Gives its number. */
   async queue(edit: Edit | readonly Edit[]): Promise<number> {
     try {
-      const [fields, viewed] = [spelledOut(oneOrBatch(edit)), this.#seen.viewed ?? this.#state];
+      const [fields, viewed] = [spelledOut(oneOrBatch(edit)), this.#seen.lastView(this.#carrier.past.listsGiven) ?? this.#state];
       checkShape(fields);
       return (await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed)), viewed)).queued;
     } catch (error) {
@@ -76,7 +76,7 @@ export class Outbox {
 
   /** The same object until something changes. The caller's next edits take away only what it shows. */
   view(): View {
-    this.#seen.viewed = this.#state;
+    this.#seen.noteView(this.#state, this.#carrier.past.listsGiven);
     return this.#currentView();
   }
 

@@ -34,6 +34,8 @@ export class Past {
   readonly underWay = new Set<EditCall>();
   /** The caller has been shown a list, or has given a token. */
   hasSeen: boolean;
+  /** How many lists the caller has got from the session, rather than from an outbox. */
+  listsGiven = 0;
   /** In the order of the marks. */
   #marks = new Map<string, number>();
   #mark = NOTHING_SENT;
@@ -81,6 +83,7 @@ export class Past {
   async answered(sent: number, token: string, showsList: boolean, edit?: Entry): Promise<void> {
     if (this.#watchTurn) await this.#watchTurn.ended;
     this.#take(sent, token, showsList);
+    if (showsList) this.listsGiven += 1;
     if (edit) this.log.noteAnswer(edit, token);
   }
 

@@ -3,9 +3,18 @@
 import { MAX_ENTRIES, looksAlike, type Entry, type Queue } from "./queued.js";
 
 export class Seen {
-  /** The state under the last view that the caller got. Without one, the caller acts on the outbox as it is. */
-  viewed?: Queue;
+  #viewed?: Queue;
+  #listsGiven = 0;
   #own: Entry[] = [];
+
+  noteView(state: Queue, listsGiven: number): void {
+    [this.#viewed, this.#listsGiven] = [state, listsGiven];
+  }
+
+  /** Without one, or if the session has given it a list since, the caller acts on the outbox as it is. */
+  lastView(listsGiven: number): Queue | undefined {
+    return listsGiven === this.#listsGiven ? this.#viewed : undefined;
+  }
 
   /** The caller also knows the edits that it has queued since. */
   withOwn(viewed: Queue): Queue {
@@ -14,12 +23,12 @@ export class Seen {
 
   noteQueued(entry: Entry, viewed: Queue): void {
     this.#own = [...this.#since(viewed), entry];
-    if (this.#own.length >= MAX_ENTRIES) this.viewed = undefined;
+    if (this.#own.length >= MAX_ENTRIES) this.#viewed = undefined;
   }
 
   /** Whoever has seen a list has seen every state that looks the same. */
   noteState(state: Queue): void {
-    if (this.viewed && looksAlike(this.withOwn(this.viewed).expected(), state.expected())) this.viewed = state;
+    if (this.#viewed && looksAlike(this.withOwn(this.#viewed).expected(), state.expected())) this.#viewed = state;
   }
 
   #since(viewed: Queue): Entry[] {

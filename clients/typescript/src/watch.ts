@@ -60,7 +60,9 @@ export class Watch<E extends Event> {
   /** Whether to hand it to the caller. Await nothing between asking and showing, or an answer could come in between. */
   shows(event: E): boolean {
     const last = this.#lastShown;
-    return this.accepts(event) && this.#lastShown !== last;
+    const isNews = this.accepts(event) && this.#lastShown !== last;
+    if (isNews) this.past.listsGiven += 1;
+    return isNews;
   }
 
   /** Lets the session see it, unless an answer has overtaken it. */

@@ -32,6 +32,7 @@ struct State {
     tokens: Tokens,
     /// The caller has been shown a list, or has given a token.
     has_seen: bool,
+    lists_given: u64,
     order: Order,
     watch_turn_until: Option<Instant>,
 }
@@ -51,6 +52,15 @@ impl Past {
 
     pub fn has_seen(&self) -> bool {
         self.state().has_seen
+    }
+
+    /// How many lists the caller has got from the session, rather than from an outbox.
+    pub fn lists_given(&self) -> u64 {
+        self.state().lists_given
+    }
+
+    pub fn note_list_given(&self) {
+        self.state().lists_given += 1;
     }
 
     pub fn join_order(&self, edit: &Call) -> Turn {
@@ -103,6 +113,9 @@ impl Past {
     pub async fn answered(&self, sent: Sent, token: &str, shows_list: bool) {
         self.let_watch_show().await;
         self.state().take(sent, token, shows_list);
+        if shows_list {
+            self.note_list_given();
+        }
     }
 
     /// The same for an edit. Whoever finds it in the token finds it in the log, and the other way round.

@@ -270,6 +270,9 @@ impl Watch {
         };
         (open.covers, open.last_token, open.overtaken_at) = (covers, shown.token.clone(), None);
         self.overtaken_since = None;
+        if is_news && !self.gives_every_token {
+            past.note_list_given();
+        }
         Ok((is_news || self.gives_every_token).then(|| {
             self.last_shown = Some((shown.list.clone(), shown.unverified));
             shown

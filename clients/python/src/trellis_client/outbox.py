@@ -88,7 +88,7 @@ class AsyncOutbox:
 
     async def queue(self, edit: Json | Iterable[Json]) -> int:
         """Stores an edit such as `{"op": "add", "item": "milk"}`, or a batch of them. Gives its number."""
-        viewed = self._seen.viewed or self._state
+        viewed = self._seen.last_view(self._carrier.past.lists_given) or self._state
         try:
             check_shape(fields := spelled_out(one_or_batch(edit)))
             return (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed)), viewed)).queued
@@ -97,7 +97,7 @@ class AsyncOutbox:
 
     def view(self) -> View:
         """The caller's next edits take away only what this shows."""
-        state = self._seen.viewed = self._state
+        self._seen.note_view(state := self._state, self._carrier.past.lists_given)
         pending = frozenset(item for entry in state.pending() for item in items_of(entry.edit))
         return View(to_list(state.expected()), pending, [FailedEdit(**failure) for failure in state.failed], self._problem or self._read_problem)
 

@@ -38,6 +38,8 @@ class Past:
         self.has_seen = bool(resumed)
         for token in filter(None, resumed.split(",")):
             self._take(NOTHING_SENT, token, shows_list=False)
+        self.lists_given = 0
+        """How many lists the caller has got from the session, rather than from an outbox."""
         self.log, self.order = Log(resumed), Order()
         self.under_way: dict[int, Call] = {}
         """The calls of edits that have not ended, by their places."""
@@ -84,6 +86,7 @@ class Past:
         """Takes the token of an answer that is about to be handed to the caller."""
         await self._let_watch_show()
         self._take(sent, token, shows_list)
+        self.lists_given += shows_list
 
     async def edit_answered(self, sent: int, token: str, edit: Edit, knew: int) -> None:
         """The same for an edit. Whoever finds it in the token finds it in the log, and the other way round."""

@@ -17,6 +17,8 @@ from .wire import Json
 
 MAX_ENTRIES = MAX_AFTER
 MAX_FAILURES = 1000
+# Earlier releases may share the store, and refuse an unknown field anywhere but in `shown`. So newer fields go there.
+MORE = "outbox"
 
 
 @dataclass
@@ -61,11 +63,16 @@ class Queue:
     @staticmethod
     def parse(text: str | None) -> "Queue":
         stored = json.loads(text or "{}")
-        entries = {name: [Entry(**_typed(entry)) for entry in stored.get(name, [])] for name in ("entries", "owed")}
-        return Queue(**{**_typed(stored), **entries})
+        more = stored.get("shown", {}).pop(MORE, {})
+        entries = [Entry(**_typed(it), **more.get("entries", {}).get(str(it["number"]), {})) for it in stored.get("entries", [])]
+        owed = [Entry(**_typed(it)) for it in more.get("owed", [])]
+        return Queue(**{**_typed(stored), "entries": entries, "done": more.get("done", []), "owed": owed})
 
     def text(self) -> str:
-        return json.dumps(self, default=vars, separators=(",", ":"))
+        stored, entries = dict(vars(self)), [dict(vars(entry)) for entry in self.entries]
+        of_entries = {entry["number"]: {name: entry.pop(name) for name in ("unseen", "spared")} for entry in entries}
+        more = {"done": stored.pop("done"), "owed": stored.pop("owed"), "entries": of_entries}
+        return json.dumps({**stored, "shown": {**self.shown, MORE: more}, "entries": entries}, default=vars, separators=(",", ":"))
 
     def pending(self) -> list[Entry]:
         return [entry for entry in self.entries if not entry.is_answered]

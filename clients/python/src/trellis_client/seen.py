@@ -7,9 +7,16 @@ from .queued import MAX_ENTRIES, Entry, Queue
 
 class Seen:
     def __init__(self) -> None:
-        self.viewed: Queue | None = None
-        """The state under the last view that the caller got. Without one, the caller acts on the outbox as it is."""
+        self._viewed: Queue | None = None
+        self._lists_given = 0
         self._own: list[Entry] = []
+
+    def note_view(self, state: Queue, lists_given: int) -> None:
+        self._viewed, self._lists_given = state, lists_given
+
+    def last_view(self, lists_given: int) -> Queue | None:
+        """Without one, or if the session has given it a list since, the caller acts on the outbox as it is."""
+        return self._viewed if lists_given == self._lists_given else None
 
     def with_own(self, viewed: Queue) -> Queue:
         """The caller also knows the edits that it has queued since."""
@@ -18,12 +25,12 @@ class Seen:
     def note_queued(self, entry: Entry, viewed: Queue) -> None:
         self._own = [*self._since(viewed), entry]
         if len(self._own) >= MAX_ENTRIES:
-            self.viewed = None
+            self._viewed = None
 
     def note_state(self, state: Queue) -> None:
         """Whoever has seen a list has seen every state that looks the same."""
-        if self.viewed and self.with_own(self.viewed).expected() == state.expected():
-            self.viewed = state
+        if self._viewed and self.with_own(self._viewed).expected() == state.expected():
+            self._viewed = state
 
     def _since(self, viewed: Queue) -> list[Entry]:
         return [entry for entry in self._own if entry.number > viewed.queued]

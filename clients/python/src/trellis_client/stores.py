@@ -6,6 +6,8 @@ from collections.abc import Callable
 from contextlib import closing
 from typing import Protocol
 
+from .fork_guard import without_forks
+
 
 class Store(Protocol):
     def update(self, key: str, change: Callable[[str | None], str]) -> None:
@@ -47,7 +49,7 @@ class SqliteStore:
         self._path = os.path.abspath(path)
 
     def update(self, key: str, change: Callable[[str | None], str]) -> None:
-        with closing(sqlite3.connect(self._path, timeout=60)) as database, database:
+        with without_forks(), closing(sqlite3.connect(self._path, timeout=60)) as database, database:
             database.execute("PRAGMA synchronous = EXTRA")
             database.execute("BEGIN IMMEDIATE")
             database.execute("CREATE TABLE IF NOT EXISTS trellis_outboxes (key TEXT PRIMARY KEY, state TEXT NOT NULL)")

@@ -77,7 +77,9 @@ class Watch:
     def shows(self, event: Json) -> bool:
         """Whether to hand the latest candidate to the caller. Await nothing between asking and handing it over."""
         last = self._last_shown
-        return self.accepts(event) and self._last_shown != last
+        is_news = self.accepts(event) and self._last_shown != last
+        self._past.lists_given += is_news
+        return is_news
 
     def accepts(self, event: Json) -> bool:
         """Lets the session see the latest candidate, unless an answer has overtaken that."""

@@ -93,7 +93,7 @@ impl Outbox {
     /// It fails if the store does, with [`io::ErrorKind::QuotaExceeded`] if the queue is full, or with
     /// [`io::ErrorKind::InvalidInput`] if the last view is too old to tell what the edits should take away.
     pub async fn queue(&self, edits: impl IntoIterator<Item = BatchEdit>) -> io::Result<u64> {
-        let viewed = lock(&self.shared.seen).viewed.clone();
+        let viewed = lock(&self.shared.seen).last_view(self.shared.session.past.lists_given());
         let viewed = viewed.unwrap_or_else(|| self.shared.queue());
         let (edits, shared, queued_on) = (Vec::from_iter(edits), self.shared.clone(), Some(viewed.clone()));
         let push = move |queue: &mut Queue| {
@@ -109,7 +109,7 @@ impl Outbox {
     /// The caller's next edits take away only what this shows.
     pub fn view(&self) -> View {
         let State { queue, problem, read_problem } = &*self.changes.borrow();
-        lock(&self.shared.seen).viewed = Some(queue.clone());
+        lock(&self.shared.seen).note_view(queue, self.shared.session.past.lists_given());
         let pending = queue.pending().flat_map(|entry| &entry.edits).map(|part| part.item().into()).collect();
         View {
             list: queue.expected(),

@@ -6,12 +6,21 @@ use super::queue::{Entry, MAX_ENTRIES, Queue};
 
 #[derive(Default)]
 pub(super) struct Seen {
-    /// The state under the last view that the caller got. Without one, the caller acts on the outbox as it is.
-    pub viewed: Option<Arc<Queue>>,
+    viewed: Option<Arc<Queue>>,
+    lists_given: u64,
     own: Vec<Entry>,
 }
 
 impl Seen {
+    pub fn note_view(&mut self, queue: &Arc<Queue>, lists_given: u64) {
+        (self.viewed, self.lists_given) = (Some(queue.clone()), lists_given);
+    }
+
+    /// Without one, or if the session has given it a list since, the caller acts on the outbox as it is.
+    pub fn last_view(&self, lists_given: u64) -> Option<Arc<Queue>> {
+        self.viewed.clone().filter(|_| lists_given == self.lists_given)
+    }
+
     /// The caller also knows the edits that it has queued since.
     pub fn with_own(&self, viewed: &Queue) -> Queue {
         let mut seen = viewed.clone();
