@@ -1,6 +1,6 @@
 # A full token let a removed add be bought through its other copy
 
-Status: fixed from format 5 on.
+Status: fixed from format 5 on, but for the `list` in the answer to an operation on another item, which may still show the other copy.
 
 ## Who found it
 
@@ -19,7 +19,7 @@ Her token covered east's copy by its dot, and had dropped its name. [No bounded 
 A token keeps a summary of the edits that it covers and does not name, while some replica may lack them: their last dots, a filter of their items, one of their ids, and a bound on their ids' times.
 An edit whose replica lacks those dots carries the summary. While it does, a standing row that fits the summary, and that the edit would take or move, puts the item *in doubt* (`lattice/src/items/doubt.rs`).
 
-A read, a checkout, a claim of that item or any answer with the list then asks the peers in reach, and gets `behind` if they do not settle it. The leader proposes no such operation, since its edits may meet there first.
+A read, a checkout or a claim of that item then asks the peers in reach, and gets `behind` if they do not settle it. The leader proposes no such operation, since its edits may meet there first.
 The doubt ends when the covered copy comes, the row is removed, or every replica is known to have the row.
 
 | Option | What goes wrong |
@@ -37,7 +37,7 @@ The test world demands of every history that a removal leaves nothing standing w
 
 ## Cost
 
-Availability: behind such a cut the whole list cannot be read, at the majority too, and only `brief` claims of other items are decided.
-The simulator demands claims of a bare majority in mid-storm. Two of the first 600 seeds met a doubt there, so that demand now goes on with a `brief` claim after this refusal.
- A token is up to about 90 bytes longer while it has unnamed edits, and 7 for the bound.
+Availability: behind such a cut the list cannot be read or checked out, at the majority too.
+At first every answer with the list was refused, and so every claim that was not `brief`. Two of 600 seeds, and a story with a choked leader, then found a connected majority that decided no claim of an unrelated item. So those claims go on.
+A token is up to about 90 bytes longer while it has unnamed edits, and 7 for the bound.
 A large list keeps each origin's newest 64 edits at hand, where it kept 24. Speed was not measured.

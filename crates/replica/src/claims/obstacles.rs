@@ -147,12 +147,9 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    /// Whether its outcome, or the list in its answer, could be wrong for an edit whose copies have yet to meet.
+    /// Whether its outcome, or what an ordered read shows, could be wrong for an edit whose copies have yet to meet.
     pub(super) fn depends_on_a_doubt(&mut self, step: Option<&[u8]>, is_brief: bool) -> bool {
-        match (step, is_brief) {
-            (None, true) => false,
-            (step, _) => self.is_in_doubt(step.filter(|_| is_brief)),
-        }
+        (step.is_some() || !is_brief) && self.is_in_doubt(step)
     }
 
     /// Here, or at one of these seats, which have just answered a fetch.
