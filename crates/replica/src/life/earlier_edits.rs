@@ -20,6 +20,10 @@ impl Replica {
         let has_restarted = self.tenancy.seat.is_some_and(|me| self.lives.of(me).count > 1);
         if has_restarted || disk.forgot.is_some() || self.is_outrun() || !disk.founded && !is_whole() {
             self.set_may_lack_earlier_edits(cx, true);
+            // Its peers may have known of this life while the last tenant still sent them edits.
+            if !self.tenancy.own_predecessors().is_empty() {
+                self.standing.awaited_handover_at = Some(cx.now());
+            }
             self.compare_earlier_edits(cx);
         }
     }
