@@ -17,6 +17,8 @@ Real processes showed six ways in which that skipped receipts, said that nothing
 A page asks 32 shards at a time, so a round trip for each batch would make it take seconds. The first request has all of a host's shards ask, and later ones say how long ago their page began.
 A host asks at most once in 0.2 ms for each of its shards, however many read.
 
+A scan's deadline at first counted from the end of the proof. Seed 3218 `--with apps` then had a request wait over five seconds, so it counts from the arrival.
+
 ## Knowing that nothing was dropped
 
 | Option | Result |

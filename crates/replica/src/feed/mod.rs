@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use trellis_lattice::{Key, Object};
 
 use crate::disk::job::{Job, Work, decode_outcome, object_key, outcome_key};
-use crate::host::context::{Context, REQUEST_LIFE};
+use crate::host::context::Context;
 use crate::object::history::Kept;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
@@ -209,8 +209,15 @@ impl Replica {
     }
 
     /// The replica has every receipt that was decided before `proven_millis`.
-    pub fn begin_feed_page(&mut self, cx: &mut Context, ticket: Ticket, from: FeedFrom, proven_millis: u64) {
-        let (after, deadline) = (from.after, cx.now() + REQUEST_LIFE);
+    pub fn begin_feed_page(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        from: FeedFrom,
+        proven_millis: u64,
+        deadline: std::time::Duration,
+    ) {
+        let after = from.after;
         let age = (cx.expiry.stamp(&cx.clock) / 1000).saturating_sub(after.unix_millis);
         let Some(life_left) = CURSOR_LIFE_MILLIS.checked_sub(age) else {
             let expired = Answer::Refused(Refusal::CursorExpired);

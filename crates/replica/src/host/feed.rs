@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use trellis_lattice::Object;
 
+use super::context::REQUEST_LIFE;
 use super::{Host, TICK};
 use crate::{FeedFrom, Refusal, Ticket};
 
@@ -29,6 +30,7 @@ struct Waiting {
     from: FeedFrom,
     /// The uptime at which its page began.
     since: Duration,
+    proof_deadline: Duration,
     deadline: Duration,
 }
 
@@ -37,8 +39,9 @@ impl<O: Object> Host<O> {
         let (now, since) = (self.cx.now(), self.cx.now().saturating_sub(page_age));
         let replica = self.shard(from.shard).map(|shard| &shard.replica);
         let round_trip = replica.map_or(Duration::ZERO, |it| it.round_trip(&self.cx, it.tenancy.others()));
-        let deadline = (since + PAGE_TIMEOUT).max(now + MIN_TIMEOUT) + 2 * round_trip;
-        self.feed_requests.waiting.push(Waiting { ticket, from, since, deadline });
+        let deadline = now + REQUEST_LIFE;
+        let proof_deadline = deadline.min((since + PAGE_TIMEOUT).max(now + MIN_TIMEOUT) + 2 * round_trip);
+        self.feed_requests.waiting.push(Waiting { ticket, from, since, proof_deadline, deadline });
     }
 
     pub(super) fn advance_feed_requests(&mut self) {
@@ -71,9 +74,11 @@ impl<O: Object> Host<O> {
             Some(as_of) => {
                 let proven_millis = (cx.passed_micros().min(cx.expiry.stamp(&cx.clock)) / 1000)
                     .saturating_sub(cx.since(as_of).as_millis() as u64);
-                replica.begin_feed_page(cx, request.ticket, request.from, proven_millis);
+                replica.begin_feed_page(cx, request.ticket, request.from, proven_millis, request.deadline);
             }
-            None if cx.now() >= request.deadline => cx.outbox.turn_away(request.ticket, Refusal::NotHere),
+            None if cx.now() >= request.proof_deadline => {
+                cx.outbox.turn_away(request.ticket, Refusal::NotHere)
+            }
             None => {
                 self.feed_requests.waiting.push(request);
             }

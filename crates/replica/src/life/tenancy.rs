@@ -92,7 +92,7 @@ impl Tenancy {
     }
 
     /// Those of this node's own seat, oldest first.
-    fn own_predecessors(&self) -> &[NodeId] {
+    pub(super) fn own_predecessors(&self) -> &[NodeId] {
         self.seat.map_or(&[], |seat| &self.tenants[seat.index()].predecessors)
     }
 
