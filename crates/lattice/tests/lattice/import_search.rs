@@ -84,6 +84,11 @@ impl Run {
                     .to_owned(),
                 ..Default::default()
             },
+            1 => EditRequest {
+                id: Some(id(self.serial, self.serial)),
+                writer: Some(Writer(1)),
+                ..Default::default()
+            },
             _ => EditRequest { id: Some(id(self.serial, self.serial)), ..Default::default() },
         };
         let request = EditRequest { edit, is_first_copy: true, ..request };
