@@ -18,7 +18,7 @@ The result is still one ordinary delta, so replicas have no new message.
 | The shard claims a dot that the list lacks | The row comes under an alias of its origin, which no shard claims |
 | Collected removals, checkouts, erases | What the folder has had, and does not show, is taken by a removal that the import makes |
 | Older folders | Every dot that the folder has seen counts as seen, with or without a row. A marker dot holds the latest turn that was imported |
-| Claims | The outcome says how much was won, and the shortest start of the replay that comes to that stays out. An earlier import's rows are taken back |
+| Claims | The outcome says how much was won, and the longest start of the agreed replay that comes to that stays out. If removed rows fit too, the item is in doubt. An earlier import's rows are taken back |
 | Sums | They replace the live rows if those are an earlier state, and come beside them if nothing is shared. A counter gets one correcting row, which also stands for takes and resets |
 | Forgotten ids | They travel in the text of an unset that takes nothing, until a collection takes them in. That needs format 5 |
 
@@ -52,6 +52,7 @@ It sums after 2 edits in half its runs and uses the restored object freely, and 
 
 ## What is left
 
+- If what a claim won was removed and collected, and later adds come to the same quantity and are agreed, those pass for won. The difference is printed.
 - A repeat that was sent to the cluster, and an original in the folder, count twice if both sides have forgotten their ids' times. Nothing is left to compare.
 - If the folder has removed an edit and knows only its time, a repeat that the cluster took before the import stays.
 - Whether the cluster's steps are a start of the folder's goes by the ids' intervals. If both served at once, a counter's own take may be missed.

@@ -47,6 +47,14 @@ pub enum Migration {
     Unknown,
 }
 
+/// Whether the other copy has a claim of an item, and the live one has a claim of the same shopper, in the same round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Claimed {
+    No,
+    OnlyThere,
+    HereToo,
+}
+
 /// A delta that its object can always merge. It is empty if the other copy has nothing to tell.
 #[derive(Debug, Default)]
 pub struct Lacked {

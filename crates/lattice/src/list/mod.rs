@@ -18,7 +18,7 @@ pub use restore::InDoubt;
 pub use view::{Claims, Fields, Items, View};
 
 use crate::edited::{Edited, Ordered};
-use crate::import::{Doubt, Kinship, Lacked};
+use crate::import::{Claimed, Doubt, Kinship, Lacked};
 use crate::items::{self, Parts, is_name};
 pub use crate::items::{
     BYTES_PER_YOUNG_EDIT, ITEM_OVERHEAD, MAX_BATCH, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_TEXT,
@@ -259,10 +259,14 @@ impl Ordered for Round {
     }
 
     fn lacked_of(own: &List, other: &List, kinship: &Kinship) -> Result<Lacked, Doubt> {
-        let holds = |list: &List, item: &[u8]| list.ordered.claims.get(item).is_some();
-        own.items.lacked_of_list(&other.items, kinship, other.ordered.round > own.ordered.round, |item| {
-            holds(other, item) && !holds(own, item)
-        })
+        let is_claimed = |item: &[u8]| match other.ordered.claims.get(item) {
+            None => Claimed::No,
+            holder if (holder, other.ordered.round) == (own.ordered.claims.get(item), own.ordered.round) => {
+                Claimed::HereToo
+            }
+            Some(_) => Claimed::OnlyThere,
+        };
+        own.items.lacked_of_list(&other.items, kinship, other.ordered.round > own.ordered.round, is_claimed)
     }
 
     fn depends_on(operation: &[u8], item: &[u8]) -> bool {

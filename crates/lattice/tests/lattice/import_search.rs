@@ -271,7 +271,11 @@ fn search(seed: u64) -> (u32, u32) {
         for (item, (_, seen)) in &folder.claimed {
             let is_withheld = lacked.withheld.iter().any(|it| it == item.as_bytes());
             let all = folder.amounts.iter().filter(|it| it.1.0 == *item).map(|it| it.0);
-            won.extend(all.filter(|it| !backup.claimed.contains_key(item) && seen.contains(it)));
+            won.extend(
+                all.filter(|it| {
+                    backup.claimed.get(item).is_none_or(|own| own.1 != *seen) && seen.contains(it)
+                }),
+            );
             unsure.extend(is_withheld.then_some(*item));
         }
         // A repeat of what the folder has had changes nothing.

@@ -10,13 +10,17 @@ use super::migrated::portable;
 use super::side::Had;
 use super::takers::{Taker, takers};
 use super::{Draft, Pair, is_of_sum};
-use crate::import::{Doubt, Lacked};
+use crate::import::{Claimed, Doubt, Lacked};
+use crate::items::Items;
 use crate::items::carry::is_carried;
 use crate::items::count::Fate;
 use crate::items::erased::is_mask;
 use crate::items::row::{Kind, Row};
 use crate::items::sum;
 use crate::{Dot, EditId, Origin, Seen};
+
+/// An item may have been removed several times, so a claim may have seen any stretch of its removed rows. So many are tried.
+const MAX_STARTS: usize = 256;
 
 type Judged<'a> = Vec<(Row<'a>, Fate)>;
 /// A row, by its dot and part.
@@ -42,6 +46,8 @@ struct Item<'a> {
     own: Judged<'a>,
     theirs: Judged<'a>,
     is_claimed: bool,
+    /// By the same shopper.
+    is_held_here: bool,
     /// The rows of the other copy that its claim has won, if that can be told.
     won: Option<BTreeSet<Place>>,
     sums: Sums,
@@ -59,7 +65,7 @@ impl<'a> Pair<'a> {
         &'a self,
         bequests: &'a [Vec<u8>],
         has_later_round: bool,
-        is_claimed: impl Fn(&[u8]) -> bool,
+        is_claimed: impl Fn(&[u8]) -> Claimed,
     ) -> Result<Lacked, Doubt> {
         let mut names = BTreeSet::new();
         for items in [self.own.items, self.theirs.items] {
@@ -102,20 +108,23 @@ impl<'a> Item<'a> {
     fn new(
         pair: &'a Pair<'a>,
         name: &'a [u8],
-        is_claimed: bool,
+        claimed: Claimed,
         is_apart: bool,
         has_news: bool,
     ) -> Result<Self, Doubt> {
         let (own, theirs) = (pair.own.items.judged(name), pair.theirs.items.judged(name));
         let (migrated, (taken, decreases)) = (pair.match_migrated(&own, &theirs)?, Default::default());
         // A claim of an earlier turn than was imported may have been released since.
-        let is_claimed = is_claimed
+        let is_claimed = claimed != Claimed::No
             && !pair.kinship.has_their_steps
             && pair.own.certain.get(pair.marker.origin) <= pair.marker.number;
         let has_their_sum = theirs.iter().any(|it| stands(it) && is_of_sum(&it.0));
         let quantity = pair.kinship.won.iter().find(|it| is_claimed && it.0 == name);
-        let won = quantity.and_then(|it| first_rows_worth(&theirs, it.1));
+        let won = quantity.and_then(|it| rows_won(pair.theirs.items, &theirs, it.1));
+        // The same shopper's claim is taken for the same claim, unless it is known what it won.
+        let is_claimed = is_claimed && (claimed == Claimed::OnlyThere || won.is_some());
         let mut item = Self {
+            is_held_here: claimed == Claimed::HereToo,
             won,
             pair,
             name,
@@ -202,7 +211,9 @@ impl<'a> Item<'a> {
         let won = || self.theirs.iter().filter(|it| it.1 == Fate::Counts && self.is_won(&it.0));
         self.won.is_none()
             && (won().count() > 1 || kinship.won.iter().any(|it| it.0 == self.name))
-            && (won().any(|it| !own.is_certain_of(theirs.name(it.0.dot))) || !self.taken.is_empty())
+            && (won().any(|it| !own.is_certain_of(theirs.name(it.0.dot)))
+                || !self.taken.is_empty()
+                || self.has_their_sum && matches!(self.sums, Sums::Apart | Sums::Later))
     }
 
     /// Whether a row that is spent or missing in the other copy may be in a sum of its that does not come.
@@ -232,7 +243,7 @@ impl<'a> Item<'a> {
             let may_be_won = self.pair.has_later_turns()
                 && own.certain.get(self.pair.marker.origin) > 0
                 && (row.binding.names().any(|id| id == EditId::IMPORTED)
-                    || row.kind == Kind::Set && row.binding.is_empty());
+                    || row.kind == Kind::Set && row.binding.is_empty() && !self.is_held_here);
             let goes = match copy {
                 _ if self.is_live_sum(row) && self.sums != Sums::Alike => {
                     self.sums == Sums::Later || self.is_claimed && may_be_won
@@ -366,18 +377,33 @@ impl<'a> Item<'a> {
     }
 }
 
-/// The shortest start of the replay that comes to the quantity, and has all of any sum. Later edits go after those.
-fn first_rows_worth(rows: &Judged, quantity: i64) -> Option<BTreeSet<Place>> {
-    let mut line = Vec::from_iter(
-        rows.iter().filter(|it| it.1 == Fate::Counts && it.0.kind.has_amount()).map(|it| &it.0),
-    );
+/// The rows that a claim of this quantity has won. None if no rows fit, or if some that were removed since fit too.
+fn rows_won(items: &Items, rows: &Judged, quantity: i64) -> Option<BTreeSet<Place>> {
+    let seen = |fate: Fate| {
+        let is_seen = |row: &Row| items.seen.agreed.has(row.dot) && !items.settled().bought.has(row.dot);
+        Vec::from_iter(
+            rows.iter().filter(|it| it.1 == fate && it.0.kind.has_amount() && is_seen(&it.0)).map(|it| &it.0),
+        )
+    };
+    let removed = seen(Fate::Spent);
+    let may_have_won_removed = (0..removed.len().min(MAX_STARTS))
+        .any(|skipped| first_rows_worth(removed.clone(), skipped, quantity).is_some());
+    first_rows_worth(seen(Fate::Counts), 0, quantity).filter(|_| !may_have_won_removed)
+}
+
+/// The longest start of the replay that comes to the quantity, and has all of any sum. Later edits go after those.
+///
+/// What lies between two such starts comes to nothing. But its decreases would not count without what they saw.
+fn first_rows_worth(mut line: Vec<&Row>, skipped: usize, quantity: i64) -> Option<BTreeSet<Place>> {
     line.sort_by_key(|row| (!is_of_sum(row), row.place, row.amount < 0, row.dot));
+    line.drain(..skipped);
     let totals = line.iter().scan(0i64, |total, row| {
         *total = total.saturating_add(row.amount).max(if is_of_sum(row) { i64::MIN } else { 0 });
         Some(*total)
     });
     let summed = line.iter().filter(|row| is_of_sum(row)).count();
-    let (_, count) = totals.zip(1..).find(|(total, count)| *total == quantity && *count >= summed)?;
+    let (_, count) =
+        totals.zip(1..).filter(|(total, count)| *total == quantity && *count >= summed).last()?;
     Some(line[..count].iter().map(|row| place(row)).collect())
 }
 

@@ -29,7 +29,7 @@ use side::{Had, Side};
 use super::Items;
 use super::count::Fate;
 use super::row::Row;
-use crate::import::{Doubt, Kinship, Lacked, Migration};
+use crate::import::{Claimed, Doubt, Kinship, Lacked, Migration};
 use crate::{Dot, EditId, Origin, Point, Seen};
 
 /// The live object and the other copy.
@@ -46,13 +46,13 @@ struct Pair<'a> {
 }
 
 impl Items {
-    /// See [`Object::lacked_of`](crate::Object::lacked_of). An item `is_claimed` if only the other history has its claim.
+    /// See [`Object::lacked_of`](crate::Object::lacked_of).
     pub fn lacked_of_list(
         &self,
         other: &Self,
         kinship: &Kinship,
         has_later_round: bool,
-        is_claimed: impl Fn(&[u8]) -> bool,
+        is_claimed: impl Fn(&[u8]) -> Claimed,
     ) -> Result<Lacked, Doubt> {
         let pair = Pair::new(self, other, kinship);
         pair.import_list(&pair.bequests(), has_later_round, is_claimed)
@@ -96,7 +96,8 @@ impl<'a> Pair<'a> {
     fn new(own: &'a Items, other: &'a Items, kinship: &'a Kinship) -> Self {
         let made = |role| Origin::made(kinship.history, role);
         let migrated = (kinship.migration != Migration::Same).then(|| made(3));
-        let (own, theirs) = (Side::new(own, &kinship.own, None), Side::new(other, &kinship.theirs, migrated));
+        let (mut own, theirs) =
+            (Side::new(own, &kinship.own, None), Side::new(other, &kinship.theirs, migrated));
         // Otherwise it has dropped no row since the two parted, and its shard's vector would be news to every old object.
         let may_hide_news = !kinship.has_their_turns
             && (other.seen.merged.retirements() > own.items.seen.merged.retirements()
@@ -104,6 +105,8 @@ impl<'a> Pair<'a> {
         let seen = if may_hide_news { &theirs.certain } else { &theirs.named };
         let news = seen.iter().filter(|name| !own.is_certain_of(*name)).collect();
         let marker = Dot { origin: made(2), number: kinship.turn.saturating_add(1) };
+        // No other object has that origin, so the shard cannot claim too much of it.
+        own.certain.add(Dot { number: kinship.own.claimed.get(marker.origin), ..marker });
         Self { own, theirs, kinship, maker: made(1), marker, news }
     }
 
