@@ -35,4 +35,5 @@ A removal would have to leave the one add, and a sum cannot say how much of that
 
 ## What it costs
 
-Such a decrease reads the item's sealed rows.
+Such a decrease reads the item's sealed rows. With over 2,048 of those it is still refused until they are summed.
+At first there was no bound, and a model testing the fix once saw plain edits of a hot item get `list_work`. That this was the cause is a guess.

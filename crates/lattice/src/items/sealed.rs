@@ -9,8 +9,11 @@ use super::binding::NewBinding;
 use super::count::Fate;
 use super::pile::Pile;
 use super::row::{Kind, Row};
-use super::work::ROW_COUNTED;
+use super::work::ROW_READ;
 use crate::{EditId, Point, Seen, Span};
+
+/// Each such decrease reads the sealed rows. A hot item has more only until they are summed, and would spend its time on that.
+const MAX_SEALED_ROWS: usize = 2048;
 
 /// What the rows would mean depends on whether a replica has summed the sealed edits yet.
 pub(super) struct CutsIntoSum;
@@ -26,21 +29,19 @@ pub(super) fn rebind(pile: Pile, rows: &[Row]) -> Result<Vec<Option<NewBinding>>
         return Err(CutsIntoSum);
     }
     // Its later decreases have seen no less, and go no lower.
-    let mut increases = BTreeSet::new();
-    for row in
-        sealed.iter().flat_map(|dot| pile.within(Span { origin: dot.origin, after: 0, last: dot.number }))
-    {
-        pile.cx.work.add(ROW_COUNTED);
-        let fate = if row.kind.is_increase() { counted.fate(&row) } else { Fate::Spent };
-        if fate == Fate::Counts && row.place > first.place {
-            return Err(CutsIntoSum);
-        }
-        increases.extend((fate != Fate::Spent).then_some(row.id));
+    let spans = || sealed.iter().map(|dot| Span { origin: dot.origin, after: 0, last: dot.number });
+    let sealed_rows = || spans().flat_map(|span| pile.within(span)).inspect(|_| pile.cx.work.add(ROW_READ));
+    let goes_later =
+        |row: &Row| row.kind.is_increase() && row.place > first.place && counted.fate(row) == Fate::Counts;
+    if sealed_rows().enumerate().any(|(nth, row)| nth == MAX_SEALED_ROWS || goes_later(&row)) {
+        return Err(CutsIntoSum);
     }
-    let mut copies = increases.iter().flat_map(|id| pile.rows_with(*id)).filter(|it| it.kind.is_increase());
-    let has_seen_one =
-        copies.any(|it| pile.cx.covers(first.binding, &it) && counted.fate(&it) != Fate::Spent);
-    let has_sum = increases.contains(&EditId::SUM);
+    let stands = |row: &Row| row.kind.is_increase() && counted.fate(row) != Fate::Spent;
+    let mut ids = BTreeSet::new();
+    let increases = sealed_rows().filter(stands).filter(|row| ids.insert(row.id));
+    let mut copies = increases.flat_map(|row| pile.rows_with(row.id));
+    let has_seen_one = copies.any(|it| pile.cx.covers(first.binding, &it) && stands(&it));
+    let has_sum = pile.rows_with(EditId::SUM).any(|it| stands(&it));
     // It may have seen an increase that the sum has used up. That does not matter while it counts anyway, since whatever
     // takes its other increases away must take the sum too.
     if has_sum && !has_seen_one && pile.count_with(Point::Merged, rows).fate(first) == Fate::Idle {
