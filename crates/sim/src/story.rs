@@ -400,13 +400,10 @@ impl Teller {
                 let (node, key) = (self.node(node)?, self.world.clients.keys[0].clone());
                 let bytes = self.world.stored(node, ShardId(0))?.object_bytes.get(&key).copied();
                 // Beside the ids that it remembers, at four bytes each.
-                let ids = self
-                    .world
-                    .history
-                    .attempts
-                    .iter()
-                    .filter(|it| it.call.is_edit() && it.list == key.name())
-                    .count();
+                let attempts = self.world.history.attempts.iter().filter(|it| it.list == key.name());
+                let taken =
+                    attempts.filter(|it| it.call.is_edit() && !it.answer.is_refusal() && !it.id_was_made);
+                let ids = std::collections::BTreeSet::from_iter(taken.map(|it| &it.id)).len();
                 demand!(
                     bytes.is_some() && bytes < Some(number::<usize>(most)? + 4 * ids),
                     "the story went otherwise",

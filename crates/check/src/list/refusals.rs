@@ -13,10 +13,13 @@ use crate::history::{Attempt, Call, SyncLevel};
 use crate::{Promise, Report};
 
 const MOST_ITEMS: usize = 50_000;
-/// A token names so many edits, and can tell so many more from others. A list remembers so many gaps between numbers.
+/// A token names so many edits, and can tell so many more from others.
 const MIN_NAMED: usize = 8;
 const MIN_UNTOLD: usize = 64;
-const MIN_REMEMBERED: usize = 4096;
+/// Of one list.
+const REMEMBERED_IDS: usize = 16_384;
+const REMEMBERED_IDS_OF_WRITERS: usize = 65_536;
+const REMEMBERED_GAPS: usize = 4096;
 /// Longer tokens than this, in all, may fairly be turned away for their size.
 const MODEST_TOKEN: usize = 4096;
 
@@ -76,11 +79,19 @@ impl<'a> Causes<'a> {
                 }
             })
         };
+        let is_writers = |it: &Attempt| it.numbered.as_ref().is_some_and(|it| it.writer == ours.writer);
+        let names = |counts: &dyn Fn(&Attempt) -> bool| {
+            let may_count = |it: &&Attempt| it.call.is_edit() && !it.answer.is_refusal() && counts(it);
+            self.by_name.values().filter(|it| it.iter().any(may_count)).count()
+        };
         self.is_aged(edit, edit, self.run.number_memory_us)
             || self.under_id(edit).iter().any(|it| it.numbered.is_none()) && is_old(edit)
-            || (self.run.may_write_format_4 || self.timeline.attempts.len() > MIN_REMEMBERED)
+            || (self.run.may_write_format_4 || edit.id.is_empty() && names(&is_writers) > REMEMBERED_GAPS)
                 && self.timeline.iter().any(|(_, other)| is_higher(other) && is_old(other))
-            || self.timeline.attempts.len() > MIN_REMEMBERED && !edit.id.is_empty() && is_old(edit)
+            || !edit.id.is_empty()
+                && is_old(edit)
+                && (names(&|it| it.numbered.is_none() && !it.id_was_made) > REMEMBERED_IDS
+                    || names(&|it| it.numbered.is_some() && !it.id.is_empty()) > REMEMBERED_IDS_OF_WRITERS)
     }
 
     /// Whether the replica may have held a later edit of some item, whose token had no room to name an earlier one that
@@ -98,7 +109,14 @@ impl<'a> Causes<'a> {
         );
         let may_lack_a_name = |(earlier, edit): (usize, &&Attempt)| {
             let is_of_items = || edit.call.parts().iter().any(|part| items.contains(&part.item()));
-            !edit.token.is_empty() && (earlier > MIN_UNTOLD || earlier > MIN_NAMED && is_of_items())
+            let is_asked = |part: &Call| match &asker.call {
+                Call::Claim { item, .. } => part.item() == Some(item),
+                Call::ClaimAll { items, .. } => items.iter().any(|item| part.item() == Some(item)),
+                call => matches!(call, Call::Read | Call::OrderedRead | Call::Checkout { .. }),
+            };
+            !edit.token.is_empty()
+                && edit.call.parts().iter().any(is_asked)
+                && (earlier > MIN_UNTOLD || earlier > MIN_NAMED && is_of_items())
         };
         !self.run.was_healthy_for(asker) && edits.iter().enumerate().any(may_lack_a_name)
     }
@@ -187,6 +205,10 @@ impl<'a> Causes<'a> {
         let is_copy = |it: &&Attempt| {
             it.call == accepted.call
                 && it.route.node != accepted.route.node
+                && !self.run.sides_of(it).any(|side| {
+                    side.others.contains(&accepted.route.region)
+                        && self.run.precedes(accepted.answered_us, side.until_us)
+                })
                 && !it.answer.is_refusal()
                 && !self.run.precedes(accepted.answered_us, it.sent_us)
         };

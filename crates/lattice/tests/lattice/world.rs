@@ -376,6 +376,17 @@ impl World {
         let mut cuts = self.log[..=self.replicas[at].turn as usize].iter().flat_map(|it| &it.entry.cut);
         self.requests[index].request.writer.is_some()
             && cuts.any(|cut| self.under(&cut.seen).contains(&index))
+            && !self.has_row_of(index, &self.replicas[at])
+    }
+
+    /// The answer to a repeat covers the copy that the replica has, if it has a row.
+    fn has_row_of(&self, index: usize, replica: &Replica) -> bool {
+        let again =
+            EditRequest { only_seen: true, is_first_copy: false, ..self.requests[index].request.clone() };
+        let (mut replica, none) = (replica.clone(), Token::default());
+        let Ok((accepted, None)) = replica.submit(&again, &none) else { return false };
+        let token = replica.token_of_edit(none, &again, accepted);
+        token.spans().next().is_some() || !token.saw().is_empty()
     }
 
     fn shares_item(&self, index: usize, parts: &[Part]) -> bool {
@@ -574,19 +585,8 @@ impl World {
         let (mut saw, mut clock, mut base) =
             (sight.saw.clone(), sight.clock, replica.object.clock().max(sight.clock));
         let is_unknown = |id: &&EditId| {
-            let mut again =
-                self.requests.iter().find(|it| it.request.edit_id() == **id).unwrap().request.clone();
-            (again.only_seen, again.is_first_copy) = (true, false);
-            let (mut replica, none) = (replica.clone(), Token::default());
-            // The answer to a repeat covers the copy that is here, if its row is.
-            let is_here = match replica.submit(&again, &none) {
-                Ok((accepted, None)) => {
-                    let token = replica.token_of_edit(none, &again, accepted);
-                    token.spans().next().is_some() || !token.saw().is_empty()
-                }
-                _ => false,
-            };
-            !is_here && sight.names().all(|it| it != **id)
+            let index = self.requests.iter().position(|it| it.request.edit_id() == **id).unwrap();
+            !self.has_row_of(index, replica) && sight.names().all(|it| it != **id)
         };
         if let unknown @ 1.. = after.iter().filter(is_unknown).count() as u64 {
             base += unknown << 24;
