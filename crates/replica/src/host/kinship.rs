@@ -74,7 +74,7 @@ impl Relation {
             && own.stamp < theirs.stamp
             && theirs.used_ids.may_include_newest_of(&own.used_ids);
         let is_level = (own.position, own.stamp) == (theirs.position, theirs.stamp);
-        let is_later = theirs.position < own.position && own.used_ids.has_paused_after(&theirs.used_ids);
+        let is_later = theirs.position < own.position && own.used_ids.surely_includes(&theirs.used_ids);
         Kinship {
             own: memory.remembered(self.is_own_have_exact),
             theirs: foreign.memory.clone().remembered(self.is_their_have_exact),

@@ -42,9 +42,12 @@ impl UsedIds {
         self.0.contains(other.newest().saturating_sub(1))
     }
 
-    /// Whether the newest id of `other` has surely run here too, since an interval ends with it.
-    pub fn has_paused_after(&self, other: &Self) -> bool {
-        self.0.intervals().any(|it| it.end == other.newest())
+    /// Whether every id of `other` has surely run here too. An interval of several may have been filled in.
+    pub fn surely_includes(&self, other: &Self) -> bool {
+        other
+            .0
+            .intervals()
+            .all(|theirs| theirs.end - theirs.start == 1 && self.0.intervals().any(|it| it == theirs))
     }
 
     /// Where there is no room, it fills the gap that is narrowest for its distance from this id. The gaps that it keeps
