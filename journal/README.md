@@ -27,6 +27,17 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [two-old-disks](two-old-disks.md) | Three signs that a disk is old, so that two of them cannot rejoin on each other's word |
 | [limits](limits.md) | Which known issues no store can fix, and the ways out that were weighed |
 | [stranded-sessions](stranded-sessions.md) | Asking for a version vector before a list; reads at a node that is refilling |
+| [counting-by-one-rule](counting-by-one-rule.md) | Counting by one rule |
+| [feed-that-knows-it-is-current](feed-that-knows-it-is-current.md) | How the feed knows that it has missed nothing |
+| [imports-in-doubt](imports-in-doubt.md) | Importing across histories |
+| [order-of-unanswered-edits](order-of-unanswered-edits.md) | When an edit leaves its session's order |
+| [outbox-has-one-truth](outbox-has-one-truth.md) | An outbox decides in its store, and binds an edit to the last view |
+| [own-edits-as-spans](own-edits-as-spans.md) | A session's own edits, as spans of dots |
+| [remembering-ids](remembering-ids.md) | Remembering ids |
+| [seeds-of-lost-outcomes](seeds-of-lost-outcomes.md) | Six failing seeds, traced |
+| [seen-by-the-answers](seen-by-the-answers.md) | Judging "seen" by the answers |
+| [two-seeds-of-counting](two-seeds-of-counting.md) | Two seeds of 0a842926 that looked like miscounts |
+| [waiting-beside-one-harmed-disk](waiting-beside-one-harmed-disk.md) | Waiting for an operator beside one harmed disk |
 | **The node** | |
 | [storage](storage.md) | A log and an object store of our own, measured against the libraries |
 | [long-lists](long-lists.md) | Writing a large object as a patch, inside the store |
@@ -152,6 +163,8 @@ Each says what is left, and whether a fix for that has been tried.
 - [Tentative entries beside lost ones](bug-tentative-entries-beside-lost-ones.md)
 - [A node that left took its knowledge of a loss with it](bug-leaving-node-erased-its-loss.md)
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
+- [Queues of changes were bounded by a count, and a change can be a megabyte](bug-queues-counted-long-changes-as-one.md)
+- [Unread pipelines stopped other households on a gateway's connection](bug-unread-pipelines-stopped-a-gateway.md)
 
 ### What is left is a limit
 
@@ -368,3 +381,117 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [An upgrade can change the outcome of a claim or checkout of a long item](bug-upgrade-changes-an-outcome.md)
 - [An edit that had been salvaged passed for lost after a second hole](bug-salvaged-edit-passed-for-lost.md)
 - [A restarted node kept to a jammed way, and did not rejoin](bug-rejoin-kept-to-a-jammed-way.md)
+- [A batch forked a list, and two shoppers won one item](bug-a-batch-forked-a-list.md)
+- [A few batches held up every node](bug-a-few-batches-hung-every-node.md)
+- [An id had another fate for each request that named it](bug-an-id-had-several-fates.md)
+- [Three answers made a session see what they did not show](bug-answers-widened-what-a-session-saw.md)
+- [An edit in doubt whose session had seen no list was made to take nothing](bug-blind-edit-was-made-to-take-nothing.md)
+- [Busy sessions starved a watch of many lists](bug-busy-sessions-starved-a-watch-of-many.md)
+- [`can-stop` let the only relay stop](bug-can-stop-let-a-relay-stop.md)
+- [`trellis checkout` in doubt named no round](bug-checkout-in-doubt-named-no-round.md)
+- [A checkout swallowed a decrease](bug-checkout-swallowed-a-decrease.md)
+- [TypeScript's `claimAll` claimed what its array held later](bug-claim-all-read-its-array-late.md)
+- [Commands believed another cluster at a member's address](bug-commands-believed-another-cluster.md)
+- [The console erased another list than the chosen one](bug-console-erased-a-namesake.md)
+- [The console called a request refused that had taken effect](bug-console-refused-a-second-copy.md)
+- [A household's debt grew without end, and stopped sockets](bug-debts-that-nothing-slowed.md)
+- [One early view made every later queued removal take nothing](bug-early-view-voided-queued-removals.md)
+- [After a browser's storage was cleared, a queued edit vanished](bug-edit-vanished-after-a-cleared-store.md)
+- [Errors on the way from the log to a list were swallowed, or stopped the node](bug-errors-between-log-and-list.md)
+- [The example did not start with `--dir`](bug-example-dir-twice.md)
+- [A double click acted on two different things](bug-example-double-click.md)
+- [Erased text stayed on open pages, and a late + brought it back](bug-example-erased-text.md)
+- [Notices outlived what they told of](bug-example-stale-notices.md)
+- [Two shoppers both read "You have it"](bug-example-two-holders.md)
+- [A claim was told `id_expired`, and won after a crash](bug-expired-id-ran-after-a-crash.md)
+- [A failed login took a prepared edit out of its session's order](bug-failed-login-unordered-an-edit.md)
+- [A stranded session of 150 edits was never rescued from afar](bug-far-majority-never-rescued-a-session.md)
+- [The feed said that nothing was new when it could not know](bug-feed-believed-it-was-current.md)
+- [After a restore, the feed skipped receipts](bug-feed-had-a-gap-after-a-restore.md)
+- [Pages of the feed, and watches of many lists, escaped the account of memory](bug-feed-pages-and-many-watches-were-not-charged.md)
+- [A poll of the feed failed while its first address was cut off](bug-feed-poll-waited-twice.md)
+- [After `accept-loss`, the feed skipped new receipts](bug-feed-skipped-after-an-accepted-loss.md)
+- [An acceptance that had done its work was resumed after a restart](bug-finished-acceptance-was-resumed.md)
+- [A worker that was forked during a lookup never connected](bug-fork-during-a-lookup-hung.md)
+- [A worker that was forked beside an idle outbox found its store locked](bug-fork-locked-an-idle-outboxs-store.md)
+- [A founder that was given `--join` left its addresses](bug-founder-with-join-left-its-addresses.md)
+- [A full token let a removed add be bought through its other copy](bug-full-token-let-a-removed-add-be-bought.md)
+- [A generator of edits could hang every Python client of a process](bug-generator-hung-every-python-call.md)
+- [An id whose outcome was given up ran again if it was dated ahead](bug-given-up-ids-ran-again.md)
+- [The removal of a node whose disk hangs stopped after 64 shards](bug-hung-disk-stopped-all-moves.md)
+- [An import brought won edits of an item that the cluster held](bug-import-brought-won-edits-of-a-held-item.md)
+- [An import called a damaged folder whole](bug-import-called-a-damaged-folder-whole.md)
+- [An import dropped a sum](bug-import-dropped-a-sum.md)
+- [An import dropped adds that came after a claim](bug-import-dropped-adds-after-a-claim.md)
+- [An import failed on a read-only folder](bug-import-failed-on-a-read-only-folder.md)
+- [An import gave back what a take took](bug-import-gave-back-a-take.md)
+- [An import guessed what a claim had won](bug-import-guessed-what-a-claim-won.md)
+- [An import mixed up two migrations](bug-import-mixed-up-two-migrations.md)
+- [An import overlooked a claim that was only logged](bug-import-overlooked-a-logged-claim.md)
+- [An import overlooked the steps of a folder beside a busier cluster](bug-import-overlooked-steps-beside-a-busier-cluster.md)
+- [An import skipped a backlog that a claim had overtaken](bug-import-skipped-an-overtaken-backlog.md)
+- [An import skipped the edits that a loss had given up](bug-import-skipped-edits-after-a-loss.md)
+- [An import skipped edits that were made during the backup](bug-import-skipped-edits-made-during-a-backup.md)
+- [An imported set added to what it had replaced](bug-imported-set-added-to-what-it-replaced.md)
+- [An invalid prepared edit blocked its item's later ones in other sessions](bug-invalid-prepared-edit-blocked-the-next.md)
+- [After `accept-loss`, an item whose holder was in doubt could be won again](bug-item-in-doubt-was-won-again.md)
+- [A provider's last signing key could not be withdrawn](bug-last-key-could-not-be-withdrawn.md)
+- [A receipt was dropped hours after its checkout](bug-late-checkout-lost-its-receipt.md)
+- [Two logs in memory were bounded by counts and times, and not by bytes](bug-logs-in-memory-were-bounded-by-count.md)
+- [One household's long answers made others' edits `unknown`](bug-long-answers-dropped-short-ones.md)
+- [Over 4,096 logged claims of a rotten list were all dropped](bug-long-log-dropped-for-a-lost-row.md)
+- [A lookup showed erased text to the erase's token](bug-lookup-showed-erased-text.md)
+- [A watch of many lists ended if its first login failed](bug-many-watch-gave-up-on-a-failed-login.md)
+- [Python's watch of many lists let a session see what its caller had not got](bug-many-watch-saw-for-its-caller.md)
+- [A watch of 1,000 lists ended them all with `too_large`](bug-many-watches-ended-as-too-large.md)
+- [The migration called a log that was cut short whole](bug-migration-called-a-cut-log-whole.md)
+- [A store that the new Python library had opened jammed the last release's](bug-new-python-store-jammed-the-last-release.md)
+- [After nine edits without a read, a remove took adds that its session never saw](bug-ninth-edit-widened-a-remove.md)
+- [Restarted nodes never connected over a narrow path](bug-no-connection-over-a-narrow-path.md)
+- [`node remove` and `node add` could wait for ever](bug-node-remove-waited-for-ever.md)
+- [A region with an old disk counted as heard](bug-old-disk-counted-as-heard.md)
+- [An older folder brought back what was bought or won](bug-older-folder-brought-back-what-was-won.md)
+- [One forbidden list ended the watches of all others](bug-one-forbidden-list-ended-every-watch.md)
+- [An online outbox's removal was answered and did nothing](bug-outbox-edited-under-an-old-token.md)
+- [An outbox did not send what a closed tab had left, and `flush` succeeded](bug-outbox-left-a-closed-tabs-edits.md)
+- [An outbox never showed a cluster that was founded with another secret](bug-outbox-never-followed-a-new-secret.md)
+- [Behind nginx, one oversize edit jammed an outbox](bug-oversize-edit-jammed-an-outbox.md)
+- [After `accept-loss`, an overwritten withdrawal could cancel an answered claim](bug-overwritten-withdrawal-cancelled-a-claim.md)
+- [An authority after a byte order mark was skipped](bug-pem-block-was-skipped.md)
+- [`trellis receipts --cursor` moved past output that nobody had read](bug-piped-feed-skipped-receipts.md)
+- [A loss of power during the log's renewal passed for damage](bug-power-loss-in-a-renewal-passed-for-damage.md)
+- [A prepared edit did not come after a call that was under way](bug-prepared-edit-missed-a-call-under-way.md)
+- [Python's calls hung once the main thread had returned](bug-python-hung-after-main.md)
+- [Python's `queue` waited behind name lookups](bug-python-queue-waited-for-lookups.md)
+- [Python alone got `too_large` for 400 KB of Cyrillic](bug-python-refused-cyrillic-notes.md)
+- [Queued adds went to a large rehearsal, and never to their own cluster](bug-queued-adds-were-spent-on-a-rehearsal.md)
+- [A refilling node acknowledged removals that took nothing](bug-refilling-node-took-a-blind-removal.md)
+- [Refused checkouts used up a household's growth for the day](bug-refused-checkouts-used-up-the-day.md)
+- [A removed machine could not come back in another region](bug-removed-machine-could-not-change-its-region.md)
+- [A removed node set edits aside, and nothing reported it](bug-removed-node-set-edits-aside-unreported.md)
+- [A repeat counted beside an import](bug-repeat-counted-beside-an-import.md)
+- [A repeat counted twice after a very long cut](bug-repeat-counted-twice-after-a-long-cut.md)
+- [The repeat of an edit that had no id moved it back](bug-repeat-moved-an-edit-that-had-no-id.md)
+- [A repeat named too few regions in `unheard`](bug-repeat-named-too-few-unheard.md)
+- [A resent remove took its own session's later add](bug-resent-remove-took-a-later-add.md)
+- [A session stayed stranded after it had resent its edits](bug-resent-session-stayed-stranded.md)
+- [A restore let given-up operations run again](bug-restore-ran-given-up-operations-again.md)
+- [A Rust client never asked its given addresses again](bug-rust-client-never-asked-its-addresses-again.md)
+- [A sealed edit lost an id from its `after`](bug-sealed-edit-lost-its-after.md)
+- [A second import gave back a take](bug-second-import-gave-back-a-take.md)
+- [With a shared store, a queued `remove` missed what its view showed](bug-shared-outbox-missed-what-it-showed.md)
+- [With a shared store, a queued `remove` took an add that its view never showed](bug-shared-outbox-took-an-unseen-add.md)
+- [With a shared store, a view went back to before a checkout](bug-shared-outbox-view-went-back.md)
+- [`trellis show` exited with 0 though it had written nothing](bug-show-succeeded-unwritten.md)
+- [Six outboxes blocked all of a page's calls](bug-six-outboxes-blocked-a-page.md)
+- [Two slow clocks of five ended timed claims at once](bug-slow-clocks-ended-a-claim.md)
+- [Over a slow link, a long answer never arrived](bug-slow-link-never-got-a-long-answer.md)
+- [A slow reader of a watch fell ever further behind](bug-slow-reader-got-every-old-state.md)
+- [A provider's sound tokens were refused](bug-sound-tokens-were-refused.md)
+- [`SqliteStore` followed the working folder](bug-sqlite-store-moved-with-the-folder.md)
+- [The summed parts of a numbered batch counted again](bug-summed-batch-counted-again.md)
+- [The 1,001st prepared edit dropped the first from the order](bug-thousandth-edit-unordered-the-first.md)
+- [`token_too_old` for a token that lacked one edit](bug-token-too-old-after-one-edit.md)
+- [`too_large` where there was room](bug-too-large-too-early.md)
+- [Unread watches stalled a Rust client's calls](bug-unread-watches-stalled-rust-calls.md)
+- [A waiting `remove` took an add that was prepared after it](bug-waiting-remove-took-a-later-add.md)
