@@ -135,6 +135,7 @@ fn clock(uptime: Duration) -> Clock {
         passed_micros: wall_micros,
         passed_everywhere_micros: wall_micros,
         unpassed_micros: wall_micros,
+        latest_micros: wall_micros,
     }
 }
 

@@ -17,7 +17,9 @@ pub fn seal() -> Seal {
 }
 
 pub fn check(request: &request::Call) -> Option<Call> {
-    Rules { seal: &seal(), now_unix_millis: UNIX_MILLIS }.check(request).ok()
+    Rules { seal: &seal(), now_unix_millis: UNIX_MILLIS, format: trellis_format::FORMAT_5 }
+        .check(request)
+        .ok()
 }
 
 pub fn map(regions: usize) -> ClusterMap {

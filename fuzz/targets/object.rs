@@ -44,6 +44,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                     request: &request,
                     token: &Default::default(),
                     ahead: &Seen::default(),
+                    hidden: &Seen::default(),
                     unsalvaged: &[],
                     lacks_object: false,
                     old_ids_before: 0,
