@@ -72,3 +72,23 @@ From a review of the changes up to `1e422c1`.
 - No test names the refusal for a full link. No audit profile caps a link, or watches many lists.
 - `tombstones` no longer counts the bytes of claims just after a heal.
 - By reading, a Raft index might go back after `accept-loss`, and the feed could then skip receipts.
+
+## From the first fixes of format 5
+
+A model that had written none of them read the changes to the checks. Some that it found too wide were then narrowed. These were not, or not wholly:
+
+- `trellis check` lets a decrease that a checkout carried over count in both rounds (`Causality::carry`), and does not demand that it is carried.
+- It allows `behind` for an item in doubt more widely than the store gives it, and `id_expired` for the ids of `edits-34`.
+- The simulator's import is checked only with the large cache and sound disks. With a small cache the list was evicted between two asks, which a real node may do too.
+- The lattice's world takes entries as format 4 does, so it does not cover carrying.
+
+Other leads:
+
+- A config that is cut off before `[[members]]` founds a lone cluster. A backup just after `node remove` can exit with 3.
+- An ordered id from far ahead may reach a candidate during an election. An edit with both an `id` and a `number` has its number ignored.
+- Importing a parent's and then a sibling cluster's folders miscounted two counters, once. Carried decreases are not imported.
+- One run refused 190 plain edits of a hot item as `list_work`. Four more did not.
+- Seed 789 failed once while format 5 was being built, with two edits under one number, and seed 3210 `--with odd-requests` with a refill that never ended. Later changes shifted both.
+- `disks-12` failed once in its set-up on an overloaded machine, and a conformance test of a rehearsal once in TypeScript.
+- Several tabs can use up a browser's six connections. In Rust a long request has 6 s on a slow link.
+- In the example, a cut-off page on a device with a slow clock says "You have it" for too long.
