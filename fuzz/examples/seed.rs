@@ -73,13 +73,13 @@ fn main() {
             keep("token", content);
         }
     }
-    disk(&alone.machines[0]);
+    disk(&alone);
     // Before the story's checkout and erase, its list has more kinds of rows.
     for end in [9, 16] {
         let mut alone = Cluster::new(1);
         story::tell(&mut alone, &calls[..end]);
         alone.run(20);
-        disk(&alone.machines[0]);
+        disk(&alone);
     }
     long_list();
 }
@@ -90,7 +90,7 @@ fn long_list() {
     let mut alone = Cluster::new(1);
     story::tell(&mut alone, &Vec::from_iter((0..40).map(|n| add(n).unwrap())));
     alone.run(20);
-    disk(&alone.machines[0]);
+    disk(&alone);
 }
 
 fn heartbeats() {
@@ -138,7 +138,14 @@ fn piece(kind: u8, bytes: &[u8]) -> Vec<u8> {
     [&[kind][..], &(bytes.len() as u16).to_le_bytes(), bytes].concat()
 }
 
-fn disk(Machine { store, log, .. }: &Machine) {
+fn disk(alone: &Cluster) {
+    let Machine { store, log, .. } = &alone.machines[0];
+    let Ok(_) = alone.hosts[0].visit_objects(SHARD, store, |foreign| {
+        for flags in [0u8, 7] {
+            keep("imported_object", postcard::to_stdvec(&(flags, &foreign)).unwrap());
+        }
+        ControlFlow::Continue(())
+    });
     let Ok(Some(base)) = store.get(Table::Bases, &SHARD.0.to_be_bytes()) else { panic!("no checkpoint") };
     keep("log_record", [&[0], &base[..]].concat());
     for (kind, batches) in
@@ -149,7 +156,6 @@ fn disk(Machine { store, log, .. }: &Machine) {
     let mut stream = Vec::new();
     let Ok(()) = export(store, SHARD, |item| {
         if let Item::Object(key, _, object) = &item {
-            keep("imported_object", object);
             let mut input = [vec![key.as_bytes()[0]], piece(0, object)].concat();
             for call in story::calls().iter().filter(|call| call.key == *key) {
                 match &call.action {

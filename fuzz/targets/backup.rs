@@ -9,8 +9,8 @@ use trellis_replica::store::Store;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let regions = ["west".to_owned()];
-    let (to, mut rows) =
-        (Destination { shard: SHARD, shards: 1, old_regions: &[], regions: &regions, index: 9 }, Vec::new());
+    let (format, mut rows) = (trellis_format::FORMAT_5, Vec::new());
+    let to = Destination { shard: SHARD, shards: 1, old_regions: &[], regions: &regions, index: 9, format };
     let _ = stream::read(input, to, |_| Ok(()));
     let keep = |row| {
         rows.push(row);
