@@ -154,7 +154,7 @@ fn disk(alone: &Cluster) {
         keep("log_record", [vec![kind], batches.concat()].concat());
     }
     let mut stream = Vec::new();
-    let Ok(()) = export(store, SHARD, |item| {
+    let Ok(()) = export(store, SHARD, trellis_format::FORMAT_5, |item| {
         if let Item::Object(key, _, object) = &item {
             let mut input = [vec![key.as_bytes()[0]], piece(0, object)].concat();
             for call in story::calls().iter().filter(|call| call.key == *key) {
