@@ -28,7 +28,6 @@ None was timed. They were settled by the histories that each option gets wrong.
 On `0a842926` it failed for 12 seeds of 12: five with a view that lost an add, three with a `flush` that missed one, and four with a removal that left one. It has no sets, decreases or checkouts yet.
 `libraries-32` opens stores and prepared texts which that build's libraries wrote.
 
-## Still open
+## What it left open
 
-An outbox follows the list through its session, which so sees lists that the caller has not looked at. A prepared or `only_seen` edit of that session takes those too, as `libraries-34` shows.
-A cure needs two sets of tokens in a session: those that its reads must cover, and those that its edits may take. It was not built.
+The outbox's session [saw lists that the caller had not looked at](bug-outbox-saw-for-its-session.md).

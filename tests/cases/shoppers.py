@@ -19,6 +19,8 @@ class User:
     app: object
     knows: set = field(default_factory=set)
     """The adds that its next removal must take: those that it was shown or has made."""
+    session_knows: set = field(default_factory=set)
+    """Of a tab: those that a removal must take which it prepares through its session."""
     saw_go: set = field(default_factory=set)
 
 
@@ -54,15 +56,21 @@ class Household:
     def step(self):
         store = self.random.choice(self.stores)
         tab = store.tabs[number := self.random.randrange(2)]
-        kind = self.random.choices(["queue", "look", "kill", "prepare", "read", "send", "send itself"], [8, 5, 1, 4, 1, 3, 1])[0]
-        self.steps.append(f"{self.stores.index(store)}.{number} {kind}" if kind in ("queue", "look", "kill") else kind)
+        kind = self.random.choices(["queue", "look", "kill", "prepare", "read", "send", "send itself", "tab prepares", "claim"], [8, 5, 1, 4, 1, 3, 1, 3, 1])[0]
+        self.steps.append(f"{self.stores.index(store)}.{number} {kind}" if kind in ("queue", "look", "kill", "tab prepares") else kind)
         match kind:
             case "queue":
                 if self.random.random() < .7:
                     self.look(store, tab)
                 before = set(self.added)
-                tab.app.must("queue", self.edit(tab, store.removed))
+                tab.app.must("queue", parts := self.edit(tab, store.removed))
+                if [part["op"] for part in parts] == ["remove"] and self.random.random() < .5:
+                    # A double click.
+                    tab.app.must("queue", parts)
                 store.queued |= self.added - before
+                tab.session_knows |= self.added - before
+            case "tab prepares":
+                self.prepare_in(store, tab)
             case "look":
                 self.look(store, tab)
             case "kill":
@@ -70,15 +78,23 @@ class Household:
                 store.tabs[number] = self.open_tab(store)
             case "prepare":
                 self.unsent.append(self.device.app.must("prepare", self.edit(self.device, set()), writer="device"))
-            case "read":
+            case "read" | "claim":
                 if self.device.app.log_in:
                     self.device.app.log_in()
-                if shown := self.device.app.call("read").get("answer"):
+                if shown := self.device.app.call(kind, *["jam", "device"] * (kind == "claim")).get("answer"):
                     self.device.knows |= adds_in(shown["list"]["items"])
             case "send" if self.unsent:
                 self.send(self.random.choice(self.unsent + self.sent[-2:]))
             case "send itself" if self.unsent:
                 self.device.app.call("send", self.unsent[-1])
+
+    def prepare_in(self, store, tab):
+        """Without another look. What it has queued is the session's only after a flush."""
+        shown = sorted({item for item, _ in tab.session_knows - self.taken} - store.removed)
+        if shown and "answer" in tab.app.call("flush", seconds=1):
+            self.unsent.append(tab.app.must("prepare", remove(shown[-1]), writer="tab"))
+            self.taken |= {it for it in tab.session_knows if it[0] == shown[-1]}
+            self.steps[-1] += f" remove {shown[-1]}"
 
     def edit(self, user, removed):
         """An add, a removal, or both in a batch, as for a rename."""
@@ -104,6 +120,7 @@ class Household:
         self.check(known - shown <= self.taken, f"a view has lost {known - shown - self.taken}, which nobody has removed")
         self.check(not shown & tab.saw_go, f"{shown & tab.saw_go} has come back into a view")
         tab.knows, tab.saw_go = shown, tab.saw_go | known - shown
+        tab.session_knows |= shown
 
     def send(self, text):
         if "answer" in self.worker.call("send", text) and text in self.unsent:

@@ -81,6 +81,11 @@ export class Clock {
     return Math.abs(this.#ageOf(id) - made.ageMs) > TOLERANCE_MS;
   }
 
+  /** Both an id's time and this device's are cut down to the millisecond. */
+  predates(id: string, moment: Moment): boolean {
+    return this.#ageOf(id) - 1 > moment.ageMs;
+  }
+
   #ageOf(id: string): number {
     return this.now() - unixMsOf(id);
   }

@@ -3,7 +3,8 @@
 import { Failed, Oversize, type Code } from "./errors.js";
 import type { Answered } from "./log.js";
 import type { Answer } from "./wire.js";
-import { NOTHING_SENT, type Carried, type Past } from "./past.js";
+import { editOf, joined, needsNothing, needsOf, seesNothing, sightOf } from "./parts.js";
+import { MAX_TOKENS_SENT, NOTHING_SENT, type Carried, type Past } from "./past.js";
 import { copyOf, independent, isReplaced } from "./resending.js";
 import type { Call, Cluster, EditCall } from "./retry.js";
 import { MAX_AFTER, isAbout, isSameChange, itemsOf, limitedToSeen, takes, toText, type Sealed } from "./sealed.js";
@@ -43,8 +44,9 @@ export class Editor {
 
   /** Seals an edit with what the session has seen so far, and with its calls that are still under way. */
   prepare(unbound: Sealed): string {
+    this.#seeRepeat(unbound);
     const { log, token, underWay } = this.past;
-    const [place, calls] = [log.unanswered.nextPlace(), [...underWay].filter((call) => mustFollow(unbound, call.edit))];
+    const [place, calls] = [log.unanswered.nextPlace(), [...underWay].filter((call) => this.past.knowsOf(call) && mustFollow(unbound, call.edit))];
     const edit = this.#withCluster(limitedToSeen(this.#bound(unbound, token, place, calls)));
     if (isValid(edit)) {
       this.adopt(edit, log.answers, place);
@@ -87,7 +89,7 @@ export class Editor {
       const send = async (old: Answered) => ({ old, end: await this.#deliver(stranded.aside(copyOf(old, answered, resent, latest))).catch(asFailure) });
       for (const { old, end } of await Promise.all(together.map(send))) {
         if (!(end instanceof Failed)) {
-          copies.set(old.edit.id, end.token);
+          copies.set(old.edit.id, seesNothing(old.token) ? joined([needsOf(end.token), editOf(end.token)]) : end.token);
           resent.push(old);
         } else if (end.code === "id_expired" || end.unixMs) {
           // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
@@ -97,7 +99,7 @@ export class Editor {
         }
       }
     }
-    if (resent.length > 0) this.past.resent(sent, [...tokens, ...copies.values()].join(","));
+    if (resent.length > 0) this.past.resent(sent, joined([...tokens, ...copies.values(), ...sightOf(latest).split(",").filter(needsNothing)]));
     copies.clear();
     return resent.length > 0;
   }
@@ -106,6 +108,7 @@ export class Editor {
     const { past } = this;
     call.own = past.token;
     if (!isSealed) for (const entry of past.log.unanswered.before(call.edit, call.place).slice(0, -MAX_AFTER)) await this.#settle(call, entry);
+    if (!isSealed && call.edit.only_seen) this.#seeRepeat(call.edit);
     const knew = isSealed ? 0 : past.log.answers;
     [call.hasSeen, call.own] = [past.hasSeen && !isSealed, past.token];
     const carried = await this.tokenToSend(call).catch((failure: unknown) => {
@@ -113,17 +116,33 @@ export class Editor {
       throw failure;
     });
     call.own = carried.token;
+    const seesLess = call.isQueued || (!isSealed && this.#limitToStored(call));
     if (!isSealed) call.edit = this.#bound(call.edit, call.own, call.place);
     // An answer stands only for the tokens that its request carried.
     const sent = call.edit.token === call.own ? carried.sent : NOTHING_SENT;
     const { token } = await this.#deliver(call).catch((failure: unknown) => {
       if (failure instanceof Failed) this.#noteFailure(call, knew, failure, isSealed);
       if (failure instanceof Failed && failure.code === "session_lost") past.lose(sent);
+      if (failure instanceof Failed && failure.code === "stale_token") past.replays.noteRefusal(call.id);
       throw failure;
     });
     const edit = limitedToSeen(call.edit);
     if (takes(edit) !== "nothing") this.cluster.firstCopies.remember(edit);
-    await past.answered(sent, token, false, { edit, place: call.place, knew });
+    await past.answered(seesLess ? NOTHING_SENT : sent, call.isQueued ? needsOf(token) : token, false, { edit, place: call.place, knew });
+  }
+
+  #seeRepeat(edit: Sealed): void {
+    if (takes(edit) !== "nothing") this.past.see(this.past.replays.shownByRepeat(edit.id, this.cluster.clock));
+  }
+
+  /** If the edit may be a replay, a node takes it only where the stored token gives the same result. Says whether it may be. */
+  #limitToStored(call: EditCall): boolean {
+    const stored = call.isGiven && takes(call.edit) !== "nothing" && this.past.replays.storedSight(call.id, this.cluster.clock);
+    if (!stored) return false;
+    const own = this.past.log.answersAbout(call.edit).filter((answer) => !seesNothing(answer));
+    call.own = joined([stored, needsOf(call.own), ...own.slice(-MAX_TOKENS_SENT).map(editOf)]);
+    [call.edit, call.hasSeen] = [{ ...call.edit, only_seen: undefined }, false];
+    return true;
   }
 
   /** For an unanswered edit that a new one has no room to name. */
@@ -171,6 +190,7 @@ export class Editor {
     // If its caller has seen no list, `only_seen` would have it answered and take nothing.
     const entry = { edit: call.hasSeen ? limitedToSeen(edit) : edit, place: call.place, knew, doubt, isRefused };
     if (isSealed || !isRefused || log.get(edit.id)) log.noteUnanswered(entry);
+    if (!this.past.knowsOf(call)) log.unanswered.retire(edit.id);
     const first = firstCopies.get(edit);
     if (first) call.handover = toText(this.#withCluster(first));
   }

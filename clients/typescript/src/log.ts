@@ -1,6 +1,6 @@
 // The edits that a session may have to send again by itself.
 
-import type { Sealed } from "./sealed.js";
+import { isAbout, itemsOf, type Sealed } from "./sealed.js";
 import { Unanswered, type Entry } from "./unanswered.js";
 
 const MAX_ANSWERED = 256;
@@ -77,6 +77,15 @@ export class Log {
 
   get(id: string): Entry | undefined {
     return this.unanswered.get(id) ?? this.#answered.get(id);
+  }
+
+  answerTo(id: string): string {
+    return this.#answered.get(id)?.token ?? "";
+  }
+
+  answersAbout(edit: Sealed): string[] {
+    const items = itemsOf(edit);
+    return [...this.#answered.values()].filter((entry) => isAbout(entry.edit, items)).map(({ token }) => token);
   }
 
   /** The answered edits, and tokens for all others that the session has made. */

@@ -5,6 +5,7 @@
 
 import { canReplace } from "./discovery.js";
 import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
+import { Handover } from "./handover.js";
 import { Queue, looksAlike, type Entry, type FailedEdit } from "./queued.js";
 import { FINAL, LONGEST_PAUSE_MS } from "./retry.js";
 import { itemsOf, oneOrBatch, spelledOut, takes, toText } from "./sealed.js";
@@ -38,7 +39,7 @@ export class Outbox {
   readonly #store: Store;
   readonly #closing = new AbortController();
   readonly #listeners = new Set<() => void>();
-  readonly #seen = new Seen();
+  readonly #seen: Seen;
   /** The ids that the session may hold as unanswered. */
   readonly #tried = new Set<string>();
   #state = new Queue();
@@ -52,6 +53,7 @@ export class Outbox {
 
   private constructor(name: string, carrier: Carrier, store: Store) {
     [this.#name, this.#carrier, this.#store] = [name, carrier, store];
+    this.#seen = new Seen(new Handover(name, carrier.past));
   }
 
   /** @internal Use `Session.outbox`. */
@@ -198,7 +200,7 @@ export class Outbox {
     for await (const event of watch.candidates((failure) => stop.aborted || this.#noteProblem(failure))) {
       if (stop.aborted) return;
       // Also a list that looks the same: an edit under the older token would not take what the view shows.
-      if (watch.accepts(event)) {
+      if (watch.accepts(event, false)) {
         const [covered, { current }] = [this.#state, this.#carrier.cluster.discovery];
         const state = await this.#update((state) => state.show(event, covered, current));
         if (state.token !== event.token || state.entries.length > 0) return this.#report(undefined);
@@ -253,7 +255,7 @@ export class Outbox {
   /** Else the session's next edit of the item would send an edit that the view reports as failed. */
   #releaseSettled(): void {
     for (const id of this.#tried) {
-      if (this.#state.pending.some((entry) => entry.id === id)) continue;
+      if (this.#state.pending.some((entry) => entry.id === id) || this.#carrier.past.knownQueued.has(id)) continue;
       this.#tried.delete(id);
       this.#carrier.past.log.unanswered.retire(id);
     }

@@ -6,6 +6,8 @@
 
 import { Log } from "./log.js";
 import { Order } from "./order.js";
+import { editOf, needsNothing, needsOf, seesNothing, whole } from "./parts.js";
+import { Replays } from "./replays.js";
 import type { EditCall } from "./retry.js";
 import type { Entry } from "./unanswered.js";
 
@@ -14,7 +16,7 @@ export const NOTHING_SENT = 0;
  * Every concurrent answer leaves a token, and every later request would carry them all. Beyond this many, a node is
  * first asked to make one of them.
  */
-const MAX_TOKENS_SENT = 32;
+export const MAX_TOKENS_SENT = 32;
 /** So it is beyond this length, since proxies commonly refuse a URL of over 8 KiB. A busy list's tokens are long. */
 const MAX_CHARACTERS_SENT = 6000;
 /** These stay well under the limit of a request. */
@@ -32,6 +34,9 @@ export class Past {
   readonly order = new Order();
   /** The calls of edits that have not ended. */
   readonly underWay = new Set<EditCall>();
+  /** The ids of an outbox's edits that the caller has queued or been shown. The session sees no others that it sends. */
+  readonly knownQueued = new Set<string>();
+  replays: Replays;
   /** The caller has been shown a list, or has given a token. */
   hasSeen: boolean;
   /** How many lists the caller has got from the session, rather than from an outbox. */
@@ -46,16 +51,35 @@ export class Past {
     for (const token of resumed.split(",").filter(Boolean)) this.#take(NOTHING_SENT, token, false);
     this.hasSeen = resumed !== "";
     this.log = new Log(resumed);
+    this.replays = new Replays(resumed);
   }
 
   get token(): string {
     return [...this.#marks.keys()].join(",");
   }
 
-  /** Takes in what another session has seen. That includes `covered`, which may have been taken in before. */
+  /** Takes in what another session needs. That includes `covered`, which may have been taken in before. */
   resume(tokens: string, covered: string): void {
-    this.log.noteResumed(tokens, covered);
-    this.resent(NOTHING_SENT, tokens);
+    const needs = needsOf(tokens);
+    if (!needs) return;
+    this.log.noteResumed(needs, needsOf(covered));
+    this.resent(NOTHING_SENT, needs);
+  }
+
+  /** Takes a token that needs nothing, in place of others of that kind. */
+  see(token: string, covered: readonly string[] = []): void {
+    if (!needsNothing(token)) return;
+    for (const old of covered.filter(needsNothing)) this.#marks.delete(old);
+    this.#take(NOTHING_SENT, token, false);
+  }
+
+  noteList(token: string): void {
+    this.hasSeen = true;
+    this.replays.noteList(token);
+  }
+
+  knowsOf(call: EditCall): boolean {
+    return !call.isQueued || this.knownQueued.has(call.id);
   }
 
   /** Drops the tokens up to a mark, which no node will ever honour again. Those that have come since are good. */
@@ -63,7 +87,7 @@ export class Past {
     const held = this.#marks.size;
     drop(this.#marks, sent);
     if (this.#marks.size === held) return;
-    this.hasSeen = false;
+    [this.hasSeen, this.replays] = [false, new Replays("")];
     this.log.clear();
   }
 
@@ -84,7 +108,9 @@ export class Past {
     if (this.#watchTurn) await this.#watchTurn.ended;
     this.#take(sent, token, showsList);
     if (showsList) this.listsGiven += 1;
+    this.replays.noteAnswer(token);
     if (edit) this.log.noteAnswer(edit, token);
+    if (edit && this.knownQueued.has(edit.edit.id)) this.see(editOf(token));
   }
 
   /** Takes tokens that only together stand for those up to `sent`. */
@@ -94,14 +120,19 @@ export class Past {
 
   /** Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far. */
   isCovered(sent: number, ...tokens: string[]): boolean {
-    for (const [token, mark] of this.#marks) if (mark > sent && !tokens.includes(token)) return false;
+    for (const [token, mark] of this.#marks) if (mark > sent && !tokens.includes(whole(token)) && !needsNothing(token)) return false;
     return true;
   }
 
   /** Takes the token of such a stream's next list, unless that may be older than an answer. Gives the new mark. */
-  watched(sent: number, last: string, token: string, showsList: boolean): number | undefined {
+  watched(sent: number, last: string, token: string, showsList: boolean, isGiven: boolean): number | undefined {
     if (!this.isCovered(sent, last, token)) return undefined;
-    this.#take(this.#mark, token, showsList);
+    if (isGiven || needsOf(token) === token) {
+      this.#take(this.#mark, token, showsList && isGiven);
+    } else {
+      for (const old of [...this.#marks.keys()].filter(seesNothing)) if (old !== needsOf(token)) this.#marks.delete(old);
+      this.#take(NOTHING_SENT, needsOf(token), false);
+    }
     // Not at once, or an answer that was held back could reach its caller before this list does.
     if (this.#watchTurn) setTimeout(this.#watchTurn.end);
     return this.#mark;
@@ -133,7 +164,7 @@ export class Past {
   #take(sent: number, token: string, showsList: boolean): void {
     drop(this.#marks, sent);
     if (!this.#marks.has(token)) this.#marks.set(token, ++this.#mark);
-    this.hasSeen ||= showsList;
+    if (showsList) this.noteList(token);
   }
 }
 

@@ -4,6 +4,7 @@
 // session has read, so it stays stranded if it has seen another's edit that is out of reach.
 
 import type { Answered } from "./log.js";
+import { whole } from "./parts.js";
 import { isAbout, itemsOf, partsOf, takes, type Part, type Sealed } from "./sealed.js";
 
 export function copyOf(old: Answered, answered: readonly Answered[], resent: readonly Answered[], latestToken: string): Sealed {
@@ -11,7 +12,7 @@ export function copyOf(old: Answered, answered: readonly Answered[], resent: rea
   const unanswered = (old.edit.after ?? []).filter((id) => answered.every(({ edit }) => edit.id !== id));
   const earlier = resent.filter((entry) => hasSeen(old, entry) && isAbout(entry.edit, items));
   const after = items.size > 0 ? [...unanswered, ...earlier.map(({ edit }) => edit.id)] : undefined;
-  return { ...old.edit, after, answered: `${old.token},${latestToken}` };
+  return { ...old.edit, after, answered: `${whole(old.token)},${latestToken}` };
 }
 
 /** Whether the session has since taken all of this edit away. A new copy could escape that removal until the heal. */

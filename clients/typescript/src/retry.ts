@@ -76,6 +76,8 @@ export class Call {
   place = 0;
   /** A prepared edit comes after it. So it keeps its id, and if it fails it may yet be sent for that one's sake. */
   isNamed = false;
+  /** An outbox sends it, and decides when the session has seen it. */
+  isQueued = false;
   /** Of an edit that has failed: the text by which another process can repeat it. */
   handover = "";
   /** Of a poll: until when it asks its nodes to hold the answer back. */

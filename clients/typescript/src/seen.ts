@@ -1,5 +1,6 @@
 // What an outbox's caller has been shown. The store may be ahead of that, but only this says what a queued edit takes away.
 
+import type { Handover } from "./handover.js";
 import { MAX_ENTRIES, looksAlike, type Entry, type Queue } from "./queued.js";
 
 export class Seen {
@@ -7,8 +8,11 @@ export class Seen {
   #listsGiven = 0;
   #own: Entry[] = [];
 
+  constructor(readonly handover: Handover) {}
+
   noteView(state: Queue, listsGiven: number): void {
     [this.#viewed, this.#listsGiven] = [state, listsGiven];
+    this.handover.noteView(state);
   }
 
   /** Without one, or if the session has given it a list since, the caller acts on the outbox as it is. */
@@ -22,13 +26,16 @@ export class Seen {
   }
 
   noteQueued(entry: Entry, viewed: Queue): void {
-    this.#own = [...this.#since(viewed), entry];
+    this.handover.noteEntry(entry);
+    // What it spares, the caller has not been shown.
+    this.#own = [...this.#since(viewed), { ...entry, spared: [] }];
     if (this.#own.length >= MAX_ENTRIES) this.#viewed = undefined;
   }
 
   /** Whoever has seen a list has seen every state that looks the same. */
   noteState(state: Queue): void {
-    if (this.#viewed && looksAlike(this.withOwn(this.#viewed).expected(), state.expected())) this.#viewed = state;
+    this.handover.noteState(state);
+    if (this.#viewed && looksAlike(this.withOwn(this.#viewed).expected(), state.expected())) this.noteView(state, this.#listsGiven);
   }
 
   #since(viewed: Queue): Entry[] {

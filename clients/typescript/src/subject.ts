@@ -3,6 +3,7 @@
 import { Editor } from "./editor.js";
 import { Failed, Refused, type Code } from "./errors.js";
 import type { Answer, Body } from "./wire.js";
+import { asShown, whole } from "./parts.js";
 import { Past, type Carried } from "./past.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { checkNumbers, limitedToSeen, parse, spelledOut, type Sealed } from "./sealed.js";
@@ -99,10 +100,14 @@ export abstract class Subject {
    * Sends what `prepare` gave, in any process and any library.
    * It may have been sent before, so it throws `Unknown` where it would be refused.
    */
-  async send(prepared: string): Promise<Edited> {
+  send(prepared: string): Promise<Edited> {
+    return this.#sendSealed(prepared, false);
+  }
+
+  async #sendSealed(prepared: string, isQueued: boolean): Promise<Edited> {
     const edit = this.#ownEdit(prepared);
     if (!edit) throw new Refused("invalid", `this is no prepared edit of ${this.name}; send the whole text that \`prepare\` gave`);
-    await this.#call("edit", edit.id, {}, (call) => this.#editor.perform(call.of(edit), true));
+    await this.#call("edit", edit.id, {}, (call) => this.#editor.perform(Object.assign(call, { isQueued }).of(edit), true));
     return { id: edit.id };
   }
 
@@ -134,7 +139,7 @@ export abstract class Subject {
   }
 
   protected show<A>(ordered: boolean): Promise<A> {
-    const request: Request = (token) => ({ rest: query(token) + (ordered ? "&ordered=true" : "") });
+    const request: Request = (token) => ({ rest: query(whole(token)) + (ordered ? "&ordered=true" : "") });
     return this.#call("read", undefined, {}, (call) => this.#ask<A>(call, request, this.#kind));
   }
 
@@ -161,7 +166,7 @@ export abstract class Subject {
     return {
       cluster: this.#cluster,
       past: this.#past,
-      send: (prepared) => this.send(prepared),
+      send: (prepared) => this.#sendSealed(prepared, true),
       join: (tokens, until) => this.#join(tokens, until),
       follow: (stop) => this.follow(stop),
     };
@@ -201,7 +206,7 @@ export abstract class Subject {
     const { token, sent } = await this.#tokenToSend(call);
     const { rest, body } = request(token);
     const answer = await this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected, yieldsOn));
-    await this.#past.answered(sent, answer.token, "list" in answer);
+    await this.#past.answered(sent, call.isGiven ? answer.token : asShown(answer.token), "list" in answer);
     return answer;
   }
 

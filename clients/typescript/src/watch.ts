@@ -8,6 +8,7 @@
 import { Failed, type Code } from "./errors.js";
 import type { Answer } from "./wire.js";
 import type { Node, Terms } from "./node.js";
+import { whole } from "./parts.js";
 import { NOTHING_SENT, type Carried, type Past } from "./past.js";
 import { Attempts, FINAL, FIRST_PAUSE_MS, LONGEST_PAUSE_MS, type Call, type Cluster } from "./retry.js";
 import type { Stream } from "./streams.js";
@@ -60,15 +61,15 @@ export class Watch<E extends Event> {
   /** Whether to hand it to the caller. Await nothing between asking and showing, or an answer could come in between. */
   shows(event: E): boolean {
     const last = this.#lastShown;
-    const isNews = this.accepts(event) && this.#lastShown !== last;
+    const isNews = this.accepts(event, true) && this.#lastShown !== last;
     if (isNews) this.past.listsGiven += 1;
     return isNews;
   }
 
-  /** Lets the session see it, unless an answer has overtaken it. */
-  accepts(event: E): boolean {
+  /** Gives it to the session, unless an answer has overtaken it. The session has seen only what its caller is given. */
+  accepts(event: E, isGiven: boolean): boolean {
     const shown = JSON.stringify([event.list, event.unverified]);
-    const covers = this.past.watched(this.#covers, this.#lastToken, event.token, shown !== this.#lastShown);
+    const covers = this.past.watched(this.#covers, this.#lastToken, event.token, shown !== this.#lastShown, isGiven);
     if (covers === undefined) return false;
     [this.#covers, this.#lastToken, this.#lastShown] = [covers, event.token, shown];
     this.#giveUpAt = this.#overtakenSince = Infinity;
@@ -98,7 +99,7 @@ export class Watch<E extends Event> {
       const terms = await attempts.terms();
       [this.#covers, this.#lastToken, this.#giveUpAt] = [sent, "", Infinity];
       try {
-        const events = this.opening(attempts.node, token, terms).events<E>(terms, this.#patienceMs, this.stop);
+        const events = this.opening(attempts.node, whole(token), terms).events<E>(terms, this.#patienceMs, this.stop);
         return yield* this.#untilOvertaken(events);
       } catch (failure) {
         const mayPass = failure instanceof Failed && (!FINAL.has(failure.code) || failure.code === "unauthenticated");

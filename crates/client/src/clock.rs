@@ -4,7 +4,7 @@
 //! therefore take the nodes' time. But a node's clock can be wrong too, so it is the median that counts.
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use uuid::{Uuid, Variant, Version};
 
@@ -37,6 +37,20 @@ fn device_millis() -> i64 {
 pub(crate) fn lead_of(node_millis: u64, round_trip: Duration) -> i64 {
     let (node, now) = (node_millis as i64, device_millis());
     node.saturating_sub(node.clamp(now - round_trip.as_millis() as i64, now))
+}
+
+/// A moment on both of the device's clocks: the monotonic one stops while it sleeps, and the other can be set back.
+pub(crate) struct Moment(Instant, SystemTime);
+
+impl Moment {
+    pub fn now() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    /// By whichever clock makes it older.
+    fn age(&self) -> Duration {
+        self.0.elapsed().max(self.1.elapsed().unwrap_or_default())
+    }
 }
 
 /// This device's clock, corrected by those of the nodes.
@@ -74,6 +88,11 @@ impl Clock {
     pub fn has_moved_since(&self, id: Uuid, within: Duration) -> bool {
         let age = self.age_millis(id);
         !agrees(age - age.clamp(0, within.as_millis() as i64))
+    }
+
+    /// An id's time is cut down to the millisecond.
+    pub fn predates(&self, id: &str, moment: &Moment) -> bool {
+        parse_id(id).is_some_and(|id| self.age_millis(id) - 1 > moment.age().as_millis() as i64)
     }
 
     fn age_millis(&self, id: Uuid) -> i64 {

@@ -34,6 +34,7 @@ mod link;
 mod operation;
 mod options;
 pub mod outbox;
+mod parts;
 mod past;
 mod pipeline;
 mod ramp;

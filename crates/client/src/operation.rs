@@ -13,7 +13,7 @@ use trellis_api::{
 use crate::clock::parse_id;
 use crate::edit::{resending, sending};
 use crate::terms::Terms;
-use crate::{CallExt, Error, Session, call, retry};
+use crate::{CallExt, Error, Session, call, parts, retry};
 
 /// Dropping its future stops its retries, but an attempt that has left may still take effect.
 #[must_use = "an operation is sent when it is awaited"]
@@ -43,7 +43,7 @@ impl<A> Operation<A> {
 
 async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     if call.is_edit() {
-        return sending::perform(session, call, None).await;
+        return sending::perform(session, call, sending::Kind::New).await;
     }
     let mut terms = Terms::new(&call, Instant::now() + session.client.deadline);
     let (is_new_step, answers) = (call.is_ordered() && !terms.is_given, session.past.log().answers());
@@ -51,7 +51,8 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         Some(id) if terms.is_given => error.under_given_id(id),
         _ => error,
     })?;
-    *call.token_mut() = token;
+    *call.token_mut() = if matches!(call, Call::Read(_)) { parts::whole(&token) } else { token };
+    let is_given = terms.is_given;
     let stranded = ErrorCode::SessionUnreachable;
     let mut ended = session.submit(Terms { yields_on: Some(stranded), ..terms.clone() }, call).await;
     if ended.result.as_ref().is_err_and(|error| retry::is_curable(error.last(), stranded)) {
@@ -69,7 +70,12 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         Ok(answer) => {
             let shows_list =
                 matches!(answer, Answer::Shown(_) | Answer::Decided(Decided { list: Some(_), .. }));
-            session.past.answered(sent, call::token_of(answer), shows_list).await;
+            match call::token_of(answer) {
+                token if parts::encloses(token) && !is_given => {
+                    session.past.answered(sent, &parts::as_shown(token), shows_list).await
+                }
+                token => session.past.answered(sent, token, shows_list).await,
+            }
             if is_new_step {
                 session.past.log().note_agreed(answers);
             }

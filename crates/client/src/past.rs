@@ -1,5 +1,6 @@
 //! What a session has been told, and how each request gets its share of that.
 
+use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -8,11 +9,13 @@ use trellis_api::request::Call;
 
 use crate::edit::log::{Entry, Log};
 use crate::edit::order::{Order, Turn};
+use crate::edit::replays::Replays;
+use crate::parts::{edit_of, needs_nothing, needs_of, sees_nothing};
 use crate::{Error, Sent, Tokens};
 
 /// Every concurrent answer leaves a token, and every later request would carry them all: after a stall, the square
 /// of the calls under way. Beyond this many, a node is first asked to make one of them.
-const MAX_TOKENS_SENT: usize = 32;
+pub(crate) const MAX_TOKENS_SENT: usize = 32;
 /// Well under the limit of a request.
 const MAX_JOINED_BYTES: usize = 256 << 10;
 const MAX_WATCH_TURN: Duration = Duration::from_secs(1);
@@ -34,6 +37,7 @@ struct State {
     has_seen: bool,
     lists_given: u64,
     order: Order,
+    replays: Replays,
     watch_turn_until: Option<Instant>,
 }
 
@@ -42,12 +46,40 @@ impl Past {
         self.state().tokens.send().0
     }
 
-    /// Takes in what another session has seen. That includes `covered`, which may have been taken in before.
-    pub fn resume(&self, token: &str, covered: &str) {
+    /// Takes in what another session has seen.
+    pub fn resume(&self, token: &str) {
         let (mut log, mut state) = (self.log(), self.state());
-        log.note_resumed(token, covered);
+        log.note_resumed(token, "");
         state.tokens.join(token);
+        state.replays.note_resumed(token);
         state.has_seen = true;
+    }
+
+    /// Takes in what another session needs. That includes `covered`, which may have been taken in before.
+    pub fn need(&self, tokens: &str, covered: &str) {
+        let (mut log, needs) = (self.log(), needs_of(tokens));
+        log.note_resumed(&needs, &needs_of(covered));
+        self.state().tokens.join(&needs);
+    }
+
+    /// Takes a token that needs nothing.
+    pub fn see(&self, token: &str) {
+        if needs_nothing(token) {
+            self.state().tokens.join(token);
+        }
+    }
+
+    /// Drops tokens of that kind, which a later one covers.
+    pub fn drop_sights(&self, covered: &HashSet<String>) {
+        self.state().tokens.drop_if(|it| needs_nothing(it) && covered.contains(it));
+    }
+
+    pub fn note_list(&self, token: &str) {
+        self.state().note_list(token);
+    }
+
+    pub fn replays<T>(&self, with: impl FnOnce(&mut Replays) -> T) -> T {
+        with(&mut self.state().replays)
     }
 
     pub fn has_seen(&self) -> bool {
@@ -113,6 +145,7 @@ impl Past {
     pub async fn answered(&self, sent: Sent, token: &str, shows_list: bool) {
         self.let_watch_show().await;
         self.state().take(sent, token, shows_list);
+        self.replays(|it| it.note_answer(token));
         if shows_list {
             self.note_list_given();
         }
@@ -123,6 +156,9 @@ impl Past {
         self.let_watch_show().await;
         let mut log = self.log();
         self.state().take(sent, token, false);
+        if log.known_queued.contains(entry.id()) {
+            self.see(&edit_of(token));
+        }
         log.note_answer(entry, token);
     }
 
@@ -140,11 +176,23 @@ impl Past {
     }
 
     /// Takes the token of such a stream's next list, unless that may be older than an answer. Gives the new mark.
-    pub fn watched(&self, sent: Sent, last: &str, token: &str, shows_list: bool) -> Option<Sent> {
+    pub fn watched(
+        &self,
+        sent: Sent,
+        last: &str,
+        token: &str,
+        shows_list: bool,
+        is_given: bool,
+    ) -> Option<Sent> {
         let mut state = self.state();
         state.tokens.has_only_since(sent, &[last, token]).then(|| {
-            let everything = state.tokens.mark();
-            state.take(everything, token, shows_list);
+            let (everything, needs) = (state.tokens.mark(), needs_of(token));
+            if is_given || needs == token {
+                state.take(everything, token, shows_list && is_given);
+            } else {
+                state.tokens.drop_if(|it| sees_nothing(it) && it != needs);
+                state.tokens.join(&needs);
+            }
             state.tokens.mark()
         })
     }
@@ -163,7 +211,14 @@ impl Past {
 impl State {
     fn take(&mut self, sent: Sent, token: &str, shows_list: bool) {
         self.tokens.answered(sent, token);
-        self.has_seen |= shows_list;
+        if shows_list {
+            self.note_list(token);
+        }
+    }
+
+    fn note_list(&mut self, token: &str) {
+        self.has_seen = true;
+        self.replays.note_list(token);
     }
 
     /// Says whether any of those tokens was still held.
@@ -171,7 +226,9 @@ impl State {
         let held = self.tokens.count();
         self.tokens.drop_sent(sent);
         let has_lost = self.tokens.count() < held;
-        self.has_seen &= !has_lost;
+        if has_lost {
+            (self.has_seen, self.replays) = Default::default();
+        }
         has_lost
     }
 }

@@ -59,7 +59,7 @@ impl Session {
             }
         }
         if !tokens.is_empty() {
-            self.past.resume(&tokens.join(","), "");
+            self.past.resume(&tokens.join(","));
         }
         self
     }
@@ -128,7 +128,7 @@ impl Session {
                 format!("this is no prepared edit of {}; send the whole text that `prepare` gave", self.list);
             return Err(Error::refused(ErrorCode::Invalid, why));
         };
-        match sending::perform(self.clone(), sealed.edit, Some(sealed.cluster)).await? {
+        match sending::perform(self.clone(), sealed.edit, sending::Kind::Sealed(sealed.cluster)).await? {
             Answer::Edited(edited) => Ok(edited),
             _ => unreachable!("the pipeline gives only answers that fit their calls"),
         }

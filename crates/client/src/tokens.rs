@@ -5,6 +5,8 @@
 
 use smallvec::SmallVec;
 
+use crate::parts::{needs_nothing, whole};
+
 /// Equal tokens come close together. Looking further back would make a burst of answers quadratic.
 const COMPARED_WITH: usize = 8;
 
@@ -77,10 +79,14 @@ impl Tokens {
         }
     }
 
-    /// Whether every token that has come since `sent` is one of `these`.
+    /// Whether every token that has come since `sent` is one of `these`, or needs nothing.
     pub(crate) fn has_only_since(&self, sent: Sent, these: &[&str]) -> bool {
         let mut newer = self.held.iter().rev().take_while(|(mark, _)| *mark > sent);
-        newer.all(|(_, token)| these.contains(&&**token))
+        newer.all(|(_, token)| these.contains(&&*whole(token)) || needs_nothing(token))
+    }
+
+    pub(crate) fn drop_if(&mut self, goes: impl Fn(&str) -> bool) {
+        self.held.retain(|(_, token)| !goes(token));
     }
 
     fn hold(&mut self, token: Box<str>) {

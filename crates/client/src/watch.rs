@@ -15,7 +15,7 @@ use trellis_api::{ErrorCode, List, Shown, WatchRequest};
 use crate::dial::Channel;
 use crate::link::{Connection, lists_client};
 use crate::past::WatchTurn;
-use crate::{Error, Sent, Session, client, retry};
+use crate::{Error, Sent, Session, client, parts, retry};
 
 /// How often a quiet watch asks whether its node is still the right one, and its stream still covers the session.
 const RECHECK: Duration = Duration::from_millis(200);
@@ -42,7 +42,7 @@ pub struct Watch {
     overtaken_since: Option<Instant>,
     turn: Option<WatchTurn>,
     last_shown: Option<(Option<List>, bool)>,
-    gives_every_token: bool,
+    is_of_outbox: bool,
 }
 
 /// The mark of the tokens that a stream was asked for with, and the node's answer.
@@ -122,13 +122,13 @@ impl Watch {
             overtaken_since: None,
             turn: None,
             last_shown: None,
-            gives_every_token: false,
+            is_of_outbox: false,
         }
     }
 
-    /// Makes it give also a state that looks like the last.
-    pub(crate) fn with_every_token(self) -> Self {
-        Self { gives_every_token: true, ..self }
+    /// Makes it give also a state that looks like the last, and let the session see none.
+    pub(crate) fn of_outbox(self) -> Self {
+        Self { is_of_outbox: true, ..self }
     }
 
     /// The next state of the list. It is never older than an answer that the session has had. Safe to cancel.
@@ -234,7 +234,7 @@ impl Watch {
         let (session, began) = (self.session.clone(), Instant::now());
         let task = tokio::spawn(async move {
             let (token, covers) = session.token_to_send(began + session.client.deadline).await?;
-            let request = WatchRequest { list: session.list.to_string(), token };
+            let request = WatchRequest { list: session.list.to_string(), token: parts::whole(&token) };
             Ok((covers, lists_client(channel).watch(request).await.map(|it| Latest::of(it.into_inner()))))
         });
         Opening { connection, began, task: Task(task) }
@@ -265,15 +265,17 @@ impl Watch {
         };
         let is_news =
             self.last_shown.as_ref().is_none_or(|last| (&last.0, last.1) != (&shown.list, shown.unverified));
-        let Some(covers) = past.watched(open.covers, &open.last_token, &shown.token, is_news) else {
+        let Some(covers) =
+            past.watched(open.covers, &open.last_token, &shown.token, is_news, !self.is_of_outbox)
+        else {
             return Ok(None);
         };
         (open.covers, open.last_token, open.overtaken_at) = (covers, shown.token.clone(), None);
         self.overtaken_since = None;
-        if is_news && !self.gives_every_token {
+        if is_news && !self.is_of_outbox {
             past.note_list_given();
         }
-        Ok((is_news || self.gives_every_token).then(|| {
+        Ok((is_news || self.is_of_outbox).then(|| {
             self.last_shown = Some((shown.list.clone(), shown.unverified));
             shown
         }))

@@ -7,6 +7,9 @@
 //! The key comes from the secret and the cluster's id, so a restore or a new secret ends every token, as does a new
 //! version. Their holders have done nothing wrong, and must be told to drop them. The marks and the checksum,
 //! which needs no key, tell such a token from a damaged one and from a stranger's. Nothing else in it is believed.
+//!
+//! A client may put a prefix such as `needs.` before a token, to send only [a part](part) of it. The version byte makes the
+//! text's first letter, which tells the client whether every node understands that.
 
 use std::hash::Hasher;
 
@@ -19,7 +22,12 @@ use trellis_lattice::{Key, Token};
 use trellis_map::{Charter, ClusterId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+/// Its text begins with `A`.
 const VERSION: u8 = 3;
+/// With `B`: it has format 5's form, and takes a prefix.
+const EXTENDED_VERSION: u8 = VERSION + 4;
+/// With `C`: it also encloses a token that has seen more.
+const ENCLOSING_VERSION: u8 = VERSION + 8;
 /// No build opens this one.
 const LOST_VERSION: u8 = 0;
 const HEAD_BYTES: usize = 1 + 2 * size_of::<Mark>();
@@ -64,6 +72,11 @@ impl Seal {
 
     pub fn token(&self, key: &Key, token: &Token) -> Sealed {
         let mut bytes = Scratch::from_slice(&self.head);
+        bytes[0] = match (token.encloses(), token.is_extended()) {
+            (true, _) => ENCLOSING_VERSION,
+            (false, true) => EXTENDED_VERSION,
+            (false, false) => bytes[0],
+        };
         token.write(&mut bytes);
         self.seal(key, bytes)
     }
@@ -86,7 +99,7 @@ impl Seal {
         if tokens.is_empty() {
             return Ok(Default::default());
         }
-        let mut opened = tokens.split(',').map(|token| self.open_one(key, token));
+        let mut opened = tokens.split(',').map(|token| self.open_part(key, token));
         let mut joined = opened.next().ok_or(BadToken::Invalid)??;
         let others: Vec<_> = opened.collect::<Result<_, _>>()?;
         if !others.is_empty() {
@@ -98,14 +111,20 @@ impl Seal {
         Ok(joined)
     }
 
+    fn open_part(&self, key: &Key, text: &str) -> Result<Token, BadToken> {
+        let mut words = text.rsplit('.');
+        let token = self.open_one(key, words.next().unwrap_or_default())?;
+        words.try_fold(token, part).map(Token::without_enclosure).ok_or(BadToken::Invalid)
+    }
+
     fn open_one(&self, key: &Key, token: &str) -> Result<Token, BadToken> {
         let mut bytes = Scratch::from_elem(0, base64::decoded_len_estimate(token.len()));
         let length = URL_SAFE_NO_PAD.decode_slice(token, &mut bytes).map_err(|_| BadToken::Invalid)?;
         let whole = bytes[..length].split_last_chunk().filter(|(rest, sum)| **sum == checksum(key, rest));
         let (sealed, mac) =
             whole.and_then(|it| it.0.split_last_chunk::<MAC_BYTES>()).ok_or(BadToken::Invalid)?;
-        let (head @ &[_, a, b, c, d], content) = sealed.split_first_chunk().ok_or(BadToken::Invalid)?;
-        if *head != self.head {
+        let (head @ &[version, a, b, c, d], content) = sealed.split_first_chunk().ok_or(BadToken::Invalid)?;
+        if head[1..] != self.head[1..] || ![VERSION, EXTENDED_VERSION, ENCLOSING_VERSION].contains(&version) {
             let is_related = [a, b] == self.head[1..3] || self.clusters.contains(&[c, d]);
             return Err(if is_related { BadToken::OtherHistory } else { BadToken::Invalid });
         }
@@ -121,6 +140,17 @@ impl Seal {
         hasher.write(key.as_bytes());
         hasher.write(sealed);
         hasher.finish()
+    }
+}
+
+fn part(token: Token, prefix: &str) -> Option<Token> {
+    match prefix {
+        _ if !token.is_extended() => None,
+        "needs" => Some(token.needs_only()),
+        "saw" => Some(token.sight_only()),
+        "made" => Some(token.edit_only()),
+        "shown" => Some(token.into_shown()),
+        _ => None,
     }
 }
 
@@ -188,6 +218,33 @@ mod tests {
         let mut lost = Vec::new();
         seal.lost_token(&key).write_text(&mut lost);
         assert_eq!(seal.open(&key, str::from_utf8(&lost).unwrap(), FORMAT_5), Err(BadToken::OtherHistory));
+    }
+
+    #[test]
+    fn the_first_letter_says_which_prefixes_a_token_takes() {
+        let (seal, key) = (seal_of(1, 1, None), Key::new('l', "home"));
+        let up_to = |number| {
+            Token::from(Frontier { turn: 1, seen: [Dot { origin: Origin(1), number }].into_iter().collect() })
+        };
+        let text = |token: &Token| seal.token(&key, token).text();
+        let open =
+            |prefix: &str, token: &Token| seal.open(&key, &format!("{prefix}{}", text(token)), FORMAT_5);
+        let (mut token, mut shown) = (up_to(3), up_to(5));
+        assert!(text(&token).starts_with('A'));
+        assert_eq!(open("needs.", &token), Err(BadToken::Invalid));
+
+        token.extend();
+        assert!(text(&token).starts_with('B'));
+        let [needs, saw] = ["needs.", "saw."].map(|prefix| open(prefix, &token).unwrap());
+        assert!(needs.frontier == token.frontier && needs.saw().is_empty());
+        assert!(saw.frontier == Frontier::default() && saw.saw() == token.saw());
+        assert_eq!(open("other.", &token), Err(BadToken::Invalid));
+
+        let mut enclosing = token.clone();
+        shown.extend();
+        enclosing.enclose(shown.clone());
+        assert!(text(&enclosing).starts_with('C'));
+        assert_eq!((open("", &enclosing), open("shown.", &enclosing)), (Ok(token), Ok(shown)));
     }
 
     fn frontiers() -> impl Strategy<Value = Frontier> {

@@ -85,6 +85,10 @@ class Clock:
         """Whether an id that we made then would now be given quite another time."""
         return abs(self._age_of(id) - made.age()) > TOLERANCE_SECONDS
 
+    def predates(self, id: str, moment: Moment) -> bool:
+        """An id's time is cut down to the millisecond."""
+        return self._age_of(id) - 0.001 > moment.age()
+
     def _age_of(self, id: str) -> float:
         return self._now() - (uuid.UUID(id).int >> 80) / 1000
 

@@ -4,9 +4,11 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
+from .clock import plain_id
 from .errors import Failed, Oversize
 from .forks import PerProcess
-from .past import NOTHING_SENT, Past
+from .parts import edit_of, joined, needs_nothing, needs_of, sees_nothing, sight_of
+from .past import MAX_TOKENS_SENT, NOTHING_SENT, Past
 from .resending import copy_of, independent, is_replaced
 from .retry import Call, Cluster
 from .sealed import (
@@ -42,7 +44,9 @@ class Editor:
     def prepare(self, edit: Edit) -> str:
         """Seals an edit with what the session has seen so far, and with its calls that are still under way."""
         past = self._past.get()
-        place, calls = past.log.unanswered.next_place(), [call for call in past.under_way.values() if _must_follow(edit, call.edit)]
+        self._see_repeat(past, edit)
+        place = past.log.unanswered.next_place()
+        calls = [call for call in past.under_way.values() if past.knows_of(call) and _must_follow(edit, call.edit)]
         edit = self._with_cluster(limited_to_seen(self._bound(edit, past.token(), place, [call.id for call in calls])))
         text = to_text(edit)
         if is_valid(edit):
@@ -84,7 +88,7 @@ class Editor:
             sending = (self._deliver(stranded.aside(copy_of(old, answered, resent, latest))) for old in together)
             for old, end in zip(together, await asyncio.gather(*sending, return_exceptions=True), strict=True):
                 if not isinstance(end, BaseException):
-                    copies[old.edit["id"]] = end["token"]
+                    copies[old.edit["id"]] = joined([needs_of(end["token"]), edit_of(end["token"])]) if sees_nothing(old.token) else end["token"]
                     resent.append(old)
                 elif not isinstance(end, Failed):
                     raise end
@@ -94,7 +98,7 @@ class Editor:
                 else:
                     return False
         if resent:
-            self._past.get().resent(sent, ",".join([*tokens, *copies.values()]))
+            self._past.get().resent(sent, joined([*tokens, *copies.values(), *filter(needs_nothing, sight_of(latest).split(","))]))
             copies.clear()
         return bool(resent)
 
@@ -102,12 +106,15 @@ class Editor:
         try:
             if not is_sealed:
                 await self._make_room(past, call)
+                if call.edit.get("only_seen"):
+                    self._see_repeat(past, call.edit)
             knew = 0 if is_sealed else past.log.answers()
             call.has_seen = past.has_seen and not is_sealed
             call.own, mark = await self._token_to_send(call)
         except Failed:
             call.own, call.handover = past.token(), to_text(self._with_cluster(call.edit)) if is_sealed else ""
             raise
+        sees_less = call.is_queued or (not is_sealed and self._limit_to_stored(past, call))
         if not is_sealed:
             call.edit = self._bound(call.edit, call.own, call.place)
         # An answer stands only for the tokens that its request carried.
@@ -116,17 +123,32 @@ class Editor:
             token = (await self._deliver(call))["token"]
             if (edit := limited_to_seen(call.edit)).get("only_seen"):
                 self._cluster.first_copies.remember(edit)
-            await past.edit_answered(sent, token, edit, knew)
+            await past.edit_answered(NOTHING_SENT if sees_less else sent, needs_of(token) if call.is_queued else token, edit, knew)
         except Failed as failure:
             self._note_failure(call, knew, failure, is_sealed)
             if failure.code == "session_lost":
                 past.lose(sent)
+            if failure.code == "stale_token":
+                past.replays.note_refusal(call.id)
             raise
         except asyncio.CancelledError:
             # A copy may be on its way, so the item's later edits must come after it.
             call.doubt = call.doubt or self._cluster.discovery.current().id
             self._note_failure(call, knew, Failed("unknown", "cancelled"), is_sealed)
             raise
+
+    def _see_repeat(self, past: Past, edit: Edit) -> None:
+        if takes(edit) != "nothing" and plain_id(edit["id"]):
+            past.see(past.replays.shown_by_repeat(edit["id"], self._cluster.clock))
+
+    def _limit_to_stored(self, past: Past, call: Call) -> bool:
+        """If the edit may be a replay, a node takes it only where the stored token gives the same result. Says whether it may be."""
+        if not (call.is_given and takes(call.edit) != "nothing" and (stored := past.replays.stored_sight(call.id, self._cluster.clock))):
+            return False
+        own = [edit_of(answer) for answer in past.log.answers_about(call.edit) if not sees_nothing(answer)]
+        call.own = joined([stored, needs_of(call.own), *own[-MAX_TOKENS_SENT:]])
+        call.edit, call.has_seen = without(call.edit, ("only_seen",)), False
+        return True
 
     async def _make_room(self, past: Past, call: Call) -> None:
         """Settles the oldest unanswered edits of a new edit's items, until it can name the rest."""
@@ -178,6 +200,8 @@ class Editor:
             # If its caller has seen no list, `only_seen` would have it answered and take nothing.
             edit = limited_to_seen(call.edit) if call.has_seen else call.edit
             log.note_unanswered(Entry(edit, call.place, knew, call.doubt, is_refused))
+        if not self._past.get().knows_of(call):
+            log.unanswered.retire(call.id)
         if first := self._cluster.first_copies.get(call.edit):
             call.handover = to_text(self._with_cluster(first))
 

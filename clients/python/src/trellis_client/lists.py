@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import closing
+from functools import partial
 
 from .outbox import AsyncOutbox, Carrier
 from .sealed import one_or_batch
@@ -135,7 +136,7 @@ class AsyncSession(Subject):
 
     async def outbox(self, store: Store) -> AsyncOutbox:
         """Opens this list's queue of edits in `store`, and sends them through this session. It needs no connection."""
-        carrier = Carrier(self._cluster, self._past.get(), self.send, self._join, self._follow)
+        carrier = Carrier(self._cluster, self._past.get(), partial(self._send_sealed, is_queued=True), self._join, self._follow)
         return await AsyncOutbox.open(self.name, carrier, store)
 
     async def _order(self, verb: str, id: str | None, **fields: object) -> Decided:

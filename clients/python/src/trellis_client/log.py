@@ -1,6 +1,6 @@
 """The edits that a session may have to send again by itself."""
 
-from .sealed import Edit
+from .sealed import Edit, items_of
 from .unanswered import Entry, Unanswered
 
 MAX_ANSWERED = 256
@@ -75,6 +75,13 @@ class Log:
 
     def get(self, id: str) -> Entry | None:
         return self.unanswered.get(id) or self._answered.get(id)
+
+    def answer_to(self, id: str) -> str:
+        return self._answered[id].token if id in self._answered else ""
+
+    def answers_about(self, edit: Edit) -> list[str]:
+        items = items_of(edit)
+        return [entry.token for entry in self._answered.values() if items & items_of(entry.edit)]
 
     def note_agreed(self, answers: int) -> None:
         """An ordered operation has seen the answers up to this number, so a majority has those edits and all they name."""

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from .errors import Failed, Refused, TrellisError, Unknown
+from .handover import Handover
 from .past import Past
 from .queued import Entry, Queue
 from .retry import FINAL, LONGEST_PAUSE_SECONDS, Cluster
@@ -70,7 +71,7 @@ class AsyncOutbox:
 
     def __init__(self, name: str, carrier: Carrier, store: Store) -> None:
         self._name, self._carrier, self._store = name, carrier, store
-        self._state, self._text, self._seen = Queue(), "", Seen()
+        self._state, self._text, self._seen = Queue(), "", Seen(Handover(name, carrier.past))
         self._contact_until = 0.0
         # The ids that the session may hold as unanswered.
         self._tried: set[str] = set()
@@ -240,7 +241,7 @@ class AsyncOutbox:
         with closing(self._carrier.follow()) as watch:
             # Also a list that looks the same: an edit under the older token would not take what the view shows.
             while True:
-                if watch.accepts(event := await watch.candidate()):
+                if watch.accepts(event := await watch.candidate(), is_given=False):
                     self._problem, cluster = None, self._carrier.cluster.discovery.current()
                     state = await self._update(partial(Queue.show, event=event, covered=self._state, cluster=cluster))
                     if state.token != event["token"] or state.entries:
@@ -299,7 +300,7 @@ class AsyncOutbox:
 
     def _release_settled(self) -> None:
         """Else the session's next edit of the item would send an edit that the view reports as failed."""
-        settled = self._tried - {entry.id for entry in self._state.pending()}
+        settled = self._tried - {entry.id for entry in self._state.pending()} - self._carrier.past.known_queued
         self._tried -= settled
         for id in settled:
             self._carrier.past.log.unanswered.retire(id)

@@ -7,11 +7,13 @@ remembers the highest that it carried.
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from itertools import takewhile
 
 from .log import Log
 from .order import Order
+from .parts import edit_of, needs_nothing, needs_of, sees_nothing, whole
+from .replays import Replays
 from .retry import Call
 from .sealed import Edit
 from .tasks import spawn
@@ -36,6 +38,7 @@ class Past:
         self._mark = NOTHING_SENT
         # The caller has been shown a list, or has given a token.
         self.has_seen = bool(resumed)
+        self.replays = Replays(resumed)
         for token in filter(None, resumed.split(",")):
             self._take(NOTHING_SENT, token, shows_list=False)
         self.lists_given = 0
@@ -43,21 +46,35 @@ class Past:
         self.log, self.order = Log(resumed), Order()
         self.under_way: dict[int, Call] = {}
         """The calls of edits that have not ended, by their places."""
+        self.known_queued: set[str] = set()
+        """The ids of an outbox's edits that the caller has queued or been shown. The session sees no others that it sends."""
         self._joining: asyncio.Task[tuple[str, int]] | None = None
         self._watch_turn: asyncio.Task[None] | None = None
 
     def after_fork(self) -> "Past":
         inherited = Past(",".join(self._marks))
-        inherited.has_seen, inherited.log = self.has_seen, self.log.after_fork()
+        inherited.has_seen, inherited.log, inherited.replays = self.has_seen, self.log.after_fork(), self.replays
         return inherited
 
     def token(self) -> str:
         return ",".join(self._marks)
 
     def resume(self, tokens: str, covered: str) -> None:
-        """Takes in what another session has seen. That includes `covered`, which may have been taken in before."""
-        self.log.note_resumed(tokens, covered)
-        self.resent(NOTHING_SENT, tokens)
+        """Takes in what another session needs. That includes `covered`, which may have been taken in before."""
+        if needs := needs_of(tokens):
+            self.log.note_resumed(needs, needs_of(covered))
+            self.resent(NOTHING_SENT, needs)
+
+    def see(self, token: str, covered: Iterable[str] = ()) -> None:
+        """Takes a token that needs nothing, in place of others of that kind."""
+        if needs_nothing(token):
+            self._take(NOTHING_SENT, token, shows_list=False)
+            for old in filter(needs_nothing, covered):
+                self._marks.pop(old, None)
+
+    def note_list(self, token: str) -> None:
+        self.has_seen = True
+        self.replays.note_list(token)
 
     def forget(self) -> None:
         self.lose(self._mark)
@@ -68,7 +85,7 @@ class Past:
         held = len(self._marks)
         _drop(self._marks, sent)
         if len(self._marks) < held:
-            self.has_seen = False
+            self.has_seen, self.replays = False, Replays("")
             self.log.clear()
 
     async def to_send(self, join: Join) -> tuple[str, int]:
@@ -87,12 +104,18 @@ class Past:
         await self._let_watch_show()
         self._take(sent, token, shows_list)
         self.lists_given += shows_list
+        self.replays.note_answer(token)
 
     async def edit_answered(self, sent: int, token: str, edit: Edit, knew: int) -> None:
         """The same for an edit. Whoever finds it in the token finds it in the log, and the other way round."""
         await self._let_watch_show()
         self.log.note_answer(edit, knew, token)
         self._take(sent, token, shows_list=False)
+        if edit["id"] in self.known_queued:
+            self.see(edit_of(token))
+
+    def knows_of(self, call: Call) -> bool:
+        return not call.is_queued or call.id in self.known_queued
 
     def resent(self, sent: int, tokens: str) -> None:
         """Takes tokens that only together stand for those up to `sent`."""
@@ -102,13 +125,18 @@ class Past:
     def is_covered(self, sent: int, *tokens: str) -> bool:
         """Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far."""
         newer = takewhile(lambda held: held[1] > sent, reversed(self._marks.items()))
-        return all(token in tokens for token, _ in newer)
+        return all(whole(token) in tokens or needs_nothing(token) for token, _ in newer)
 
-    def watched(self, sent: int, last: str, token: str, shows_list: bool) -> int | None:
+    def watched(self, sent: int, last: str, token: str, shows_list: bool, is_given: bool) -> int | None:
         """Takes the token of such a stream's next list, unless that may be older than an answer. Gives the new mark."""
         if not self.is_covered(sent, last, token):
             return None
-        self._take(self._mark, token, shows_list)
+        if is_given or needs_of(token) == token:
+            self._take(self._mark, token, shows_list and is_given)
+        else:
+            self._take(NOTHING_SENT, needs_of(token), shows_list=False)
+            for old in set(filter(sees_nothing, self._marks)) - {needs_of(token)}:
+                del self._marks[old]
         if self._watch_turn:
             self._watch_turn.cancel()
         return self._mark
@@ -136,7 +164,8 @@ class Past:
             self._marks[token] = self._mark
             self._marks.move_to_end(token)
         _drop(self._marks, sent)
-        self.has_seen |= shows_list
+        if shows_list:
+            self.note_list(token)
 
     def _replace(self, joined: str, sent: int) -> None:
         """Puts one token in place of those that it was joined from, unless they are gone by now."""

@@ -4,6 +4,7 @@ Each copy says `answered`, and so gets a token in which it stands for the first.
 session has read, so it stays stranded if it has seen another's edit that is out of reach.
 """
 
+from .parts import whole
 from .sealed import Edit, items_of, parts_of, takes
 from .unanswered import Entry
 from .wire import Json
@@ -13,7 +14,7 @@ def copy_of(old: Entry, answered: list[Entry], resent: list[Entry], latest_token
     answered_ids, items = {entry.edit["id"] for entry in answered}, items_of(old.edit)
     after = [id for id in old.edit.get("after", []) if id not in answered_ids]
     after += [entry.edit["id"] for entry in resent if _has_seen(old, entry) and items & items_of(entry.edit)]
-    return {**old.edit, "answered": f"{old.token},{latest_token}", **({"after": after} if items else {})}
+    return {**old.edit, "answered": f"{whole(old.token)},{latest_token}", **({"after": after} if items else {})}
 
 
 def independent(entries: list[Entry]) -> list[Entry]:

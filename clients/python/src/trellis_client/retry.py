@@ -77,6 +77,8 @@ class Call:
     """Of an edit: in its session's order."""
     is_named: bool = False
     """A prepared edit comes after it. So it keeps its id, and if it fails it may yet be sent for that one's sake."""
+    is_queued: bool = False
+    """An outbox sends it, and decides when the session has seen it."""
     handover: str = ""
     """Of an edit that has failed: the text by which another process can repeat it."""
     waits_until: float = 0.0

@@ -2,17 +2,20 @@
 
 from dataclasses import replace
 
+from .handover import Handover
 from .queued import MAX_ENTRIES, Entry, Queue
 
 
 class Seen:
-    def __init__(self) -> None:
+    def __init__(self, handover: Handover) -> None:
+        self._handover = handover
         self._viewed: Queue | None = None
         self._lists_given = 0
         self._own: list[Entry] = []
 
     def note_view(self, state: Queue, lists_given: int) -> None:
         self._viewed, self._lists_given = state, lists_given
+        self._handover.note_view(state)
 
     def last_view(self, lists_given: int) -> Queue | None:
         """Without one, or if the session has given it a list since, the caller acts on the outbox as it is."""
@@ -23,14 +26,18 @@ class Seen:
         return replace(viewed, entries=viewed.entries + self._since(viewed))
 
     def note_queued(self, entry: Entry, viewed: Queue) -> None:
-        self._own = [*self._since(viewed), entry]
+        self._handover.note_entry(entry)
+        # What it spares, the caller has not been shown.
+        self._own = [*self._since(viewed), replace(entry, spared={})]
         if len(self._own) >= MAX_ENTRIES:
             self._viewed = None
 
     def note_state(self, state: Queue) -> None:
         """Whoever has seen a list has seen every state that looks the same."""
+        self._handover.note_state(state)
         if self._viewed and self.with_own(self._viewed).expected() == state.expected():
             self._viewed = state
+            self._handover.note_view(state)
 
     def _since(self, viewed: Queue) -> list[Entry]:
         return [entry for entry in self._own if entry.number > viewed.queued]

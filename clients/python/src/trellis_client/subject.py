@@ -10,6 +10,7 @@ from .editor import Editor
 from .errors import Failed, Refused
 from .forks import PerProcess
 from .node import Node
+from .parts import as_shown, whole
 from .past import Past
 from .retry import Call, Cluster, Kind
 from .sealed import Edit, check_amounts, limited_to_seen, parse, spelled_out
@@ -57,10 +58,13 @@ class Subject:
 
         It may have been sent before, so it raises `Unknown` where it would be refused.
         """
+        return await self._send_sealed(prepared, is_queued=False)
+
+    async def _send_sealed(self, prepared: str, is_queued: bool) -> Edited:
         if not (edit := self._own_edit(prepared)):
             raise Refused("invalid", f"this is no prepared edit of {self.name}; send the whole text that `prepare` gave")
         with self._call("edit", edit["id"], {}) as call:
-            call.edit = edit
+            call.edit, call.is_queued = edit, is_queued
             await self._editor().perform(call, is_sealed=True)
             return Edited(call.id)
 
@@ -99,7 +103,7 @@ class Subject:
     async def _read(self, ordered: bool) -> Json:
         with self._call("read", None, {}) as call:
             options = {"ordered": "true"} if ordered else {}
-            return await self._ask(call, lambda token: (_query(token, **options), None), self._kind)
+            return await self._ask(call, lambda token: (_query(whole(token), **options), None), self._kind)
 
     async def _outcome(self, id: str) -> Json:
         outcome: Json = (await self._get("outcomes", id, "outcome", id))["outcome"]
@@ -139,7 +143,7 @@ class Subject:
         rest, body = request(token)
         with self._carrying(sent):
             answer = await self._cluster.send(call, self._path + rest, body, expected, yields_on)
-        await self._past.get().answered(sent, answer["token"], "list" in answer)
+        await self._past.get().answered(sent, answer["token"] if call.is_given else as_shown(answer["token"]), "list" in answer)
         return answer
 
     @contextmanager

@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable
 
 from .errors import Failed
 from .node import Node
+from .parts import whole
 from .past import NOTHING_SENT, Past
 from .retry import (
     FINAL,
@@ -77,14 +78,14 @@ class Watch:
     def shows(self, event: Json) -> bool:
         """Whether to hand the latest candidate to the caller. Await nothing between asking and handing it over."""
         last = self._last_shown
-        is_news = self.accepts(event) and self._last_shown != last
+        is_news = self.accepts(event, is_given=True) and self._last_shown != last
         self._past.lists_given += is_news
         return is_news
 
-    def accepts(self, event: Json) -> bool:
-        """Lets the session see the latest candidate, unless an answer has overtaken that."""
+    def accepts(self, event: Json, is_given: bool) -> bool:
+        """Gives the session the latest candidate, unless an answer has overtaken that. It has seen only what its caller is given."""
         shown = event["list"], event.get("unverified")
-        if (covers := self._past.watched(self._covers, self._last_token, event["token"], shown != self._last_shown)) is None:
+        if (covers := self._past.watched(self._covers, self._last_token, event["token"], shown != self._last_shown, is_given)) is None:
             return False
         self._covers, self._last_token, self._last_shown = covers, event["token"], shown
         self._overtaken_since = math.inf
@@ -118,7 +119,7 @@ class Watch:
         token, self._covers = await self._to_send(call)
         identity = await attempts.identity()
         self._last_token, self._was_served, self._may_leave = "", False, attempts.may_leave()
-        self._events = self._opening(attempts.node, token, attempts.timeout(), identity)
+        self._events = self._opening(attempts.node, whole(token), attempts.timeout(), identity)
         return self._events
 
     async def _unless_overtaken(self, events: Stream) -> Json | None:

@@ -18,6 +18,8 @@ pub(crate) struct Log {
     pub unanswered: UnansweredEdits,
     /// By their places.
     pub under_way: BTreeMap<u64, Arc<UnderWay>>,
+    /// The ids of an outbox's edits that the caller has queued or been shown. The session sees no others that it sends.
+    pub known_queued: HashSet<String>,
     /// In the order of their answers, until a majority is known to have them.
     answered: VecDeque<Answered>,
     answers: u64,
@@ -107,6 +109,20 @@ impl Log {
             self.copies = (token.into(), HashMap::new());
         }
         &mut self.copies.1
+    }
+
+    pub fn answer_to(&self, id: &str) -> Option<&str> {
+        self.answered.iter().rfind(|it| it.entry.id() == id).map(|it| &*it.token)
+    }
+
+    /// The latest first.
+    pub fn answers_about(&self, edit: &Call) -> impl Iterator<Item = &str> {
+        let items = super::items(edit);
+        self.answered.iter().rev().filter(move |it| it.entry.is_about(&items)).map(|it| &*it.token)
+    }
+
+    pub fn is_of_caller(&self, call: &UnderWay) -> bool {
+        call.queued_as.as_ref().is_none_or(|id| self.known_queued.contains(id))
     }
 
     pub fn knows(&self, id: &str) -> bool {

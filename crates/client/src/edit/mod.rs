@@ -7,6 +7,7 @@ mod delivery;
 pub(crate) mod first_copies;
 pub(crate) mod log;
 pub(crate) mod order;
+pub(crate) mod replays;
 pub(crate) mod resending;
 pub(crate) mod sealed;
 pub(crate) mod sending;

@@ -11,6 +11,7 @@ use trellis_api::{BatchEdit, ErrorCode, Op};
 
 use super::delivery::deliver;
 use super::log::Answered;
+use crate::parts::{edit_of, joined, needs_nothing, needs_of, sees_nothing, sight_of, whole};
 use crate::terms::Terms;
 use crate::{Session, call};
 
@@ -29,7 +30,11 @@ pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
         for (old, ended) in together.into_iter().zip(ends) {
             match ended.result {
                 Ok(answer) => {
-                    copies.insert(old.entry.id().into(), call::token_of(&answer).into());
+                    let token = match call::token_of(&answer) {
+                        token if sees_nothing(&old.token) => joined([needs_of(token), edit_of(token)]),
+                        token => token.into(),
+                    };
+                    copies.insert(old.entry.id().into(), token);
                     resent.push(old);
                 }
                 // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
@@ -46,7 +51,8 @@ pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
     session.past.log().copies_under(&latest).clear();
     if !resent.is_empty() {
         tokens.extend(copies.into_values());
-        session.past.answered(sent, &tokens.join(","), false).await;
+        tokens.extend(sight_of(&latest).split(',').filter(|it| needs_nothing(it)).map(String::from));
+        session.past.answered(sent, &joined(tokens), false).await;
     }
     !resent.is_empty()
 }
@@ -74,7 +80,7 @@ fn copy_of(old: &Answered, answered: &[Answered], resent: &[&Answered], latest_t
     let earlier = resent.iter().filter(|it| has_seen(old, it) && it.entry.is_about(&items));
     let after = unanswered.cloned().chain(earlier.map(|it| it.entry.id().into())).collect();
     call::set_after(&mut copy, after);
-    call::set_answered(&mut copy, format!("{},{latest_token}", old.token));
+    call::set_answered(&mut copy, format!("{},{latest_token}", whole(&old.token)));
     copy
 }
 

@@ -16,6 +16,8 @@ use super::under_way::UnderWay;
 use super::validity::is_valid;
 use crate::call::{self, Takes};
 use crate::client::{Ended, stopped};
+use crate::parts::{edit_of, joined, needs_of, sees_nothing};
+use crate::past::MAX_TOKENS_SENT;
 use crate::terms::Terms;
 use crate::{CallExt, Error, Sent, Session};
 
@@ -23,11 +25,17 @@ use crate::{CallExt, Error, Sent, Session};
 /// One that no node would take does not become the session's.
 pub(crate) fn prepare(session: &Session, mut edit: Call) -> (String, Result<(), trellis_api::Error>) {
     Terms::new(&edit, Instant::now()).name(&mut edit, &session.client.clock);
+    see_repeat(session, &edit);
     // No call can end while this is held, so each is in the token, in the log or under way.
     let mut log = session.past.log();
     let (place, can_count) = (log.unanswered.next_place(), is_valid(&edit));
     let mut after = log.unanswered.before(&edit, place);
-    for id in log.under_way.values().filter(|_| can_count).filter_map(|call| call.name_for(&edit)) {
+    for id in log
+        .under_way
+        .values()
+        .filter(|call| can_count && log.is_of_caller(call))
+        .filter_map(|call| call.name_for(&edit))
+    {
         if !after.contains(&id) {
             after.push(id);
         }
@@ -88,21 +96,47 @@ async fn make_room(session: &Session, edit: &Call, terms: &Terms, place: u64) ->
     Ok(())
 }
 
-/// `sealed_for` is the cluster of an edit that is already sealed.
-pub(crate) async fn perform(
-    session: Session,
-    mut edit: Call,
-    sealed_for: Option<String>,
-) -> Result<Answer, Error> {
+fn see_repeat(session: &Session, edit: &Call) {
+    let (past, id) = (&session.past, edit.id().unwrap_or_default());
+    if call::takes(edit) != Takes::Nothing
+        && let Some(shown) = past.replays(|it| it.shown_by_repeat(id, &session.client.clock))
+    {
+        past.see(&shown);
+    }
+}
+
+/// For an edit that may be a replay: the session's `latest` token, but with only what the stored one had seen.
+fn stored_token(session: &Session, edit: &Call, latest: &str) -> Option<String> {
+    let id = edit.id().filter(|_| call::takes(edit) != Takes::Nothing)?;
+    let stored = session.past.replays(|it| it.stored_sight(id, &session.client.clock))?;
+    let log = session.past.log();
+    let own = log.answers_about(edit).filter(|it| !sees_nothing(it)).take(MAX_TOKENS_SENT).map(edit_of);
+    Some(joined([stored, needs_of(latest)].into_iter().chain(own)))
+}
+
+/// An edit that is already sealed comes with its cluster.
+pub(crate) enum Kind {
+    New,
+    Sealed(String),
+    /// An outbox sends it, and decides when the session has seen it.
+    Queued(String),
+}
+
+pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Result<Answer, Error> {
     let (client, caller) = (session.client.clone(), Arc::new(()));
     let terms = Terms::new(&edit, Instant::now() + client.deadline);
-    let (is_sealed, cluster) = (sealed_for.is_some(), sealed_for.and_then(if_known));
+    let is_queued = matches!(kind, Kind::Queued(_));
+    let (is_sealed, cluster) = match kind {
+        Kind::New => (false, None),
+        Kind::Sealed(cluster) | Kind::Queued(cluster) => (true, if_known(cluster)),
+    };
     let terms = Terms { caller: Some(Arc::downgrade(&caller)), cluster, ..terms };
     terms.name(&mut edit, &client.clock);
     let id = edit.id().unwrap_or_default().to_owned();
     let (under_way, turn) = {
         let mut log = session.past.log();
-        let under_way = Arc::new(UnderWay::new(edit.clone(), log.unanswered.next_place()));
+        let under_way =
+            Arc::new(UnderWay::new(edit.clone(), log.unanswered.next_place(), is_queued.then(|| id.clone())));
         log.under_way.insert(under_way.place, under_way.clone());
         (under_way, session.past.join_order(&edit))
     };
@@ -160,16 +194,29 @@ async fn send(
         }
     }
     let cluster = terms.cluster.clone();
+    let queued = terms.under_way.clone().filter(|it| it.queued_as.is_some());
+    let mut sees_less = queued.is_some();
     let ready = async {
         if let Some(id) = &cluster {
             reach(session, id, terms.deadline).await?;
         }
         if !is_sealed {
             make_room(session, &edit, &terms, place).await?;
+            if call::is_only_seen(&edit) {
+                see_repeat(session, &edit);
+            }
         }
         let knew = if is_sealed { 0 } else { session.past.log().answers() };
-        let has_seen = !is_sealed && session.past.has_seen();
-        let (own, sent) = session.token_to_send(terms.deadline).await?;
+        let mut has_seen = !is_sealed && session.past.has_seen();
+        let (mut own, sent) = session.token_to_send(terms.deadline).await?;
+        if !is_sealed
+            && terms.is_given
+            && let Some(stored) = stored_token(session, &edit, &own)
+        {
+            // So a node takes it only where both tokens give the same result.
+            call::unlimit(&mut edit);
+            (own, has_seen, sees_less) = (stored, false, true);
+        }
         if !is_sealed {
             let after = session.past.log().unanswered.before(&edit, place);
             bind(&mut edit, own.clone(), after).map_err(Error::Refused)?;
@@ -196,7 +243,9 @@ async fn send(
             if call::takes(&edit) != Takes::Nothing {
                 session.client.first_copies().remember(edit.clone(), cluster);
             }
-            session.past.edit_answered(sent, token, Entry { edit, knew }).await;
+            let (sent, needs) =
+                (if sees_less { Sent::default() } else { sent }, queued.map(|_| needs_of(token)));
+            session.past.edit_answered(sent, needs.as_deref().unwrap_or(token), Entry { edit, knew }).await;
             Ok(answer)
         }
         Err(error) => {
@@ -228,8 +277,14 @@ async fn send(
                     is_refused,
                 });
             }
-            if code == ErrorCode::SessionLost {
-                session.past.lose(sent);
+            let id = edit.id().unwrap_or_default();
+            if queued.is_some_and(|it| !session.past.log().is_of_caller(&it)) {
+                session.past.log().unanswered.retire(id);
+            }
+            match code {
+                ErrorCode::SessionLost => session.past.lose(sent),
+                ErrorCode::StaleToken => session.past.replays(|it| it.note_refusal(id)),
+                _ => {}
             }
             let first = session.client.first_copies().get(&edit);
             Err(handing_over(session, error, own, first))

@@ -11,6 +11,8 @@ use crate::call::{self, Takes};
 pub(crate) struct UnderWay {
     /// In its session's order.
     pub place: u64,
+    /// The id of an edit that an outbox sends.
+    pub queued_as: Option<String>,
     state: Mutex<State>,
 }
 
@@ -20,8 +22,8 @@ struct State {
 }
 
 impl UnderWay {
-    pub fn new(edit: Call, place: u64) -> Self {
-        Self { place, state: Mutex::new(State { edit, is_named: false }) }
+    pub fn new(edit: Call, place: u64, queued_as: Option<String>) -> Self {
+        Self { place, queued_as, state: Mutex::new(State { edit, is_named: false }) }
     }
 
     /// Its id, if a new edit must come after it.

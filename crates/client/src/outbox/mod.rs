@@ -3,6 +3,7 @@
 //! Other processes may change the store at any time. So every decision is made inside a step of the store, and the copy
 //! in memory only feeds the view and wakes the sender.
 
+mod handover;
 mod preview;
 mod queue;
 mod seen;
@@ -19,6 +20,7 @@ use tokio::task::JoinSet;
 use trellis_api::{BatchEdit, ErrorCode, List};
 
 use crate::Session;
+use handover::Handover;
 pub use queue::FailedEdit;
 use queue::Queue;
 use seen::Seen;
@@ -79,7 +81,8 @@ struct Shared {
 impl Outbox {
     pub(crate) async fn open(session: Session, store: impl Store) -> io::Result<Self> {
         let (state, mut changes) = watch::channel(State::default());
-        let (store, seen, tried) = (Arc::new(Mutex::new(store)), Default::default(), Default::default());
+        let (store, tried) = (Arc::new(Mutex::new(store)), Default::default());
+        let seen = Seen::new(Handover::new(session.clone())).into();
         let shared = Arc::new(Shared { session, store, state, seen, tried });
         shared.update(|_| {}).await?;
         changes.mark_changed();
@@ -205,10 +208,13 @@ impl Shared {
             })?;
             // Another process has left it there.
             if !found.is_empty() && found != last.session {
-                shared.session.past.resume(&found, &last.session);
+                shared.session.past.need(&found, &last.session);
             }
-            shared.release_settled(&queue);
-            Ok(if queue == *last { last } else { shared.take(queue.into(), viewed) })
+            if queue == *last {
+                shared.release_settled(&queue);
+                return Ok(last);
+            }
+            Ok(shared.take(queue.into(), viewed))
         });
         storing.await?
     }
@@ -220,6 +226,7 @@ impl Shared {
                 seen.note_queued(&queue, &viewed);
             }
             seen.note_state(&queue);
+            self.release_settled(&queue);
             state.queue = queue.clone();
         });
         queue
@@ -228,11 +235,12 @@ impl Shared {
     /// Else the session's next edit of the item would send an edit that the view reports as failed.
     fn release_settled(&self, queue: &Queue) {
         lock(&self.tried).retain(|id| {
-            let is_pending = queue.open(id).is_some();
-            if !is_pending {
-                self.session.past.log().unanswered.retire(id);
+            let mut log = self.session.past.log();
+            let stays = queue.open(id).is_some() || log.known_queued.contains(id);
+            if !stays {
+                log.unanswered.retire(id);
             }
-            is_pending
+            stays
         });
     }
 }

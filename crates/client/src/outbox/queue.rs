@@ -127,6 +127,14 @@ impl Queue {
         self.entries.iter().filter(|entry| !entry.is_answered)
     }
 
+    /// Of the latest edits that have not failed, with their numbers.
+    pub fn ids(&self) -> impl Iterator<Item = (u64, &str)> {
+        self.done
+            .iter()
+            .map(|it| (it.number, &*it.id))
+            .chain(self.entries.iter().map(|it| (it.number, &*it.id)))
+    }
+
     /// `seen` is the state that the caller was last shown. It alone says what the edit takes away.
     pub fn push(&mut self, edits: &[BatchEdit], seen: &Queue) -> Result<(), trellis_api::Error> {
         if self.entries.len() >= MAX_ENTRIES {

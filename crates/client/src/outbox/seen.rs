@@ -2,18 +2,24 @@
 
 use std::sync::Arc;
 
+use super::handover::Handover;
 use super::queue::{Entry, MAX_ENTRIES, Queue};
 
-#[derive(Default)]
 pub(super) struct Seen {
+    handover: Handover,
     viewed: Option<Arc<Queue>>,
     lists_given: u64,
     own: Vec<Entry>,
 }
 
 impl Seen {
+    pub fn new(handover: Handover) -> Self {
+        Self { handover, viewed: None, lists_given: 0, own: Vec::new() }
+    }
+
     pub fn note_view(&mut self, queue: &Arc<Queue>, lists_given: u64) {
         (self.viewed, self.lists_given) = (Some(queue.clone()), lists_given);
+        self.handover.note_view(queue);
     }
 
     /// Without one, or if the session has given it a list since, the caller acts on the outbox as it is.
@@ -31,7 +37,12 @@ impl Seen {
     /// The last entry of `queue` is the caller's.
     pub fn note_queued(&mut self, queue: &Queue, viewed: &Queue) {
         self.own.retain(|entry| entry.number > viewed.queued);
-        self.own.extend(queue.entries.last().cloned());
+        if let Some(mut entry) = queue.entries.last().cloned() {
+            self.handover.note_entry(&entry);
+            // What it spares, the caller has not been shown.
+            entry.spared.clear();
+            self.own.push(entry);
+        }
         if self.own.len() >= MAX_ENTRIES {
             self.viewed = None;
         }
@@ -39,8 +50,9 @@ impl Seen {
 
     /// Whoever has seen a list has seen every state that looks the same.
     pub fn note_state(&mut self, queue: &Arc<Queue>) {
+        self.handover.note_state(queue);
         if self.viewed.as_ref().is_some_and(|viewed| self.with_own(viewed).expected() == queue.expected()) {
-            self.viewed = Some(queue.clone());
+            self.note_view(queue, self.lists_given);
         }
     }
 }

@@ -75,7 +75,7 @@ async fn deliver(shared: &Shared, queue: &Queue, entry: &Entry) -> Result<(), Er
         let sending = sending::perform(
             session.clone(),
             queue.sealed(&session.list, entry),
-            Some(entry.cluster.id.clone()),
+            sending::Kind::Queued(entry.cluster.id.clone()),
         );
         async move { sending.await.inspect_err(|_| _ = lock(&shared.tried).insert(id)) }
     };
@@ -112,7 +112,7 @@ async fn follow(shared: &Arc<Shared>) -> Result<(), Problem> {
         }
     };
     // Also a list that looks the same: an edit under the older token would not take what the view shows.
-    let mut watch = shared.session.watch().with_every_token();
+    let mut watch = shared.session.watch().of_outbox();
     let mut changes = shared.state.subscribe();
     loop {
         // The session has taken in this state before the watch compares a list with it.

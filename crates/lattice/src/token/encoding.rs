@@ -34,6 +34,7 @@ const HAS_UNREAD_DOTS: u8 = 2;
 const IS_ONE_ANSWER: u8 = 4;
 const HAS_UNNAMED: u8 = 8;
 const HAS_ID_BOUND: u8 = 16;
+const HAS_SHOWN: u8 = 128;
 
 impl Token {
     pub fn write(&self, out: &mut impl Put) {
@@ -75,6 +76,10 @@ impl Token {
     }
 
     pub fn read(bytes: &[u8]) -> Result<Self, Malformed> {
+        Self::read_at_depth(bytes, false)
+    }
+
+    fn read_at_depth(bytes: &[u8], is_enclosed: bool) -> Result<Self, Malformed> {
         let is_extended = bytes.first() == Some(&EXTENDED);
         let mut reader = Reader(&bytes[is_extended.into()..]);
         let flags = reader.byte()?;
@@ -95,7 +100,8 @@ impl Token {
             }),
             false => None,
         };
-        let extension = is_extended.then(|| Extension::read(&mut reader, Origins(&origins)).map(Box::new));
+        let extension =
+            is_extended.then(|| Extension::read(&mut reader, Origins(&origins), is_enclosed).map(Box::new));
         let extension = extension.transpose()?;
         // With room for the edit that it may come with.
         let count = (reader.0.len() / NAME_BYTES).min(MAX_OWN + MAX_SHOWN);
@@ -140,13 +146,14 @@ fn read_near(reader: &mut Reader, seen: &Seen) -> Result<Option<Dot>, Malformed>
 
 impl Extension {
     fn write(&self, out: &mut impl Put, origins: Origins) {
-        let Self { own, unread_others, unnamed, ids, is_one_answer, sent: _ } = self;
+        let Self { own, unread_others, unnamed, ids, is_one_answer, sent: _, shown } = self;
         let parts = [
             (HAS_OWN_EDITS, !own.is_empty()),
             (HAS_UNREAD_DOTS, !unread_others.is_empty()),
             (IS_ONE_ANSWER, *is_one_answer),
             (HAS_UNNAMED, !unnamed.dots.is_empty()),
             (HAS_ID_BOUND, *ids != IdBound::default()),
+            (HAS_SHOWN, shown.is_some()),
         ];
         out.put_byte(parts.iter().map(|(flag, is_set)| flag * u8::from(*is_set)).sum());
         if !own.is_empty() {
@@ -171,9 +178,14 @@ impl Extension {
         if *ids != IdBound::default() {
             ids.write(out);
         }
+        if let Some(shown) = shown {
+            let mut bytes = Vec::new();
+            shown.write(&mut bytes);
+            out.put_sized(&bytes);
+        }
     }
 
-    fn read(reader: &mut Reader, origins: Origins) -> Result<Self, Malformed> {
+    fn read(reader: &mut Reader, origins: Origins, is_enclosed: bool) -> Result<Self, Malformed> {
         let parts = reader.byte()?;
         let mut extension = Self { is_one_answer: parts & IS_ONE_ANSWER != 0, ..Self::default() };
         if parts & HAS_OWN_EDITS != 0 {
@@ -196,6 +208,10 @@ impl Extension {
         }
         if parts & HAS_ID_BOUND != 0 {
             extension.ids = IdBound::read(reader)?;
+        }
+        if parts & HAS_SHOWN != 0 {
+            let bytes = reader.sized().ok().filter(|_| !is_enclosed).ok_or(Malformed)?;
+            extension.shown = Some(Token::read_at_depth(bytes, true)?);
         }
         Ok(extension)
     }

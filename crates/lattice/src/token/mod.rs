@@ -8,6 +8,7 @@
 mod encoding;
 mod names;
 mod own;
+mod parts;
 mod unnamed;
 
 use names::{MAX_OWN, MAX_SHOWN, Named, Role};
@@ -59,6 +60,8 @@ struct Extension {
     is_one_answer: bool,
     /// The token that was sent, if this one [stands in](Token::before_its_edit) for it. It never travels.
     sent: Option<Token>,
+    /// What it [encloses](Token::enclose), until the next answer.
+    shown: Option<Token>,
 }
 
 /// What a second copy of an edit needs in order to mean the same as the one that was answered.
@@ -193,7 +196,7 @@ impl Token {
     pub fn cover(&mut self, frontier: &Frontier, clock: u64) {
         self.frontier.join(frontier);
         (self.clock, self.answer) = (self.clock.max(clock).min(MAX_PLACE), None);
-        self.extension.iter_mut().for_each(|it| it.is_one_answer = false);
+        self.extension.iter_mut().for_each(|it| (it.is_one_answer, it.shown) = (false, None));
     }
 
     /// For an answer that shows the object at a point which covers the session.

@@ -180,7 +180,9 @@ impl<O: Object> Visit<'_, O> {
         }
         let view = self.view_of_ask(ask);
         let unheard = outcome.unheard;
-        let token = self.token_of_repeat(&ask.caller);
+        let agreed = self.slot.frontier(Point::Agreed);
+        let shown = self.token_of_first_answer(ask, Some(&outcome), &agreed, 0);
+        let token = self.token_of_repeat(&ask.caller, &agreed, 0, Some(shown));
         answer(ask, Some(outcome), unheard, view, token)
     }
 
@@ -356,11 +358,11 @@ impl<O: Object> Visit<'_, O> {
         while let Some(ask) = self.take_ask(|ask| ask.id == verdict.id && usable(ask)) {
             let view = verdict.view.clone().filter(|_| !ask.brief);
             let may_be_own = verdict.outcome.as_ref().is_some_and(|it| ask.may_have_caused(it));
+            let shown =
+                self.token_of_first_answer(&ask, verdict.outcome.as_ref(), &verdict.agreed, verdict.clock);
             let token = match verdict.exact.is_some() || verdict.outcome.is_none() || may_be_own {
-                true => {
-                    self.token_of_first_answer(&ask, verdict.outcome.as_ref(), &verdict.agreed, verdict.clock)
-                }
-                false => self.token_that_needs(&ask.caller, &verdict.agreed, verdict.clock),
+                true => shown,
+                false => self.token_of_repeat(&ask.caller, &verdict.agreed, verdict.clock, Some(shown)),
             };
             self.conclude(
                 ask,

@@ -190,8 +190,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn answer_from_record(&mut self, caller: &Caller, outcome: Outcome, repeat: Option<Repeat>) {
+        let agreed = self.slot.frontier(Point::Agreed);
         let answer = match repeat {
-            None => Answer::Recorded { token: self.token_of_repeat(caller), outcome },
+            None => Answer::Recorded { token: self.token_of_repeat(caller, &agreed, 0, None), outcome },
             Some(repeat) if !repeat.fingerprints.contains(&outcome.fingerprint) => {
                 Answer::Refused(Refusal::IdReused)
             }
@@ -200,7 +201,9 @@ impl<O: Object> Visit<'_, O> {
                 match (!repeat.brief).then(|| self.view_for(caller.view_bytes, Point::Agreed)) {
                     Some(None) => Answer::Unknown,
                     view => {
-                        Answer::Decided { token: self.token_of_repeat(caller), outcome, view: view.flatten() }
+                        let shown = view.is_some().then(|| self.token_that_has_seen(caller, &agreed, 0));
+                        let token = self.token_of_repeat(caller, &agreed, 0, shown);
+                        Answer::Decided { token, outcome, view: view.flatten() }
                     }
                 }
             }

@@ -1,7 +1,7 @@
 //! The tokens of answers. Each covers the request's.
 
 use trellis_format::FORMAT_5;
-use trellis_lattice::{Accepted, ItemKey, Object, Point, RecentEdits, Span};
+use trellis_lattice::{Accepted, ItemKey, Object, RecentEdits, Span};
 
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -37,17 +37,20 @@ impl<O: Object> Visit<'_, O> {
         token
     }
 
-    /// For an answer that shows no edits. The session's removals must not take what it was never shown.
-    pub fn token_that_needs(&self, caller: &Caller, frontier: &Frontier, clock: u64) -> Token {
-        let mut token = caller.token.clone();
-        token.cover(frontier, clock.max(self.slot.object.clock()));
-        token
-    }
-
     /// For a recorded outcome. A process that replays its calls must not widen the removals that follow this one, so
     /// the edits that were agreed since do not count as seen, even if the answer shows them.
-    pub fn token_of_repeat(&mut self, caller: &Caller) -> Token {
-        self.token_that_needs(caller, &self.slot.frontier(Point::Agreed), 0)
+    /// It encloses `shown`, which has seen them, for a caller who knows that this is no replay.
+    pub fn token_of_repeat(
+        &self,
+        caller: &Caller,
+        agreed: &Frontier,
+        clock: u64,
+        shown: Option<Token>,
+    ) -> Token {
+        let mut token = caller.token.clone();
+        token.cover(agreed, clock.max(self.slot.object.clock()));
+        shown.into_iter().filter(Token::is_extended).for_each(|it| token.enclose(it));
+        token
     }
 
     pub(super) fn token_of_edit(

@@ -1,0 +1,67 @@
+"""What an outbox lets its session see: the views that its caller has got, and the edits that those showed or the caller queued.
+
+Of all else that the outbox holds, the session has only the part of a token that says what it needs.
+"""
+
+from dataclasses import dataclass, replace
+
+from .parts import edit_of, sight_of
+from .past import Past
+from .queued import Entry, Queue
+from .unanswered import Entry as Unanswered
+
+
+@dataclass
+class Known:
+    entry: Entry
+    token: str | None = None
+    """By which the session has seen it, once it is answered. It is empty if the session can only name it."""
+
+
+class Handover:
+    def __init__(self, name: str, past: Past) -> None:
+        self._name, self._past = name, past
+        self._viewed = Queue()
+        self._known: dict[int, Known] = {}
+
+    def note_view(self, state: Queue) -> None:
+        if state is self._viewed:
+            return
+        if state.token not in ("", self._viewed.token):
+            covered = [self._drop(number) for number in self._known.keys() - {entry.number for entry in state.entries}]
+            self._past.see(sight_of(state.token), [sight_of(self._viewed.token), *covered])
+            self._past.note_list(state.token)
+        self._viewed = state
+        for entry in state.entries:
+            self.note_entry(entry)
+        self.note_state(state)
+
+    def note_entry(self, entry: Entry) -> None:
+        self._known.setdefault(entry.number, Known(entry))
+
+    def note_state(self, state: Queue) -> None:
+        ids = dict(state.done) | {entry.number: entry.id for entry in state.entries}
+        pending = {entry.number for entry in state.pending()}
+        for number, known in list(self._known.items()):
+            if number not in ids:
+                self._drop(number)
+            elif known.token is None and ids[number]:
+                known.entry = replace(known.entry, id=ids[number])
+                self._past.known_queued.add(ids[number])
+                known.token = None if number in pending else self._hand_over(known.entry, state)
+
+    def _hand_over(self, entry: Entry, state: Queue) -> str:
+        log = self._past.log
+        if answer := log.answer_to(entry.id):
+            self._past.see(edit_of(answer))
+        else:
+            # Another process has had the answer.
+            log.note_unanswered(Unanswered(state.sealed(self._name, entry), log.unanswered.next_place()))
+        return edit_of(answer)
+
+    def _drop(self, number: int) -> str:
+        known = self._known.pop(number)
+        self._past.known_queued.discard(known.entry.id)
+        if known.token is not None:
+            self._past.log.unanswered.pop(known.entry.id)
+        return known.token or ""

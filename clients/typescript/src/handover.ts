@@ -1,0 +1,72 @@
+// What an outbox lets its session see: the views that its caller has got, and the edits that those showed or the caller queued.
+//
+// Of all else that the outbox holds, the session has only the part of a token that says what it needs.
+
+import { editOf, sightOf } from "./parts.js";
+import type { Past } from "./past.js";
+import { Queue, type Entry } from "./queued.js";
+
+interface Known {
+  entry: Entry;
+  /** By which the session has seen it, once it is answered. It is empty if the session can only name it. */
+  token?: string;
+}
+
+export class Handover {
+  #viewed = new Queue();
+  readonly #known = new Map<number, Known>();
+
+  constructor(
+    readonly name: string,
+    readonly past: Past,
+  ) {}
+
+  noteView(state: Queue): void {
+    if (state === this.#viewed) return;
+    if (state.token && state.token !== this.#viewed.token) {
+      const present = new Set(state.entries.map(({ number }) => number));
+      const covered = [...this.#known.keys()].filter((number) => !present.has(number)).map((number) => this.#drop(number));
+      this.past.see(sightOf(state.token), [sightOf(this.#viewed.token), ...covered]);
+      this.past.noteList(state.token);
+    }
+    this.#viewed = state;
+    for (const entry of state.entries) this.noteEntry(entry);
+    this.noteState(state);
+  }
+
+  noteEntry(entry: Entry): void {
+    if (!this.#known.has(entry.number)) this.#known.set(entry.number, { entry });
+  }
+
+  noteState(state: Queue): void {
+    const ids = new Map([...state.done, ...state.entries.map(({ number, id }) => [number, id] as const)]);
+    const pending = new Set(state.pending.map(({ number }) => number));
+    for (const [number, known] of this.#known) {
+      const id = ids.get(number);
+      if (id === undefined) {
+        this.#drop(number);
+      } else if (known.token === undefined && id) {
+        known.entry = { ...known.entry, id };
+        this.past.knownQueued.add(id);
+        if (!pending.has(number)) known.token = this.#handOver(known.entry, state);
+      }
+    }
+  }
+
+  #handOver(entry: Entry, state: Queue): string {
+    const { log } = this.past;
+    const answer = log.answerTo(entry.id);
+    if (answer) this.past.see(editOf(answer));
+    // Another tab has had the answer.
+    else log.noteUnanswered({ edit: state.sealed(this.name, entry), place: log.unanswered.nextPlace(), knew: 0 });
+    return editOf(answer);
+  }
+
+  #drop(number: number): string {
+    const { entry, token } = this.#known.get(number)!;
+    this.#known.delete(number);
+    this.past.knownQueued.delete(entry.id);
+    if (token !== undefined) this.past.log.unanswered.pop(entry.id);
+    return token ?? "";
+  }
+}

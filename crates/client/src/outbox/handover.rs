@@ -1,0 +1,90 @@
+//! What an outbox lets its session see: the views that its caller has got, and the edits that those showed or the caller
+//! queued.
+//!
+//! Of all else that the outbox holds, the session has only the part of a token that says what it needs.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use super::queue::{Entry, Queue};
+use crate::Session;
+use crate::edit::log;
+use crate::edit::unanswered::Unanswered;
+use crate::parts::{edit_of, sight_of};
+
+struct Known {
+    entry: Entry,
+    /// By which the session has seen it, once it is answered. It is empty if the session can only name it.
+    token: Option<String>,
+}
+
+pub(super) struct Handover {
+    session: Session,
+    viewed: Arc<Queue>,
+    known: BTreeMap<u64, Known>,
+}
+
+impl Handover {
+    pub fn new(session: Session) -> Self {
+        Self { session, viewed: Arc::default(), known: BTreeMap::new() }
+    }
+
+    pub fn note_view(&mut self, queue: &Arc<Queue>) {
+        if Arc::ptr_eq(queue, &self.viewed) {
+            return;
+        }
+        let token = &queue.shown.token;
+        if !token.is_empty() && *token != self.viewed.shown.token {
+            let past = self.session.past.clone();
+            past.see(&sight_of(token));
+            past.note_list(token);
+            let present = HashSet::<u64>::from_iter(queue.entries.iter().map(|it| it.number));
+            let mut covered = self.drop_unless(|number| present.contains(number));
+            covered.insert(sight_of(&self.viewed.shown.token));
+            past.drop_sights(&covered);
+        }
+        self.viewed = queue.clone();
+        queue.entries.iter().for_each(|entry| self.note_entry(entry));
+        self.note_state(queue);
+    }
+
+    pub fn note_entry(&mut self, entry: &Entry) {
+        self.known.entry(entry.number).or_insert_with(|| Known { entry: entry.clone(), token: None });
+    }
+
+    pub fn note_state(&mut self, queue: &Queue) {
+        let ids = HashMap::<u64, &str>::from_iter(queue.ids());
+        let pending = HashSet::<u64>::from_iter(queue.pending().map(|it| it.number));
+        self.drop_unless(|number| ids.contains_key(number));
+        for (number, known) in
+            self.known.iter_mut().filter(|(number, it)| it.token.is_none() && !ids[number].is_empty())
+        {
+            known.entry.id = ids[number].into();
+            self.session.past.log().known_queued.insert(known.entry.id.clone());
+            known.token = (!pending.contains(number)).then(|| hand_over(&self.session, &known.entry, queue));
+        }
+    }
+
+    /// Gives their tokens.
+    fn drop_unless(&mut self, stays: impl Fn(&u64) -> bool) -> HashSet<String> {
+        let mut log = self.session.past.log();
+        let forget = |(_, Known { entry, token })| {
+            log.known_queued.remove(&entry.id);
+            token.inspect(|_| _ = log.unanswered.remove(&entry.id))
+        };
+        self.known.extract_if(.., |number, _| !stays(number)).filter_map(forget).collect()
+    }
+}
+
+fn hand_over(session: &Session, entry: &Entry, queue: &Queue) -> String {
+    let mut log = session.past.log();
+    if let Some(token) = log.answer_to(&entry.id).map(edit_of) {
+        session.past.see(&token);
+        return token;
+    }
+    // Another process has had the answer.
+    let entry = log::Entry { edit: queue.sealed(&session.list, entry).into(), knew: 0 };
+    let place = log.unanswered.next_place();
+    log.note_unanswered(Unanswered { entry, place, doubt: None, is_refused: false });
+    String::new()
+}

@@ -1,0 +1,53 @@
+//! The parts of a token, for a library that holds an answer which its caller has not been given, or not yet.
+//!
+//! Its requests must cover such an answer, but its caller's edits must not take what that showed.
+
+use super::{Extension, ItemFilter, Token};
+use crate::Span;
+
+impl Token {
+    /// Needs what this does, and has seen nothing.
+    pub fn needs_only(self) -> Self {
+        let Self { frontier, clock, others, .. } = self;
+        Self { frontier, clock, others, extension: Some(Box::default()), ..Self::default() }
+    }
+
+    /// Has seen what this has, and needs nothing.
+    pub fn sight_only(mut self) -> Self {
+        (self.frontier, self.others, self.undisturbed) = Default::default();
+        self.cover(&Default::default(), 0);
+        self
+    }
+
+    /// Of an edit's answer: has seen just that edit, and needs nothing.
+    pub fn edit_only(self) -> Self {
+        let named = self.answer.and_then(|answer| self.names.iter().rfind(|it| answer.is_to(it.name.id)));
+        let mut extension = Box::<Extension>::default();
+        if let Some((named, own)) = named.zip(self.extension) {
+            extension.own.extend(named.dot.map(Span::of), ItemFilter::of(named.name.item));
+            extension.ids = own.ids;
+        }
+        let names = named.into_iter().copied().collect();
+        Self { clock: self.clock, names, extension: Some(extension), ..Self::default() }
+    }
+
+    /// For the answer to a repeated ordered operation. Only its caller knows whether it is replaying old calls.
+    pub fn enclose(&mut self, shown: Self) {
+        self.extension.get_or_insert_default().shown = Some(shown);
+    }
+
+    pub fn encloses(&self) -> bool {
+        self.extension.as_ref().is_some_and(|it| it.shown.is_some())
+    }
+
+    /// Of such an answer: has seen what that showed.
+    pub fn into_shown(mut self) -> Self {
+        self.extension.as_mut().and_then(|it| it.shown.take()).unwrap_or(self)
+    }
+
+    /// As a request passes it on.
+    pub fn without_enclosure(mut self) -> Self {
+        self.extension.iter_mut().for_each(|it| it.shown = None);
+        self
+    }
+}
