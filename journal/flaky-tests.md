@@ -43,4 +43,4 @@ The conformance row "add that meets `no_replica…`" failed once on a busy machi
 If that falls while an attempt is under way, the client cannot know its fate, so Unknown is right. In 360 more runs of the row that happened once.
 The suite now allows that once for a row, if the call lasted to its deadline. The next 30 runs of the row must then all end in the refusal.
 A first form took any one refusal in five more runs. A review showed that a client which wrongly says Unknown half of the time then nearly always passed.
-A second review measured the present form with eight runs, and worked out that with 30 it keeps 96% of the original's catches of a client that is wrong one time in ten. So it is still a little looser for faults that rare.
+A second review measured the present form with eight runs, and worked out that with 30 it keeps 96% of the original's catches of a client that is wrong one time in ten. [The libraries now avoid that attempt](bug-last-attempt-turned-a-refusal-into-doubt.md), and the allowance is gone.

@@ -164,11 +164,16 @@ class Rehearsals:
         machines.found("rehearsal", ["west", "central"])
         phone = self.phone(folder, machines.nodes)
         self.views(phone, {"milk": 3})
+        phone.queue(add("jam"))
+        self.views(phone, {"jam": 1, "milk": 3})
+        title = phone.queue({"op": "put", "field": "title", "text": "Picnic"})
+        phone.queue(add("jam")), phone.flush()
         phone.driver.close()
         machines.kill("west", "central")
         machines.restart(*NAMES)
-        self.views(self.phone(folder, machines.nodes), {"milk": 3, "tea": 1})
-        eventually("our cluster has the adds", lambda: machines.items("east", self.name) == {"milk": 3, "tea": 1})
+        self.views(phone := self.phone(folder, machines.nodes), due := {"jam": 2, "milk": 3, "tea": 1})
+        eventually("our cluster has the adds", lambda: machines.items("east", self.name) == due)
+        self.assertEqual(self.failures(phone), [(title, "session_lost")])
 
     def test_an_outbox_delivers_its_adds_after_a_restore_at_most_addresses(self):
         machines = self.machines()

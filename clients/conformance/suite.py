@@ -337,7 +337,7 @@ class Conformance(Apps, Outages, Rehearsals):
             with self.subTest(str(case)):
                 run.result()
 
-    def run_case(self, case, may_meet_deadline=True):
+    def run_case(self, case):
         with contextlib.ExitStack() as stack:
             gateway, driver = Gateway([demo.node(region) for region in REGIONS[:3]]), Driver(self.language)
             stack.callback(gateway.stop)
@@ -353,6 +353,9 @@ class Conformance(Apps, Outages, Rehearsals):
             deadline = SHORT_DEADLINE if case.lasts_until_deadline() else PATIENCE
             ann = driver.open(name, token=judge.token(), nodes=gateway.nodes, deadline=deadline, is_patient=True)
             ann.read()
+            if case.id == "given" and op != "outcome":
+                # One from before the session might be a replay, which `libraries-36` covers.
+                id = ann.new_id()
             # A session that has made edits would send them again. Other tests cover that.
             if "session_unreachable" not in case.meets:
                 ann.change("milk", 0)
@@ -367,15 +370,9 @@ class Conformance(Apps, Outages, Rehearsals):
 
             told = next(word for word in ("answer", "refused", "unknown") if word in result)
             code = result.get("refused") or result.get("last") or ""
-            # If the deadline falls while an edit's attempt is under way, Unknown is right. That is rare, so it must not recur.
-            met_deadline = case.lasts_until_deadline() and result["answered_us"] - result["sent_us"] > (deadline - 0.05) * 1e6
-            if may_meet_deadline and met_deadline and (op, case.told, told, code) == ("add", "refused no_replica", "unknown", "unknown"):
-                for _ in range(30):
-                    self.run_case(case, may_meet_deadline=False)
-            else:
-                # An attempt that the deadline cuts short has no code of its own.
-                is_cut_short = case.lasts_until_deadline() and code in ("unknown", "no_replica")
-                self.assertEqual(f"{told} {code}".split()[: 1 if is_cut_short else 2], case.told.split()[: 1 if is_cut_short else 2])
+            # An attempt that the deadline cuts short has no code of its own.
+            is_cut_short = case.lasts_until_deadline() and code in ("unknown", "no_replica")
+            self.assertEqual(f"{told} {code}".split()[: 1 if is_cut_short else 2], case.told.split()[: 1 if is_cut_short else 2])
             self.assertTrue(case.allows(requests), requests)
             self.assertEqual({(it["token"], it.get("writer", "")) for it in requests}, {(own, "")})
             if told == "unknown":
@@ -620,8 +617,8 @@ class Conformance(Apps, Outages, Rehearsals):
                 ann.add("milk", 1)
                 if how == "read":
                     ann.read()
-                for _ in range(300 if how == "made long ago" else 0):
-                    ann.set("tea", 1)
+                for number in range(10_000 if how == "made long ago" else 0):
+                    ann.set(f"tea {number % 100}", 1)
                 with self.refused("session_unreachable"):
                     ann.claim("milk", "ann")
 

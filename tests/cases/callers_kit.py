@@ -14,7 +14,7 @@ class Way:
 
     def __init__(self, port, target):
         self.address, self.target, self.is_dark, self.bytes_a_second, self.sockets = f"127.0.0.1:{port}", target, False, 0, []
-        self.loses_answers = False
+        self.loses_answers = self.slows_requests = False
         threading.Thread(target=self._accept, args=[socket.create_server(("127.0.0.1", port))], daemon=True).start()
 
     def _accept(self, listener):
@@ -35,7 +35,7 @@ class Way:
             while data := source.recv(4096):
                 if not (self.is_dark or is_of_answers and self.loses_answers):
                     sink.sendall(data if is_of_answers else self.passed_on(data))
-                if is_of_answers and self.bytes_a_second:
+                if (is_of_answers or self.slows_requests) and self.bytes_a_second:
                     time.sleep(len(data) / self.bytes_a_second)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)

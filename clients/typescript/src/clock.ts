@@ -9,7 +9,7 @@ const TOLERANCE_MS = 5000;
 const READING_LASTS_MS = 60_000;
 
 const hex = (number: number, digits: number) => number.toString(16).padStart(digits, "0");
-const unixMsOf = (id: string) => parseInt(id.slice(0, 8) + id.slice(9, 13), 16);
+export const unixMsOf = (id: string): number => parseInt(id.slice(0, 8) + id.slice(9, 13), 16);
 
 export function randomHex(bytes: number): string {
   return Array.from(crypto.getRandomValues(new Uint8Array(bytes)), (byte) => hex(byte, 2)).join("");

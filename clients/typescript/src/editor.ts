@@ -5,7 +5,7 @@ import type { Answered } from "./log.js";
 import type { Answer } from "./wire.js";
 import { editOf, joined, needsNothing, needsOf, seesNothing, sightOf } from "./parts.js";
 import { MAX_TOKENS_SENT, NOTHING_SENT, type Carried, type Past } from "./past.js";
-import { copyOf, independent, isReplaced } from "./resending.js";
+import { ByItem, copyOf, isReplaced, takeIndependent } from "./resending.js";
 import type { Call, Cluster, EditCall } from "./retry.js";
 import { MAX_AFTER, isAbout, isSameChange, itemsOf, limitedToSeen, takes, toText, type Sealed } from "./sealed.js";
 import type { Entry } from "./unanswered.js";
@@ -81,16 +81,17 @@ export class Editor {
   async resend(stranded: Call): Promise<boolean> {
     const { token: latest, sent } = await this.tokenToSend(stranded);
     const { answered, tokens } = this.past.log.toResend();
-    const [copies, needed] = [this.past.log.copiesUnder(latest), answered.filter((entry) => !isReplaced(entry, answered))];
-    const resent = needed.filter(({ edit }) => copies.has(edit.id));
-    for (let left = needed.filter(({ edit }) => !copies.has(edit.id)); left.length > 0; ) {
-      const together = independent(left);
-      left = left.filter((entry) => !together.includes(entry));
-      const send = async (old: Answered) => ({ old, end: await this.#deliver(stranded.aside(copyOf(old, answered, resent, latest))).catch(asFailure) });
+    const [copies, ids] = [this.past.log.copiesUnder(latest), new Set(answered.map(({ edit }) => edit.id))];
+    const removals = new ByItem(answered.filter(({ edit }) => takes(edit) === "all").reverse());
+    const resent = new ByItem(answered.filter(({ edit }) => copies.has(edit.id)));
+    const left = answered.filter((entry) => !copies.has(entry.edit.id) && !isReplaced(entry, removals));
+    while (left.length > 0) {
+      const together = takeIndependent(left);
+      const send = async (old: Answered) => ({ old, end: await this.#deliver(stranded.aside(copyOf(old, ids, resent, latest))).catch(asFailure) });
       for (const { old, end } of await Promise.all(together.map(send))) {
         if (!(end instanceof Failed)) {
           copies.set(old.edit.id, seesNothing(old.token) ? joined([needsOf(end.token), editOf(end.token)]) : end.token);
-          resent.push(old);
+          resent.add(old);
         } else if (end.code === "id_expired" || end.unixMs) {
           // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
           tokens.push(old.token);
@@ -99,9 +100,10 @@ export class Editor {
         }
       }
     }
-    if (resent.length > 0) this.past.resent(sent, joined([...tokens, ...copies.values(), ...sightOf(latest).split(",").filter(needsNothing)]));
+    const hasResent = copies.size > 0;
+    if (hasResent) this.past.resent(sent, joined([...tokens, ...copies.values(), ...sightOf(latest).split(",").filter(needsNothing)]));
     copies.clear();
-    return resent.length > 0;
+    return hasResent;
   }
 
   async #send(call: EditCall, isSealed: boolean): Promise<void> {

@@ -3,7 +3,7 @@
 import { isAbout, itemsOf, type Sealed } from "./sealed.js";
 import { Unanswered, type Entry } from "./unanswered.js";
 
-const MAX_ANSWERED = 256;
+const MAX_ANSWERED = 10_000;
 const MAX_KEPT_TOKENS = 64;
 
 interface Answer {

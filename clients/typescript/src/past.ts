@@ -20,7 +20,7 @@ export const MAX_TOKENS_SENT = 32;
 /** So it is beyond this length, since proxies commonly refuse a URL of over 8 KiB. A busy list's tokens are long. */
 const MAX_CHARACTERS_SENT = 6000;
 /** These stay well under the limit of a request. */
-const MAX_TOKENS_JOINED = 1024;
+const MAX_TOKENS_JOINED = 256;
 const MAX_WATCH_TURN_MS = 1000;
 
 /** The text for a request, and the mark up to which it covers. */

@@ -3,7 +3,7 @@
 // A new list is taken only while all those edits are answered, and it then replaces them. So no edit is ever both in the
 // list and applied on top of it. Each change is one atomic step of the store, so several tabs may share a queue.
 
-import { randomHex, type Clock } from "./clock.js";
+import { randomHex, unixMsOf, type Clock } from "./clock.js";
 import { NO_CLUSTER, type KnownCluster } from "./discovery.js";
 import { Failed, type Code } from "./errors.js";
 import { MAX_AFTER, isAbout, itemsOf, limitedToSeen, partsOf, takes, type Change, type Part, type Sealed } from "./sealed.js";
@@ -11,6 +11,8 @@ import { inOrder, toList, type JsonList, type List } from "./shapes.js";
 
 export const MAX_ENTRIES = MAX_AFTER;
 const MAX_FAILURES = 1000;
+/** No node takes a writer's edit after this long. */
+const OWED_MS = 30 * 86_400_000;
 
 export interface Entry {
   number: number;
@@ -37,6 +39,15 @@ export interface FailedEdit {
   message: string;
 }
 
+/** A cluster that another seems to have replaced. That may be a rehearsal, and then this one returns. */
+interface Former {
+  cluster: KnownCluster;
+  /** The edits that others have answered since. */
+  owed: Entry[];
+  /** How many more there was no room for. */
+  unkept: number;
+}
+
 export class Queue {
   writer = randomHex(16);
   shown: JsonList = { items: {}, claims: {}, round: 0, position: 0 };
@@ -54,8 +65,10 @@ export class Queue {
   failed: FailedEdit[] = [];
   /** The latest entries that `shown` has replaced. An older view may still show them. */
   done: [number: number, id: string][] = [];
-  /** Increases that went to a cluster which seemed to have replaced theirs. If theirs returns, it gets them too. */
-  owed: Entry[] = [];
+  /** Those of them that an entry names, in case a node lacks them. Each has all that it names in its `after`. */
+  recalled: Entry[] = [];
+  /** Oldest first. */
+  former: Former[] = [];
 
   static parse(text: string | undefined): Queue {
     const queue: Queue = Object.assign(new Queue(), JSON.parse(text ?? "{}"));
@@ -96,7 +109,7 @@ export class Queue {
     const [first] = this.pending;
     if (!this.cluster.id) this.cluster = current;
     if (first && !first.cluster.id) first.cluster = this.cluster;
-    if (first) this.lastId = first.id ||= clock.newIdAfter(this.lastId);
+    if (first && !first.id) this.lastId = first.id = clock.newIdAfter(this.lastId);
   }
 
   /** The entries that it names. */
@@ -108,7 +121,7 @@ export class Queue {
   /** The entries that a node may want before this one, oldest first. */
   neededBy(entry: Entry): Entry[] {
     const [needed, items] = [[] as Entry[], itemsOf(entry.edit)];
-    for (const other of [...this.entries].reverse()) {
+    for (const other of [...this.recalled, ...this.entries].reverse()) {
       if (other.number >= entry.number || other.cluster.id !== entry.cluster.id || !isAbout(other.edit, items)) continue;
       needed.unshift(other);
       for (const item of itemsOf(other.edit)) items.add(item);
@@ -136,9 +149,7 @@ export class Queue {
   startAfresh(id: string, cluster: KnownCluster): void {
     for (const entry of this.#open(id)) {
       entry.token = "";
-      if (entry.cluster.id === cluster.id) continue;
-      this.owed.push({ ...entry, after: [] });
-      [entry.cluster, entry.after] = [cluster, []];
+      if (entry.cluster.id !== cluster.id) [entry.cluster, entry.after] = [cluster, []];
     }
   }
 
@@ -150,9 +161,9 @@ export class Queue {
   show({ list, token }: { list: JsonList; token: string }, covered: Queue, cluster: KnownCluster): void {
     if (this.pending.length > 0 || this.writer !== covered.writer || this.queued !== covered.queued || this.session !== covered.session) return;
     this.done = [...this.done, ...this.entries.map(({ number, id }): [number, string] => [number, id])].slice(-MAX_ENTRIES);
-    [this.shown, this.token, this.session, this.entries, this.cluster] = [list, token, token, [], cluster];
-    for (const entry of this.owed.filter((it) => it.cluster.id === cluster.id)) this.entries.push({ ...entry, number: ++this.queued });
-    this.owed = this.owed.filter((it) => it.cluster.id !== cluster.id);
+    const returned = this.#moveTo(cluster);
+    [this.shown, this.token, this.session, this.entries, this.recalled] = [list, token, token, [], []];
+    if (returned) this.#queueAgain(returned);
   }
 
   /** The list as it will be, if nobody else edits it. */
@@ -167,6 +178,31 @@ export class Queue {
     return { ...list, items, fields: inOrder(list.fields), itemFields: inOrder(texts.map(([item, fields]) => [item, inOrder(fields)])) };
   }
 
+  /** Notes which entries each former cluster lacks. Gives this one's, if it is one. */
+  #moveTo(cluster: KnownCluster): Former | undefined {
+    const followed = [...this.former, { cluster: this.cluster, owed: [], unkept: 0 }];
+    [this.former, this.cluster] = [[], cluster];
+    for (const former of followed) {
+      for (const { number, edit, id } of this.entries.filter((it) => it.cluster.id !== former.cluster.id)) {
+        if (former.owed.length === MAX_ENTRIES) former.unkept += 1;
+        else former.owed.push({ number, edit, id, token: "", after: [], cluster: former.cluster, isAnswered: false });
+      }
+      if (former.cluster.id === cluster.id) return former;
+      const [oldest] = former.owed;
+      if (former.cluster.id && (!oldest || unixMsOf(this.lastId) - unixMsOf(oldest.id) < OWED_MS)) this.former.push(former);
+    }
+    return undefined;
+  }
+
+  #queueAgain({ owed, unkept }: Former): void {
+    const [code, fate] = ["session_lost", "went only to a cluster that stood in for this one"] as const;
+    for (const entry of owed) {
+      if (takes(entry.edit) === "nothing") this.entries.push({ ...entry, number: ++this.queued });
+      else this.failed.push({ number: entry.number, edit: entry.edit, code, message: `this edit ${fate}` });
+    }
+    if (unkept) this.failed.push({ number: ++this.queued, edit: { op: "batch", edits: [] }, code, message: `${unkept} more edits ${fate}` });
+  }
+
   /** Limits a new entry to a view that differs from the store in its items. */
   #bind(entry: Entry, seen: Queue): void {
     const [shown, present] = [about(entry.edit, seen.entries), about(entry.edit, this.entries)];
@@ -178,6 +214,16 @@ export class Queue {
     [entry.token, entry.cluster, entry.after] = [seen.token, seen.cluster, gone.flatMap(({ number }) => ids.get(number) ?? [])];
     const unseen = notAmong(shown, present);
     [entry.unseen, entry.spared] = [unseen.map(({ number }) => number), this.#spared(entry.edit, seen, unseen)];
+    this.#recall(entry, seen, ids);
+  }
+
+  #recall(entry: Entry, seen: Queue, ids: ReadonlyMap<number, string>): void {
+    for (const other of notAmong([...this.recalled, ...this.entries], seen.neededBy(entry)).filter(({ number }) => ids.has(number))) {
+      const after = [...other.after, ...seen.before(other).flatMap(({ number }) => ids.get(number) ?? [])];
+      // An increase means the same whatever it names, and a long run of them would name each other.
+      this.recalled.push({ ...other, id: ids.get(other.number)!, after: takes(other.edit) === "nothing" ? after.slice(-1) : after });
+    }
+    this.recalled.sort((one, other) => one.number - other.number);
   }
 
   #spared(edit: Change, seen: Queue, unseen: Entry[]): [string, number][] {

@@ -5,20 +5,40 @@
 
 import type { Answered } from "./log.js";
 import { whole } from "./parts.js";
-import { isAbout, itemsOf, partsOf, takes, type Part, type Sealed } from "./sealed.js";
+import { MAX_AFTER, isAbout, itemsOf, partsOf, takes, type Part, type Sealed } from "./sealed.js";
 
-export function copyOf(old: Answered, answered: readonly Answered[], resent: readonly Answered[], latestToken: string): Sealed {
-  const items = itemsOf(old.edit);
-  const unanswered = (old.edit.after ?? []).filter((id) => answered.every(({ edit }) => edit.id !== id));
-  const earlier = resent.filter((entry) => hasSeen(old, entry) && isAbout(entry.edit, items));
-  const after = items.size > 0 ? [...unanswered, ...earlier.map(({ edit }) => edit.id)] : undefined;
+const MAX_TOGETHER = 256;
+
+export class ByItem {
+  readonly #entries = new Map<string, Answered[]>();
+
+  constructor(entries: readonly Answered[]) {
+    for (const entry of entries) this.add(entry);
+  }
+
+  add(entry: Answered): void {
+    for (const item of itemsOf(entry.edit)) this.of(item).push(entry);
+  }
+
+  of(item: string): Answered[] {
+    if (!this.#entries.has(item)) this.#entries.set(item, []);
+    return this.#entries.get(item)!;
+  }
+}
+
+export function copyOf(old: Answered, answeredIds: ReadonlySet<string>, resent: ByItem, latestToken: string): Sealed {
+  const items = [...itemsOf(old.edit)];
+  const unanswered = (old.edit.after ?? []).filter((id) => !answeredIds.has(id));
+  const earlier = [...new Set(items.flatMap((item) => resent.of(item)))].filter((entry) => hasSeen(old, entry));
+  const latest = earlier.sort((one, other) => other.number - one.number).slice(0, MAX_AFTER - unanswered.length);
+  const after = items.length > 0 ? [...unanswered, ...latest.reverse().map(({ edit }) => edit.id)] : undefined;
   return { ...old.edit, after, answered: `${whole(old.token)},${latestToken}` };
 }
 
 /** Whether the session has since taken all of this edit away. A new copy could escape that removal until the heal. */
-export function isReplaced(old: Answered, answered: readonly Answered[]): boolean {
-  const later = answered.filter((entry) => hasSeen(entry, old)).flatMap(({ edit }) => partsOf(edit));
-  return partsOf(old.edit).every((part) => later.some((removal) => replaces(removal, part)));
+export function isReplaced(old: Answered, removals: ByItem): boolean {
+  const takesAway = (later: Answered, part: Part) => hasSeen(later, old) && partsOf(later.edit).some((removal) => replaces(removal, part));
+  return partsOf(old.edit).every((part) => removals.of(part.item ?? "").some((later) => takesAway(later, part)));
 }
 
 function hasSeen(later: Answered, earlier: Answered): boolean {
@@ -30,13 +50,14 @@ function replaces(removal: Part, part: Part): boolean {
   return removal.op === "remove" || (part.op !== "remove" && removal.field === part.field);
 }
 
-/** Those that need not wait for an earlier one of them, and so can share a round trip. */
-export function independent(entries: readonly Answered[]): Answered[] {
-  const [edited, taken] = [new Set<string>(), new Set<string>()];
-  return entries.filter(({ edit }) => {
-    const isIncrease = takes(edit) === "nothing";
-    const isFree = !isAbout(edit, isIncrease ? taken : edited);
-    for (const item of itemsOf(edit)) for (const items of isIncrease ? [edited] : [edited, taken]) items.add(item);
-    return isFree;
-  });
+/** Takes those that need not wait for an earlier one of them, and so can share a round trip. */
+export function takeIndependent(entries: Answered[]): Answered[] {
+  const [edited, taken, found, waiting] = [new Set<string>(), new Set<string>(), [] as Answered[], [] as Answered[]];
+  for (const entry of entries.splice(0, MAX_TOGETHER)) {
+    const isIncrease = takes(entry.edit) === "nothing";
+    (isAbout(entry.edit, isIncrease ? taken : edited) ? waiting : found).push(entry);
+    for (const item of itemsOf(entry.edit)) for (const items of isIncrease ? [edited] : [edited, taken]) items.add(item);
+  }
+  entries.unshift(...waiting);
+  return found;
 }

@@ -43,6 +43,8 @@ export const ATTEMPT_MS = 6000;
 const ATTEMPTS_WHEN_OVERLOADED = 3;
 /** An edit that may need a fresh token cannot get one once it is in doubt, so it sits out a short stall. */
 const UNSEEN_STAY_MS = 1000;
+/** An attempt that the deadline cuts short would turn a refusal into a doubt. */
+const LAST_ATTEMPT_MS = 1000;
 export const FIRST_PAUSE_MS = 50;
 export const LONGEST_PAUSE_MS = 1000;
 
@@ -78,6 +80,7 @@ export class Call {
   isNamed = false;
   /** An outbox sends it, and decides when the session has seen it. */
   isQueued = false;
+  hasMetBehind = false;
   /** Of an edit that has failed: the text by which another process can repeat it. */
   handover = "";
   /** Of a poll: until when it asks its nodes to hold the answer back. */
@@ -138,6 +141,10 @@ export class Call {
   /** What to throw at the caller. */
   error(last: unknown): unknown {
     if (!(last instanceof Failed)) return last;
+    if (this.isQueued && this.hasMetBehind && !FINAL.has(last.code)) {
+      // Its outbox can cure that, whatever the other nodes have said since.
+      return new Unknown(this.id, "behind", `a node lacks earlier edits, and the last attempt got ${last.code}: ${last.message}`, "");
+    }
     const hasRun = last.code === "outcome_erased" && this.kind === "ordered";
     // After `id_reused` the id is another request's, so this one can never have run under it.
     if (hasRun || this.mayHaveLanded || ((this.isGiven || this.isNamed) && last.code !== "id_reused")) {
@@ -242,6 +249,7 @@ export class Attempts {
     const [{ call }, { code }, hasStayed] = [this, failure, this.#hasStayed];
     this.#count += 1;
     this.#missesReplica ||= code === "no_replica";
+    call.hasMetBehind ||= code === "behind";
     this.#tried.add(this.node);
     this.#hasStayed = false;
     const untried = this.cluster.nodes.filter((node) => !this.#tried.has(node) && !node.health.isSilent);
@@ -310,7 +318,9 @@ export class Attempts {
 
   async #pause(failure: Failed): Promise<void> {
     const pause = Math.min(FIRST_PAUSE_MS * 2 ** this.#count, LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
-    if (performance.now() + pause >= this.call.until) throw failure;
+    const mayBeRefused = this.call.hasEffect && !this.call.mayBeRepeat;
+    const needed = mayBeRefused ? Math.min(LAST_ATTEMPT_MS, this.cluster.deadlineMs / 4) : 0;
+    if (performance.now() + pause + needed >= this.call.until) throw failure;
     await sleep(pause);
   }
 

@@ -29,6 +29,10 @@ pub(crate) fn parse_id(text: &str) -> Option<Uuid> {
     Uuid::try_parse(text).ok().filter(is_v7)
 }
 
+pub(crate) fn millis_of(id: &str) -> u64 {
+    parse_id(id).map_or(0, |id| (id.as_u128() >> 80) as u64)
+}
+
 fn device_millis() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64
 }
@@ -81,7 +85,7 @@ impl Clock {
     }
 
     pub fn new_id_after(&self, id: &str) -> String {
-        self.new_id_from(parse_id(id).map_or(0, |id| (id.as_u128() >> 80) as u64 + 1))
+        self.new_id_from(millis_of(id) + 1)
     }
 
     /// Whether an id that we made within this time would now be given quite another one.

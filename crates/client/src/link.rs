@@ -79,6 +79,8 @@ pub(crate) struct Link {
     pub received: Received,
     /// When a long answer was last seen on its way.
     pub progress_at: Option<Instant>,
+    /// Until when a long request may be on its way, with the pings behind it. Nothing tells how far it has come.
+    pub sending_until: Option<Instant>,
     /// The map of another cluster, if one of its nodes answered the last dial.
     pub foreign: Option<Map>,
     /// Tags of attempts that are not yet handed to the stream.
@@ -105,6 +107,7 @@ impl Link {
             stream: None,
             received: Received::default(),
             progress_at: None,
+            sending_until: None,
             foreign: None,
             outbox,
             in_flight: 0,

@@ -169,12 +169,12 @@ impl<'a> Reader<'a> {
     async fn round(&mut self) -> Result<(Page, Option<Error>), Error> {
         let (mut page, mut failure, mut bytes) = (Page::default(), None, 0);
         let (count, began, mut asking) = (self.shards.len(), Instant::now(), FuturesUnordered::new());
-        let mut unasked = count;
+        let (mut unasked, stride) = (count, stride(count));
         loop {
             let has_room = bytes < ENOUGH_BYTES && began.elapsed() < ENOUGH_TIME;
             while unasked > 0 && has_room && asking.len() < MAX_SHARDS_AT_ONCE {
                 asking.push(self.ask(self.next, began + MAX_ROUND_TIME)?);
-                (self.next, unasked) = ((self.next + 1) % count, unasked - 1);
+                (self.next, unasked) = ((self.next + stride) % count, unasked - 1);
             }
             match asking.next().await {
                 Some((at, Ok((ShardPage { receipts, index, unix_millis, has_more }, answer)))) => {
@@ -247,6 +247,15 @@ impl<'a> Reader<'a> {
         self.next = cursor.next;
         Some(knew_of)
     }
+}
+
+/// Steps of this length meet every shard once, and any few in a row lie far apart. A node's shards lie together, and its
+/// first answer takes a round trip to other regions. In the shards' own order those would add up.
+fn stride(count: usize) -> usize {
+    let shares_a_factor =
+        |step: usize| (2..=step).any(|it| step.is_multiple_of(it) && count.is_multiple_of(it));
+    // By the golden ratio.
+    (count * 618 / 1000..count).find(|step| !shares_a_factor(*step)).unwrap_or(1)
 }
 
 /// 0 stands for N, so readers that count from 0 cover all parts too.

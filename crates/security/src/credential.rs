@@ -67,6 +67,8 @@ pub enum BadCredential {
     LastsTooLong,
     #[error("the credential is not valid yet, by its `nbf`")]
     NotYet,
+    #[error("the credential has expired; get a new one")]
+    Expired,
     #[error("the credential's `sub` is empty; give the shopper's name")]
     NoShopper,
     #[error(
@@ -272,7 +274,7 @@ impl Signer {
     /// What a genuine credential grants. Expiry is the caller's to check, as a stream outlasts this moment.
     pub fn open(&self, credential: &str, now_unix_millis: u64) -> Result<Grant, BadCredential> {
         let ((claims, may_be_wide, signed_by), now) =
-            (self.genuine_claims(credential)?, now_unix_millis / 1000);
+            (self.genuine_claims(credential, now_unix_millis / 1000)?, now_unix_millis / 1000);
         let scope = match (claims.prefix, claims.all_lists) {
             (Some(_), true) => return Err(BadCredential::NeedlessScope),
             (Some(Prefixes::One(prefix)), _) => Some(Scope::Prefixes(vec![prefix])),
@@ -290,11 +292,15 @@ impl Signer {
     }
 
     /// Also says whether the signer may grant more than prefixes.
-    fn genuine_claims(&self, credential: &str) -> Result<(Claims, bool, SignedBy), BadCredential> {
+    fn genuine_claims(&self, credential: &str, now: u64) -> Result<(Claims, bool, SignedBy), BadCredential> {
         if let Some(provider) = &self.provider
             && let Some(token) = SignedToken::parse(credential)
         {
-            let (claims, signed_by) = provider.verify(&token)?;
+            let (claims, signed_by) = provider.verify(&token).map_err(|bad| match bad {
+                // No key would make it sound, so its holder must get another.
+                BadCredential::ProviderAway if token.says_expired(now) => BadCredential::Expired,
+                bad => bad,
+            })?;
             let claims = serde_json::from_value(claims);
             return Ok((
                 claims.map_err(|error| BadCredential::Unreadable(error.to_string()))?,

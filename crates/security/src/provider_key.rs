@@ -94,6 +94,12 @@ impl<'a> SignedToken<'a> {
     pub fn claims(&self) -> Option<Map<String, Value>> {
         json(self.claims)
     }
+
+    pub fn says_expired(&self, now_unix_seconds: u64) -> bool {
+        self.claims()
+            .and_then(|all| all.get("exp")?.as_f64())
+            .is_some_and(|exp| exp <= now_unix_seconds as f64)
+    }
 }
 
 fn json<T: DeserializeOwned>(base64: &str) -> Option<T> {

@@ -26,6 +26,10 @@ def _id_at(seconds: float) -> str:
     return f"{millis[:8]}-{millis[8:]}-7{digits[:3]}-{variant}{digits[3:6]}-{digits[6:18]}"
 
 
+def millis_of(id: str) -> int:
+    return uuid.UUID(id).int >> 80
+
+
 def plain_id(text: str) -> str | None:
     """The id as nodes spell it, or `None` if none would take it."""
     try:
@@ -79,7 +83,7 @@ class Clock:
         return _id_at(max(self._now(), (unix_millis + 0.5) / 1000))
 
     def new_id_after(self, id: str) -> str:
-        return self.new_id_from((uuid.UUID(id).int >> 80) + 1 if id else 0)
+        return self.new_id_from(millis_of(id) + 1 if id else 0)
 
     def has_moved_since(self, id: str, made: Moment) -> bool:
         """Whether an id that we made then would now be given quite another time."""
@@ -90,7 +94,7 @@ class Clock:
         return self._age_of(id) - 0.001 > moment.age()
 
     def _age_of(self, id: str) -> float:
-        return self._now() - (uuid.UUID(id).int >> 80) / 1000
+        return self._now() - millis_of(id) / 1000
 
     def _now(self) -> float:
         return time.time() + self._correction

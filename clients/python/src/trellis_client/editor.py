@@ -9,7 +9,7 @@ from .errors import Failed, Oversize
 from .forks import PerProcess
 from .parts import edit_of, joined, needs_nothing, needs_of, sees_nothing, sight_of
 from .past import MAX_TOKENS_SENT, NOTHING_SENT, Past
-from .resending import copy_of, independent, is_replaced
+from .resending import ByItem, copy_of, is_replaced, take_independent
 from .retry import Call, Cluster
 from .sealed import (
     MAX_AFTER,
@@ -81,15 +81,16 @@ class Editor:
         """Sends the session's edits to the node that has said `session_unreachable`. Says whether it has a new token."""
         latest, sent = await self._token_to_send(stranded)
         answered, tokens = self._past.get().log.to_resend()
-        copies, needed = self._past.get().log.copies_under(latest), [entry for entry in answered if not is_replaced(entry, answered)]
-        resent, left = ([entry for entry in needed if (entry.edit["id"] in copies) == is_done] for is_done in (True, False))
-        while together := independent(left):
-            left = [entry for entry in left if all(entry is not other for other in together)]
-            sending = (self._deliver(stranded.aside(copy_of(old, answered, resent, latest))) for old in together)
+        copies, ids = self._past.get().log.copies_under(latest), {entry.edit["id"] for entry in answered}
+        removals = ByItem(entry for entry in answered if takes(entry.edit) == "all")
+        resent = ByItem(entry for entry in answered if entry.edit["id"] in copies)
+        left = [entry for entry in answered if entry.edit["id"] not in copies and not is_replaced(entry, removals)]
+        while together := take_independent(left):
+            sending = (self._deliver(stranded.aside(copy_of(old, ids, resent, latest))) for old in together)
             for old, end in zip(together, await asyncio.gather(*sending, return_exceptions=True), strict=True):
                 if not isinstance(end, BaseException):
                     copies[old.edit["id"]] = joined([needs_of(end["token"]), edit_of(end["token"])]) if sees_nothing(old.token) else end["token"]
-                    resent.append(old)
+                    resent.add(old)
                 elif not isinstance(end, Failed):
                     raise end
                 elif end.code == "id_expired" or end.unix_millis:
@@ -97,10 +98,10 @@ class Editor:
                     tokens.append(old.token)
                 else:
                     return False
-        if resent:
+        if has_resent := bool(copies):
             self._past.get().resent(sent, joined([*tokens, *copies.values(), *filter(needs_nothing, sight_of(latest).split(","))]))
             copies.clear()
-        return bool(resent)
+        return has_resent
 
     async def _send(self, past: Past, call: Call, is_sealed: bool) -> None:
         try:

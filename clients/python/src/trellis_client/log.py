@@ -1,9 +1,11 @@
 """The edits that a session may have to send again by itself."""
 
+from collections import OrderedDict
+
 from .sealed import Edit, items_of
 from .unanswered import Entry, Unanswered
 
-MAX_ANSWERED = 256
+MAX_ANSWERED = 10_000
 MAX_KEPT_TOKENS = 64
 
 
@@ -12,7 +14,7 @@ class Log:
         self._answers = 1
         self.unanswered = Unanswered()
         # In the order of their answers, until a majority is known to have them.
-        self._answered: dict[str, Entry] = {}
+        self._answered: OrderedDict[str, Entry] = OrderedDict()
         # Tokens for the edits that it cannot send again, by the number of their answers: the one that the session was
         # opened with, and those of edits that `_answered` had no room for. Resending must leave these covered.
         self._kept = {1: resumed} if resumed else {}
@@ -95,7 +97,7 @@ class Log:
 
     def clear(self) -> None:
         self.unanswered.clear()
-        self._answered, self._kept, self._unknown_until = {}, {}, 0
+        self._answered, self._kept, self._unknown_until = OrderedDict(), {}, 0
 
     def _kept_since(self, answers: int) -> dict[int, str]:
         return {number: token for number, token in self._kept.items() if number > answers}

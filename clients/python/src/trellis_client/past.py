@@ -25,7 +25,7 @@ MAX_TOKENS_SENT = 32
 # So it is beyond this length, since proxies commonly refuse a URL of over 8 KiB. A busy list's tokens are long.
 MAX_CHARACTERS_SENT = 6000
 # These stay well under the limit of a request.
-MAX_TOKENS_JOINED = 1024
+MAX_TOKENS_JOINED = 256
 MAX_WATCH_TURN_SECONDS = 1.0
 
 Join = Callable[[str, int], Awaitable[str]]

@@ -9,7 +9,7 @@ import json
 import secrets
 from dataclasses import dataclass, field, replace
 
-from .clock import Clock
+from .clock import Clock, millis_of
 from .discovery import KnownCluster
 from .errors import Failed
 from .sealed import MAX_AFTER, Edit, items_of, limited_to_seen, parts_of, takes
@@ -17,6 +17,8 @@ from .wire import Json
 
 MAX_ENTRIES = MAX_AFTER
 MAX_FAILURES = 1000
+# No node takes a writer's edit after this long.
+OWED_MILLIS = 30 * 86_400_000
 # Earlier releases may share the store, and refuse an unknown field anywhere but in `shown`. So newer fields go there.
 MORE = "outbox"
 
@@ -40,6 +42,17 @@ class Entry:
 
 
 @dataclass
+class Former:
+    """A cluster that another seems to have replaced. That may be a rehearsal, and then this one returns."""
+
+    cluster: KnownCluster
+    owed: list[Entry] = field(default_factory=list)
+    """The edits that others have answered since."""
+    unkept: int = 0
+    """How many more there was no room for."""
+
+
+@dataclass
 class Queue:
     writer: str = field(default_factory=lambda: secrets.token_hex(16))
     shown: Json = field(default_factory=lambda: {"items": {}, "claims": {}, "round": 0, "position": 0})
@@ -57,21 +70,24 @@ class Queue:
     failed: list[Json] = field(default_factory=list)
     done: list[tuple[int, str]] = field(default_factory=list)
     """The numbers and ids of the latest entries that `shown` has replaced. An older view may still show them."""
-    owed: list[Entry] = field(default_factory=list)
-    """Increases that went to a cluster which seemed to have replaced theirs. If theirs returns, it gets them too."""
+    recalled: list[Entry] = field(default_factory=list)
+    """Those of them that an entry names, in case a node lacks them. Each has all that it names in its `after`."""
+    former: list[Former] = field(default_factory=list)
+    """Oldest first."""
 
     @staticmethod
     def parse(text: str | None) -> "Queue":
         stored = json.loads(text or "{}")
         more = stored.get("shown", {}).pop(MORE, {})
         entries = [Entry(**_typed(it), **more.get("entries", {}).get(str(it["number"]), {})) for it in stored.get("entries", [])]
-        owed = [Entry(**_typed(it)) for it in more.get("owed", [])]
-        return Queue(**{**_typed(stored), "entries": entries, "done": more.get("done", []), "owed": owed})
+        recalled = [Entry(**_typed(it)) for it in more.get("recalled", [])]
+        former = [Former(**{**_typed(it), "owed": [Entry(**_typed(entry)) for entry in it["owed"]]}) for it in more.get("former", [])]
+        return Queue(**{**_typed(stored), "entries": entries, "done": more.get("done", []), "recalled": recalled, "former": former})
 
     def text(self) -> str:
         stored, entries = dict(vars(self)), [dict(vars(entry)) for entry in self.entries]
         of_entries = {entry["number"]: {name: entry.pop(name) for name in ("unseen", "spared")} for entry in entries}
-        more = {"done": stored.pop("done"), "owed": stored.pop("owed"), "entries": of_entries}
+        more = {name: stored.pop(name) for name in ("done", "recalled", "former")} | {"entries": of_entries}
         return json.dumps({**stored, "shown": {**self.shown, MORE: more}, "entries": entries}, default=vars, separators=(",", ":"))
 
     def pending(self) -> list[Entry]:
@@ -95,7 +111,7 @@ class Queue:
         message, reported = "the outbox's store was emptied before this edit was answered", [it["number"] for it in self.failed]
         for entry in lost.pending():
             if entry.number not in reported:
-                self.failed.append({"number": entry.number, "edit": entry.edit, "code": "session_lost", "message": message})
+                self._fail(entry.number, entry.edit, "session_lost", message)
         if not (self.token or self.entries) and lost.entries == lost.pending():
             self.shown, self.token, self.session, self.cluster = lost.shown, lost.token, lost.token, lost.cluster
 
@@ -103,7 +119,8 @@ class Queue:
         self.cluster = self.cluster if self.cluster.id else current
         for entry in self.pending()[:1]:
             entry.cluster = entry.cluster if entry.cluster.id else self.cluster
-            entry.id = self.last_id = entry.id or clock.new_id_after(self.last_id)
+            entry.id = entry.id or clock.new_id_after(self.last_id)
+            self.last_id = max(self.last_id, entry.id)
 
     def before(self, entry: Entry) -> list[Entry]:
         """The entries that it names."""
@@ -113,7 +130,7 @@ class Queue:
     def needed_by(self, entry: Entry) -> list[Entry]:
         """The entries that a node may want before this one, oldest first."""
         needed, items = [], items_of(entry.edit)
-        for other in reversed(self.entries):
+        for other in reversed(self.recalled + self.entries):
             if other.number < entry.number and other.cluster.id == entry.cluster.id and items & items_of(other.edit):
                 needed.append(other)
                 items |= items_of(other.edit)
@@ -131,14 +148,13 @@ class Queue:
     def note_failure(self, id: str, code: str, message: str) -> None:
         for entry in self._open(id):
             self.entries.remove(entry)
-            self.failed.append({"number": entry.number, "edit": entry.edit, "code": code, "message": message})
+            self._fail(entry.number, entry.edit, code, message)
 
     def start_afresh(self, id: str, cluster: KnownCluster) -> None:
         """Frees an entry of what this cluster does not have."""
         for entry in self._open(id):
             entry.token = ""
             if entry.cluster.id != cluster.id:
-                self.owed.append(replace(entry, after=[]))
                 entry.cluster, entry.after = cluster, []
 
     def dismiss(self, number: int) -> None:
@@ -149,12 +165,10 @@ class Queue:
         if self.pending() or (self.writer, self.queued, self.session) != (covered.writer, covered.queued, covered.session):
             return
         self.done = [*self.done, *((entry.number, entry.id) for entry in self.entries)][-MAX_ENTRIES:]
-        self.shown, self.token, self.session, self.entries = event["list"], event["token"], event["token"], []
-        self.cluster = cluster
-        for entry in [entry for entry in self.owed if entry.cluster.id == cluster.id]:
-            self.owed.remove(entry)
-            self.queued += 1
-            self.entries.append(replace(entry, number=self.queued))
+        returned = self._move_to(cluster)
+        self.shown, self.token, self.session, self.entries, self.recalled = event["list"], event["token"], event["token"], [], []
+        if returned:
+            self._queue_again(returned)
 
     def expected(self) -> Json:
         """The list as it will be, if nobody else edits it."""
@@ -167,6 +181,34 @@ class Queue:
         items = {item: quantity for item, quantity in sorted(expected["items"].items()) if quantity > 0}
         item_fields = {item: dict(sorted(texts.items())) for item, texts in sorted(expected["item_fields"].items()) if texts}
         return {**expected, "items": items, "fields": dict(sorted(expected["fields"].items())), "item_fields": item_fields}
+
+    def _move_to(self, cluster: KnownCluster) -> Former | None:
+        """Notes which entries each former cluster lacks. Gives this one's, if it is one."""
+        followed, self.former, self.cluster = [*self.former, Former(self.cluster)], [], cluster
+        for former in followed:
+            lacked = [it for it in self.entries if it.cluster.id != former.cluster.id]
+            owed = former.owed + [Entry(it.number, it.edit, "", [], former.cluster, it.id) for it in lacked]
+            former.owed, former.unkept = owed[:MAX_ENTRIES], former.unkept + len(owed[MAX_ENTRIES:])
+            if former.cluster.id == cluster.id:
+                return former
+            if former.cluster.id and all(millis_of(self.last_id) - millis_of(it.id) < OWED_MILLIS for it in owed[:1]):
+                self.former.append(former)
+        return None
+
+    def _queue_again(self, returned: Former) -> None:
+        for entry in returned.owed:
+            if takes(entry.edit) == "nothing":
+                self.queued += 1
+                self.entries.append(replace(entry, number=self.queued))
+            else:
+                self._fail(entry.number, entry.edit, "session_lost", "this edit went only to a cluster that stood in for this one")
+        if returned.unkept:
+            self.queued += 1
+            message = f"{returned.unkept} more edits went only to a cluster that stood in for this one"
+            self._fail(self.queued, {"op": "batch", "edits": []}, "session_lost", message)
+
+    def _fail(self, number: int, edit: Json, code: str, message: str) -> None:
+        self.failed.append({"number": number, "edit": edit, "code": code, "message": message})
 
     def _bind(self, entry: Entry, seen: "Queue") -> None:
         """Limits a new entry to a view that differs from the store in its items."""
@@ -181,6 +223,16 @@ class Queue:
         entry.token, entry.cluster, entry.after = seen.token, seen.cluster, [ids[it.number] for it in gone if it.number in ids]
         entry.unseen = sorted(present_numbers - shown_numbers)
         entry.spared = self._spared(entry, seen)
+        self._recall(entry, seen, ids)
+
+    def _recall(self, entry: Entry, seen: "Queue", ids: dict[int, str]) -> None:
+        held = {other.number for other in self.recalled + self.entries}
+        for other in seen.needed_by(entry):
+            if other.number in ids and other.number not in held:
+                after = other.after + [ids[it.number] for it in seen.before(other) if it.number in ids]
+                # An increase means the same whatever it names, and a long run of them would name each other.
+                self.recalled.append(replace(other, id=ids[other.number], after=after if takes(other.edit) != "nothing" else after[-1:]))
+        self.recalled.sort(key=lambda it: it.number)
 
     def _spared(self, entry: Entry, seen: "Queue") -> dict[str, int]:
         unseen = [other for other in self.entries if other.number in entry.unseen]

@@ -4,37 +4,61 @@ Each copy says `answered`, and so gets a token in which it stands for the first.
 session has read, so it stays stranded if it has seen another's edit that is out of reach.
 """
 
+from collections import defaultdict
+from collections.abc import Iterable
+
 from .parts import whole
-from .sealed import Edit, items_of, parts_of, takes
+from .sealed import MAX_AFTER, Edit, items_of, parts_of, takes
 from .unanswered import Entry
 from .wire import Json
 
-
-def copy_of(old: Entry, answered: list[Entry], resent: list[Entry], latest_token: str) -> Edit:
-    answered_ids, items = {entry.edit["id"] for entry in answered}, items_of(old.edit)
-    after = [id for id in old.edit.get("after", []) if id not in answered_ids]
-    after += [entry.edit["id"] for entry in resent if _has_seen(old, entry) and items & items_of(entry.edit)]
-    return {**old.edit, "answered": f"{whole(old.token)},{latest_token}", **({"after": after} if items else {})}
+MAX_TOGETHER = 256
 
 
-def independent(entries: list[Entry]) -> list[Entry]:
-    """Those that need not wait for an earlier one of them, and so can share a round trip."""
+class ByItem:
+    def __init__(self, entries: Iterable[Entry]) -> None:
+        self._entries: defaultdict[str, list[Entry]] = defaultdict(list)
+        for entry in entries:
+            self.add(entry)
+
+    def add(self, entry: Entry) -> None:
+        for item in items_of(entry.edit):
+            self._entries[item].append(entry)
+
+    def about(self, edit: Edit) -> Iterable[Entry]:
+        """Each item's latest first."""
+        return (entry for item in items_of(edit) for entry in reversed(self._entries[item]))
+
+
+def copy_of(old: Entry, answered_ids: set[str], resent: ByItem, latest_token: str) -> Edit:
+    unanswered = [id for id in old.edit.get("after", []) if id not in answered_ids]
+    earlier = {entry.number: entry.edit["id"] for entry in resent.about(old.edit) if _has_seen(old, entry)}
+    latest = sorted(earlier, reverse=True)[: MAX_AFTER - len(unanswered)]
+    after = unanswered + [earlier[number] for number in reversed(latest)]
+    return {**old.edit, "answered": f"{whole(old.token)},{latest_token}", **({"after": after} if items_of(old.edit) else {})}
+
+
+def take_independent(entries: list[Entry]) -> list[Entry]:
+    """Takes those that need not wait for an earlier one of them, and so can share a round trip."""
     edited: set[str] = set()
     taken: set[str] = set()
-    found = []
-    for entry in entries:
+    found: list[Entry] = []
+    waiting: list[Entry] = []
+    for entry in entries[:MAX_TOGETHER]:
         items, is_increase = items_of(entry.edit), takes(entry.edit) == "nothing"
-        if not items & (taken if is_increase else edited):
-            found.append(entry)
+        (waiting if items & (taken if is_increase else edited) else found).append(entry)
         edited |= items
         taken |= set() if is_increase else items
+    entries[:MAX_TOGETHER] = waiting
     return found
 
 
-def is_replaced(old: Entry, answered: list[Entry]) -> bool:
+def is_replaced(old: Entry, removals: ByItem) -> bool:
     """Whether the session has since taken all of this edit away. A new copy could escape that removal until the heal."""
-    later = [part for entry in answered if _has_seen(entry, old) for part in parts_of(entry.edit)]
-    return all(any(_replaces(removal, part) for removal in later) for part in parts_of(old.edit))
+    return all(
+        any(_replaces(removal, part) for later in removals.about(part) if _has_seen(later, old) for removal in parts_of(later.edit))
+        for part in parts_of(old.edit)
+    )
 
 
 def _has_seen(later: Entry, earlier: Entry) -> bool:

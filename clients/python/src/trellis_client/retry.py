@@ -47,6 +47,8 @@ ATTEMPT_SECONDS = 6.0
 ATTEMPTS_WHEN_OVERLOADED = 3
 # An edit that may need a fresh token cannot get one once it is in doubt, so it sits out a short stall.
 UNSEEN_STAY_SECONDS = 1.0
+# An attempt that the deadline cuts short would turn a refusal into a doubt.
+LAST_ATTEMPT_SECONDS = 1.0
 FIRST_PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
 
@@ -79,6 +81,7 @@ class Call:
     """A prepared edit comes after it. So it keeps its id, and if it fails it may yet be sent for that one's sake."""
     is_queued: bool = False
     """An outbox sends it, and decides when the session has seen it."""
+    has_met_behind: bool = False
     handover: str = ""
     """Of an edit that has failed: the text by which another process can repeat it."""
     waits_until: float = 0.0
@@ -102,6 +105,9 @@ class Call:
         return Call(self.name, "edit", self.until, edit["id"], is_given=True, node=self.node, doubt=doubt, edit=edit)
 
     def error(self, last: Failed) -> TrellisError:
+        if self.is_queued and self.has_met_behind and last.code not in FINAL:
+            # Its outbox can cure that, whatever the other nodes have said since.
+            last = Failed("behind", f"a node lacks earlier edits, and the last attempt got {last}")
         has_run = last.code == "outcome_erased" and self.kind == "ordered"
         # After `id_reused` the id is another request's, so this one can never have run under it.
         if has_run or self.in_doubt or ((self.is_given or self.is_named) and last.code != "id_reused"):
@@ -208,6 +214,7 @@ class Attempts:
         call, code = self._call, failure.code
         self._count += 1
         self._misses_replica |= code == "no_replica"
+        call.has_met_behind |= code == "behind"
         self._tried.add(self.node)
         has_stayed, self._has_stayed = self._has_stayed, False
         untried = [node for node in self._nodes if node not in self._tried and not node.health.is_silent]
@@ -274,7 +281,9 @@ class Attempts:
 
     async def _pause(self, failure: Failed) -> None:
         pause = min(FIRST_PAUSE_SECONDS * 2 ** min(self._count, 16), LONGEST_PAUSE_SECONDS) * random.uniform(0.5, 1)
-        if time.monotonic() + pause >= self._call.until:
+        call, left = self._call, self._call.until - time.monotonic()
+        may_be_refused = call.kind in ("edit", "ordered") and not call.may_be_repeat()
+        if pause + (min(LAST_ATTEMPT_SECONDS, self._cluster.deadline / 4) if may_be_refused else 0) >= left:
             raise failure
         await asyncio.sleep(pause)
 

@@ -10,7 +10,7 @@ use super::under_way::UnderWay;
 use crate::terms::Generation;
 use crate::{CallExt, call};
 
-const MAX_ANSWERED: usize = 256;
+const MAX_ANSWERED: usize = 10_000;
 const MAX_KEPT_TOKENS: usize = 64;
 
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub(crate) struct Log {
     pub known_queued: HashSet<String>,
     /// In the order of their answers, until a majority is known to have them.
     answered: VecDeque<Answered>,
+    /// The numbers of those, by id.
+    numbers: HashMap<String, u64>,
     answers: u64,
     /// Tokens for the edits that it cannot send again, each with the number of its answer: those that the session was
     /// resumed with, and those of edits that `answered` had no room for. Resending must leave these covered.
@@ -62,7 +64,7 @@ impl Log {
 
     /// Notes an edit that is prepared, or whose call has failed.
     pub fn note_unanswered(&mut self, new: Unanswered) {
-        if self.answered.iter().all(|it| it.entry.id() != new.entry.id()) {
+        if !self.numbers.contains_key(new.entry.id()) {
             self.unanswered.note(new);
         }
     }
@@ -71,13 +73,15 @@ impl Log {
         if let Some(known) = self.unanswered.remove(entry.id()) {
             entry.knew = entry.knew.max(known.entry.knew);
         }
-        if self.answered.iter().all(|it| it.entry.id() != entry.id()) {
+        if !self.numbers.contains_key(entry.id()) {
             self.answers += 1;
+            self.numbers.insert(entry.id().into(), self.answers);
             self.answered.push_back(Answered { entry, number: self.answers, token: token.into() });
         }
         if self.answered.len() > MAX_ANSWERED
             && let Some(oldest) = self.answered.pop_front()
         {
+            self.numbers.remove(oldest.entry.id());
             self.kept.retain(|(number, _)| *number > oldest.entry.knew);
             self.keep(oldest.number, oldest.token);
         }
@@ -112,7 +116,11 @@ impl Log {
     }
 
     pub fn answer_to(&self, id: &str) -> Option<&str> {
-        self.answered.iter().rfind(|it| it.entry.id() == id).map(|it| &*it.token)
+        self.answered(id).map(|it| &*it.token)
+    }
+
+    fn answered(&self, id: &str) -> Option<&Answered> {
+        self.answered.get(self.answered.binary_search_by_key(self.numbers.get(id)?, |it| it.number).ok()?)
     }
 
     /// The latest first.
@@ -148,7 +156,7 @@ impl Log {
     }
 
     fn get(&self, id: &str) -> Option<(&Entry, Option<Generation>)> {
-        let answered = || self.answered.iter().find(|it| it.entry.id() == id).map(|it| (&it.entry, None));
+        let answered = || self.answered(id).map(|it| (&it.entry, None));
         self.unanswered.get(id).map(|it| (&it.entry, it.doubt)).or_else(answered)
     }
 
@@ -163,6 +171,7 @@ impl Log {
         self.kept.retain(|(number, _)| *number > answers);
         self.unknown_until.take_if(|number| *number <= answers);
         for agreed in self.answered.drain(..self.answered.partition_point(|it| it.number <= answers)) {
+            self.numbers.remove(agreed.entry.id());
             for id in call::after(&agreed.entry.edit) {
                 self.unanswered.remove(id);
             }
@@ -171,6 +180,6 @@ impl Log {
 
     pub fn clear(&mut self) {
         self.unanswered.clear();
-        (self.answered, self.kept, self.unknown_until) = Default::default();
+        (self.answered, self.numbers, self.kept, self.unknown_until) = Default::default();
     }
 }

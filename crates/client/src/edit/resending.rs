@@ -3,7 +3,7 @@
 //! It sends each again with `answered`, and so gets tokens in which the new copies stand for the old. Those still cover
 //! what it has read, so it stays stranded if it has seen another's edit that is out of reach.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use futures_util::future::join_all;
 use trellis_api::request::Call;
@@ -11,21 +11,27 @@ use trellis_api::{BatchEdit, ErrorCode, Op};
 
 use super::delivery::deliver;
 use super::log::Answered;
+use super::unanswered::MAX_AFTER;
 use crate::parts::{edit_of, joined, needs_nothing, needs_of, sees_nothing, sight_of, whole};
 use crate::terms::Terms;
 use crate::{Session, call};
+
+const MAX_TOGETHER: usize = 256;
 
 /// Says whether the session has a new token. `terms` are those of the call that got `session_unreachable`.
 pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
     let Ok((latest, sent)) = session.token_to_send(terms.deadline).await else { return false };
     let Some((answered, mut tokens)) = session.past.log().to_resend() else { return false };
     let mut copies = session.past.log().copies_under(&latest).clone();
-    let needed = answered.iter().filter(|old| !is_replaced(old, &answered));
-    let (mut resent, mut left): (Vec<_>, Vec<_>) =
-        needed.partition(|old| copies.contains_key(old.entry.id()));
+    let ids = HashSet::from_iter(answered.iter().map(|it| it.entry.id()));
+    let removals = ByItem::of(answered.iter().filter(|it| call::takes(&it.entry.edit) == call::Takes::All));
+    let (resent, mut left): (Vec<_>, Vec<_>) =
+        answered.iter().partition(|old| copies.contains_key(old.entry.id()));
+    left.retain(|old| !is_replaced(old, &removals));
+    let mut resent = ByItem::of(resent);
     while !left.is_empty() {
         let together = take_independent(&mut left);
-        let sent_again = together.iter().map(|old| copy_of(old, &answered, &resent, &latest));
+        let sent_again = together.iter().map(|old| copy_of(old, &ids, &resent, &latest));
         let ends = join_all(sent_again.map(|copy| deliver(session, copy, terms.aside(None)))).await;
         for (old, ended) in together.into_iter().zip(ends) {
             match ended.result {
@@ -35,7 +41,7 @@ pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
                         token => token.into(),
                     };
                     copies.insert(old.entry.id().into(), token);
-                    resent.push(old);
+                    resent.add(old);
                 }
                 // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
                 Err(error) if error.code() == ErrorCode::IdExpired || error.last().unix_millis > 0 => {
@@ -49,12 +55,13 @@ pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
         }
     }
     session.past.log().copies_under(&latest).clear();
-    if !resent.is_empty() {
+    let has_resent = !copies.is_empty();
+    if has_resent {
         tokens.extend(copies.into_values());
         tokens.extend(sight_of(&latest).split(',').filter(|it| needs_nothing(it)).map(String::from));
         session.past.answered(sent, &joined(tokens), false).await;
     }
-    !resent.is_empty()
+    has_resent
 }
 
 /// Takes those that need not wait for an earlier one, and so can share a round trip.
@@ -71,14 +78,38 @@ fn take_independent<'a>(edits: &mut Vec<&'a Answered>) -> Vec<&'a Answered> {
         edited.extend(items);
         is_free
     };
-    edits.extract_if(.., is_independent).collect()
+    edits.extract_if(..edits.len().min(MAX_TOGETHER), is_independent).collect()
 }
 
-fn copy_of(old: &Answered, answered: &[Answered], resent: &[&Answered], latest_token: &str) -> Call {
+#[derive(Default)]
+struct ByItem<'a>(HashMap<String, Vec<&'a Answered>>);
+
+impl<'a> ByItem<'a> {
+    fn of(edits: impl IntoIterator<Item = &'a Answered>) -> Self {
+        let mut all = Self::default();
+        edits.into_iter().for_each(|edit| all.add(edit));
+        all
+    }
+
+    fn add(&mut self, edit: &'a Answered) {
+        for item in super::items(&edit.entry.edit) {
+            self.0.entry(item).or_default().push(edit);
+        }
+    }
+
+    fn about(&self, item: &str) -> &[&'a Answered] {
+        self.0.get(item).map_or(&[], Vec::as_slice)
+    }
+}
+
+fn copy_of(old: &Answered, answered_ids: &HashSet<&str>, resent: &ByItem, latest_token: &str) -> Call {
     let (mut copy, items) = (Call::clone(&old.entry.edit), super::items(&old.entry.edit));
-    let unanswered = call::after(&copy).iter().filter(|id| answered.iter().all(|it| it.entry.id() != *id));
-    let earlier = resent.iter().filter(|it| has_seen(old, it) && it.entry.is_about(&items));
-    let after = unanswered.cloned().chain(earlier.map(|it| it.entry.id().into())).collect();
+    let mut after =
+        Vec::from_iter(call::after(&copy).iter().filter(|id| !answered_ids.contains(id.as_str())).cloned());
+    let earlier = items.iter().flat_map(|item| resent.about(item)).filter(|it| has_seen(old, it));
+    let earlier = BTreeMap::from_iter(earlier.map(|it| (it.number, it.entry.id())));
+    let excess = (after.len() + earlier.len()).saturating_sub(MAX_AFTER);
+    after.extend(earlier.into_values().skip(excess).map(String::from));
     call::set_after(&mut copy, after);
     call::set_answered(&mut copy, format!("{},{latest_token}", whole(&old.token)));
     copy
@@ -90,9 +121,9 @@ fn has_seen(later: &Answered, earlier: &Answered) -> bool {
 }
 
 /// Whether the session has since taken all of this edit away. A new copy could escape that removal until the heal.
-fn is_replaced(edit: &Answered, all: &[Answered]) -> bool {
+fn is_replaced(edit: &Answered, removals: &ByItem) -> bool {
     super::parts(&edit.entry.edit).iter().all(|part| {
-        let mut later = all.iter().filter(|it| has_seen(it, edit));
+        let mut later = removals.about(part.item()).iter().rev().filter(|it| has_seen(it, edit));
         later.any(|it| super::parts(&it.entry.edit).iter().any(|removal| replaces(removal, part)))
     })
 }

@@ -11,12 +11,14 @@ use trellis_api::{BatchEdit, BatchRequest, ErrorCode, Item, List, Op, Shown};
 
 use super::preview::{expected, look};
 use crate::call::{self, Takes};
-use crate::clock::Clock;
+use crate::clock::{Clock, millis_of};
 use crate::discovery::KnownCluster;
 use crate::edit::unanswered::MAX_AFTER;
 
 pub(super) const MAX_ENTRIES: usize = MAX_AFTER;
 const MAX_FAILURES: usize = 1000;
+/// No node takes a writer's edit after this long.
+const OWED_MILLIS: u64 = 30 * 86_400_000;
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct Entry {
@@ -63,6 +65,10 @@ impl Entry {
         call::takes(&Call::Batch(self.to_call(""))) == Takes::Nothing
     }
 
+    fn precedes(&self, later: &Entry) -> bool {
+        self.number < later.number && self.cluster.id == later.cluster.id
+    }
+
     fn shares_an_item_with(&self, edits: &[BatchEdit]) -> bool {
         self.edits.iter().any(|own| edits.iter().any(|other| own.item() == other.item()))
     }
@@ -104,9 +110,25 @@ pub(super) struct Queue {
     /// The latest entries that `shown` has replaced. An older view may still show them.
     #[prost(message, repeated, tag = "9")]
     done: Vec<Done>,
-    /// Increases that went to a cluster which seemed to have replaced theirs. If theirs returns, it gets them too.
-    #[prost(message, repeated, tag = "10")]
+    /// Those of them that an entry names, in case a node lacks them. Each has all that it names in its `after`.
+    #[prost(message, repeated, tag = "11")]
+    recalled: Vec<Entry>,
+    /// Oldest first.
+    #[prost(message, repeated, tag = "12")]
+    former: Vec<Former>,
+}
+
+/// A cluster that another seems to have replaced. That may be a rehearsal, and then this one returns.
+#[derive(Clone, PartialEq, Message)]
+struct Former {
+    #[prost(message, required, tag = "1")]
+    cluster: KnownCluster,
+    /// The edits that others have answered since.
+    #[prost(message, repeated, tag = "2")]
     owed: Vec<Entry>,
+    /// How many more there was no room for.
+    #[prost(uint64, tag = "3")]
+    unkept: u64,
 }
 
 impl Queue {
@@ -156,7 +178,7 @@ impl Queue {
     }
 
     /// Limits a new entry to a view that differs from the store in its items.
-    fn bind(&self, entry: &mut Entry, seen: &Queue) -> Result<(), trellis_api::Error> {
+    fn bind(&mut self, entry: &mut Entry, seen: &Queue) -> Result<(), trellis_api::Error> {
         let [shown, present] = [seen, self].map(|queue| {
             let about = queue.entries.iter().filter(|it| it.shares_an_item_with(&entry.edits));
             BTreeMap::from_iter(about.map(|it| (it.number, it)))
@@ -177,7 +199,26 @@ impl Queue {
         (entry.token, entry.cluster) = (seen.shown.token.clone(), seen.cluster.clone());
         entry.unseen = present.into_keys().filter(|number| !shown.contains_key(number)).collect();
         entry.spared = self.spared(entry, seen);
+        self.recall(entry, seen);
         Ok(())
+    }
+
+    fn recall(&mut self, entry: &Entry, seen: &Queue) {
+        let held = BTreeSet::from_iter(self.recalled.iter().chain(&self.entries).map(|it| it.number));
+        let answered = seen.entries.iter().filter(|it| it.is_answered).map(|it| (it.number, &it.id));
+        let ids = BTreeMap::from_iter(answered.chain(self.done.iter().map(|it| (it.number, &it.id))));
+        let id_of = |it: &Entry| ids.get(&it.number).map(|&id| id.clone());
+        for other in seen.needed_by(entry).into_iter().filter(|it| !held.contains(&it.number)) {
+            let Some(id) = id_of(other) else { continue };
+            let mut after =
+                Vec::from_iter(other.after.iter().cloned().chain(seen.before(other).filter_map(id_of)));
+            if other.takes_nothing() {
+                // An increase means the same whatever it names, and a long run of them would name each other.
+                after = after.pop().into_iter().collect();
+            }
+            self.recalled.push(Entry { id, after, ..other.clone() });
+        }
+        self.recalled.sort_by_key(|it| it.number);
     }
 
     fn spared(&self, entry: &Entry, seen: &Queue) -> Vec<Item> {
@@ -237,7 +278,7 @@ impl Queue {
     pub fn needed_by(&self, entry: &Entry) -> Vec<&Entry> {
         let mut items = BTreeSet::from_iter(entry.edits.iter().map(BatchEdit::item));
         let mut needed = Vec::new();
-        for other in self.earlier(entry).rev() {
+        for other in self.recalled.iter().chain(&self.entries).filter(|it| it.precedes(entry)).rev() {
             if other.edits.iter().any(|part| items.contains(part.item())) {
                 items.extend(other.edits.iter().map(BatchEdit::item));
                 needed.push(other);
@@ -247,17 +288,16 @@ impl Queue {
         needed
     }
 
-    fn earlier<'a>(&'a self, entry: &Entry) -> impl DoubleEndedIterator<Item = &'a Entry> {
-        self.entries
-            .iter()
-            .filter(|other| other.number < entry.number && other.cluster.id == entry.cluster.id)
+    /// The entries that it names.
+    fn before<'a>(&'a self, entry: &Entry) -> impl Iterator<Item = &'a Entry> {
+        let is_seen =
+            |it: &&Entry| it.shares_an_item_with(&entry.edits) && !entry.unseen.contains(&it.number);
+        self.entries.iter().filter(|it| it.precedes(entry)).filter(is_seen)
     }
 
     pub fn sealed(&self, list: &str, entry: &Entry) -> Call {
         let mut request = BatchRequest { writer: self.writer.clone(), ..entry.to_call(list) };
-        let is_named =
-            |it: &&Entry| it.shares_an_item_with(&entry.edits) && !entry.unseen.contains(&it.number);
-        request.after.extend(self.earlier(entry).filter(is_named).map(|earlier| earlier.id.clone()));
+        request.after.extend(self.before(entry).map(|earlier| earlier.id.clone()));
         request.after.drain(..request.after.len().saturating_sub(MAX_AFTER));
         let mut edit = Call::Batch(request);
         call::limit_to_seen(&mut edit);
@@ -283,7 +323,6 @@ impl Queue {
             entry.token.clear();
             if entry.cluster.id != cluster.id {
                 entry.after.clear();
-                self.owed.push(entry.clone());
                 entry.cluster.clone_from(cluster);
             }
         }
@@ -292,14 +331,71 @@ impl Queue {
     /// Takes a list that is known to cover an earlier state, unless the store has got further since.
     pub fn show(&mut self, shown: &Shown, covered: &Queue, cluster: &KnownCluster) {
         if self.is_idle_since(covered) && self.session == covered.session {
+            let returned = self.move_to(cluster);
+            self.recalled.clear();
             self.done.extend(self.entries.drain(..).map(|Entry { number, id, .. }| Done { number, id }));
             self.done.drain(..self.done.len().saturating_sub(MAX_ENTRIES));
-            self.cluster.clone_from(cluster);
             (self.shown, self.session) = (shown.clone(), shown.token.clone());
-            for entry in self.owed.extract_if(.., |it| it.cluster.id == cluster.id) {
+            returned.into_iter().for_each(|it| self.queue_again(it));
+        }
+    }
+
+    /// Notes which entries each former cluster lacks. Gives this one's, if it is one.
+    fn move_to(&mut self, cluster: &KnownCluster) -> Option<Former> {
+        let last =
+            Former { cluster: std::mem::replace(&mut self.cluster, cluster.clone()), ..Former::default() };
+        for mut former in std::mem::take(&mut self.former).into_iter().chain([last]) {
+            for Entry { number, edits, id, .. } in
+                self.entries.iter().filter(|it| it.cluster.id != former.cluster.id).cloned()
+            {
+                match former.owed.len() {
+                    MAX_ENTRIES => former.unkept += 1,
+                    _ => former.owed.push(Entry {
+                        number,
+                        edits,
+                        id,
+                        cluster: former.cluster.clone(),
+                        ..Entry::default()
+                    }),
+                }
+            }
+            if former.cluster.id == cluster.id {
+                return Some(former);
+            }
+            let is_young = |it: &Entry| millis_of(&self.last_id) < millis_of(&it.id) + OWED_MILLIS;
+            if !former.cluster.id.is_empty() && former.owed.first().is_none_or(is_young) {
+                self.former.push(former);
+            }
+        }
+        None
+    }
+
+    fn queue_again(&mut self, Former { owed, unkept, .. }: Former) {
+        let lost = |what: &str| {
+            trellis_api::Error::new(
+                ErrorCode::SessionLost,
+                format!("{what} went only to a cluster that stood in for this one"),
+            )
+        };
+        for entry in owed {
+            if entry.takes_nothing() {
                 self.queued += 1;
                 self.entries.push(Entry { number: self.queued, ..entry });
+            } else {
+                self.failed.push(FailedEdit {
+                    number: entry.number,
+                    edits: entry.edits,
+                    error: lost("this edit"),
+                });
             }
+        }
+        if unkept > 0 {
+            self.queued += 1;
+            self.failed.push(FailedEdit {
+                number: self.queued,
+                edits: Vec::new(),
+                error: lost(&format!("{unkept} more edits")),
+            });
         }
     }
 

@@ -26,6 +26,16 @@ const SURELY_SILENT: Duration = Duration::from_millis(400);
 /// An edit that may need a fresh token cannot get one once it is in doubt, so it sits out a short stall.
 const UNSEEN_STAY: Duration = Duration::from_secs(1);
 
+/// An attempt that the deadline cuts short would turn a refusal into a doubt.
+const LAST_ATTEMPT: Duration = Duration::from_secs(1);
+const SLOWEST_BYTES_PER_MS: u64 = 10;
+
+/// Beyond a second, for which every timeout has room.
+fn time_to_send(call: &Call) -> Duration {
+    Duration::from_millis(call.encoded_len() as u64 / SLOWEST_BYTES_PER_MS)
+        .saturating_sub(Duration::from_secs(1))
+}
+
 pub(super) struct Pending<T> {
     context: T,
     pub submission: Submission,
@@ -124,7 +134,8 @@ impl<T> Pipeline<T> {
         let overdue = self.pending.iter().filter(|(_, pending)| match pending.place {
             Place::Sent { link, at, .. } => {
                 let stalls_at = self.router.links[link].progress_at.map_or(at, |it| it + STALL);
-                pending.terms.deadline.min(stalls_at.max(at + ATTEMPT_TIMEOUT)) <= now
+                let is_late = || at + ATTEMPT_TIMEOUT + time_to_send(&pending.submission.call) <= now;
+                pending.terms.deadline <= now || stalls_at.max(at + ATTEMPT_TIMEOUT) <= now && is_late()
             }
             Place::Waiting { .. } => false,
         });
@@ -203,6 +214,8 @@ impl<T> Pipeline<T> {
         pending.place = Place::Sent { link, tag, at: now };
         pending.attempts += 1;
         let link = &mut self.router.links[link];
+        let sent_by = pending.terms.deadline.min(now + time_to_send(&pending.submission.call));
+        link.sending_until = link.sending_until.max(Some(sent_by));
         link.in_flight += 1;
         link.outbox.push_back(tag);
     }
@@ -280,7 +293,12 @@ impl<T> Pipeline<T> {
         }
         let is_mended = pending.follow_advice(&error, link, &self.clock);
         pending.met_no_replica |= code == ErrorCode::NoReplica;
-        pending.last_error = Some(Box::new(error));
+        // An outbox can cure `behind`, whatever the other nodes say after it.
+        let is_queued = pending.terms.under_way.as_ref().is_some_and(|it| it.queued_as.is_some());
+        let is_behind = pending.last_error.as_ref().is_some_and(|it| it.code() == ErrorCode::Behind);
+        if !(is_queued && is_behind) || retry::is_final(code) {
+            pending.last_error = Some(Box::new(error));
+        }
         if is_mended {
             return self.dispatch(key, now);
         }
@@ -310,7 +328,14 @@ impl<T> Pipeline<T> {
             if next == Next::Again {
                 pending.avoid.clear();
             }
-            pending.place = Place::Waiting { until: now + retry::pause(pending.attempts) };
+            let (until, Pending { submission, terms, .. }) =
+                (now + retry::pause(pending.attempts), &*pending);
+            let may_be_refused =
+                submission.call.id().is_some() && !terms.is_given && terms.trail.doubt.is_none();
+            if may_be_refused && until + LAST_ATTEMPT.min(self.options.deadline / 4) >= terms.deadline {
+                return self.fail(key);
+            }
+            pending.place = Place::Waiting { until };
             self.waiting.push(key);
         }
     }

@@ -365,6 +365,9 @@ impl<T> Pipeline<T> {
                 Advice::Leave => {
                     self.abandon(index, ErrorCode::Unknown, "the node has stopped answering", now)
                 }
+                Advice::Redial if link.in_flight > 0 && link.sending_until > Some(now) => {
+                    self.abandon(index, ErrorCode::Unknown, "the node has stopped answering", now)
+                }
                 Advice::Redial => {
                     self.router.redial(index);
                     self.abandon(index, ErrorCode::Unknown, "the node has stopped answering", now);
