@@ -87,12 +87,10 @@ impl EditRequest {
         !(self.only_seen || self.is_first_copy || self.answered.is_some())
     }
 
-    /// The token that says what it has seen. One from after its first answer may cover later edits, which it must not take.
+    /// The token that says what it has seen. A resend may be sent with any, so its first answer tells if it can.
     pub fn sight<'a>(&self, token: &'a Token) -> Cow<'a, Token> {
-        let answered = self.answered.as_deref().filter(|it| token.is_from_after(self.edit_id(), Some(it)));
-        answered
-            .and_then(|it| it.before_its_edit(self.edit_id(), token))
-            .map_or(Cow::Borrowed(token), Cow::Owned)
+        let first = self.answered.as_ref().and_then(|it| it.before_its_edit(self.edit_id(), token));
+        first.map_or(Cow::Borrowed(token), Cow::Owned)
     }
 
     pub fn edit_id(&self) -> EditId {

@@ -94,9 +94,11 @@ impl Spans {
         });
     }
 
-    /// Takes the dot out if a span ends with it.
-    pub fn drop_if_last(&mut self, dot: Dot) {
-        self.0.iter_mut().filter(|it| it.last_dot() == dot).for_each(|it| it.last -= 1);
+    /// Takes out the dot, and its origin's later ones.
+    pub fn drop_from(&mut self, dot: Dot) {
+        for span in self.0.iter_mut().filter(|it| it.origin == dot.origin) {
+            span.last = span.last.min(dot.number.saturating_sub(1));
+        }
         self.0.retain(|it| it.after < it.last);
     }
 

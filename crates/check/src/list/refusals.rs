@@ -16,9 +16,7 @@ const MOST_ITEMS: usize = 50_000;
 /// A token names so many edits, and can tell so many more from others.
 const MIN_NAMED: usize = 8;
 const MIN_UNTOLD: usize = 64;
-/// Of one list.
-const REMEMBERED_IDS: usize = 16_384;
-const REMEMBERED_IDS_OF_WRITERS: usize = 65_536;
+/// Between one writer's numbers.
 const REMEMBERED_GAPS: usize = 4096;
 /// Longer tokens than this, in all, may fairly be turned away for their size.
 const MODEST_TOKEN: usize = 4096;
@@ -64,7 +62,7 @@ impl<'a> Causes<'a> {
     }
 
     /// An id lasts for a minute, and a writer's id or number for 30 days. Those last only until a higher one is a minute
-    /// old in format 4, and in a list that has had more edits than it remembers.
+    /// old in format 4, and so do a writer's numbers beyond the gaps that a list remembers.
     fn may_have_expired(&self, edit: &'a Attempt) -> bool {
         let is_old = |it: &'a Attempt| self.is_aged(it, edit, self.run.edit_memory_us);
         let Some(ours) = &edit.numbered else { return edit.is_named() && is_old(edit) };
@@ -88,10 +86,6 @@ impl<'a> Causes<'a> {
             || self.under_id(edit).iter().any(|it| it.numbered.is_none()) && is_old(edit)
             || (self.run.may_write_format_4 || edit.id.is_empty() && names(&is_writers) > REMEMBERED_GAPS)
                 && self.timeline.iter().any(|(_, other)| is_higher(other) && is_old(other))
-            || !edit.id.is_empty()
-                && is_old(edit)
-                && (names(&|it| it.numbered.is_none() && !it.id_was_made) > REMEMBERED_IDS
-                    || names(&|it| it.numbered.is_some() && !it.id.is_empty()) > REMEMBERED_IDS_OF_WRITERS)
     }
 
     /// Whether the replica may have held a later edit of some item, whose token had no room to name an earlier one that

@@ -227,7 +227,8 @@ impl Items {
             let (rebound, mut rows);
             rows = terms.rows(parts, item, bound.as_ref());
             if let Some(pile) = pile {
-                if takes {
+                // The replica of a resend's first copy has found nothing of the item among the blurred dots.
+                if takes && !terms.accepted.is_resent {
                     self.check_blur(terms, item, pile, &rows)?;
                 }
                 if takes && !terms.accepted.was_current && !terms.accepted.saw_all {

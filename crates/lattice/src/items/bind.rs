@@ -7,12 +7,15 @@
 //! - Either [holds down](super::order) each edit that it names, unless that has a copy here within its token's clock.
 //!   Whoever merges this change has all that this replica has, and no copy of it goes below that clock.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::binding::{NewBinding, Order};
 use super::pile::Pile;
 use super::row::{Age, Kind, MAX_PLACE, Row, unpack};
+use super::work::ROW_READ;
 use super::{Items, Part, order};
 use crate::token::{ItemFilter, Name, OwnEdits};
 use crate::{Accepted, Dot, EditId, Point, Rejected, RequestId, Seen, Submission};
@@ -79,8 +82,10 @@ impl Items {
         let is_blind_repeat = !request.is_first_copy
             && request.answered.is_none()
             && request.id.is_some_and(RequestId::is_made_by_a_node);
-        // A decrease that went higher could take later adds.
-        let goes_higher = is_blind_repeat && parts.iter().all(|it| it.amount >= 0);
+        let later_add = is_blind_repeat.then(|| self.lowest_add_since(age, parts)).flatten();
+        // A decrease that went above that could take from it.
+        let goes_higher = is_blind_repeat && later_add.is_none();
+        clock = clock.max(later_add.unwrap_or(0).saturating_sub(1));
         if let unknown @ 1.. = request.after.iter().filter(is_unknown).count() as u64 + u64::from(goes_higher)
         {
             base = base.saturating_add(unknown * ROOM_FOR_UNKNOWN_EDIT).min(MAX_PLACE);
@@ -133,6 +138,18 @@ impl Items {
         };
         terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
         Ok(terms)
+    }
+
+    /// Of the items that these parts decrease, the lowest increase whose id may have been drawn after one of this age.
+    ///
+    /// One that has seen the decrease holds it down in any case. So a wrong clock here only orders concurrent edits.
+    fn lowest_add_since(&self, age: Age, parts: &[Part]) -> Option<u64> {
+        let items = BTreeSet::from_iter(parts.iter().filter(|it| it.amount < 0).map(|it| it.item));
+        let piles = Vec::from_iter(items.into_iter().map(|item| self.piles.get(self.context(), item)));
+        let young = piles.iter().flat_map(|pile| unpack(pile.beyond(&self.settled().passed)));
+        let rows = young.inspect(|_| self.work.add(ROW_READ));
+        let is_later = |row: &Row| row.age.millis().is_none() || row.age.millis() >= age.millis();
+        rows.filter(|row| row.kind.is_increase() && is_later(row)).map(|row| row.place).min()
     }
 
     /// A token's vector, as a binding has it.

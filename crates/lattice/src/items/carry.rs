@@ -8,12 +8,13 @@
 
 use std::collections::BTreeMap;
 
-use super::count::{self, Fate};
+use super::binding::NewBinding;
+use super::count::{self, Effect, Fate};
 use super::erased::is_mask;
 use super::pile::{Judged, Pile};
 use super::row::{Edit, Kind, Row, edit_of, unpack};
 use super::{Items, MAX_BATCH};
-use crate::Point;
+use crate::{Point, Seen};
 
 /// A carried row has its decrease's dot, and so a part that neither a batch nor a [sum](super::sum) has.
 const FIRST_PART: u8 = 150;
@@ -45,38 +46,67 @@ fn waits(pile: Pile, row: &Row) -> bool {
     row.binding.waits_beyond(&pile.cx.seen.agreed)
 }
 
-/// How much each waiting decrease has yet to take. The others are served first, since they have seen nothing else.
-fn remainders(pile: Pile, agreed: &Judged) -> BTreeMap<Edit, i64> {
-    let standing = agreed.iter().filter(|(row, fate)| row.kind == Kind::Decrease && *fate != Fate::Spent);
-    let mut left = BTreeMap::from_iter(
-        standing.filter(|it| waits(pile, &it.0)).map(|it| (edit_of(&it.0), -it.0.amount)),
-    );
+/// What a waiting decrease has yet to take.
+struct Remainder {
+    amount: i64,
+    /// The receipt had enough for it, but earlier waiting ones took that. So it takes their place among the adds that come.
+    is_displaced: bool,
+}
+
+/// The others are served first, since they have seen nothing else. Then each waiting one takes what it finds at its place.
+fn remainders(pile: Pile, agreed: &Judged) -> BTreeMap<Edit, Remainder> {
+    let whole = |row: &Row| (edit_of(row), Remainder { amount: -row.amount, is_displaced: false });
+    let mut left = BTreeMap::from_iter(waiting(pile, agreed).map(whole));
     let counted = pile.count(Point::Agreed);
     let counting = agreed.iter().filter(|(row, fate)| row.kind.has_amount() && *fate == Fate::Counts);
     let mut line = Vec::from_iter(counting.map(|(row, _)| Row { place: counted.place(row), ..*row }));
     line.sort_by_key(|row| (count::slot(row.place, row.amount), row.dot, row.part));
-    // Each that is taken out of the replay gives back what it had found to take.
-    let others = line.iter().filter(|row| !left.contains_key(&edit_of(row)));
-    let mut taken = count::replay(others).give - counted.effect().give;
-    for row in &line {
-        if let Some(left) = left.get_mut(&edit_of(row)) {
-            let share = taken.min(*left);
-            (*left, taken) = (*left - share, taken - share);
+    let effects = Vec::from_iter(count::effects(line.iter()));
+    let mut others_from = vec![Effect::default(); line.len() + 1];
+    for (at, row) in line.iter().enumerate().rev() {
+        let own = if left.contains_key(&edit_of(row)) { Effect::default() } else { effects[at] };
+        others_from[at] = own.then(others_from[at + 1]);
+    }
+    let (mut all_before, mut others_before) = (Effect::default(), Effect::default());
+    for ((row, own), after) in line.iter().zip(effects).zip(&others_from[1..]) {
+        let found = |before: Effect| before.then(*after).give - before.then(own).then(*after).give;
+        match left.get_mut(&edit_of(row)) {
+            Some(left) => {
+                left.is_displaced = found(others_before) == left.amount;
+                left.amount -= found(all_before);
+            }
+            None => others_before = others_before.then(own),
         }
+        all_before = all_before.then(own);
     }
     left
+}
+
+fn waiting<'a>(pile: Pile, agreed: &'a Judged) -> impl Iterator<Item = &'a Row<'a>> {
+    let standing = agreed.iter().filter(|(row, fate)| row.kind == Kind::Decrease && *fate != Fate::Spent);
+    standing.map(|it| &it.0).filter(move |row| waits(pile, row))
 }
 
 fn rows_after_checkout(item: &[u8], pile: Pile) -> Vec<u8> {
     let mut agreed = Judged::new();
     pile.judge_agreed(&mut agreed);
     let (left, mut rows) = (remainders(pile, &agreed), Vec::new());
-    for &(row, fate) in &agreed {
+    let awaited = waiting(pile, &agreed).flat_map(|row| row.binding.awaits());
+    let awaited = Seen::from_iter(awaited.filter(|dot| !pile.cx.seen.agreed.has(*dot)));
+    let widened = |Row { binding: it, .. }: &Row| {
+        let saw = Seen::from_iter(it.saw().chain(awaited.iter()));
+        it.with(saw.iter(), it.names(), awaited.iter(), it.order())
+    };
+    let left_of = |row: &Row| left.get(&edit_of(row)).filter(|it| it.amount > 0);
+    let bindings =
+        Vec::from_iter(agreed.iter().map(|it| left_of(&it.0)?.is_displaced.then(|| widened(&it.0))));
+    for (&(row, fate), binding) in agreed.iter().zip(&bindings) {
         rows.extend((!is_carried(&row)).then_some(row));
-        if let Some(left @ 1..) = left.get(&edit_of(&row)).filter(|_| fate != Fate::Spent) {
+        if let Some(left) = left_of(&row).filter(|_| fate != Fate::Spent) {
             let part = if is_carried(&row) { row.part } else { FIRST_PART + row.part };
+            let binding = binding.as_ref().map_or(row.binding, NewBinding::get);
             // A repeat must still be known by its body, once this is the edit's only row.
-            rows.push(Row { part, amount: -left, batch: row.body(item).max(1), ..row });
+            rows.push(Row { part, amount: -left.amount, batch: row.body(item).max(1), binding, ..row });
         }
     }
     rows.extend(unpack(pile.beyond(&pile.cx.seen.agreed)));

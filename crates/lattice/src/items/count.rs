@@ -138,10 +138,16 @@ impl Effect {
 /// Rule 4, for rows that count, in the order of their slots.
 #[inline]
 pub(super) fn replay<'a>(line: impl Iterator<Item = &'a Row<'a>>) -> Effect {
+    effects(line).fold(Effect::default(), Effect::then)
+}
+
+/// What each row of such a replay does.
+#[inline]
+pub(super) fn effects<'a>(line: impl Iterator<Item = &'a Row<'a>>) -> impl Iterator<Item = Effect> {
     let mut largest_set = 0;
-    line.fold(Effect::default(), |effect, row| match row.kind {
-        Kind::Set => effect.then(Effect::of(worth_of_set(row.amount, &mut largest_set))),
-        _ => effect.then(Effect::of(row.amount)),
+    line.map(move |row| match row.kind {
+        Kind::Set => Effect::of(worth_of_set(row.amount, &mut largest_set)),
+        _ => Effect::of(row.amount),
     })
 }
 

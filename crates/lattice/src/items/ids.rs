@@ -4,8 +4,9 @@
 //! repeat is refused, also if that has gained a writer. An id that is not here never counted, however old it is.
 //! An id that a node made is never a late first copy, so one watermark does for all those.
 //!
-//! After 30 days, or for room, an id leaves only its time, and such times melt into a few stretches. Any id from those is
-//! refused. So an id that is refused once is refused for good, and no clock can make one count twice.
+//! For room, the oldest whole ids are cut down to 16 bits too. After 30 days, or behind a million later ones, an id leaves
+//! only its time, and such times melt into a few stretches. Any id from those is refused.
+//! So an id that is refused once is refused for good, and no clock can make one count twice.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,9 +17,9 @@ use crate::wire::{Put, Reader};
 use crate::{EditId, Malformed};
 
 /// Each takes about 11 bytes on disk.
-const MAX_WHOLE_IDS: usize = 65_536;
+const MAX_WHOLE_IDS: usize = 1 << 18;
 /// Each takes about 4.
-const MAX_MARKED_IDS: usize = 16_384;
+const MAX_MARKED_IDS: usize = 1 << 20;
 const MAX_STRETCHES: usize = 64;
 
 const DAY_MILLIS: u64 = 86_400_000;
@@ -246,7 +247,10 @@ impl Lists {
     fn bound(&mut self, first_day: u32) {
         let Self { whole, marked, stretches, .. } = self;
         let mut dropped = Vec::from_iter(whole.extract_if(.., |it| it.day < first_day).map(|it| it.millis));
-        dropped.extend(whole.drain(..whole.len().saturating_sub(MAX_WHOLE_IDS)).map(|it| it.millis));
+        let crowded_out = whole.drain(..whole.len().saturating_sub(MAX_WHOLE_IDS));
+        marked.extend(crowded_out.map(|it| Mark::of(it.id, it.millis)));
+        marked.sort();
+        marked.dedup();
         let expired = marked.partition_point(|it| day_of(it.millis()) < first_day);
         dropped.extend(
             marked.drain(..expired.max(marked.len().saturating_sub(MAX_MARKED_IDS))).map(Mark::millis),
@@ -289,7 +293,7 @@ mod tests {
     #[test]
     fn beyond_its_room_it_refuses_only_the_times_at_which_the_object_was_busiest() {
         let mut ids = Ids::NONE;
-        let busy = (0..4).flat_map(|hour| (0..10_000).map(move |nth| hour * 3_600_000 + 10 * nth));
+        let busy = (0..4).flat_map(|hour| (0..600_000).map(move |nth| hour * 3_600_000 + 2 * nth));
         ids.note(&Vec::from_iter(busy.map(|millis| (id(millis), millis, Kept::Marked))), (0, 0), false);
         let is_new = |millis| ids.recall(id(millis), millis, false) == Memory::New;
         assert!(!is_new(5) && !is_new(3 * 3_600_000), "one is from a stretch, and one was taken");

@@ -8,7 +8,7 @@ use super::{ITEM_OVERHEAD, MAX_BATCH, MAX_TEXT, is_name};
 use crate::table::Body;
 use crate::token::{IdBound, Name};
 use crate::wire::{Few, Origins, Put, Reader, is_text};
-use crate::{Dot, EditId, MAX_AMOUNT, Malformed, Origin, Recent, RequestId, Seen, Token, Writer};
+use crate::{Dot, EditId, ItemKey, MAX_AMOUNT, Malformed, Origin, Recent, RequestId, Seen, Token, Writer};
 
 /// Far beyond any real place, and low enough that no sum with one overflows.
 pub(crate) const MAX_PLACE: u64 = 1 << 60;
@@ -185,6 +185,7 @@ impl<'a> Row<'a> {
         Recent {
             dot: self.dot,
             name: self.name(item),
+            item: ItemKey::of(item),
             place: leaves_something.then_some(self.place),
             ids: self.age.bound(),
             follows_unlisted: false,

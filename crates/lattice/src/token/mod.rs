@@ -56,7 +56,7 @@ struct Extension {
     unnamed: Unnamed,
     /// Of the edits that it names, or has no room to.
     ids: IdBound,
-    /// It is the token of an edit's answer, and nothing has been joined to it.
+    /// It is the token of a session's first answer to an edit, and nothing has been joined to it.
     is_one_answer: bool,
     /// The token that was sent, if this one [stands in](Token::before_its_edit) for it. It never travels.
     sent: Option<Token>,
@@ -162,7 +162,11 @@ impl Token {
     /// Whether it is from after an answer to that edit, whose first answer is `answered`.
     pub(crate) fn is_from_after(&self, id: EditId, answered: Option<&Self>) -> bool {
         self.named(id).is_some()
-            || answered.and_then(|it| it.named(id)?.dot).is_some_and(|it| self.has_seen(it))
+            || answered.is_some_and(|answered| match answered.named(id).and_then(|it| it.dot) {
+                Some(copy) => self.has_seen(copy),
+                // Format 4 drops a name only once `saw` covers its answer.
+                None => !answered.is_extended() && self.saw.covers(&answered.frontier.seen),
+            })
     }
 
     /// Of the answer to that edit: a token that has seen what the edit had.
@@ -171,8 +175,12 @@ impl Token {
         let (mut token, copy) = (Self { clock: answer.base, ..self.clone() }, self.named(id)?.dot?);
         let extension = token.extension.as_mut().filter(|it| it.is_one_answer)?;
         extension.sent = Some(sent.clone());
-        extension.own.spans.drop_if_last(copy);
-        let before = |dot: Dot| Dot { number: dot.number - u64::from(dot == copy), ..dot };
+        // The answer to a retry also covers what the copy's origin has made since.
+        extension.own.spans.drop_from(copy);
+        let before = |dot: Dot| match dot.origin == copy.origin {
+            true => Dot { number: dot.number.min(copy.number.saturating_sub(1)), ..dot },
+            false => dot,
+        };
         for seen in extension.own.whole.iter_mut().map(|it| &mut it.seen).chain([&mut token.saw]) {
             *seen = seen.iter().map(before).collect();
         }
@@ -249,7 +257,7 @@ impl Token {
             items.iter().for_each(|&item| own.note_whole(SeenWhole { item, seen: seen.clone(), is_shown }));
             own.keep_whole(items.len());
         }
-        let is_of_items = |it: &&Recent| items.iter().any(|item| item.in_a_name() == it.name.item);
+        let is_of_items = |it: &&Recent| it.name.item != Name::ANY_ITEM && items.contains(&it.item);
         // The name of a batch would cover its other items too.
         for other in recent.iter().filter(|it| !items.is_empty() && seen.has(it.dot) && !is_of_items(it)) {
             let is_unnamed = other.name.item == Name::ANY_ITEM && self.named(other.name.id).is_none();
@@ -351,7 +359,7 @@ impl Token {
         }
         self.shorten();
         self.answer = Some(Answer { id: name.id.0 as u16, base, saw_all });
-        self.extension.iter_mut().for_each(|it| it.is_one_answer = !is_resent);
+        self.extension.iter_mut().for_each(|it| it.is_one_answer = !is_resent && !is_named);
     }
 
     /// For an edit that is sent again: lets go of the session's own copies as far as that first answer had come.

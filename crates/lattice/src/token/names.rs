@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::unnamed::IdFilter;
-use super::{IdBound, Token};
+use super::{IdBound, ItemKey, Token};
 use crate::{Dot, EditId, Seen};
 
 pub(super) const MAX_OWN: usize = 8;
@@ -63,6 +63,7 @@ impl fmt::Debug for Named {
 pub struct Recent {
     pub(crate) dot: Dot,
     pub(crate) name: Name,
+    pub(crate) item: ItemKey,
     /// None if it leaves nothing that a later edit could take.
     pub(crate) place: Option<u64>,
     /// Covers its id.

@@ -1,5 +1,6 @@
 //! Checkouts that have a decrease, and lack an add that it saw.
 
+use rand::prelude::*;
 use trellis_lattice::list::{Edit, Operation, Outcome};
 use trellis_lattice::{EditRequest, Object, Seen, Token};
 
@@ -70,4 +71,36 @@ fn a_carried_decrease_is_still_its_edit() {
     west.plain(Edit::Add { item: "milk", quantity: 4 });
     west.apply(&add);
     assert_eq!(west.shown().quantity("milk"), 4);
+}
+
+/// Each session decreases at west, and by no more than it has added on either side.
+#[test]
+fn changes_add_up_between_the_receipts_and_what_is_left_after_the_heal() {
+    for seed in 0..20_000 {
+        let (r, mut sides) = (&mut SmallRng::seed_from_u64(seed), [1, 2].map(Replica::list));
+        (0..40 * (seed % 2)).for_each(|_| _ = sides[0].plain(Edit::Remove { item: "milk" }));
+        let (mut sessions, mut told) = (vec![(Token::default(), 0); r.random_range(1..4)], Vec::new());
+        for serial in 1..r.random_range(3..12) {
+            let (session, side) = (r.random_range(0..sessions.len()), r.random_range(0..2));
+            let (token, balance) = &mut sessions[session];
+            let (side, item, by) = match r.random_range(0..5) {
+                0 => (1, "eggs", 1),
+                1 | 2 if *balance > 0 => (0, "milk", -r.random_range(1..=*balance)),
+                _ => (side, "milk", r.random_range(1..6)),
+            };
+            *balance += if item == "milk" { by } else { 0 };
+            send(&mut sides[side], &sealed(serial, &[Edit::Change { item, by }]), token);
+            told.push((session, side, item, by));
+        }
+        let [mut west, east] = sides;
+        let bought: i64 = (0..r.random_range(1..3)).map(|_| check_out(&mut west)).sum();
+        west.reload();
+        west.merge(&east);
+        let due: i64 = sessions.iter().map(|it| it.1).sum();
+        assert_eq!(
+            bought + west.shown().quantity("milk"),
+            due,
+            "seed {seed}: {bought} bought after {told:?}"
+        );
+    }
 }

@@ -229,3 +229,38 @@ fn an_edit_that_is_resent_under_a_later_token_takes_its_sessions_earlier_resent_
         assert_eq!(west.shown().quantity("milk"), due);
     }
 }
+
+#[test]
+fn the_repeat_of_a_decrease_that_had_no_id_takes_no_less_than_its_first_copy() {
+    let decrease = Edit::Change { item: "milk", by: -3 };
+    for (edits, west_has_the_add) in
+        [(&[decrease][..], false), (&[decrease], true), (&[add("eggs", 1), decrease], true)]
+    {
+        let [mut west, mut east] = [1, 2].map(Replica::list);
+        west.apply(&east.plain(add("milk", 1)));
+        let (token, unread) = (east.read(Token::default()).unwrap(), east.plain(add("milk", 5)));
+        west_has_the_add.then(|| west.apply(&unread));
+        let again = EditRequest { id: Some(id(9, 9).made_by_a_node()), ..sealed(0, edits) };
+        east.submit(&EditRequest { is_first_copy: true, only_seen: false, ..again.clone() }, &token).unwrap();
+        west.submit(&again, &token).unwrap();
+        west.merge(&east);
+        assert_eq!([west, east].map(|it| it.shown().quantity("milk")), [3, 3]);
+    }
+}
+
+#[test]
+fn a_resend_is_not_refused_for_what_its_token_had_no_room_for() {
+    let (mut east, mut ann) = (Replica::list(1), Session::default());
+    for nth in 0..300 {
+        east.plain(add("eggs", 1));
+        ann.edit(&mut east, add(&format!("jar {nth}"), 1)).unwrap();
+    }
+    let (mut west, edits) = (Replica::list(2), [sealed(1000, &[add("milk", 1)]), sealed(1001, &[REMOVE])]);
+    for request in edits {
+        let (accepted, _) = east.submit(&request, &ann.token).unwrap();
+        let answered = east.token_of_edit(ann.token.clone(), &request, accepted);
+        west.submit(&EditRequest { answered: Some(answered.clone().into()), ..request }, &ann.token).unwrap();
+        ann.token = answered;
+    }
+    assert_eq!(west.shown().quantity("milk"), 0);
+}

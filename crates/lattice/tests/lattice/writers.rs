@@ -112,13 +112,46 @@ fn an_id_that_format_4_has_forgotten_stays_refused() {
 }
 
 #[test]
-fn a_forgotten_id_without_a_writer_takes_four_bytes_and_all_of_them_64_kib() {
-    for (count, most) in [(1000, 4 * 1000 + 100), (50_000, 65 << 10)] {
+fn a_forgotten_id_without_a_writer_takes_four_bytes() {
+    for count in [1000, 50_000] {
         let mut list = Replica::list(1);
         (1..=count).for_each(|nth| assert_eq!(send(&mut list, &add(1000 * nth, None)), Ok(true)));
         forget(&mut list);
-        assert!(list.bytes().len() <= most, "{} bytes", list.bytes().len());
+        assert!(list.bytes().len() as u64 <= 4 * count + 100, "{} bytes", list.bytes().len());
     }
+}
+
+/// Others have made so many edits, in the even milliseconds.
+fn busy_list(edits: u64, writer: Option<u64>) -> Replica {
+    let mut list = Replica::list(1);
+    for nth in 1..=edits {
+        assert_eq!(send(&mut list, &add(2 * nth, writer)), Ok(true));
+        if nth % 20_000 == 0 {
+            forget(&mut list);
+        }
+    }
+    list
+}
+
+#[test]
+fn a_writers_edit_from_a_busy_time_is_taken_and_no_repeat_is() {
+    for writer in [None, Some(1)] {
+        let mut list = busy_list(300_000, writer);
+        for millis in (1001..600_000).step_by(1000) {
+            assert_eq!(send(&mut list, &add(millis, Some(2))), Ok(true));
+            assert_ne!(send(&mut list, &add(millis + 1, Some(2))), Ok(true));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "an edit that never counted")]
+fn known_issue_a_writers_edit_is_taken_after_a_million_others() {
+    assert_eq!(
+        send(&mut busy_list(1_060_000, None), &add(1001, Some(2))),
+        Ok(true),
+        "an edit that never counted"
+    );
 }
 
 #[test]
