@@ -56,4 +56,3 @@ It sums after 2 edits in half its runs and uses the restored object freely, and 
 - A repeat that was sent to the cluster, and an original in the folder, count twice if both sides have forgotten their ids' times. Nothing is left to compare.
 - If the folder has removed an edit and knows only its time, a repeat that the cluster took before the import stays.
 - Whether the cluster's steps are a start of the folder's goes by the ids' intervals. If both served at once, a counter's own take may be missed.
-- A store that was put back beneath a log that has let go of everything shows no sign, to an import or to a node.

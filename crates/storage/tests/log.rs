@@ -33,7 +33,7 @@ fn try_recover<D: Disk>(disk: D, options: LogOptions) -> Result<(Log<D>, Reading
     let (log, recovery) = Log::recover(disk, options, &mut |reading, bytes| {
         let number = bytes.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
         assert!(bytes.is_empty() || bytes == batch(number), "batch {number} came back changed");
-        readings.extend((reading != Reading::Last).then_some((reading, number)));
+        readings.extend((!matches!(reading, Reading::Last | Reading::Spare)).then_some((reading, number)));
     })?;
     assert_eq!(recovery.damaged, readings.contains(&DAMAGE));
     Ok((log, readings))

@@ -72,6 +72,7 @@ fn take(host: &mut Host, store: &ObjectStore, parcels: Receiver<Parcel>) -> Resu
                     Reading::Replay => host.replay(batch)?,
                     Reading::Salvage => host.salvage(batch),
                     Reading::Last => host.read_last_batch(batch),
+                    Reading::Spare => host.read_spare_batch(batch),
                 }
             }
         }

@@ -17,7 +17,7 @@ use crate::shard::Shard;
 use crate::spread::stream::Change;
 
 /// No shard lives to count this far, so counting on from one that passes cannot overflow.
-fn plausible(generation: u64) -> Result<u64, Malformed> {
+pub(super) fn plausible(generation: u64) -> Result<u64, Malformed> {
     if generation < 1 << 62 { Ok(generation) } else { Err(Malformed) }
 }
 
@@ -106,6 +106,7 @@ impl<O: Object> Shard<O> {
             return Ok(());
         }
         replica.unspread.note_record(cx, &record);
+        replica.compare_with_store(generation, &record);
         let Some(record) = replica.unless_landmark(generation, record) else { return Ok(()) };
         // The node has since run without this store, and counted its generations afresh.
         if replica.checkpoints.opened.is_some_and(|opened| generation < opened) {

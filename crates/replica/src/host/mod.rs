@@ -219,6 +219,15 @@ impl<O: Object> Host<O> {
         }
     }
 
+    /// Start-up, after a whole log: a spare copy of a batch, which may show that the store is older than the log.
+    pub fn read_spare_batch(&mut self, batch: &[u8]) {
+        for (id, piece) in wire::split(batch).flatten() {
+            if let Ok((generation, record)) = wire::decode(wire::body(piece)) {
+                self.with(id, |shard, _| shard.replica.read_spare_note(generation, record));
+            }
+        }
+    }
+
     fn end_salvage(&mut self) {
         if std::mem::replace(&mut self.log_so_far, LogSoFar::Batches) == LogSoFar::OnlyDamage {
             self.shards.iter_mut().flatten().for_each(|shard| shard.replica.note_log_gone());

@@ -249,7 +249,7 @@ impl World {
             if batch.is_empty() {
                 contents.holes += 1;
                 reached.clear();
-            } else if reading != Reading::Last {
+            } else if !matches!(reading, Reading::Last | Reading::Spare) {
                 contents.facts.extend(facts);
                 for fetched in edits_of_batch(batch).iter().filter(|it| it.is_fetched) {
                     contents

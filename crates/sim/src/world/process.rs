@@ -97,6 +97,7 @@ impl Process {
                     Reading::Replay => replayed = replayed.and(host.replay(batch)),
                     Reading::Salvage => host.salvage(batch),
                     Reading::Last => host.read_last_batch(batch),
+                    Reading::Spare => host.read_spare_batch(batch),
                 }
             }
         };

@@ -31,6 +31,8 @@ pub enum Reading {
     Salvage,
     /// It is a copy of the last batch that some host wrote, and is shown after all others if the log is damaged.
     Last,
+    /// The same, if the log is whole. It may have been released, and need not be the last any more.
+    Spare,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -107,8 +109,9 @@ impl<D: Disk> Log<D> {
         }
         // Copies from before such a frame would hide that it is lost.
         let are_last = |(saved_at, _): &(u64, _)| *saved_at == end && !has_torn_end;
-        if let Some((_, batches)) = last_batches.filter(|it| recovery.damaged && are_last(it)) {
-            batches.iter().for_each(|batch| visit(Reading::Last, batch));
+        if let Some((_, batches)) = last_batches.filter(|it| !recovery.damaged || are_last(it)) {
+            let reading = if recovery.damaged { Reading::Last } else { Reading::Spare };
+            batches.iter().for_each(|batch| visit(reading, batch));
         }
         let open = match segments.written.back_mut() {
             Some(last) => files.reopen(last, end)?,
