@@ -17,6 +17,7 @@ use trellis_mesh::{Health, Lane, NodeId};
 use super::fetch::Fetched;
 use super::listing::{Mark, Query, Reply};
 use super::pull::{Bookmark, Broken, Need, Pull};
+use super::standing_delay::Delays;
 use crate::Seat;
 use crate::disk::record::Record;
 use crate::host::context::Context;
@@ -556,7 +557,8 @@ impl<O: Object> Visit<'_, O> {
             // A link may share its room out evenly among the lanes, and then the busiest suffers first.
             let others = self.cx.queueing(from, Lane::Order).max(self.cx.queueing(from, Lane::Live));
             let own = self.cx.since(sent).saturating_sub(self.cx.peers.link(from).round_trip);
-            self.cx.window.answered(own, others);
+            let is_link_full = !self.cx.peers.lag(from).max(self.cx.peers.backlog(from)).is_zero();
+            self.cx.window.answered(from, Delays { own, others }, is_link_full, self.cx.clock.uptime);
         }
         self.cx.counters.objects_pulled += u64::from(self.finish_pulling());
     }

@@ -22,6 +22,7 @@ pub mod progress;
 pub mod pull;
 pub mod read;
 pub mod resend;
+mod standing_delay;
 pub mod strays;
 pub mod stream;
 pub mod survey;

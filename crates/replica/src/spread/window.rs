@@ -16,6 +16,7 @@ use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 
 use super::pull::{Need, Pull};
+use super::standing_delay::{Delays, StandingDelay};
 use crate::host::queues::JAMMED;
 
 /// With no catch-up at all, a probe between busy nodes waits 20 to 40 ms: at each end for a turn, for a sync, and in the
@@ -38,6 +39,7 @@ const LISTED_IN_A_TICK: usize = 16_384;
 pub struct Window {
     bounds: (usize, usize),
     size: f64,
+    standing_delay: StandingDelay,
     in_flight: usize,
     /// Of the objects in flight, and of all that has yet to reach the disk.
     bytes: u64,
@@ -58,6 +60,7 @@ impl Window {
         Self {
             bounds,
             size: bounds.0 as f64,
+            standing_delay: StandingDelay::default(),
             in_flight: 0,
             bytes: 0,
             max_bytes: u64::MAX,
@@ -94,9 +97,16 @@ impl Window {
         }
     }
 
+    fn open_size(&self) -> usize {
+        if self.standing_delay.is_being_measured() {
+            NARROWEST.min(self.size as usize)
+        } else {
+            self.size as usize
+        }
+    }
+
     fn has_room(&self, source: NodeId) -> bool {
-        let (size, own) =
-            (self.size as usize, self.by_source.get(&source).map_or(0, |(objects, _)| *objects));
+        let (size, own) = (self.open_size(), self.by_source.get(&source).map_or(0, |(objects, _)| *objects));
         (self.in_flight < size || own * SHARES_FOR_SOURCES < size)
             && (self.bytes < self.max_bytes || own == 0)
             && self.taken_in_turn < MOST_IN_A_TURN
@@ -112,7 +122,7 @@ impl Window {
     /// Whether one more object may be fetched for a change, outside any catch-up. After a restart thousands of
     /// changes lack their past at once, and a jam shows only when it is too late.
     pub fn has_room_for_extra(&self) -> bool {
-        self.extras_in_tick * TICKS_IN_A_ROUND_TRIP < self.size as usize
+        self.extras_in_tick * TICKS_IN_A_ROUND_TRIP < self.open_size()
     }
 
     pub fn take_extra(&mut self) {
@@ -155,7 +165,7 @@ impl Window {
     }
 
     fn has_room_for_page(&self) -> bool {
-        self.listings * OBJECTS_FOR_A_LISTING < self.size as usize
+        self.listings * OBJECTS_FOR_A_LISTING < self.open_size()
     }
 
     pub fn take_page(&mut self, source: NodeId) {
@@ -178,9 +188,17 @@ impl Window {
         self.listed_in_tick += cached_objects;
     }
 
-    /// A fetch has come back after queueing for `own`, while claims and edits for that peer queue for `others`.
-    pub fn answered(&mut self, own: Duration, others: Duration) {
+    /// A fetch has come back.
+    pub fn answered(&mut self, source: NodeId, delays: Delays, is_link_full: bool, now: Duration) {
         let (least, most) = self.bounds;
+        let is_drained = self.by_source.get(&source).is_none_or(|(objects, _)| *objects <= NARROWEST);
+        self.standing_delay.advance(self.size < least as f64 && !is_link_full, is_drained, now);
+        if self.standing_delay.is_being_measured() {
+            return self.standing_delay.note(source, delays, now);
+        }
+        // On a full link, each fetch adds to the queue, whoever began it.
+        let Delays { own, others } =
+            if is_link_full { delays } else { self.standing_delay.beyond(source, delays) };
         // What delays every lane alike is no queue of fetches.
         let own = own.saturating_sub(others);
         let is_too_wide = if self.size > least as f64 {
@@ -221,8 +239,31 @@ fn objects_that_never_come_hold_up_no_other_shard_of_the_same_source() {
 fn it_opens_on_busy_machines_and_closes_behind_a_queue() {
     let mut window = Window::new((256, 4096));
     let mut settle = |own, others| {
-        (0..100_000).for_each(|_| window.answered(Duration::from_millis(own), Duration::from_millis(others)));
+        let [own, others] = [own, others].map(Duration::from_millis);
+        (0..100_000).for_each(|_| window.answered(NodeId(1), Delays { own, others }, false, Duration::ZERO));
         window.size.round() as usize
     };
     assert_eq!([settle(70, 40), settle(120, 40), settle(70, 40), settle(400, 400)], [4096, 256, 4096, 8]);
+}
+
+#[test]
+fn it_yields_only_to_a_delay_that_it_adds_to() {
+    let fetched_in_a_minute = |standing_ms: u64, micros_per_fetch: u64, is_link_full| {
+        let (mut window, mut now, mut fetched) = (Window::new((256, 4096)), Duration::ZERO, 0);
+        while now < Duration::from_secs(60) {
+            window.in_flight = window.open_size();
+            let delay =
+                Duration::from_micros(1000 * standing_ms + micros_per_fetch * window.in_flight as u64);
+            (now, fetched) = (now + Duration::from_millis(100) + delay, fetched + window.in_flight);
+            window.by_source.insert(NodeId(1), (window.in_flight, 0));
+            let delays = Delays { own: delay, others: delay };
+            (0..window.in_flight).for_each(|_| window.answered(NodeId(1), delays, is_link_full, now));
+        }
+        (fetched, window.size)
+    };
+    for standing_ms in [100, 400] {
+        assert!(fetched_in_a_minute(standing_ms, 0, false).0 > 100_000);
+        assert!(fetched_in_a_minute(standing_ms, 0, true).1 < 32.0);
+    }
+    assert!(fetched_in_a_minute(0, 5000, false).1 < 32.0);
 }
