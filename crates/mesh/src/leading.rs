@@ -57,6 +57,19 @@ impl Stalls {
     }
 }
 
+/// Of a shard's replicas with these costs of leading, those may lead whose cost is about this or less.
+///
+/// That is the best, unless some are shunned. One node that then took all shards would be the next to be overloaded, and
+/// would pass them all on in its turn. So the best two share them, if there are more than two.
+pub fn cost_to_match(costs: impl Iterator<Item = Duration>) -> Duration {
+    let (mut best, mut second, mut worst, mut count) = (Duration::MAX, Duration::MAX, Duration::ZERO, 0);
+    for cost in costs {
+        (best, second, worst, count) =
+            (best.min(cost), second.min(best.max(cost)), worst.max(cost), count + 1);
+    }
+    if count > 2 && worst >= Duration::from_millis(STALL_PENALTY_MILLIS.into()) { second } else { best }
+}
+
 /// The longest that a claim takes to commit with a leader in this region: from its coordinator to the leader, on to a
 /// majority, and from those back to the coordinator. `rows` has one node's round trips for each region in reach.
 pub(crate) fn commit_millis(leader: usize, rows: &[Option<&RoundTrips>]) -> Option<u16> {
@@ -77,6 +90,15 @@ pub(crate) fn backlog_millis(waits: impl Iterator<Item = Duration>) -> u16 {
     waits.sort_unstable();
     let wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
     u16::try_from(wait.as_millis()).unwrap_or(u16::MAX)
+}
+
+#[test]
+fn overloaded_nodes_leave_no_one_node_all_the_shards() {
+    let cost = |millis: &[u64]| cost_to_match(millis.iter().copied().map(Duration::from_millis)).as_millis();
+    assert_eq!(cost(&[172, 157, 147, 160, 172]), 147);
+    assert_eq!(cost(&[172, 157, 1147, 147, 172]), 157);
+    assert_eq!(cost(&[1172, 1157, 1147, 1147, 172]), 1147);
+    assert_eq!(cost(&[1147, 172]), 172);
 }
 
 #[test]

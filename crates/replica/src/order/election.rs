@@ -11,7 +11,7 @@ use raft::StateRole;
 use raft::eraftpb::MessageType;
 use rand::Rng;
 use smallvec::SmallVec;
-use trellis_mesh::Health;
+use trellis_mesh::{Health, cost_to_match};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::group::raft_id;
@@ -276,8 +276,7 @@ impl Replica {
     fn best_placed(&self, cx: &Context) -> Seats {
         let fit = || self.voters(cx, Health::Well).iter().filter(|seat| self.is_fit(cx, *seat));
         let cost = |seat: Seat| cx.peers.cost_of_leading(self.tenancy.node(seat));
-        let most =
-            fit().map(cost).min().unwrap_or_default().saturating_add(cx.settings.limits.leader_tolerance);
+        let most = cost_to_match(fit().map(cost)).saturating_add(cx.settings.limits.leader_tolerance);
         fit().filter(|seat| cost(*seat) <= most).collect()
     }
 
