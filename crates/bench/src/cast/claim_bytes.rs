@@ -65,8 +65,12 @@ impl ShardReading {
 
     /// None if the log has more new entries than claims, since a collection carries the edits of another list.
     fn most_bytes_since(&self, before: &Self, claims_per_list: u64) -> Option<u64> {
-        let new = before.bytes.iter().filter_map(|(node, then)| self.bytes.get(node)?.checked_sub(*then));
-        new.max().filter(|_| self.applied <= before.applied + self.lists * claims_per_list)
+        self.most_of_all_since(before)
+            .filter(|_| self.applied <= before.applied + self.lists * claims_per_list)
+    }
+
+    fn most_of_all_since(&self, before: &Self) -> Option<u64> {
+        before.bytes.iter().filter_map(|(node, then)| self.bytes.get(node)?.checked_sub(*then)).max()
     }
 }
 
@@ -147,13 +151,7 @@ pub async fn of_claims(
 ) -> Result<Cost> {
     let shards_before = ShardReading::take_all(scene, lists)?;
     let before = Reading::take(scene)?;
-    for item in items {
-        let claims = lists.iter().map(|(_, list)| list.claim(item, "measured").brief().into_future());
-        for decided in try_join_all(claims).await? {
-            ensure!(is_won(&decided), "the claim of {item}, which was free, ended in {decided:?}");
-        }
-    }
-    tokio::time::sleep(AFTERMATH).await;
+    claim_all(lists, items).await?;
     let after = Reading::take(scene)?;
     let seconds_each = (after.at - before.at).as_secs_f64() / (lists.len() * items.len()) as f64;
     let rates = after.per_second_since(&before);
@@ -162,4 +160,30 @@ pub async fn of_claims(
     let most = shards.filter_map(|(after, before)| after.most_bytes_since(before, items.len() as u64)).max();
     let most_in_a_shard = most.map(|bytes| bytes as f64 / items.len() as f64);
     Ok(Cost { most_to_one: each.clone().fold(0.0, f64::max), in_all: each.sum(), most_in_a_shard })
+}
+
+/// The most that one replica receives for one shard, for each of its lists, while those get a claim each. Whatever else
+/// the shard does meanwhile is counted too, so this needs no quiet.
+pub async fn of_claims_in_unrest(
+    scene: &Scene<'_>,
+    lists: &[(String, Session)],
+    item: String,
+) -> Result<f64> {
+    let before = ShardReading::take_all(scene, lists)?;
+    claim_all(lists, &[item]).await?;
+    let shards = ShardReading::take_all(scene, lists)?.into_values().zip(before.values());
+    let most =
+        shards.filter_map(|(after, before)| Some(after.most_of_all_since(before)? / after.lists)).max();
+    Ok(most.context("no node counts its shards' bytes")? as f64)
+}
+
+async fn claim_all(lists: &[(String, Session)], items: &[String]) -> Result<()> {
+    for item in items {
+        let claims = lists.iter().map(|(_, list)| list.claim(item, "measured").brief().into_future());
+        for decided in try_join_all(claims).await? {
+            ensure!(is_won(&decided), "the claim of {item}, which was free, ended in {decided:?}");
+        }
+    }
+    tokio::time::sleep(AFTERMATH).await;
+    Ok(())
 }

@@ -1,8 +1,8 @@
 //! Lists with a long past, beside fresh ones that show the same items.
 //!
 //! During the run, one set of lists is churned while a region is away. Bytes can only be counted once the background
-//! has stopped, so the rest comes afterwards: claims with the region still away; claims on a second set, churned
-//! after the heal; then stored sizes, restarts, an old disk and an old token.
+//! has stopped, so the rest comes afterwards: claims with the region still away, and just after the heal; claims on a
+//! second set, churned after that; then stored sizes, restarts, an old disk and an old token.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
@@ -117,7 +117,8 @@ impl Tombstones {
         claim_bytes::await_settled_leaders(scene).await;
         lists.count_bytes("away", "away_", &mut findings).await?;
         let old_disk = lists.copy_disk(sample)?;
-        faults::mend(scene)?;
+        eprintln!("counting the bytes of claims, just after the heal");
+        findings.worst("healed_claim_bytes_in_a_shard", lists.heal_and_count_bytes().await?);
         eprintln!("counting the bytes of claims, with all regions in reach");
         claim_bytes::await_settled_leaders(scene).await;
         lists.age("whole", Instant::now()).await?;
@@ -247,6 +248,18 @@ impl<'a> Lists<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The claims go out as soon as the absent region has its copies, before any leader has moved back.
+    async fn heal_and_count_bytes(&self) -> Result<f64> {
+        let churned = [Past::Removed, Past::Changed].into_iter().flat_map(|past| self.names("away", past));
+        let lists = Vec::from_iter(churned.map(|list| (list.clone(), self.session(&list, 0))));
+        try_join_all(lists.iter().map(|(_, list)| list.release(item(0), "measured").brief().into_future()))
+            .await?;
+        faults::mend(self.scene)?;
+        let (http, members) = (&self.scene.http, &self.scene.map.members);
+        nodes::wait_for(http, members, self.scene.patience(), |status| status.catching_up == 0)?;
+        claim_bytes::of_claims_in_unrest(self.scene, &lists, item(0)).await
     }
 
     /// The most that any replica keeps of it: bytes, and entries in its version vector.
