@@ -13,7 +13,7 @@ Status: open in part. A model found it by listing what a node keeps in memory, a
 | Frames for a peer, a worker's inbox, the log's batches, clients' requests and answers | Bytes | Unchanged |
 
 `memory-03` rewrites 160 KB of notes in each of 100 lists, with a credential for all lists, as fast as three nodes of 256 MiB take it.
-The node that takes the edits reached 802 MiB before, and 634 and 660 after. Its peers stayed at about 550. **So the case still fails, and is expected to.**
+The node that takes the edits reached 802 MiB before, and 634 and 660 after. Its peers stayed at about 550. The case passes since [a later fix](bug-long-edits-passed-the-budget.md).
 
 Of those 550, the cache had 110 to 130 against a budget of 42: every overwritten text is kept for a minute, and a list that is being edited is never evicted.
 The rest is not traced. Our guess is checkpoints, which hold a copy of every changed list of a shard until the store has it, and the allocator's slack.

@@ -14,7 +14,7 @@ use trellis_security::{Provider, Signer};
 use trellis_storage::DataFolder;
 use trellis_transport::{Frame, Shell, Transport};
 
-use crate::admission::{Admission, Budget};
+use crate::admission::{Admission, Budget, Headroom};
 use crate::disk::Disk;
 use crate::import::SetAside;
 use crate::map::{ClusterMap, SharedMap};
@@ -69,6 +69,7 @@ pub struct Node {
     pub peer_answers: PeerAnswers,
     pub reports: SharedReports,
     pub usage: SharedUsage,
+    pub headroom: Headroom,
     pub errors: ErrorCounts,
     pub malformed_frames: MalformedFrames,
 }
@@ -156,6 +157,7 @@ impl Node {
             reports: SharedReports::default(),
             errors: ErrorCounts::default(),
             usage: SharedUsage::new(config.threads),
+            headroom: Headroom::new(config.memory_mib.saturating_mul(1 << 20)),
             malformed_frames: MalformedFrames::default(),
         });
         listener.node.get_or_init(|| node.clone());

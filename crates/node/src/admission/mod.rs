@@ -9,6 +9,7 @@
 //! | Time for reading sockets | a household; each stranger, and all together (`bucket`, `strangers`) | its sockets wait |
 //! | Workers' time, disk reads and new lists | a household (`cost`, `loads`) | requests are refused |
 //! | A worker's pauses to copy long lists | a household (`cost`) | reads of such lists are refused |
+//! | The process's memory as a whole | long edits, as one (`headroom`) | those are refused |
 //! | The disk | a household (`growth`) | requests that may add to it are refused |
 //! | A worker, when all together ask too much | the heaviest household or list, then everybody (`shedding`, `turnstile`) | requests are refused |
 //!
@@ -23,6 +24,7 @@ mod bucket;
 mod connection;
 pub mod cost;
 mod growth;
+mod headroom;
 mod loads;
 mod pool;
 mod shedding;
@@ -41,6 +43,7 @@ pub use self::account::{Account, Hold, HouseholdId, Place, Wait};
 use self::account::{Allowance, Household, Kind, Pools};
 pub use self::bucket::Bucket;
 pub use self::connection::{Closure, Connection, Fate, OpenCall, Unsent};
+pub use self::headroom::Headroom;
 pub use self::loads::{Loads, Passage};
 pub use self::shedding::{Awaits, MAX_PLACES, Shares, Shedding, roomy};
 use self::strangers::{Crowd, Strangers};

@@ -12,6 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use trellis_transport::Traffic;
 
 use super::status::{self, NodeStatus, PeerStatus};
+use crate::memory::resident_bytes;
 use crate::node::Node;
 use crate::worker::{Report, Waits};
 
@@ -327,9 +328,4 @@ impl Value {
             }
         }
     }
-}
-
-fn resident_bytes() -> Option<usize> {
-    let pages: usize = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size())
 }

@@ -6,7 +6,7 @@ use trellis_api::{Error, Overload};
 use trellis_replica::{Action, Answer, Presence, Refusal, Request, Ticket, Token};
 
 use super::Worker;
-use super::inbox::{Event, Tagged, class_of};
+use super::inbox::{ByClass, Event, Tagged, class_of};
 use super::replies::ReplyId;
 use super::tickets::{Holder, Pending};
 use super::waiting::Waiter;
@@ -30,6 +30,9 @@ const SHORT_ANSWER_BYTES: usize = 256;
 /// For a longer answer, memory is set aside before the host is asked. The host copies the list for each request, and
 /// may answer a thousand claims at one stroke.
 const RESERVE_FROM_BYTES: usize = 4 << 10;
+/// From this size, an edit needs [headroom](crate::admission::Headroom). A household's are slowed by its own allowance too,
+/// and its everyday edits must not depend on what others send.
+const LONG_EDIT_BYTES: ByClass<usize> = [1 << 10, 16 << 10];
 
 impl Worker {
     pub(super) fn admit(&mut self, reply: ReplyId, arrived: Duration, mut request: Tagged) {
@@ -175,6 +178,12 @@ impl Worker {
             && let Err(reason) = account.try_keep((list, round), cost::receipt_bytes(presence), self.now)
         {
             return self.fail(&pending, &reason.into());
+        }
+        if let Action::Edit(request) = &call.action
+            && request.edit.len() >= LONG_EDIT_BYTES[class_of(account)]
+            && !self.node.headroom.try_take(request.edit.len())
+        {
+            return self.fail(&pending, &Overload::ListMemory.into());
         }
         if call.awaits_change && self.waiting.expect(shard, &call.key, self.now) {
             self.host.watch(shard, call.key.clone(), true);

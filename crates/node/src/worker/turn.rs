@@ -92,6 +92,11 @@ impl Worker {
         }
         self.next_usage = self.now + SHARE_USAGE_EVERY;
         self.host.set_usage_elsewhere(self.node.usage.exchange(self.index, self.host.usage()));
+        if self.node.headroom.is_due(self.now)
+            && let Some(bytes) = crate::memory::resident_bytes()
+        {
+            self.node.headroom.review(bytes, self.now);
+        }
         if self.index == 0 {
             self.node.inboxes.crew.fit(self.node.inboxes.all().iter().map(Inbox::usual_turn).sum());
         }

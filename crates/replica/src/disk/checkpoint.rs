@@ -257,7 +257,9 @@ impl Checkpoints {
     }
 
     fn may_begin(&self, cx: &Context) -> bool {
-        !self.is_writing() && self.replaying == 0 && cx.since(self.last) >= LEAST_INTERVAL
+        // Each is a copy of its objects, and the store writes one at a time anyway.
+        let has_room = cx.checkpoint_pace.unstored_bytes() <= cx.settings.limits.copies_bytes();
+        has_room && !self.is_writing() && self.replaying == 0 && cx.since(self.last) >= LEAST_INTERVAL
     }
 
     pub fn is_writing(&self) -> bool {
@@ -495,6 +497,7 @@ impl<O: Object> Shard<O> {
         };
         rows.push(base_row(id, wire::encode(&base)));
         let expired = cx.expiry.droppable();
+        cx.checkpoint_pace.note_cut(rows.iter().flat_map(|row| &row.value).map(Vec::len).sum());
         cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, copies, expired, erasures } });
         replica.log_bookmark_again(cx);
         replica.log_unspread_edits(cx);

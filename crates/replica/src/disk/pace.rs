@@ -3,6 +3,7 @@
 //! A crowded log, or a start, makes them all due in the same moment. Encoded at once, their objects would take the whole
 //! thread for a second or two, and the node would shed its clients. See journal/restarts-under-load.md.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::BatchId;
@@ -21,6 +22,9 @@ pub struct CheckpointPace {
     /// While the log is crowded: the batch that the present round of checkpoints is to free. Without rounds, some shards
     /// would be written again and again while the one that holds the log's oldest part waited.
     frees: Option<BatchId>,
+    /// The bytes of each checkpoint that waits in memory for the store, oldest first.
+    unstored: VecDeque<usize>,
+    unstored_bytes: usize,
 }
 
 impl CheckpointPace {
@@ -32,6 +36,19 @@ impl CheckpointPace {
     pub fn note_begun(&mut self, now: Duration, objects: usize, over: Duration, shards: usize) {
         let [min, max] = [MIN_PER_OBJECT, MAX_PER_OBJECT].map(|it| it.mul_f64(objects as f64));
         self.busy_until = self.busy_until.max(now) + (over / HASTE / shards.max(1) as u32).clamp(min, max);
+    }
+
+    pub fn note_cut(&mut self, bytes: usize) {
+        self.unstored.push_back(bytes);
+        self.unstored_bytes += bytes;
+    }
+
+    pub fn note_stored(&mut self) {
+        self.unstored_bytes -= self.unstored.pop_front().unwrap_or(0);
+    }
+
+    pub fn unstored_bytes(&self) -> usize {
+        self.unstored_bytes
     }
 
     /// The shards need the log from `first_needed` to `newest`.

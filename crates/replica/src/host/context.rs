@@ -98,6 +98,8 @@ pub struct Context {
 impl Context {
     pub fn new(settings: Settings, clock: Clock) -> Self {
         let mut rng = StdRng::seed_from_u64(settings.seed ^ (settings.index as u64).rotate_right(8));
+        let mut window = Window::new(settings.limits.bulk_window);
+        window.set_max_bytes(settings.limits.copies_bytes() as u64);
         Self {
             clock,
             steady_uptime: Duration::ZERO,
@@ -118,7 +120,7 @@ impl Context {
             counters: Counters::default(),
             notices: Notices::default(),
             rng,
-            window: Window::new(settings.limits.bulk_window),
+            window,
             cached_bytes: 0,
             long: LongObjects::new(&settings, clock.uptime),
             dear: DearObjects::default(),

@@ -285,7 +285,8 @@ impl<O: Object> Host<O> {
 
     /// What catch-ups have asked for still comes when the log is crowded. All the node's hosts together may await so many bytes.
     pub fn set_room_for_burst(&mut self, bytes: u64) {
-        self.cx.window.set_max_bytes(bytes / self.cx.settings.hosts as u64);
+        let on_disk = bytes / self.cx.settings.hosts as u64;
+        self.cx.window.set_max_bytes(on_disk.min(self.cx.settings.limits.copies_bytes() as u64));
     }
 
     /// What this host takes of the budgets that it shares with the node's other hosts.
@@ -555,6 +556,7 @@ impl<O: Object> Host<O> {
     pub fn finished(&mut self, done: Done) {
         match &done.result {
             JobResult::Decoded(decoded) => self.cx.decoding_bytes -= decoded.row.len(),
+            JobResult::Checkpointed => self.cx.checkpoint_pace.note_stored(),
             JobResult::Collected(_, copy) => self.cx.note_end_of_copy(copy.bytes),
             JobResult::Backlog(_, bytes, _) => self.cx.note_end_of_copy(*bytes),
             _ => {}

@@ -179,6 +179,11 @@ impl Limits {
         self.edit_id_life - self.max_clock_step()
     }
 
+    /// The memory for objects that a catch-up has asked for, and as much again for those that checkpoints have encoded.
+    pub fn copies_bytes(&self) -> usize {
+        (self.unsynced_bytes / 2).max(4 << 20)
+    }
+
     /// No frame that a host sends is longer.
     pub fn longest_frame(&self) -> usize {
         self.frame_bytes.max(self.message_bytes)
