@@ -18,7 +18,7 @@ From a second before the end, the example says "You had it". The console says th
 
 ## Test
 
-"a shopper without a signal is not told that he has what another has won since", and the console's "a claim whose time is up behind a cut is not shown as held".
+"a shopper with a slow clock and no signal is not told that he has what another has won since", and the console's "a claim whose time is up behind a cut is not shown as held".
 
 ## Cost
 

@@ -19,7 +19,7 @@ All were settled by the histories that they get wrong. Only the last was built.
 The version byte makes a token's first letter, so the token itself says whether nodes understand a prefix. A prefix gives nothing that the sealed bytes do not hold, so it needs no seal.
 
 An outbox gives its session `needs.` of all that it gets. A view adds `saw.` of its list, and each answered edit that the caller queued or viewed adds `made.`.
-If another process had the answer, the session names that edit in `after`. The last two need nothing, so they neither restart a watch nor strand a rescued session again.
+If another process had the answer and the store no longer keeps it, the session names that edit in `after`. The last two need nothing, so they neither restart a watch nor strand a rescued session again.
 
 ## Cost
 

@@ -7,12 +7,13 @@ import { editOf, joined, needsNothing, needsOf, seesNothing, sightOf } from "./p
 import { MAX_TOKENS_SENT, NOTHING_SENT, type Carried, type Past } from "./past.js";
 import { ByItem, copyOf, isReplaced, takeIndependent } from "./resending.js";
 import type { Call, Cluster, EditCall } from "./retry.js";
-import { MAX_AFTER, isAbout, isSameChange, itemsOf, limitedToSeen, takes, toText, type Sealed } from "./sealed.js";
+import { MAX_AFTER, isAbout, isSameChange, itemsOf, limitedToSeen, parse, takes, toText, type Sealed } from "./sealed.js";
 import type { Entry } from "./unanswered.js";
 import { isValid } from "./validity.js";
 
 /** An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them. */
 const MAX_ROUNDS = 3;
+const MAX_CARRIED = 64;
 
 /** After these an edit would fail in the same way for ever, so the next call under its id starts afresh. */
 const startsAfresh = (code: Code): boolean => code === "stale_token" || code === "session_lost";
@@ -52,24 +53,28 @@ export class Editor {
       this.adopt(edit, log.answers, place);
       for (const call of calls) call.isNamed = true;
     }
-    return toText(edit);
+    const earlier = this.#unstored(edit, calls);
+    return toText(earlier.length > 0 ? { ...edit, earlier } : edit);
   }
 
   /** Makes a sealed edit one of the session's own, which later edits of its item come after. */
-  adopt(edit: Sealed, knew = 0, place = this.past.log.unanswered.nextPlace()): void {
+  adopt(prepared: Sealed, knew = 0, place = this.past.log.unanswered.nextPlace()): void {
+    const edit = this.#unpack(prepared);
     this.cluster.firstCopies.remember(edit);
     this.past.log.noteUnanswered({ edit, place, knew });
   }
 
   perform(call: EditCall, isSealed: boolean): Promise<void> {
     const { log, order, underWay } = this.past;
+    if (isSealed) [call.edit, call.isSealed] = [this.#unpack(call.edit), true];
     call.place = log.unanswered.nextPlace();
     underWay.add(call);
     return order.inTurn(call.edit, async () => {
       try {
         await this.#send(call, isSealed || this.#recall(call));
       } catch (failure) {
-        if (call.isNamed && !log.get(call.id)) this.#keepForLater(call, isSealed);
+        if (call.isNamed && !log.get(call.id)) this.#keepForLater(call);
+        if (!isSealed && log.unanswered.get(call.id)) log.unanswered.unstored.add(call.id);
         throw failure;
       } finally {
         underWay.delete(call);
@@ -79,7 +84,19 @@ export class Editor {
 
   /** Sends the session's edits to the node that has said `session_unreachable`. Says whether it has a new token. */
   async resend(stranded: Call): Promise<boolean> {
-    const { token: latest, sent } = await this.tokenToSend(stranded);
+    for (let round = 1; ; round++) {
+      const { token: latest, sent } = await this.tokenToSend(stranded);
+      const tokens = await this.#resendUnder(stranded, latest);
+      if (!tokens) return round > 1;
+      // A token that has come meanwhile, as from a watch, still needs the old copies.
+      const isDone = this.past.isCovered(sent);
+      this.past.resent(sent, tokens);
+      if (isDone || round === MAX_ROUNDS) return true;
+    }
+  }
+
+  /** Gives the tokens that stand for `latest`, if there are any. */
+  async #resendUnder(stranded: Call, latest: string): Promise<string> {
     const { answered, tokens } = this.past.log.toResend();
     const [copies, ids] = [this.past.log.copiesUnder(latest), new Set(answered.map(({ edit }) => edit.id))];
     const removals = new ByItem(answered.filter(({ edit }) => takes(edit) === "all").reverse());
@@ -96,14 +113,13 @@ export class Editor {
           // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
           tokens.push(old.token);
         } else {
-          return false;
+          return "";
         }
       }
     }
-    const hasResent = copies.size > 0;
-    if (hasResent) this.past.resent(sent, joined([...tokens, ...copies.values(), ...sightOf(latest).split(",").filter(needsNothing)]));
+    const all = copies.size > 0 ? [...tokens, ...copies.values(), ...sightOf(latest).split(",").filter(needsNothing)] : [];
     copies.clear();
-    return hasResent;
+    return joined(all);
   }
 
   async #send(call: EditCall, isSealed: boolean): Promise<void> {
@@ -155,11 +171,32 @@ export class Editor {
   }
 
   /** For a call that has failed without a trace, though a prepared edit waits for it. */
-  #keepForLater(call: EditCall, isSealed: boolean): void {
-    const bound = isSealed || call.edit.token ? call.edit : this.#bound(call.edit, this.past.token, call.place);
-    const edit = this.#withCluster(this.past.hasSeen ? limitedToSeen(bound) : bound);
+  #keepForLater(call: EditCall): void {
+    const edit = this.#sealedNow(call);
     this.adopt(edit, 0, call.place);
     call.handover = toText(edit);
+  }
+
+  #sealedNow({ edit, place, isSealed }: EditCall): Sealed {
+    const earlier = [...this.past.underWay].filter((it) => it.place < place && it.isNamed && mustFollow(edit, it.edit));
+    const bound = isSealed || edit.token ? edit : this.#bound(edit, this.past.token, place, earlier);
+    return this.#withCluster(this.past.hasSeen ? limitedToSeen(bound) : bound);
+  }
+
+  /** The texts of the plain calls that a prepared edit names. After a crash, nobody else could send those. */
+  #unstored({ after = [], writer }: Sealed, calls: readonly EditCall[]): string[] {
+    const { unanswered } = this.past.log;
+    const failed = after.filter((id) => unanswered.unstored.has(id)).map((id) => this.#withCluster(unanswered.get(id)!.edit));
+    const plain = calls.filter(({ isSealed }) => !isSealed).slice(-MAX_CARRIED);
+    return [...failed, ...plain.map((call) => this.#sealedNow(call))].slice(-MAX_CARRIED).map((edit) => toText({ ...edit, writer }));
+  }
+
+  #unpack({ earlier, ...edit }: Sealed): Sealed {
+    const { log } = this.past;
+    for (const it of Array.isArray(earlier) ? earlier.flatMap((text) => parse(String(text)) ?? []) : []) {
+      if (!log.get(it.id)) log.noteUnanswered({ edit: it, place: log.unanswered.nextPlace(), knew: 0, isRefused: true });
+    }
+    return edit;
   }
 
   /** Gives a repeat the terms of its first copy, if those are known. */
@@ -214,12 +251,19 @@ export class Editor {
   /** An id leaves an `after` only if its edit can never count. Any other change would alter what the later edit takes. */
   async #deliverEarlier(call: EditCall, earlier: readonly Entry[]): Promise<void> {
     const spent = new Set<string>();
-    for (const { edit, doubt } of earlier) {
+    for (const entry of earlier) {
       if (performance.now() >= call.until) break;
-      const aside = call.aside(notAfter(edit, spent), doubt);
+      const aside = call.aside(notAfter(entry.edit, spent), entry.doubt);
       const end = await this.cluster.sendEdit(aside, this.path, "behind").catch(asFailure);
-      if (!(end instanceof Failed)) call.node = aside.node;
-      else if (isNeverTaken(end)) spent.add(aside.id);
+      if (end instanceof Failed) {
+        if (isNeverTaken(end)) spent.add(aside.id);
+        continue;
+      }
+      call.node = aside.node;
+      // In a rescue, its token would need what is out of reach.
+      if (call.edit.answered || entry.isRefused || this.past.log.answerTo(aside.id)) continue;
+      const token = this.past.knownQueued.has(aside.id) ? needsOf(end.token) : end.token;
+      await this.past.answered(NOTHING_SENT, token, false, { ...entry, edit: aside.edit }, true);
     }
     call.edit = notAfter(call.edit, spent);
   }

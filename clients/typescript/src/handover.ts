@@ -2,8 +2,8 @@
 //
 // Of all else that the outbox holds, the session has only the part of a token that says what it needs.
 
-import { editOf, sightOf } from "./parts.js";
-import type { Past } from "./past.js";
+import { editOf, needsOf, sightOf } from "./parts.js";
+import { NOTHING_SENT, type Past } from "./past.js";
 import { Queue, type Entry } from "./queued.js";
 
 interface Known {
@@ -15,11 +15,23 @@ interface Known {
 export class Handover {
   #viewed = new Queue();
   readonly #known = new Map<number, Known>();
+  #kept = "";
 
   constructor(
     readonly name: string,
     readonly past: Past,
   ) {}
+
+  /** Another tab has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself. */
+  noteFound(session: string, edits: readonly string[] | undefined): void {
+    const needs = needsOf(session);
+    if (!needs) return;
+    if (!edits?.every((id) => this.past.log.answerTo(id))) {
+      this.past.log.noteResumed(needs, this.#kept);
+      this.#kept = needs;
+    }
+    this.past.resent(NOTHING_SENT, needs);
+  }
 
   noteView(state: Queue): void {
     if (state === this.#viewed) return;
@@ -55,9 +67,11 @@ export class Handover {
 
   #handOver(entry: Entry, state: Queue): string {
     const { log } = this.past;
+    const stored = new Map(state.answers).get(entry.id);
+    if (stored && !log.answerTo(entry.id)) log.noteAnswer({ edit: state.sealed(this.name, entry), place: 0, knew: 0 }, stored, false);
     const answer = log.answerTo(entry.id);
     if (answer) this.past.see(editOf(answer));
-    // Another tab has had the answer.
+    // Another tab had the answer, too long ago.
     else log.noteUnanswered({ edit: state.sealed(this.name, entry), place: log.unanswered.nextPlace(), knew: 0 });
     return editOf(answer);
   }

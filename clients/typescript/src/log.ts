@@ -40,8 +40,9 @@ export class Log {
     if (!this.#answered.has(entry.edit.id)) this.unanswered.note(entry);
   }
 
-  noteAnswer({ edit, place, knew }: Entry, token: string): void {
-    knew = Math.max(knew, this.unanswered.pop(edit.id)?.knew ?? 0);
+  /** One that was sent for another's sake had no turn. So an edit whose token is older may have yet to name it. */
+  noteAnswer({ edit, place, knew }: Entry, token: string, isAside: boolean): void {
+    if (!isAside) knew = Math.max(knew, this.unanswered.pop(edit.id)?.knew ?? 0);
     if (!this.#answered.has(edit.id)) this.#answered.set(edit.id, { edit, place, knew, number: ++this.answers, token });
     if (this.#answered.size > MAX_ANSWERED) {
       const oldest = this.#answered.values().next().value!;
@@ -58,8 +59,9 @@ export class Log {
   }
 
   /** The known edits that a node must have before this one, each after those that it names itself. */
-  neededBy(edit: Sealed): Entry[] {
-    const [needed, met] = [[] as Entry[], new Set([edit.id])];
+  neededBy(edit: Sealed, met = new Set<string>()): Entry[] {
+    met.add(edit.id);
+    const needed: Entry[] = [];
     const step = (entry: Entry) => ({ entry, named: [...(entry.edit.after ?? [])].reverse() });
     const path = [step({ edit, place: 0, knew: 0 })];
     for (let last = path.at(-1); last; last = path.at(-1)) {
@@ -88,9 +90,11 @@ export class Log {
     return [...this.#answered.values()].filter((entry) => isAbout(entry.edit, items)).map(({ token }) => token);
   }
 
-  /** The answered edits, and tokens for all others that the session has made. */
+  /** The answered edits, each after those that it names, and tokens for all others that the session has made. */
   toResend(): { answered: Answered[]; tokens: string[] } {
-    return { answered: this.#unknownUntil ? [] : [...this.#answered.values()], tokens: this.#kept.map(({ token }) => token) };
+    const met = new Set<string>();
+    const ordered = [...this.#answered].flatMap(([id, entry]) => (met.has(id) || this.#unknownUntil ? [] : [...this.neededBy(entry.edit, met), entry]));
+    return { answered: ordered.flatMap(({ edit }) => this.#answered.get(edit.id) ?? []), tokens: this.#kept.map(({ token }) => token) };
   }
 
   /** An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name. */

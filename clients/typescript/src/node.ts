@@ -3,10 +3,15 @@
 import { plainId, type Clock } from "./clock.js";
 import { Failed, Oversize } from "./errors.js";
 import { Link } from "./link.js";
+import { takeSlot } from "./slots.js";
+import { sleep } from "./waiting.js";
 import { Endpoint, MAX_REQUEST_BYTES, believed, decode, linesOf, sizeOf, type Answer, type Body, type Fetch, type Identity } from "./wire.js";
 
 /** A node sends something on a watch every 15 seconds. */
 const WATCH_SILENCE_MS = 20_000;
+/** A stream without a slot ends once no list has come for this long, or after `POLL_MS`. It is opened again `POLL_MS` later. */
+const LAST_LIST_MS = 100;
+const POLL_MS = 1000;
 /** Nothing tells how far a long request has come. */
 const SLOWEST_BYTES_PER_MS = 10;
 
@@ -58,22 +63,28 @@ export class Node extends Endpoint {
       return promise.finally(() => clearTimeout(timer));
     };
     stop.addEventListener("abort", abort);
+    let pollEnds = Infinity;
     try {
       if (stop.aborted) return;
+      const mayStay = await takeSlot(this.url, stream.signal);
       const { response, isLabelled } = await within(terms.timeoutMs, this.send(path, body, terms.identity, stream.signal));
       if (!response.ok || !response.body) throw believed(decode(await within(terms.timeoutMs, response.text())), "error", isLabelled);
-      for (const lines = linesOf(response); ; ) {
-        const { done, value } = await within(WATCH_SILENCE_MS, lines.next());
+      for (let lines = linesOf(response), silenceMs = WATCH_SILENCE_MS; performance.now() < pollEnds; ) {
+        const { done, value } = await within(silenceMs, lines.next());
         if (done) throw new Failed("unknown", `${this.url} ended the watch`);
         for (const line of value.filter((line) => line.startsWith("data:"))) {
           yield { data: decode(line.slice("data:".length)), isLabelled };
+          if (!mayStay) pollEnds = Math.min(pollEnds, performance.now() + (body ? POLL_MS : 0));
         }
+        if (pollEnds < Infinity) silenceMs = LAST_LIST_MS;
       }
     } catch (error) {
-      if (!stop.aborted) throw this.failure(error, stream.signal.aborted);
+      if (!stop.aborted && pollEnds === Infinity) throw this.failure(error, stream.signal.aborted);
     } finally {
       stop.removeEventListener("abort", abort);
       abort();
     }
+    await sleep(POLL_MS, stop);
+    if (!stop.aborted) throw new Failed("unknown", `other tabs hold the connections to ${this.url}`);
   }
 }

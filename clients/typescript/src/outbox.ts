@@ -39,6 +39,7 @@ export class Outbox {
   readonly #store: Store;
   readonly #closing = new AbortController();
   readonly #listeners = new Set<() => void>();
+  readonly #handover: Handover;
   readonly #seen: Seen;
   /** The ids that the session may hold as unanswered. */
   readonly #tried = new Set<string>();
@@ -53,7 +54,8 @@ export class Outbox {
 
   private constructor(name: string, carrier: Carrier, store: Store) {
     [this.#name, this.#carrier, this.#store] = [name, carrier, store];
-    this.#seen = new Seen(new Handover(name, carrier.past));
+    this.#handover = new Handover(name, carrier.past);
+    this.#seen = new Seen(this.#handover);
   }
 
   /** @internal Use `Session.outbox`. */
@@ -152,9 +154,9 @@ export class Outbox {
       return this.#noteFailure(entry, new Failed(error.last, error.reason));
     }
     this.#contactUntil = performance.now() + CONTACT_LASTS_MS;
-    const session = past.token;
+    const [token, session] = [past.log.answerTo(entry.id), past.token];
     this.#report(undefined);
-    await this.#update((state) => state.noteAnswer(entry.id, session));
+    await this.#update((state) => state.noteAnswer(entry.id, token, session));
   }
 
   async #deliver(state: Queue, entry: Entry): Promise<void> {
@@ -203,6 +205,7 @@ export class Outbox {
       if (watch.accepts(event, false)) {
         const [covered, { current }] = [this.#state, this.#carrier.cluster.discovery];
         const state = await this.#update((state) => state.show(event, covered, current));
+        this.#carrier.past.noteStored(event.token, state.session);
         if (state.token !== event.token || state.entries.length > 0) return this.#report(undefined);
       }
       this.#report(undefined);
@@ -232,22 +235,25 @@ export class Outbox {
 
   async #storeAndTake(change?: (state: Queue) => void, viewed?: Queue): Promise<Queue> {
     let found = "";
+    let edits: string[] | undefined;
     const stored = await changeIfDifferent(this.#store, this.#name, (text) => {
       found = this.#state.session;
       if (text === this.#stored && !change) return text;
       const state = Queue.parse(text);
-      found = state.session;
+      [found, edits] = [state.session, state.answeredSince(this.#state)];
       if (this.#stored && state.writer !== this.#state.writer) state.followOn(this.#state);
       change?.(state);
+      if (state.session !== found && this.#carrier.past.mayHaveEdited) state.mixed += 1;
       return JSON.stringify(state);
     });
-    if (found && found !== this.#state.session) this.#carrier.past.resume(found, this.#state.session);
+    const isFound = found && found !== this.#state.session;
     if (stored !== this.#stored) {
       [this.#state, this.#stored, this.#isViewCurrent] = [Queue.parse(stored), stored, false];
       if (viewed) this.#seen.noteQueued(this.#state.entries.at(-1)!, viewed);
       this.#seen.noteState(this.#state);
       this.#announce();
     }
+    if (isFound) this.#handover.noteFound(found, edits);
     this.#releaseSettled();
     return this.#state;
   }

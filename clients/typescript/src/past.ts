@@ -37,6 +37,8 @@ export class Past {
   /** The ids of an outbox's edits that the caller has queued or been shown. The session sees no others that it sends. */
   readonly knownQueued = new Set<string>();
   replays: Replays;
+  /** Besides what an outbox has queued. */
+  mayHaveEdited: boolean;
   /** The caller has been shown a list, or has given a token. */
   hasSeen: boolean;
   /** How many lists the caller has got from the session, rather than from an outbox. */
@@ -49,21 +51,13 @@ export class Past {
 
   constructor(resumed: string) {
     for (const token of resumed.split(",").filter(Boolean)) this.#take(NOTHING_SENT, token, false);
-    this.hasSeen = resumed !== "";
+    this.hasSeen = this.mayHaveEdited = resumed !== "";
     this.log = new Log(resumed);
     this.replays = new Replays(resumed);
   }
 
   get token(): string {
     return [...this.#marks.keys()].join(",");
-  }
-
-  /** Takes in what another session needs. That includes `covered`, which may have been taken in before. */
-  resume(tokens: string, covered: string): void {
-    const needs = needsOf(tokens);
-    if (!needs) return;
-    this.log.noteResumed(needs, needsOf(covered));
-    this.resent(NOTHING_SENT, needs);
   }
 
   /** Takes a token that needs nothing, in place of others of that kind. */
@@ -104,12 +98,13 @@ export class Past {
   }
 
   /** Takes the token of an answer that is about to be handed to the caller. An `edit` enters the log at the same moment. */
-  async answered(sent: number, token: string, showsList: boolean, edit?: Entry): Promise<void> {
+  async answered(sent: number, token: string, showsList: boolean, edit?: Entry, isAside = false): Promise<void> {
     if (this.#watchTurn) await this.#watchTurn.ended;
     this.#take(sent, token, showsList);
     if (showsList) this.listsGiven += 1;
     this.replays.noteAnswer(token);
-    if (edit) this.log.noteAnswer(edit, token);
+    if (edit) this.mayHaveEdited ||= !seesNothing(token);
+    if (edit) this.log.noteAnswer(edit, token, isAside);
     if (edit && this.knownQueued.has(edit.edit.id)) this.see(editOf(token));
   }
 
@@ -127,15 +122,20 @@ export class Past {
   /** Takes the token of such a stream's next list, unless that may be older than an answer. Gives the new mark. */
   watched(sent: number, last: string, token: string, showsList: boolean, isGiven: boolean): number | undefined {
     if (!this.isCovered(sent, last, token)) return undefined;
-    if (isGiven || needsOf(token) === token) {
-      this.#take(this.#mark, token, showsList && isGiven);
-    } else {
-      for (const old of [...this.#marks.keys()].filter(seesNothing)) if (old !== needsOf(token)) this.#marks.delete(old);
-      this.#take(NOTHING_SENT, needsOf(token), false);
-    }
+    if (isGiven || needsOf(token) === token) this.#take(this.#mark, token, showsList && isGiven);
+    else this.#take(NOTHING_SENT, needsOf(token), false);
     // Not at once, or an answer that was held back could reach its caller before this list does.
     if (this.#watchTurn) setTimeout(this.#watchTurn.end);
     return this.#mark;
+  }
+
+  /** The token of an outbox's list stands for the needs before it if the store has taken that. Otherwise nobody needs it. */
+  noteStored(watched: string, stored: string): void {
+    const needs = [...this.#marks.keys()].filter(seesNothing);
+    const at = needs.indexOf(needsOf(watched));
+    if (at < 0) return;
+    if (watched === stored) for (const old of needs.slice(0, at)) this.#marks.delete(old);
+    else if (!stored.includes(watched)) this.#marks.delete(needs[at]!);
   }
 
   /** Holds answers back for a moment, so that a watch which they keep overtaking can show a list. */

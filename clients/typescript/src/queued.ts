@@ -11,6 +11,7 @@ import { inOrder, toList, type JsonList, type List } from "./shapes.js";
 
 export const MAX_ENTRIES = MAX_AFTER;
 const MAX_FAILURES = 1000;
+const MAX_ANSWERS = 16;
 /** No node takes a writer's edit after this long. */
 const OWED_MS = 30 * 86_400_000;
 
@@ -29,6 +30,8 @@ export interface Entry {
   unseen?: number[];
   /** How much of an item that it replaces it is expected to leave, since its view did not show that. */
   spared?: [item: string, quantity: number][];
+  /** The same of the texts that it removes, each as a `put`. */
+  sparedTexts?: Part[];
 }
 
 /** No node will take it any more. If an earlier copy went unanswered, that may have counted: the list tells. */
@@ -69,6 +72,10 @@ export class Queue {
   recalled: Entry[] = [];
   /** Oldest first. */
   former: Former[] = [];
+  /** How often `session` has come from one that may have made edits besides these. */
+  mixed = 0;
+  /** The latest, for a tab whose edit another has sent. */
+  answers: [id: string, token: string][] = [];
 
   static parse(text: string | undefined): Queue {
     const queue: Queue = Object.assign(new Queue(), JSON.parse(text ?? "{}"));
@@ -78,6 +85,19 @@ export class Queue {
 
   get pending(): Entry[] {
     return this.entries.filter((entry) => !entry.isAnswered);
+  }
+
+  /** The entries that take less than the store shows. What is expected of their items is only an estimate. */
+  get limited(): Entry[] {
+    return this.entries.filter(({ edit, token, unseen }) => takes(edit) !== "nothing" && (token !== this.token || unseen?.length));
+  }
+
+  /** The ids of all the edits that have been made under `session` since, if those are known. */
+  answeredSince(earlier: Queue): string[] | undefined {
+    if (this.writer !== earlier.writer || this.mixed !== earlier.mixed || this.queued - earlier.queued + earlier.entries.length > MAX_ENTRIES) return undefined;
+    const ids = ({ done, entries }: Queue) => [...done.map(([, id]) => id), ...entries.filter(({ isAnswered }) => isAnswered).map(({ id }) => id)];
+    const known = new Set(ids(earlier));
+    return ids(this).filter((id) => !known.has(id));
   }
 
   /** A copy that has other entries. */
@@ -90,7 +110,8 @@ export class Queue {
     if (this.entries.length >= MAX_ENTRIES) throw new Failed("too_large", `the outbox holds ${MAX_ENTRIES} edits; wait until it has sent them`);
     if (this.failed.length >= MAX_FAILURES) throw new Failed("too_large", `the outbox holds ${MAX_FAILURES} failed edits; dismiss them`);
     const entry: Entry = { number: this.queued + 1, edit, token: this.token, after: [], cluster: this.cluster, id: "", isAnswered: false };
-    if (takes(edit) !== "nothing" && !looksAlike(look(seen.expected(), edit), look(this.expected(), edit))) this.#bind(entry, seen);
+    const isAsSeen = () => about(edit, this.limited).length === 0 && looksAlike(look(seen.expected(), edit), look(this.expected(), edit));
+    if (takes(edit) !== "nothing" && !isAsSeen()) this.#bind(entry, seen);
     this.queued += 1;
     this.entries.push(entry);
   }
@@ -134,8 +155,11 @@ export class Queue {
     return limitedToSeen({ list, ...entry.edit, id: entry.id, token: entry.token, after, writer: this.writer, cluster: entry.cluster.id });
   }
 
-  noteAnswer(id: string, session: string): void {
-    for (const entry of this.#open(id)) [entry.isAnswered, this.session] = [true, session];
+  noteAnswer(id: string, token: string, session: string): void {
+    for (const entry of this.#open(id)) {
+      [entry.isAnswered, this.session] = [true, session];
+      this.answers = [...this.answers.slice(1 - MAX_ANSWERS), [id, token]];
+    }
   }
 
   noteFailure(id: string, code: Code, message: string): void {
@@ -169,8 +193,8 @@ export class Queue {
   /** The list as it will be, if nobody else edits it. */
   expected(): List {
     const list = toList(this.shown);
-    for (const { edit, spared = [] } of this.entries) {
-      for (const part of partsOf(edit)) apply(list, part);
+    for (const { edit, spared = [], sparedTexts = [] } of this.entries) {
+      for (const part of [...partsOf(edit), ...sparedTexts]) apply(list, part);
       for (const [item, quantity] of spared) apply(list, { op: "add", item, quantity });
     }
     const items = inOrder([...list.items].filter(([, quantity]) => quantity > 0));
@@ -214,6 +238,7 @@ export class Queue {
     [entry.token, entry.cluster, entry.after] = [seen.token, seen.cluster, gone.flatMap(({ number }) => ids.get(number) ?? [])];
     const unseen = notAmong(shown, present);
     [entry.unseen, entry.spared] = [unseen.map(({ number }) => number), this.#spared(entry.edit, seen, unseen)];
+    entry.sparedTexts = sparedTexts(entry.edit, this.expected(), seen.expected());
     this.#recall(entry, seen, ids);
   }
 
@@ -257,6 +282,13 @@ function notAmong(others: readonly Entry[], entries: readonly Entry[]): Entry[] 
 /** All that a list shows of an edit's items. */
 function look({ round, items, fields, itemFields }: List, edit: Change): unknown {
   return [round, ...[...itemsOf(edit)].map((item) => [items.get(item), item ? itemFields.get(item) : fields])];
+}
+
+function sparedTexts(edit: Change, now: List, then: List): Part[] {
+  const textIn = (list: List, { item, field }: Part) => (item === undefined ? list.fields : list.itemFields.get(item))?.get(field!);
+  const texts = [[undefined, now.fields] as const, ...now.itemFields].flatMap(([item, fields]) => Array.from(fields, ([field, text]) => ({ op: "put", item, field, text })));
+  for (const part of partsOf(edit)) apply(now, part);
+  return texts.filter((put) => textIn(now, put) === undefined && textIn(then, put) !== put.text);
 }
 
 function apply(list: List, { op, item, quantity, by, field, text }: Part): void {

@@ -78,6 +78,7 @@ export class Call {
   place = 0;
   /** A prepared edit comes after it. So it keeps its id, and if it fails it may yet be sent for that one's sake. */
   isNamed = false;
+  isSealed = false;
   /** An outbox sends it, and decides when the session has seen it. */
   isQueued = false;
   hasMetBehind = false;

@@ -1,7 +1,7 @@
 // An edit as every copy of it is sent, and as the text that every library writes and reads alike.
 //
 // An edit's id, body, token and `after` fix its meaning, so any copy may go to any node at any time. Its text is `edit.`
-// and then JSON in URL-safe Base64. That has no comma, and no node's token has a dot, so it can travel as a part of one.
+// and then JSON in URL-safe Base64. That has no comma, and no token begins so, so it can travel as a part of one.
 
 import { plainId } from "./clock.js";
 import { Failed } from "./errors.js";
@@ -13,9 +13,9 @@ type Terms = { id: string; token: string; after?: readonly string[]; only_seen?:
 
 /**
  * The body of the HTTP request, with `op` and the name of the `list` or `counter`.
- * Once it is stored, it has the id of the only `cluster` that it may go to.
+ * Once it is stored, it has the id of the only `cluster` that it may go to. A prepared one may carry the texts of `earlier` plain calls.
  */
-export type Sealed = Readonly<Change & Terms & { list?: string; counter?: string; cluster?: string }>;
+export type Sealed = Readonly<Change & Terms & { list?: string; counter?: string; cluster?: string; earlier?: readonly string[] }>;
 
 /** What an edit takes away: a decrease takes a part, and an edit that replaces what it has seen, all. */
 export type Takes = "nothing" | "part" | "all";

@@ -28,14 +28,14 @@ export class Seen {
   noteQueued(entry: Entry, viewed: Queue): void {
     this.handover.noteEntry(entry);
     // What it spares, the caller has not been shown.
-    this.#own = [...this.#since(viewed), { ...entry, spared: [] }];
+    this.#own = [...this.#since(viewed), { ...entry, spared: [], sparedTexts: [] }];
     if (this.#own.length >= MAX_ENTRIES) this.#viewed = undefined;
   }
 
   /** Whoever has seen a list has seen every state that looks the same. */
   noteState(state: Queue): void {
     this.handover.noteState(state);
-    if (this.#viewed && looksAlike(this.withOwn(this.#viewed).expected(), state.expected())) this.noteView(state, this.#listsGiven);
+    if (this.#viewed && state.limited.length === 0 && looksAlike(this.withOwn(this.#viewed).expected(), state.expected())) this.noteView(state, this.#listsGiven);
   }
 
   #since(viewed: Queue): Entry[] {

@@ -4,6 +4,7 @@
 
 import { Failed } from "./errors.js";
 import type { Node, Terms } from "./node.js";
+import { joined } from "./parts.js";
 import { ATTEMPT_MS } from "./retry.js";
 import { Stream, ownStream } from "./streams.js";
 import { IS_BROWSER, MAX_REQUEST_BYTES, believed, sizeOf, type Identity } from "./wire.js";
@@ -20,6 +21,8 @@ interface Share {
   list: string;
   token: string;
   stream: Stream;
+  /** It has failed beside another token of its list, which may have been to blame. */
+  isApart?: boolean;
 }
 
 export class SharedStream {
@@ -71,8 +74,9 @@ export class SharedStream {
         this.#noteServed();
         // A node refuses the whole request for one list's sake, and says which.
         const isOfAList = failure instanceof Failed && (failure.code === "invalid" || failure.code === "forbidden");
-        const blamed = isOfAList && shares[Number(/^lists\[(\d+)\]/.exec(failure.message)?.[1])];
-        for (const { stream } of blamed ? [blamed] : shares) stream.fail(failure);
+        const blamed = isOfAList && [...byList(shares).values()][Number(/^lists\[(\d+)\]/.exec(failure.message)?.[1])];
+        if (blamed) this.#blame(blamed, failure);
+        else for (const { stream } of shares) stream.fail(failure);
       });
       shares = shares.filter((share) => this.#shares.has(share));
     }
@@ -80,31 +84,53 @@ export class SharedStream {
 
   /** A share that joins later gets nothing from this request, whose events do not cover its token. */
   async #readOneRequest(shares: readonly Share[], stop: AbortSignal): Promise<void> {
-    const byName = new Map(shares.map((share) => [share.list, share]));
-    const body = JSON.stringify({ lists: shares.map(({ list, token }) => ({ list, token })) });
+    const byName = byList(shares);
+    const body = JSON.stringify({ lists: Array.from(byName, ([list, shares]) => ({ list, token: joined(tokensOf(shares)) })) });
     const terms = { timeoutMs: ATTEMPT_MS, deadline: Infinity, identity: this.#identity, staysUntil: Infinity };
     for await (const { data, isLabelled } of this.node.events("/v1/watch", body, terms, stop)) {
       if (stop.aborted) return;
       if (!Array.isArray(data)) continue;
       this.#noteServed();
-      const [share, event] = [byName.get(data[0]), believed(data[1], "list", isLabelled)];
-      if (share && !(event instanceof Failed)) share.token = event.token;
-      share?.stream.tell(event);
+      const [ofList, event] = [byName.get(data[0]) ?? [], believed(data[1], "list", isLabelled)];
+      if (event instanceof Failed) {
+        this.#blame(ofList, event);
+        continue;
+      }
+      for (const share of ofList) {
+        share.token = event.token;
+        share.stream.tell(event);
+      }
     }
+  }
+
+  #blame(shares: readonly Share[], failure: Failed): void {
+    if (tokensOf(shares).length <= 1) return shares.forEach(({ stream }) => stream.fail(failure));
+    for (const share of shares) share.isApart = true;
+    this.#stopReading();
+    this.#gathering ??= setTimeout(() => this.#reopen(), GATHER_MS);
   }
 }
 
-/** A request names each list once. */
+const tokensOf = (shares: readonly Share[]): string[] => [...new Set(shares.map(({ token }) => token))];
+
+function byList(shares: readonly Share[]): Map<string, Share[]> {
+  const lists = new Map<string, Share[]>();
+  for (const share of shares) lists.set(share.list, [...(lists.get(share.list) ?? []), share]);
+  return lists;
+}
+
+/** A request names each list once, with the tokens of all its shares. */
 function split(shares: Iterable<Share>): Share[][] {
-  const requests: { shares: Map<string, Share>; size: number }[] = [];
+  const requests: { lists: Map<string, Share[]>; size: number }[] = [];
   for (const share of shares) {
     const size = sizeOf(JSON.stringify([share.list, share.token]));
-    let request = requests.find((it) => !it.shares.has(share.list) && it.shares.size < MAX_LISTS && it.size + size <= MAX_REQUEST_BYTES / 2);
-    if (!request) requests.push((request = { shares: new Map(), size: 0 }));
-    request.shares.set(share.list, share);
+    const mustAvoid = (other: Share) => (share.isApart || other.isApart) && other.token !== share.token;
+    let request = requests.find((it) => !it.lists.get(share.list)?.some(mustAvoid) && it.lists.size < MAX_LISTS && it.size + size <= MAX_REQUEST_BYTES / 2);
+    if (!request) requests.push((request = { lists: new Map(), size: 0 }));
+    request.lists.set(share.list, [...(request.lists.get(share.list) ?? []), share]);
     request.size += size;
   }
-  return requests.map((request) => [...request.shares.values()]);
+  return requests.map((request) => [...request.lists.values()].flat());
 }
 
 const singles = new WeakMap<Node, { own: number; shared: SharedStream }>();

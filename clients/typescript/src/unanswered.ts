@@ -16,6 +16,8 @@ export interface Entry {
 }
 
 export class Unanswered {
+  /** The ids of those that were plain calls, of which no caller has stored a text. */
+  readonly unstored = new Set<string>();
   readonly #entries = new Map<string, Entry>();
   /** The ids of each item's entries, with their places. */
   readonly #byItem = new Map<string, Map<string, number>>();
@@ -60,6 +62,7 @@ export class Unanswered {
   pop(id: string): Entry | undefined {
     const entry = this.#entries.get(id);
     this.#entries.delete(id);
+    this.unstored.delete(id);
     for (const item of entry ? itemsOf(entry.edit) : []) {
       this.#byItem.get(item)?.delete(id);
       if (this.#byItem.get(item)?.size === 0) this.#byItem.delete(item);
@@ -69,6 +72,7 @@ export class Unanswered {
 
   clear(): void {
     this.#entries.clear();
+    this.unstored.clear();
     this.#byItem.clear();
   }
 

@@ -86,6 +86,10 @@ pub(crate) fn set_answered(call: &mut Call, tokens: String) {
     with_list_edit!(call, edit => edit.answered = tokens, Call::CounterAdd(add) => add.answered = tokens, _ => {})
 }
 
+pub(crate) fn is_resent(call: &Call) -> bool {
+    with_list_edit!(call, edit => !edit.answered.is_empty(), _ => false)
+}
+
 pub(crate) fn is_only_seen(call: &Call) -> bool {
     with_list_edit!(call, edit => edit.only_seen, _ => false)
 }

@@ -50,16 +50,24 @@ impl Past {
     pub fn resume(&self, token: &str) {
         let (mut log, mut state) = (self.log(), self.state());
         log.note_resumed(token, "");
+        log.may_have_edited = true;
         state.tokens.join(token);
         state.replays.note_resumed(token);
         state.has_seen = true;
     }
 
-    /// Takes in what another session needs. That includes `covered`, which may have been taken in before.
-    pub fn need(&self, tokens: &str, covered: &str) {
-        let (mut log, needs) = (self.log(), needs_of(tokens));
-        log.note_resumed(&needs, &needs_of(covered));
-        self.state().tokens.join(&needs);
+    pub fn need(&self, tokens: &str) {
+        self.state().tokens.join(tokens);
+    }
+
+    /// The token of an outbox's list stands for the needs before it if the store has taken that. Otherwise nobody needs it.
+    pub fn note_stored(&self, watched: &str, stored: &str) {
+        let (tokens, token) = (&mut self.state().tokens, needs_of(watched));
+        if watched == stored {
+            tokens.drop_before(&token, sees_nothing);
+        } else if !stored.contains(watched) {
+            tokens.drop_if(|it| sees_nothing(it) && it == token);
+        }
     }
 
     /// Takes a token that needs nothing.
@@ -152,14 +160,15 @@ impl Past {
     }
 
     /// The same for an edit. Whoever finds it in the token finds it in the log, and the other way round.
-    pub async fn edit_answered(&self, sent: Sent, token: &str, entry: Entry) {
+    pub async fn edit_answered(&self, sent: Sent, token: &str, entry: Entry, is_aside: bool) {
         self.let_watch_show().await;
         let mut log = self.log();
         self.state().take(sent, token, false);
         if log.known_queued.contains(entry.id()) {
             self.see(&edit_of(token));
         }
-        log.note_answer(entry, token);
+        log.may_have_edited |= !sees_nothing(token);
+        log.note_answer(entry, token, is_aside);
     }
 
     async fn let_watch_show(&self) {
@@ -190,7 +199,6 @@ impl Past {
             if is_given || needs == token {
                 state.take(everything, token, shows_list && is_given);
             } else {
-                state.tokens.drop_if(|it| sees_nothing(it) && it != needs);
                 state.tokens.join(&needs);
             }
             state.tokens.mark()

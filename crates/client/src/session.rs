@@ -128,6 +128,7 @@ impl Session {
                 format!("this is no prepared edit of {}; send the whole text that `prepare` gave", self.list);
             return Err(Error::refused(ErrorCode::Invalid, why));
         };
+        sending::unpack(self, &sealed);
         match sending::perform(self.clone(), sealed.edit, sending::Kind::Sealed(sealed.cluster)).await? {
             Answer::Edited(edited) => Ok(edited),
             _ => unreachable!("the pipeline gives only answers that fit their calls"),

@@ -85,6 +85,11 @@ impl Tokens {
         newer.all(|(_, token)| these.contains(&&*whole(token)) || needs_nothing(token))
     }
 
+    pub(crate) fn drop_before(&mut self, later: &str, goes: impl Fn(&str) -> bool) {
+        let end = self.held.iter().find(|it| *it.1 == *later).map(|it| it.0).unwrap_or_default();
+        self.held.retain(|(mark, token)| *mark >= end || !goes(token));
+    }
+
     pub(crate) fn drop_if(&mut self, goes: impl Fn(&str) -> bool) {
         self.held.retain(|(_, token)| !goes(token));
     }

@@ -1,6 +1,7 @@
 // What a shopper can do, and what to say if it does not work out. Each gives that notice, or none.
 
 import { type Decided, type Edit, type List, Refused, TrellisError, Unknown } from "trellis-client";
+import { noteClaimEnd } from "./claim-ends";
 import type { Item } from "./model";
 import { outbox, session, settings } from "./trellis";
 
@@ -33,7 +34,13 @@ export async function edit(edits: Edit | Edit[]): Action {
 
 export const claim = ({ key, name }: Item): Action =>
   order(
-    () => session.claim(key, shopper, { forSeconds: Number(seconds) }),
+    async () => {
+      const earliestEnd = Date.now() + 1000 * Number(seconds);
+      const decided = await session.claim(key, shopper, { forSeconds: Number(seconds) });
+      const end = decided.list?.claimEnds.get(key);
+      if (end && decided.outcome.verdict === "won") noteClaimEnd(end, earliestEnd);
+      return decided;
+    },
     ({ outcome: { verdict, holder, round, position } }) => {
       if (verdict === "absent") return { words: "That item is no longer on the list.", until: (list) => list.round > round };
       // A second try loses to the shopper's own first one.

@@ -1,4 +1,5 @@
 import { type Action, claim, edit, release } from "./actions";
+import { millisLeft } from "./claim-ends";
 import { Avatar, SlowButton, Text } from "./controls";
 import { useNow } from "./hooks";
 import { addOne, type Item, removeItem, rename, setNote, takeOne } from "./model";
@@ -64,7 +65,7 @@ export function Row({ item, claimEnd, isPending, isDuplicate, run }: Props) {
  * goes by the clock, and stops saying "You have it" a tick early.
  */
 function Holder({ name, end = Infinity }: { name: string; end?: number }) {
-  const seconds = Math.floor((end - useNow()) / 1000);
+  const seconds = Math.floor(millisLeft(end, useNow()) / 1000);
   const [isMe, isOver] = [name === settings.shopper, seconds < 1];
   const left = isOver ? "Time is up" : seconds < 60 ? `${seconds} s left` : `${Math.round(seconds / 60)} min left`;
   return (

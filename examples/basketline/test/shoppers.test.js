@@ -285,9 +285,15 @@ test("a + that a removal has not seen keeps the item's latest name", async (t) =
   for (const { sees } of [ann, bob]) await sees("Limes | 1");
 });
 
-test("a shopper without a signal is not told that he has what another has won since", async (t) => {
+test("a shopper with a slow clock and no signal is not told that he has what another has won since", async (t) => {
   const [ann, bob] = await coupleWith(t, ["Tea"], { seconds: 10 });
+  await bob.page.addInitScript(() => {
+    const { now } = Date;
+    Date.now = () => now() - 600_000;
+  });
+  await bob.page.reload();
   await claims(bob, "Tea");
+  await bob.row("Tea").locator(".claim[aria-busy=false]").waitFor();
   // Going offline leaves a stream open, so the page is loaded anew.
   await bob.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
   await bob.signal(false);

@@ -17,6 +17,7 @@ from .sealed import (
     Edit,
     items_of,
     limited_to_seen,
+    split_earlier,
     takes,
     to_text,
     without,
@@ -27,6 +28,7 @@ from .wire import Json
 
 # An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them.
 MAX_ROUNDS = 3
+MAX_CARRIED = 64
 # After these an edit would fail in the same way for ever, so the next call under its id starts afresh.
 STARTS_AFRESH = frozenset(["stale_token", "session_lost"])
 # No copy of an edit that is refused so can count, and yet a node would wait for it. It does not wait for an expired id.
@@ -53,16 +55,17 @@ class Editor:
             self.adopt(edit, past.log.answers(), place)
             for call in calls:
                 call.is_named = True
-        return text
+        return to_text({**edit, "earlier": earlier}) if (earlier := self._unstored(past, edit, calls)) else text
 
     def adopt(self, edit: Edit, knew: int = 0, place: int = 0) -> None:
         """Makes a sealed edit one of the session's own, which later edits of its item come after."""
-        log = self._past.get().log
+        log, edit = self._past.get().log, self._unpack(edit)
         self._cluster.first_copies.remember(edit)
         log.note_unanswered(Entry(edit, place or log.unanswered.next_place(), knew))
 
     async def perform(self, call: Call, is_sealed: bool) -> None:
         past = self._past.get()
+        call.edit, call.is_sealed = self._unpack(call.edit) if is_sealed else call.edit, is_sealed
         call.place, runs = past.log.unanswered.next_place(), past.order.join(call.edit)
         past.under_way[call.place] = call
         try:
@@ -76,10 +79,25 @@ class Editor:
             past.order.leave(runs)
             if call.is_named and not past.log.get(call.id):
                 self._keep_for_later(past, call)
+            if not is_sealed and past.log.unanswered.get(call.id):
+                past.log.unanswered.unstored.add(call.id)
 
     async def resend(self, stranded: Call) -> bool:
         """Sends the session's edits to the node that has said `session_unreachable`. Says whether it has a new token."""
-        latest, sent = await self._token_to_send(stranded)
+        has_resent, past = False, self._past.get()
+        for _ in range(MAX_ROUNDS):
+            latest, sent = await self._token_to_send(stranded)
+            if not (tokens := await self._resend_under(stranded, latest)):
+                break
+            # A token that has come meanwhile, as from a watch, still needs the old copies.
+            has_resent, is_done = True, past.is_covered(sent)
+            past.resent(sent, tokens)
+            if is_done:
+                break
+        return has_resent
+
+    async def _resend_under(self, stranded: Call, latest: str) -> str:
+        """Gives the tokens that stand for `latest`, if there are any."""
         answered, tokens = self._past.get().log.to_resend()
         copies, ids = self._past.get().log.copies_under(latest), {entry.edit["id"] for entry in answered}
         removals = ByItem(entry for entry in answered if takes(entry.edit) == "all")
@@ -97,11 +115,10 @@ class Editor:
                     # So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
                     tokens.append(old.token)
                 else:
-                    return False
-        if has_resent := bool(copies):
-            self._past.get().resent(sent, joined([*tokens, *copies.values(), *filter(needs_nothing, sight_of(latest).split(","))]))
-            copies.clear()
-        return has_resent
+                    return ""
+        new = joined([*tokens, *copies.values(), *filter(needs_nothing, sight_of(latest).split(","))]) if copies else ""
+        copies.clear()
+        return new
 
     async def _send(self, past: Past, call: Call, is_sealed: bool) -> None:
         try:
@@ -163,10 +180,30 @@ class Editor:
 
     def _keep_for_later(self, past: Past, call: Call) -> None:
         """For a call that has failed without a trace, though a prepared edit waits for it."""
-        edit = call.edit if "token" in call.edit else self._bound(call.edit, past.token(), call.place)
-        edit = self._with_cluster(limited_to_seen(edit) if past.has_seen else edit)
-        self.adopt(edit, place=call.place)
+        self.adopt(edit := self._sealed_now(past, call), place=call.place)
         call.handover = to_text(edit)
+
+    def _sealed_now(self, past: Past, call: Call) -> Edit:
+        edit = call.edit
+        if "token" not in edit:
+            earlier = [it.id for it in past.under_way.values() if it.place < call.place and it.is_named and _must_follow(edit, it.edit)]
+            edit = self._bound(edit, past.token(), call.place, earlier)
+        return self._with_cluster(limited_to_seen(edit) if past.has_seen else edit)
+
+    def _unstored(self, past: Past, edit: Edit, calls: list[Call]) -> list[str]:
+        """The texts of the plain calls that a prepared edit names. After a crash, nobody else could send those."""
+        unanswered = past.log.unanswered
+        failed = [self._with_cluster(it.edit) for id in edit.get("after", []) if id in unanswered.unstored and (it := unanswered.get(id))]
+        plain = [call for call in calls if not call.is_sealed]
+        earlier = failed + [self._sealed_now(past, call) for call in plain[-MAX_CARRIED:]]
+        return [to_text({**it, "writer": edit.get("writer")}) for it in earlier[-MAX_CARRIED:]]
+
+    def _unpack(self, prepared: Edit) -> Edit:
+        log, (edit, earlier) = self._past.get().log, split_earlier(prepared)
+        for it in earlier:
+            if not log.get(it["id"]):
+                log.note_unanswered(Entry(it, log.unanswered.next_place(), is_refused=True))
+        return edit
 
     def _recall(self, call: Call) -> bool:
         """Gives a repeat the terms of its first copy, if those are known."""
@@ -228,8 +265,12 @@ class Editor:
                 break
             aside = call.aside(_not_after(entry.edit, void), entry.doubt)
             try:
-                await self._cluster.send_edit(aside, self._path, yields_on="behind")
-                call.node = aside.node
+                token = (await self._cluster.send_edit(aside, self._path, yields_on="behind"))["token"]
+                call.node, past = aside.node, self._past.get()
+                # In a rescue, its token would need what is out of reach.
+                if not ("answered" in call.edit or entry.is_refused or past.log.answer_to(aside.id)):
+                    token = needs_of(token) if aside.id in past.known_queued else token
+                    await past.edit_answered(NOTHING_SENT, token, aside.edit, entry.knew, is_aside=True)
             except Failed as failure:
                 if _is_never_taken(failure):
                     void.add(aside.id)

@@ -5,8 +5,8 @@ Of all else that the outbox holds, the session has only the part of a token that
 
 from dataclasses import dataclass, replace
 
-from .parts import edit_of, sight_of
-from .past import Past
+from .parts import edit_of, needs_of, sight_of
+from .past import NOTHING_SENT, Past
 from .queued import Entry, Queue
 from .unanswered import Entry as Unanswered
 
@@ -23,6 +23,15 @@ class Handover:
         self._name, self._past = name, past
         self._viewed = Queue()
         self._known: dict[int, Known] = {}
+        self._kept = ""
+
+    def note_found(self, session: str, edits: set[str] | None) -> None:
+        """Another process has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself."""
+        if needs := needs_of(session):
+            if edits is None or not all(map(self._past.log.answer_to, edits)):
+                self._past.log.note_resumed(needs, covered=self._kept)
+                self._kept = needs
+            self._past.resent(NOTHING_SENT, needs)
 
     def note_view(self, state: Queue) -> None:
         if state is self._viewed:
@@ -52,10 +61,12 @@ class Handover:
 
     def _hand_over(self, entry: Entry, state: Queue) -> str:
         log = self._past.log
-        if answer := log.answer_to(entry.id):
+        if not (answer := log.answer_to(entry.id)) and (answer := dict(state.answers).get(entry.id, "")):
+            log.note_answer(state.sealed(self._name, entry), 0, answer)
+        if answer:
             self._past.see(edit_of(answer))
         else:
-            # Another process has had the answer.
+            # Another process had the answer, too long ago.
             log.note_unanswered(Unanswered(state.sealed(self._name, entry), log.unanswered.next_place()))
         return edit_of(answer)
 

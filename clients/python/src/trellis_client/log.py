@@ -40,8 +40,9 @@ class Log:
         if new.edit["id"] not in self._answered:
             self.unanswered.note(new)
 
-    def note_answer(self, edit: Edit, knew: int, token: str) -> None:
-        if known := self.unanswered.pop(edit["id"]):
+    def note_answer(self, edit: Edit, knew: int, token: str, is_aside: bool = False) -> None:
+        """One that was sent for another's sake had no turn. So an edit whose token is older may have yet to name it."""
+        if known := (self.unanswered.get if is_aside else self.unanswered.pop)(edit["id"]):
             knew = max(knew, known.knew)
         if edit["id"] not in self._answered:
             self._answers += 1
@@ -53,8 +54,13 @@ class Log:
             self._kept, self._unknown_until = {}, self._answers
 
     def to_resend(self) -> tuple[list[Entry], list[str]]:
-        """The answered edits, and tokens for all others that the session has made."""
-        return [] if self._unknown_until else list(self._answered.values()), list(self._kept.values())
+        """The answered edits, each after those that it names, and tokens for all others that the session has made."""
+        ordered: list[Entry] = []
+        met: set[str] = set()
+        for id, entry in self._answered.items():
+            if id not in met and not self._unknown_until:
+                ordered += [*self._needed_by(entry.edit, met), entry]
+        return [self._answered[it.edit["id"]] for it in ordered if it.edit["id"] in self._answered], list(self._kept.values())
 
     def copies_under(self, token: str) -> dict[str, str]:
         """The tokens of the new copies so far, by id. A rescue that has run out of time goes on from these."""
@@ -64,7 +70,11 @@ class Log:
 
     def needed_by(self, edit: Edit) -> list[Entry]:
         """The known edits that a node must have before this one, each after those that it names itself."""
-        needed, met = [], {edit["id"]}
+        return self._needed_by(edit, set())
+
+    def _needed_by(self, edit: Edit, met: set[str]) -> list[Entry]:
+        met.add(edit["id"])
+        needed = []
         path = [(Entry(edit), iter(edit.get("after", [])))]
         while path:
             if (id := next((id for id in path[-1][1] if id not in met), None)) is None:

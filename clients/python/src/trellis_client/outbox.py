@@ -71,7 +71,8 @@ class AsyncOutbox:
 
     def __init__(self, name: str, carrier: Carrier, store: Store) -> None:
         self._name, self._carrier, self._store = name, carrier, store
-        self._state, self._text, self._seen = Queue(), "", Seen(Handover(name, carrier.past))
+        self._handover = Handover(name, carrier.past)
+        self._state, self._text, self._seen = Queue(), "", Seen(self._handover)
         self._contact_until = 0.0
         # The ids that the session may hold as unanswered.
         self._tried: set[str] = set()
@@ -183,7 +184,8 @@ class AsyncOutbox:
         except Unknown as error:
             return await self._note_failure(entry, Failed(error.last, error.reason))
         self._contact_until, self._problem = time.monotonic() + CONTACT_LASTS_SECONDS, None
-        await self._update(partial(Queue.note_answer, id=entry.id, session=self._carrier.past.token()))
+        past = self._carrier.past
+        await self._update(partial(Queue.note_answer, id=entry.id, token=past.log.answer_to(entry.id), session=past.token()))
 
     async def _deliver(self, state: Queue, entry: Entry) -> None:
         async def send(entry: Entry) -> None:
@@ -243,9 +245,14 @@ class AsyncOutbox:
             while True:
                 if watch.accepts(event := await watch.candidate(), is_given=False):
                     self._problem, cluster = None, self._carrier.cluster.discovery.current()
-                    state = await self._update(partial(Queue.show, event=event, covered=self._state, cluster=cluster))
+                    storing = self._update(partial(Queue.show, event=event, covered=self._state, cluster=cluster))
+                    state = await asyncio.shield(spawn(self._tell_session(event["token"], storing)))
                     if state.token != event["token"] or state.entries:
                         return
+
+    async def _tell_session(self, watched: str, storing: Awaitable[Queue]) -> Queue:
+        self._carrier.past.note_stored(watched, (state := await storing).session)
+        return state
 
     async def _check_cluster(self) -> bool:
         """It takes another cluster's list only once that has replaced its own. Says whether one has."""
@@ -270,29 +277,32 @@ class AsyncOutbox:
 
     async def _store_and_take(self, change: Callable[[Queue], None] | None, viewed: Queue | None) -> Queue:
         found = ""
+        edits: set[str] | None = None
 
         def changed(text: str | None) -> str:
-            nonlocal found
+            nonlocal found, edits
             if text == self._text and not change:
                 found = self._state.session
                 return self._text
             state = Queue.parse(text)
-            found = state.session
+            found, edits = state.session, state.answered_since(self._state)
             if self._text and state.writer != self._state.writer:
                 state.follow_on(self._state)
             if change:
                 change(state)
+            state.mixed += state.session != found and self._carrier.past.may_have_edited
             return state.text()
 
         async with self._storing:
             text = await in_thread(lambda: change_if_different(self._store, self._name, changed))
-            if found not in ("", self._state.session):
-                self._carrier.past.resume(found, self._state.session)
+            is_found = found not in ("", self._state.session)
             if is_news := text != self._text:
                 self._state, self._text = Queue.parse(text), text
                 if viewed:
                     self._seen.note_queued(self._state.entries[-1], viewed)
                 self._seen.note_state(self._state)
+            if is_found:
+                self._handover.note_found(found, edits)
             self._release_settled()
         if change or is_news:
             self._announce()

@@ -38,6 +38,8 @@ class Past:
         self._mark = NOTHING_SENT
         # The caller has been shown a list, or has given a token.
         self.has_seen = bool(resumed)
+        self.may_have_edited = bool(resumed)
+        """Besides what an outbox has queued."""
         self.replays = Replays(resumed)
         for token in filter(None, resumed.split(",")):
             self._take(NOTHING_SENT, token, shows_list=False)
@@ -58,12 +60,6 @@ class Past:
 
     def token(self) -> str:
         return ",".join(self._marks)
-
-    def resume(self, tokens: str, covered: str) -> None:
-        """Takes in what another session needs. That includes `covered`, which may have been taken in before."""
-        if needs := needs_of(tokens):
-            self.log.note_resumed(needs, needs_of(covered))
-            self.resent(NOTHING_SENT, needs)
 
     def see(self, token: str, covered: Iterable[str] = ()) -> None:
         """Takes a token that needs nothing, in place of others of that kind."""
@@ -106,10 +102,11 @@ class Past:
         self.lists_given += shows_list
         self.replays.note_answer(token)
 
-    async def edit_answered(self, sent: int, token: str, edit: Edit, knew: int) -> None:
+    async def edit_answered(self, sent: int, token: str, edit: Edit, knew: int, is_aside: bool = False) -> None:
         """The same for an edit. Whoever finds it in the token finds it in the log, and the other way round."""
         await self._let_watch_show()
-        self.log.note_answer(edit, knew, token)
+        self.may_have_edited |= not sees_nothing(token)
+        self.log.note_answer(edit, knew, token, is_aside)
         self._take(sent, token, shows_list=False)
         if edit["id"] in self.known_queued:
             self.see(edit_of(token))
@@ -135,11 +132,18 @@ class Past:
             self._take(self._mark, token, shows_list and is_given)
         else:
             self._take(NOTHING_SENT, needs_of(token), shows_list=False)
-            for old in set(filter(sees_nothing, self._marks)) - {needs_of(token)}:
-                del self._marks[old]
         if self._watch_turn:
             self._watch_turn.cancel()
         return self._mark
+
+    def note_stored(self, watched: str, stored: str) -> None:
+        """The token of an outbox's list stands for the needs before it if the store has taken that. Otherwise nobody needs it."""
+        if sees_nothing(token := needs_of(watched)) and token in self._marks:
+            if watched == stored:
+                for old in list(filter(sees_nothing, takewhile(lambda it: it != token, self._marks))):
+                    del self._marks[old]
+            elif watched not in stored:
+                del self._marks[token]
 
     def give_watch_a_turn(self) -> None:
         """Holds answers back for a moment, so that a watch which they keep overtaking can show a list."""

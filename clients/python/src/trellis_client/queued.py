@@ -17,6 +17,7 @@ from .wire import Json
 
 MAX_ENTRIES = MAX_AFTER
 MAX_FAILURES = 1000
+MAX_ANSWERS = 16
 # No node takes a writer's edit after this long.
 OWED_MILLIS = 30 * 86_400_000
 # Earlier releases may share the store, and refuse an unknown field anywhere but in `shown`. So newer fields go there.
@@ -39,6 +40,8 @@ class Entry:
     """The numbers of its item's earlier entries that its view did not show."""
     spared: dict[str, int] = field(default_factory=dict)
     """How much of an item that it replaces it is expected to leave, since its view did not show that."""
+    spared_texts: list[Json] = field(default_factory=list)
+    """The same of the texts that it removes, each as a `put`."""
 
 
 @dataclass
@@ -74,6 +77,10 @@ class Queue:
     """Those of them that an entry names, in case a node lacks them. Each has all that it names in its `after`."""
     former: list[Former] = field(default_factory=list)
     """Oldest first."""
+    mixed: int = 0
+    """How often `session` has come from one that may have made edits besides these."""
+    answers: list[tuple[str, str]] = field(default_factory=list)
+    """The latest ids and tokens, for a process whose edit another has sent."""
 
     @staticmethod
     def parse(text: str | None) -> "Queue":
@@ -82,16 +89,28 @@ class Queue:
         entries = [Entry(**_typed(it), **more.get("entries", {}).get(str(it["number"]), {})) for it in stored.get("entries", [])]
         recalled = [Entry(**_typed(it)) for it in more.get("recalled", [])]
         former = [Former(**{**_typed(it), "owed": [Entry(**_typed(entry)) for entry in it["owed"]]}) for it in more.get("former", [])]
-        return Queue(**{**_typed(stored), "entries": entries, "done": more.get("done", []), "recalled": recalled, "former": former})
+        newer = {name: more[name] for name in more.keys() & {"done", "mixed", "answers"}} | {"recalled": recalled, "former": former}
+        return Queue(**{**_typed(stored), "entries": entries, **newer})
 
     def text(self) -> str:
         stored, entries = dict(vars(self)), [dict(vars(entry)) for entry in self.entries]
-        of_entries = {entry["number"]: {name: entry.pop(name) for name in ("unseen", "spared")} for entry in entries}
-        more = {name: stored.pop(name) for name in ("done", "recalled", "former")} | {"entries": of_entries}
+        of_entries = {entry["number"]: {name: entry.pop(name) for name in ("unseen", "spared", "spared_texts")} for entry in entries}
+        more = {name: stored.pop(name) for name in ("done", "recalled", "former", "mixed", "answers")} | {"entries": of_entries}
         return json.dumps({**stored, "shown": {**self.shown, MORE: more}, "entries": entries}, default=vars, separators=(",", ":"))
 
     def pending(self) -> list[Entry]:
         return [entry for entry in self.entries if not entry.is_answered]
+
+    def limited(self) -> list[Entry]:
+        """The entries that take less than the store shows. What is expected of their items is only an estimate."""
+        return [entry for entry in self.entries if takes(entry.edit) != "nothing" and (entry.token != self.token or entry.unseen)]
+
+    def answered_since(self, earlier: "Queue") -> set[str] | None:
+        """The ids of all the edits that have been made under `session` since, if those are known."""
+        if (self.writer, self.mixed) != (earlier.writer, earlier.mixed) or self.queued - earlier.queued + len(earlier.entries) > MAX_ENTRIES:
+            return None
+        now, then = ({id for _, id in it.done} | {entry.id for entry in it.entries if entry.is_answered} for it in (self, earlier))
+        return now - then
 
     def push(self, edit: Json, seen: "Queue") -> None:
         """`seen` is the state that the caller was last shown. It alone says what the edit takes away."""
@@ -100,7 +119,7 @@ class Queue:
         if len(self.failed) >= MAX_FAILURES:
             raise Failed("too_large", f"the outbox holds {MAX_FAILURES} failed edits; dismiss them")
         entry = Entry(self.queued + 1, edit, self.token, [], self.cluster)
-        if takes(edit) != "nothing" and _look(seen.expected(), edit) != _look(self.expected(), edit):
+        if takes(edit) != "nothing" and (_about(edit, self.limited()) or _look(seen.expected(), edit) != _look(self.expected(), edit)):
             self._bind(entry, seen)
         self.queued += 1
         self.entries.append(entry)
@@ -141,9 +160,10 @@ class Queue:
         terms = {"id": entry.id, "token": entry.token, "after": after, "writer": self.writer, "cluster": entry.cluster.id}
         return limited_to_seen({"list": name, **entry.edit, **terms})
 
-    def note_answer(self, id: str, session: str) -> None:
+    def note_answer(self, id: str, token: str, session: str) -> None:
         for entry in self._open(id):
             entry.is_answered, self.session = True, session
+            self.answers = [*self.answers, (id, token)][-MAX_ANSWERS:]
 
     def note_failure(self, id: str, code: str, message: str) -> None:
         for entry in self._open(id):
@@ -174,7 +194,7 @@ class Queue:
         """The list as it will be, if nobody else edits it."""
         expected = {"fields": {}, "item_fields": {}, **copy.deepcopy(self.shown)}
         for entry in self.entries:
-            for part in parts_of(entry.edit):
+            for part in parts_of(entry.edit) + entry.spared_texts:
                 _apply(expected, part)
             for item, quantity in entry.spared.items():
                 _apply(expected, {"op": "add", "item": item, "quantity": quantity})
@@ -222,7 +242,7 @@ class Queue:
             raise Failed("stale_token", "too much has been queued since the last view; look at the view again")
         entry.token, entry.cluster, entry.after = seen.token, seen.cluster, [ids[it.number] for it in gone if it.number in ids]
         entry.unseen = sorted(present_numbers - shown_numbers)
-        entry.spared = self._spared(entry, seen)
+        entry.spared, entry.spared_texts = self._spared(entry, seen), _spared_texts(entry.edit, self.expected(), seen.expected())
         self._recall(entry, seen, ids)
 
     def _recall(self, entry: Entry, seen: "Queue", ids: dict[int, str]) -> None:
@@ -259,6 +279,15 @@ def _look(shown: Json, edit: Json) -> object:
     """All that a list shows of an edit's items."""
     fields = {**shown["item_fields"], "": shown["fields"]}
     return shown["round"], {item: (shown["items"].get(item), fields.get(item)) for item in items_of(edit)}
+
+
+def _spared_texts(edit: Json, now: Json, then: Json) -> list[Json]:
+    def texts(shown: Json) -> dict[tuple[str, str], str]:
+        return {(item, name): text for item, fields in {**shown["item_fields"], "": shown["fields"]}.items() for name, text in fields.items()}
+
+    seen, left = texts(then), texts(Queue(shown=now, entries=[Entry(0, edit, "", [], KnownCluster())]).expected())
+    spared = [(*key, text) for key, text in texts(now).items() if key not in left and seen.get(key) != text]
+    return [{"op": "put", "item": item or None, "field": name, "text": text} for item, name, text in spared]
 
 
 def _apply(shown: Json, part: Json) -> None:

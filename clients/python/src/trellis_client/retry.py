@@ -79,6 +79,7 @@ class Call:
     """Of an edit: in its session's order."""
     is_named: bool = False
     """A prepared edit comes after it. So it keeps its id, and if it fails it may yet be sent for that one's sake."""
+    is_sealed: bool = False
     is_queued: bool = False
     """An outbox sends it, and decides when the session has seen it."""
     has_met_behind: bool = False

@@ -28,14 +28,14 @@ class Seen:
     def note_queued(self, entry: Entry, viewed: Queue) -> None:
         self._handover.note_entry(entry)
         # What it spares, the caller has not been shown.
-        self._own = [*self._since(viewed), replace(entry, spared={})]
+        self._own = [*self._since(viewed), replace(entry, spared={}, spared_texts=[])]
         if len(self._own) >= MAX_ENTRIES:
             self._viewed = None
 
     def note_state(self, state: Queue) -> None:
         """Whoever has seen a list has seen every state that looks the same."""
         self._handover.note_state(state)
-        if self._viewed and self.with_own(self._viewed).expected() == state.expected():
+        if self._viewed and not state.limited() and self.with_own(self._viewed).expected() == state.expected():
             self._viewed = state
             self._handover.note_view(state)
 

@@ -30,10 +30,12 @@ class Unanswered:
         # The ids of each item's entries, with their places.
         self._by_item: dict[str, dict[str, int]] = {}
         self._last_place = 0
+        self.unstored: set[str] = set()
+        """The ids of those that were plain calls, of which no caller has stored a text."""
 
     def copy(self) -> "Unanswered":
         copy = Unanswered()
-        copy._last_place = self._last_place
+        copy._last_place, copy.unstored = self._last_place, self.unstored.copy()
         for entry in self._entries.copy().values():
             copy._add(entry)
         return copy
@@ -72,6 +74,7 @@ class Unanswered:
 
     def pop(self, id: str) -> Entry | None:
         entry = self._entries.pop(id, None)
+        self.unstored.discard(id)
         for item in items_of(entry.edit) & self._by_item.keys() if entry else ():
             self._by_item[item].pop(id, None)
             if not self._by_item[item]:
@@ -79,7 +82,7 @@ class Unanswered:
         return entry
 
     def clear(self) -> None:
-        self._entries, self._by_item = {}, {}
+        self._entries, self._by_item, self.unstored = {}, {}, set()
 
     def _add(self, entry: Entry) -> None:
         # A counter's edits have no item, and no order.

@@ -5,10 +5,12 @@ use std::time::Instant;
 use trellis_api::ErrorCode;
 use trellis_api::request::Call;
 
+use super::log::Entry;
 use super::validity::is_oversize;
 use crate::client::Ended;
+use crate::parts::needs_of;
 use crate::terms::Terms;
-use crate::{Session, call, retry};
+use crate::{CallExt, Sent, Session, call, retry};
 
 /// An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them.
 const MAX_ROUNDS: usize = 3;
@@ -41,12 +43,30 @@ async fn deliver_earlier(session: &Session, edit: &mut Call, terms: &mut Terms) 
         let ended =
             session.submit(Terms { yields_on: Some(ErrorCode::Behind), ..terms.aside(doubt) }, copy).await;
         match ended.result {
-            Ok(_) => terms.trail.link = ended.trail.link,
+            Ok(answer) => {
+                terms.trail.link = ended.trail.link;
+                // In a rescue, its token would need what is out of reach.
+                if !call::is_resent(edit) {
+                    note_aside(session, ended.call, call::token_of(&answer)).await;
+                }
+            }
             Err(error) if is_never_taken(&ended.call, error.last().code()) => void.push(id),
             Err(_) => {}
         }
     }
     strike(edit, &void);
+}
+
+async fn note_aside(session: &Session, edit: Call, token: &str) {
+    let (knew, token) = {
+        let (log, id) = (session.past.log(), edit.id().unwrap_or_default());
+        let Some(known) = log.unanswered.get(id).filter(|it| !it.is_refused && log.answer_to(id).is_none())
+        else {
+            return;
+        };
+        (known.entry.knew, if log.known_queued.contains(id) { needs_of(token) } else { token.into() })
+    };
+    session.past.edit_answered(Sent::default(), &token, Entry { edit: edit.into(), knew }, true).await;
 }
 
 fn strike(edit: &mut Call, void: &[String]) {

@@ -20,6 +20,8 @@ pub(crate) struct Log {
     pub under_way: BTreeMap<u64, Arc<UnderWay>>,
     /// The ids of an outbox's edits that the caller has queued or been shown. The session sees no others that it sends.
     pub known_queued: HashSet<String>,
+    /// Besides what an outbox has queued.
+    pub may_have_edited: bool,
     /// In the order of their answers, until a majority is known to have them.
     answered: VecDeque<Answered>,
     /// The numbers of those, by id.
@@ -69,8 +71,9 @@ impl Log {
         }
     }
 
-    pub fn note_answer(&mut self, mut entry: Entry, token: &str) {
-        if let Some(known) = self.unanswered.remove(entry.id()) {
+    /// One that was sent for another's sake had no turn. So an edit whose token is older may have yet to name it.
+    pub fn note_answer(&mut self, mut entry: Entry, token: &str, is_aside: bool) {
+        if !is_aside && let Some(known) = self.unanswered.remove(entry.id()) {
             entry.knew = entry.knew.max(known.entry.knew);
         }
         if !self.numbers.contains_key(entry.id()) {
@@ -101,10 +104,14 @@ impl Log {
         }
     }
 
-    /// The answered edits, and tokens for all others that the session has made.
+    /// The answered edits, each after those that it names, and tokens for all others that the session has made.
     pub fn to_resend(&self) -> Option<(Vec<Answered>, Vec<String>)> {
         let kept = self.kept.iter().map(|(_, token)| token.clone());
-        self.unknown_until.is_none().then(|| (self.answered.iter().cloned().collect(), kept.collect()))
+        let mut met = HashSet::new();
+        let ordered = self.answered.iter().flat_map(|it| self.ending_in(&it.entry.edit, &mut met));
+        self.unknown_until
+            .is_none()
+            .then(|| (ordered.filter_map(|id| self.answered(&id)).cloned().collect(), kept.collect()))
     }
 
     /// The tokens of the new copies so far, by id. A rescue that has run out of time goes on from these.
@@ -139,9 +146,15 @@ impl Log {
 
     /// The ids of the known edits that a node must have before this one, each after those that it names itself.
     pub fn needed_by(&self, edit: &Call) -> Vec<String> {
-        let own = edit.id().unwrap_or_default();
-        let (mut needed, mut met) = (Vec::new(), HashSet::from([own]));
-        let mut path = vec![(own, call::after(edit).iter())];
+        let mut needed = self.ending_in(edit, &mut HashSet::new());
+        needed.pop();
+        needed
+    }
+
+    /// The same with its own, but without those that have been `met`.
+    fn ending_in<'a>(&'a self, edit: &'a Call, met: &mut HashSet<&'a str>) -> Vec<String> {
+        let (own, mut needed) = (edit.id().unwrap_or_default(), Vec::new());
+        let mut path = Vec::from_iter(met.insert(own).then(|| (own, call::after(edit).iter())));
         while let Some((id, named)) = path.last_mut() {
             match named.find(|id| met.insert(id)) {
                 Some(id) => path.extend(self.get(id).map(|(it, _)| (it.id(), call::after(&it.edit).iter()))),
@@ -151,7 +164,6 @@ impl Log {
                 }
             }
         }
-        needed.pop();
         needed
     }
 

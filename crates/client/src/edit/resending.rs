@@ -16,12 +16,27 @@ use crate::parts::{edit_of, joined, needs_nothing, needs_of, sees_nothing, sight
 use crate::terms::Terms;
 use crate::{Session, call};
 
+const MAX_ROUNDS: usize = 3;
 const MAX_TOGETHER: usize = 256;
 
 /// Says whether the session has a new token. `terms` are those of the call that got `session_unreachable`.
 pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
-    let Ok((latest, sent)) = session.token_to_send(terms.deadline).await else { return false };
-    let Some((answered, mut tokens)) = session.past.log().to_resend() else { return false };
+    for round in 0..MAX_ROUNDS {
+        let Ok((latest, sent)) = session.token_to_send(terms.deadline).await else { return round > 0 };
+        let Some(tokens) = resend_under(session, terms, latest).await else { return round > 0 };
+        // A token that has come meanwhile, as from a watch, still needs the old copies.
+        let is_done = session.past.is_covered(sent, "");
+        session.past.answered(sent, &tokens, false).await;
+        if is_done {
+            break;
+        }
+    }
+    true
+}
+
+/// Gives the tokens that stand for `latest`, if there are any.
+async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Option<String> {
+    let (answered, mut tokens) = session.past.log().to_resend()?;
     let mut copies = session.past.log().copies_under(&latest).clone();
     let ids = HashSet::from_iter(answered.iter().map(|it| it.entry.id()));
     let removals = ByItem::of(answered.iter().filter(|it| call::takes(&it.entry.edit) == call::Takes::All));
@@ -49,19 +64,17 @@ pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
                 }
                 Err(_) => {
                     *session.past.log().copies_under(&latest) = copies;
-                    return false;
+                    return None;
                 }
             }
         }
     }
     session.past.log().copies_under(&latest).clear();
-    let has_resent = !copies.is_empty();
-    if has_resent {
+    (!copies.is_empty()).then(|| {
         tokens.extend(copies.into_values());
         tokens.extend(sight_of(&latest).split(',').filter(|it| needs_nothing(it)).map(String::from));
-        session.past.answered(sent, &joined(tokens), false).await;
-    }
-    has_resent
+        joined(tokens)
+    })
 }
 
 /// Takes those that need not wait for an earlier one, and so can share a round trip.

@@ -1,7 +1,7 @@
 //! An edit as text, which every library writes and reads alike.
 //!
 //! It is `edit.` and then JSON in URL-safe Base64: the body of the HTTP request, with `op`, the name of the `list` or
-//! `counter`, and the `cluster` if that is known. It has no comma, and no node's token has a dot, so it can also travel
+//! `counter`, and the `cluster` if that is known. It has no comma, and no token begins so, so it can also travel
 //! as one part of a token.
 
 use base64::Engine;
@@ -49,12 +49,16 @@ struct Json {
     writer: String,
     #[serde(skip_serializing_if = "String::is_empty")]
     cluster: String,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    earlier: Vec<String>,
 }
 
 pub(crate) struct Sealed {
     pub edit: Call,
     /// The id of the only cluster that it may go to. Empty if its client had heard of none.
     pub cluster: String,
+    /// The texts of the plain calls that it names.
+    pub earlier: Vec<String>,
 }
 
 impl Json {
@@ -72,6 +76,10 @@ impl Json {
 }
 
 pub(crate) fn to_text(edit: &Call, cluster: &str) -> String {
+    to_text_with(edit, cluster, Vec::new())
+}
+
+pub(crate) fn to_text_with(edit: &Call, cluster: &str, earlier: Vec<String>) -> String {
     let name = Some(edit.list().to_owned());
     let body = match edit {
         Call::CounterAdd(add) => {
@@ -90,6 +98,7 @@ pub(crate) fn to_text(edit: &Call, cluster: &str) -> String {
         only_seen: call::is_only_seen(edit),
         writer: call::writer(edit).into(),
         cluster: cluster.into(),
+        earlier,
         ..body
     };
     let json = serde_json::to_vec(&json).expect("texts and numbers always make JSON");
@@ -117,7 +126,7 @@ pub(crate) fn parse(text: &str) -> Option<Sealed> {
     if json.only_seen {
         call::limit_to_seen(&mut edit);
     }
-    Some(Sealed { edit, cluster: json.cluster })
+    Some(Sealed { edit, cluster: json.cluster, earlier: json.earlier })
 }
 
 #[test]
@@ -139,7 +148,7 @@ fn sealed_edits_match_their_fixtures() {
         "sealed-edits",
         edits.map(|it| format!("{PREFIX}{}", seal(it)).into()),
         |bytes| {
-            let Sealed { edit, cluster } = parse(str::from_utf8(bytes).ok()?)?;
+            let Sealed { edit, cluster, .. } = parse(str::from_utf8(bytes).ok()?)?;
             Some(trellis_fixtures::Sample {
                 meaning: format!("{edit:?} for {cluster:?}"),
                 encoded_again: to_text(&edit, &cluster).into(),

@@ -21,6 +21,8 @@ use crate::past::MAX_TOKENS_SENT;
 use crate::terms::Terms;
 use crate::{CallExt, Error, Sent, Session};
 
+const MAX_CARRIED: usize = 64;
+
 /// Seals an edit with what the session has seen so far, and with its calls that are still under way.
 /// One that no node would take does not become the session's.
 pub(crate) fn prepare(session: &Session, mut edit: Call) -> (String, Result<(), trellis_api::Error>) {
@@ -43,19 +45,64 @@ pub(crate) fn prepare(session: &Session, mut edit: Call) -> (String, Result<(), 
     let bound = bind(&mut edit, session.token(), after);
     call::limit_to_seen(&mut edit);
     let cluster = session.client.cluster().id;
-    let text = sealed::to_text(&edit, &cluster);
+    let text = sealed::to_text_with(&edit, &cluster, unstored(session, &log, &edit, &cluster));
     if can_count && bound.is_ok() {
         let knew = log.answers();
-        adopt_at(session, &mut log, Sealed { edit, cluster }, knew, place);
+        adopt_at(session, &mut log, Sealed { edit, cluster, earlier: Vec::new() }, knew, place);
     }
     (text, bound)
 }
 
 /// Makes a sealed edit one of the session's own, which later edits of its item come after.
 pub(crate) fn adopt(session: &Session, sealed: Sealed) {
+    unpack(session, &sealed);
     let mut log = session.past.log();
     let place = log.unanswered.next_place();
     adopt_at(session, &mut log, sealed, 0, place);
+}
+
+/// The texts of the plain calls that a prepared edit names. After a crash, nobody else could send those.
+fn unstored(session: &Session, log: &Log, edit: &Call, cluster: &str) -> Vec<String> {
+    let named = call::after(edit);
+    let failed = named
+        .iter()
+        .filter(|id| log.unanswered.unstored.contains(*id))
+        .filter_map(|id| Some(log.copy_of(id)?.0));
+    let plain =
+        log.under_way.values().filter(|it| !it.is_sealed).filter_map(|it| sealed_now(session, log, it));
+    let earlier = Vec::from_iter(failed.chain(plain.filter(|it| named.iter().any(|id| it.id() == Some(id)))));
+    let excess = earlier.len().saturating_sub(MAX_CARRIED);
+    let to_text = |mut it| {
+        call::set_writer(&mut it, call::writer(edit).into());
+        sealed::to_text(&it, cluster)
+    };
+    earlier.into_iter().skip(excess).map(to_text).collect()
+}
+
+/// Keeps the calls that a prepared edit carries, in case a node lacks them.
+pub(crate) fn unpack(session: &Session, prepared: &Sealed) {
+    let mut log = session.past.log();
+    for Sealed { edit, .. } in prepared.earlier.iter().filter_map(|text| sealed::parse(text)) {
+        if edit.list() == &*session.list && !log.knows(edit.id().unwrap_or_default()) {
+            let (entry, place) = (Entry { edit: edit.into(), knew: 0 }, log.unanswered.next_place());
+            log.note_unanswered(Unanswered { entry, place, doubt: None, is_refused: true });
+        }
+    }
+}
+
+/// `None` unless a prepared edit names it.
+fn sealed_now(session: &Session, log: &Log, call: &UnderWay) -> Option<Call> {
+    let mut edit = call.if_named()?;
+    if !call.is_sealed {
+        let mut after = log.unanswered.before(&edit, call.place);
+        let earlier = log.under_way.range(..call.place).filter(|(_, it)| it.is_named());
+        after.extend(earlier.filter_map(|(_, it)| it.name_for(&edit)));
+        let _ = bind(&mut edit, session.token(), after);
+    }
+    if session.past.has_seen() {
+        call::limit_to_seen(&mut edit);
+    }
+    Some(edit)
 }
 
 fn adopt_at(session: &Session, log: &mut Log, sealed: Sealed, knew: u64, place: u64) {
@@ -135,8 +182,12 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
     let id = edit.id().unwrap_or_default().to_owned();
     let (under_way, turn) = {
         let mut log = session.past.log();
-        let under_way =
-            Arc::new(UnderWay::new(edit.clone(), log.unanswered.next_place(), is_queued.then(|| id.clone())));
+        let under_way = Arc::new(UnderWay::new(
+            edit.clone(),
+            log.unanswered.next_place(),
+            is_sealed,
+            is_queued.then(|| id.clone()),
+        ));
         log.under_way.insert(under_way.place, under_way.clone());
         (under_way, session.past.join_order(&edit))
     };
@@ -147,26 +198,33 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
         let result = send(&session, edit, is_sealed, terms, place).await;
         let mut log = session.past.log();
         log.under_way.remove(&place);
-        result.map_err(|error| keep_if_named(&session, &mut log, &under_way, is_sealed, error))
+        let result = result.map_err(|error| keep_if_named(&session, &mut log, &under_way, error));
+        if let Err(Error::Unknown { id, .. }) = &result
+            && !is_sealed
+            && log.unanswered.get(id).is_some()
+        {
+            log.unanswered.unstored.insert(id.to_string());
+        }
+        result
     });
     task.await.map_err(|_| Error::unknown(&id, stopped()))?
 }
 
 /// A call may have failed without a trace, though a prepared edit waits for it. It may yet be sent for that one's sake.
-fn keep_if_named(session: &Session, log: &mut Log, call: &UnderWay, is_sealed: bool, error: Error) -> Error {
-    let Some(mut edit) = call.if_named().filter(|it| !log.knows(it.id().unwrap_or_default())) else {
+fn keep_if_named(session: &Session, log: &mut Log, call: &UnderWay, error: Error) -> Error {
+    let Some(edit) = sealed_now(session, log, call).filter(|it| !log.knows(it.id().unwrap_or_default()))
+    else {
         return error;
     };
-    if !is_sealed {
-        let after = log.unanswered.before(&edit, call.place);
-        let _ = bind(&mut edit, session.token(), after);
-    }
-    if session.past.has_seen() {
-        call::limit_to_seen(&mut edit);
-    }
     let error = error.under_given_id(edit.id().unwrap_or_default());
     let first = FirstCopy { edit: edit.clone().into(), cluster: None };
-    adopt_at(session, log, Sealed { edit, cluster: session.client.cluster().id }, 0, call.place);
+    adopt_at(
+        session,
+        log,
+        Sealed { edit, cluster: session.client.cluster().id, earlier: Vec::new() },
+        0,
+        call.place,
+    );
     handing_over(session, error, session.token(), Some(first))
 }
 
@@ -245,7 +303,10 @@ async fn send(
             }
             let (sent, needs) =
                 (if sees_less { Sent::default() } else { sent }, queued.map(|_| needs_of(token)));
-            session.past.edit_answered(sent, needs.as_deref().unwrap_or(token), Entry { edit, knew }).await;
+            session
+                .past
+                .edit_answered(sent, needs.as_deref().unwrap_or(token), Entry { edit, knew }, false)
+                .await;
             Ok(answer)
         }
         Err(error) => {

@@ -2,7 +2,7 @@
 //!
 //! None is dropped for lack of room: a later `remove` would be answered, and leave it standing.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use trellis_api::request::Call;
 
@@ -30,6 +30,8 @@ pub(crate) struct UnansweredEdits {
     by_id: HashMap<String, u64>,
     by_item: HashMap<String, BTreeSet<u64>>,
     last_place: u64,
+    /// The ids of those that were plain calls, of which no caller has stored a text.
+    pub unstored: HashSet<String>,
 }
 
 impl UnansweredEdits {
@@ -82,6 +84,7 @@ impl UnansweredEdits {
 
     pub fn remove(&mut self, id: &str) -> Option<Unanswered> {
         let number = self.by_id.remove(id)?;
+        self.unstored.remove(id);
         let removed = self.edits.remove(&number)?;
         for item in super::items(&removed.entry.edit) {
             if self.by_item.get_mut(&item).is_some_and(|it| it.remove(&number) && it.is_empty()) {

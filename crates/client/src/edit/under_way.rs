@@ -11,6 +11,7 @@ use crate::call::{self, Takes};
 pub(crate) struct UnderWay {
     /// In its session's order.
     pub place: u64,
+    pub is_sealed: bool,
     /// The id of an edit that an outbox sends.
     pub queued_as: Option<String>,
     state: Mutex<State>,
@@ -22,8 +23,8 @@ struct State {
 }
 
 impl UnderWay {
-    pub fn new(edit: Call, place: u64, queued_as: Option<String>) -> Self {
-        Self { place, queued_as, state: Mutex::new(State { edit, is_named: false }) }
+    pub fn new(edit: Call, place: u64, is_sealed: bool, queued_as: Option<String>) -> Self {
+        Self { place, is_sealed, queued_as, state: Mutex::new(State { edit, is_named: false }) }
     }
 
     /// Its id, if a new edit must come after it.
@@ -41,6 +42,10 @@ impl UnderWay {
     pub fn try_rename(&self, id: &str) -> bool {
         let State { edit, is_named } = &mut *self.state();
         edit.id_mut().filter(|_| !*is_named).map(|own| id.clone_into(own)).is_some()
+    }
+
+    pub fn is_named(&self) -> bool {
+        self.state().is_named
     }
 
     /// As it was called, under its present id.

@@ -10,7 +10,7 @@ use super::queue::{Entry, Queue};
 use crate::Session;
 use crate::edit::log;
 use crate::edit::unanswered::Unanswered;
-use crate::parts::{edit_of, sight_of};
+use crate::parts::{edit_of, needs_of, sight_of};
 
 struct Known {
     entry: Entry,
@@ -22,11 +22,22 @@ pub(super) struct Handover {
     session: Session,
     viewed: Arc<Queue>,
     known: BTreeMap<u64, Known>,
+    kept: String,
 }
 
 impl Handover {
     pub fn new(session: Session) -> Self {
-        Self { session, viewed: Arc::default(), known: BTreeMap::new() }
+        Self { session, viewed: Arc::default(), known: BTreeMap::new(), kept: String::new() }
+    }
+
+    /// Another process has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself.
+    pub fn note_found(&mut self, session: &str, edits: Option<Vec<String>>) {
+        let (mut log, needs) = (self.session.past.log(), needs_of(session));
+        if !edits.is_some_and(|ids| ids.iter().all(|id| log.answer_to(id).is_some())) {
+            log.note_resumed(&needs, &self.kept);
+            self.kept.clone_from(&needs);
+        }
+        self.session.past.need(&needs);
     }
 
     pub fn note_view(&mut self, queue: &Arc<Queue>) {
@@ -78,13 +89,18 @@ impl Handover {
 
 fn hand_over(session: &Session, entry: &Entry, queue: &Queue) -> String {
     let mut log = session.past.log();
+    let sealed = || log::Entry { edit: queue.sealed(&session.list, entry).into(), knew: 0 };
+    if let Some(stored) =
+        queue.answers.get(&entry.id).filter(|it| !it.is_empty() && log.answer_to(&entry.id).is_none())
+    {
+        log.note_answer(sealed(), stored, false);
+    }
     if let Some(token) = log.answer_to(&entry.id).map(edit_of) {
         session.past.see(&token);
         return token;
     }
-    // Another process has had the answer.
-    let entry = log::Entry { edit: queue.sealed(&session.list, entry).into(), knew: 0 };
+    // Another process had the answer, too long ago.
     let place = log.unanswered.next_place();
-    log.note_unanswered(Unanswered { entry, place, doubt: None, is_refused: false });
+    log.note_unanswered(Unanswered { entry: sealed(), place, doubt: None, is_refused: false });
     String::new()
 }

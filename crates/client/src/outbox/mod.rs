@@ -199,33 +199,43 @@ impl Shared {
     ) -> io::Result<Arc<Queue>> {
         let (shared, store) = (self.clone(), self.store.clone().lock_owned().await);
         let storing = tokio::task::spawn_blocking(move || {
-            let (last, mut queue, mut found) = (shared.queue(), Queue::default(), String::new());
+            let (last, mut queue, mut found) = (shared.queue(), Queue::default(), None);
             change_if_different(&*store, &shared.session.list, &mut |stored| {
                 queue = Queue::parse(stored)?;
-                found.clone_from(&queue.session);
+                let session = queue.session.clone();
+                found = (!session.is_empty() && session != last.session)
+                    .then(|| (session.clone(), queue.answered_since(&last)));
                 queue.follow_on(&last);
-                change(&mut queue).map(|()| queue.encode_to_vec())
+                change(&mut queue)?;
+                queue.mixed +=
+                    u64::from(queue.session != session && shared.session.past.log().may_have_edited);
+                Ok(queue.encode_to_vec())
             })?;
-            // Another process has left it there.
-            if !found.is_empty() && found != last.session {
-                shared.session.past.need(&found, &last.session);
-            }
             if queue == *last {
                 shared.release_settled(&queue);
                 return Ok(last);
             }
-            Ok(shared.take(queue.into(), viewed))
+            Ok(shared.take(queue.into(), viewed, found))
         });
         storing.await?
     }
 
-    fn take(&self, queue: Arc<Queue>, viewed: Option<Arc<Queue>>) -> Arc<Queue> {
+    /// `found` has the tokens that another process had left in the store, with their new edits.
+    fn take(
+        &self,
+        queue: Arc<Queue>,
+        viewed: Option<Arc<Queue>>,
+        found: Option<(String, Option<Vec<String>>)>,
+    ) -> Arc<Queue> {
         self.state.send_modify(|state| {
             let mut seen = lock(&self.seen);
             if let Some(viewed) = viewed {
                 seen.note_queued(&queue, &viewed);
             }
             seen.note_state(&queue);
+            if let Some((session, edits)) = found {
+                seen.handover.note_found(&session, edits);
+            }
             self.release_settled(&queue);
             state.queue = queue.clone();
         });

@@ -15,7 +15,7 @@ pub(super) fn expected(shown: &Shown, entries: &[Entry]) -> List {
     let mut texts: BTreeMap<_, _> = own.chain(of_items).collect();
     let parts = |entry: &Entry| {
         let spared = entry.spared.iter().map(|it| edit::add(&it.name, it.quantity));
-        Vec::from_iter(entry.edits.iter().cloned().chain(spared))
+        Vec::from_iter(entry.edits.iter().chain(&entry.spared_texts).cloned().chain(spared))
     };
     let parts = Vec::from_iter(entries.iter().flat_map(parts));
     for part in &parts {
@@ -44,6 +44,21 @@ pub(super) fn expected(shown: &Shown, entries: &[Entry]) -> List {
         }
     }
     List { items, fields, item_fields, ..list }
+}
+
+/// The texts that an entry would remove from the list as it is `now`, though they were not there `then`.
+pub(super) fn spared_texts(entry: &Entry, now: List, then: &List) -> Vec<BatchEdit> {
+    let texts = |list: &List| {
+        let own = list.fields.iter().map(|it| ((None, it.name.clone()), it.text.clone()));
+        let of_items =
+            list.item_fields.iter().map(|it| ((Some(it.item.clone()), it.name.clone()), it.text.clone()));
+        BTreeMap::from_iter(own.chain(of_items))
+    };
+    let (present, seen) = (texts(&now), texts(then));
+    let left = texts(&expected(&Shown { list: Some(now), ..Shown::default() }, std::slice::from_ref(entry)));
+    let spared =
+        present.into_iter().filter(|(key, text)| !left.contains_key(key) && seen.get(key) != Some(text));
+    spared.map(|((item, name), text)| edit::put(item.as_deref(), name, text)).collect()
 }
 
 /// All that a list shows of the items of these edits.

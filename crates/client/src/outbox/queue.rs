@@ -9,7 +9,7 @@ use prost::Message;
 use trellis_api::request::Call;
 use trellis_api::{BatchEdit, BatchRequest, ErrorCode, Item, List, Op, Shown};
 
-use super::preview::{expected, look};
+use super::preview::{expected, look, spared_texts};
 use crate::call::{self, Takes};
 use crate::clock::{Clock, millis_of};
 use crate::discovery::KnownCluster;
@@ -17,6 +17,7 @@ use crate::edit::unanswered::MAX_AFTER;
 
 pub(super) const MAX_ENTRIES: usize = MAX_AFTER;
 const MAX_FAILURES: usize = 1000;
+const MAX_ANSWERS: usize = 16;
 /// No node takes a writer's edit after this long.
 const OWED_MILLIS: u64 = 30 * 86_400_000;
 
@@ -45,6 +46,9 @@ pub(super) struct Entry {
     /// How much of an item that it replaces it is expected to leave, since its view did not show that.
     #[prost(message, repeated, tag = "9")]
     pub spared: Vec<Item>,
+    /// The same of the texts that it removes, each as a `put`.
+    #[prost(message, repeated, tag = "10")]
+    pub spared_texts: Vec<BatchEdit>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -116,6 +120,12 @@ pub(super) struct Queue {
     /// Oldest first.
     #[prost(message, repeated, tag = "12")]
     former: Vec<Former>,
+    /// How often `session` has come from one that may have made edits besides these.
+    #[prost(uint64, tag = "13")]
+    pub mixed: u64,
+    /// The latest ids and tokens, for a process whose edit another has sent. Ids rise.
+    #[prost(btree_map = "string, string", tag = "14")]
+    pub answers: BTreeMap<String, String>,
 }
 
 /// A cluster that another seems to have replaced. That may be a rehearsal, and then this one returns.
@@ -149,6 +159,25 @@ impl Queue {
         self.entries.iter().filter(|entry| !entry.is_answered)
     }
 
+    /// The entries that take less than the store shows. What is expected of their items is only an estimate.
+    pub fn limited(&self) -> impl Iterator<Item = &Entry> {
+        self.entries
+            .iter()
+            .filter(|it| (it.token != self.shown.token || !it.unseen.is_empty()) && !it.takes_nothing())
+    }
+
+    /// The ids of all the edits that have been made under `session` since, if those are known.
+    pub fn answered_since(&self, earlier: &Queue) -> Option<Vec<String>> {
+        let count = self.queued.saturating_sub(earlier.queued) as usize + earlier.entries.len();
+        ((&self.writer, self.mixed) == (&earlier.writer, earlier.mixed) && count <= MAX_ENTRIES).then(|| {
+            let [now, then] = [self, earlier].map(|queue| {
+                let answered = queue.entries.iter().filter(|it| it.is_answered).map(|it| &it.id);
+                BTreeSet::from_iter(queue.done.iter().map(|it| &it.id).chain(answered))
+            });
+            now.difference(&then).map(|&id| id.clone()).collect()
+        })
+    }
+
     /// Of the latest edits that have not failed, with their numbers.
     pub fn ids(&self) -> impl Iterator<Item = (u64, &str)> {
         self.done
@@ -169,7 +198,10 @@ impl Queue {
         }
         let (number, token, cluster) = (self.queued + 1, self.shown.token.clone(), self.cluster.clone());
         let mut entry = Entry { number, edits: edits.into(), token, cluster, ..Entry::default() };
-        if !entry.takes_nothing() && look(seen.expected(), edits) != look(self.expected(), edits) {
+        let is_estimate = self.limited().any(|it| it.shares_an_item_with(edits));
+        if !entry.takes_nothing()
+            && (is_estimate || look(seen.expected(), edits) != look(self.expected(), edits))
+        {
             self.bind(&mut entry, seen)?;
         }
         self.queued = number;
@@ -199,6 +231,7 @@ impl Queue {
         (entry.token, entry.cluster) = (seen.shown.token.clone(), seen.cluster.clone());
         entry.unseen = present.into_keys().filter(|number| !shown.contains_key(number)).collect();
         entry.spared = self.spared(entry, seen);
+        entry.spared_texts = spared_texts(entry, self.expected(), &seen.expected());
         self.recall(entry, seen);
         Ok(())
     }
@@ -304,9 +337,13 @@ impl Queue {
         edit
     }
 
-    pub fn note_answer(&mut self, id: &str, session: &str) {
+    pub fn note_answer(&mut self, id: &str, token: &str, session: &str) {
         if let Some(at) = self.open(id) {
             (self.entries[at].is_answered, self.session) = (true, session.into());
+            self.answers.insert(id.into(), token.into());
+            if self.answers.len() > MAX_ANSWERS {
+                self.answers.pop_first();
+            }
         }
     }
 

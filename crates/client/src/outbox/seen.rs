@@ -6,7 +6,7 @@ use super::handover::Handover;
 use super::queue::{Entry, MAX_ENTRIES, Queue};
 
 pub(super) struct Seen {
-    handover: Handover,
+    pub handover: Handover,
     viewed: Option<Arc<Queue>>,
     lists_given: u64,
     own: Vec<Entry>,
@@ -40,7 +40,7 @@ impl Seen {
         if let Some(mut entry) = queue.entries.last().cloned() {
             self.handover.note_entry(&entry);
             // What it spares, the caller has not been shown.
-            entry.spared.clear();
+            (entry.spared, entry.spared_texts) = Default::default();
             self.own.push(entry);
         }
         if self.own.len() >= MAX_ENTRIES {
@@ -51,7 +51,9 @@ impl Seen {
     /// Whoever has seen a list has seen every state that looks the same.
     pub fn note_state(&mut self, queue: &Arc<Queue>) {
         self.handover.note_state(queue);
-        if self.viewed.as_ref().is_some_and(|viewed| self.with_own(viewed).expected() == queue.expected()) {
+        if queue.limited().next().is_none()
+            && self.viewed.as_ref().is_some_and(|viewed| self.with_own(viewed).expected() == queue.expected())
+        {
             self.note_view(queue, self.lists_given);
         }
     }

@@ -45,9 +45,10 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
     let Some(entry) = queue.pending().next() else { return Ok(()) };
     let (id, result) = (entry.id.clone(), deliver(shared, &queue, entry).await);
     let Err(error) = result.map_err(|error| error.last().clone()) else {
+        let answer = session.past.log().answer_to(&id).unwrap_or_default().to_owned();
         let token = session.token();
         shared.report(None);
-        shared.update(move |queue| queue.note_answer(&id, &token)).await?;
+        shared.update(move |queue| queue.note_answer(&id, &answer, &token)).await?;
         return Ok(());
     };
     let cluster = session.client.cluster();
@@ -92,16 +93,13 @@ async fn deliver(shared: &Shared, queue: &Queue, entry: &Entry) -> Result<(), Er
 }
 
 async fn follow_until_queued(shared: &Arc<Shared>, began: &Queue) -> Result<(), Problem> {
-    tokio::select! {
-        result = follow(shared) => result,
-        () = shared.until(|queue| !queue.is_idle_since(began)) => Ok(()),
-    }
-}
-
-async fn follow(shared: &Arc<Shared>) -> Result<(), Problem> {
     let client = &shared.session.client;
     // It takes another cluster's list only once that has replaced its own.
-    let is_replaced = match client.require_cluster(&shared.queue().cluster.id).await {
+    let found = tokio::select! {
+        found = client.require_cluster(&began.cluster.id) => found,
+        () = shared.until(|queue| !queue.is_idle_since(began)) => return Ok(()),
+    };
+    let is_replaced = match found {
         Err(error) if error.code() == ErrorCode::SessionLost => true,
         result => result.map(|()| false)?,
     };
@@ -117,12 +115,16 @@ async fn follow(shared: &Arc<Shared>) -> Result<(), Problem> {
     loop {
         // The session has taken in this state before the watch compares a list with it.
         let covered = changes.borrow_and_update().queue.clone();
+        if !covered.is_idle_since(began) {
+            return Ok(());
+        }
         let shown = tokio::select! {
             shown = watch.next() => shown.inspect_err(forget_if_foreign)?,
             _ = changes.changed() => continue,
         };
         let (token, cluster) = (shown.token.clone(), client.cluster());
         let queue = shared.update(move |queue| queue.show(&shown, &covered, &cluster)).await?;
+        shared.session.past.note_stored(&token, &queue.session);
         shared.report(None);
         if queue.shown.token != token || !queue.entries.is_empty() {
             return Ok(());

@@ -1,0 +1,23 @@
+# A prepared edit waited for a call that had died with its process
+
+Status: fixed before any release. It was found by a model testing the libraries.
+
+## How it showed
+
+A phone prepared `set 5` while an add was under way, and was killed. The text got `behind` for good.
+
+## Cause
+
+It [named that call](bug-prepared-edit-missed-a-call-under-way.md), whose body only the dead process had.
+
+## Fix
+
+The text carries the plain calls that it names, with its own writer. They are sent if a node lacks them.
+
+## Test
+
+`users-06`.
+
+## Cost
+
+Libraries of the last release refuse such a text as `invalid`. It carries the last 64 of those calls, so one that names more can still wait.
