@@ -173,9 +173,12 @@ class Outages:
     def test_calls_and_watches_go_on_when_their_credential_expires(self):
         node, file = SecuredNode(), Path(self.folder()) / "credential"
         self.addCleanup(node.stop)
+        # On a busy machine, starting these would use up the credential's time.
+        first, *others = [self.open("west").driver for _ in range(4)]
         file.write_text(brief := node.credential("write", "--prefix", "list-", "--valid-for", "10s"))
-        fixed = self.open_at([node.member], ca_file=node.ca_file, credential=brief)
-        ann, family, unlucky = (self.open_at([node.member], ca_file=node.ca_file, credential_file=str(file)) for _ in range(3))
+        fixed = first.open(self.name, nodes=[node.member], deadline=PATIENCE / 2, ca_file=node.ca_file, credential=brief)
+        options = {"nodes": [node.member], "deadline": PATIENCE / 2, "ca_file": node.ca_file, "credential_file": str(file)}
+        ann, family, unlucky = (driver.open(self.name, **options) for driver in others)
         ann.read(), family.next(), unlucky.read()
         waiting = family.start(call("next"))
         file.unlink()
