@@ -66,8 +66,6 @@ The first four lists are from before [the present lattice and claims](README.md#
 
 From a review of the changes up to `1e422c1`.
 
-- The lattice's seven `FOUND_BUGS` seeds draw other histories since erasing was added, so they pin nothing. They should become stories.
-- `trellis check` lets an erase take every edit sent before its answer, seen or not, and does not judge a lookup that shows erased text.
 - The lattice's `promises.rs` is silent beyond 300 states or 64 edits, and nothing demands that it ever ran.
 - No test names the refusal for a full link. No audit profile caps a link, or watches many lists.
 - `tombstones` no longer counts the bytes of claims just after a heal.
@@ -77,9 +75,7 @@ From a review of the changes up to `1e422c1`.
 
 A model that had written none of them read the changes to the checks. Some that it found too wide were then narrowed. These were not, or not wholly:
 
-- `trellis check` lets a decrease that a checkout carried over count in both rounds (`Causality::carry`), and does not demand that it is carried.
-- It allows `behind` for an item in doubt more widely than the store gives it, and `id_expired` for the ids of `edits-34`.
-- The simulator's import is checked only with the large cache and sound disks. With a small cache the list was evicted between two asks, which a real node may do too.
+- `trellis check` allows `id_expired` for the ids of `edits-34`.
 - The lattice's world takes entries as format 4 does, so it does not cover carrying.
 
 Other leads:

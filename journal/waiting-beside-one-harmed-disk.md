@@ -28,4 +28,4 @@ No narrower rule was found. The answers of the two histories equal those of twin
 ## Repeated offers
 
 With every message repeated, [9 of 600 seeds once had two winners](messages-in-any-order.md). That was under holds. On the present protocol, 400 seeds `--with datagrams` in which offers were repeated too were all clean.
-The simulator still leaves them out, since by reading a copy can give a first answer a later list, and the transport drops copies.
+[The simulator now repeats them](excuses-taken-back.md).

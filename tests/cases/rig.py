@@ -11,10 +11,12 @@ REGIONS = ["west", "central", "north", "south", "east"]
 TRELLIS = builds.trellis()
 MOST_NODES = 60
 distances_ms = multiprocessing.Array("h", MOST_NODES, lock=False)  # By slot. A new connection is slower by the difference.
+longest_stall_s = multiprocessing.Value("d", lock=False)  # Of the proxy. To the nodes, that is a cut of every link.
 
 
 def need(holds, why):
     if not holds:
+        if longest_stall_s.value > .5: print(f"the machine has held up the proxy, and so every link, for up to {longest_stall_s.value:.1f} s")
         print("FAIL:", why)
         sys.exit(1)
 
@@ -77,7 +79,10 @@ def proxy(base, sides, delay_s):
         asyncio.get_running_loop().set_exception_handler(lambda *_: None)
         parent = os.getppid()
         await asyncio.start_server(serve, [f"127.0.1.{n + 1}" for n in range(MOST_NODES)], base + 3 * MOST_NODES, backlog=1024)
-        while os.getppid() == parent: await asyncio.sleep(1)
+        while os.getppid() == parent:
+            due = time.monotonic() + .2
+            await asyncio.sleep(.2)
+            longest_stall_s.value = max(longest_stall_s.value, time.monotonic() - due)
     import logging; logging.disable()
     asyncio.run(main())
 

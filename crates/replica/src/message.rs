@@ -1,6 +1,4 @@
-//! Everything that one replica says to another. Any message may be lost or overtaken.
-//!
-//! An [`Offer`] must not be delivered twice: the leader would take the second for a client's retry, and answer with a later list.
+//! Everything that one replica says to another. Any message may be lost, repeated or overtaken.
 
 use std::time::Duration;
 

@@ -50,7 +50,7 @@ pub enum Feature {
     /// As the storm ends, the operator accepts whatever damage the nodes report, and waits for no repair.
     EarlyAcceptance,
     /// Urgent messages keep no order, and each shard's edits only their own. Lost packets hold streams up, and any
-    /// message but an offer may come twice.
+    /// message may come twice.
     Datagrams,
     /// Sessions erase lists and logs are renewed, while a reader follows the feed of receipts and the listing.
     Apps,
@@ -82,11 +82,8 @@ impl Feature {
             Self::TotalLoss => 0.05,
             Self::LogHoles => 0.1,
             Self::OldDisks => 0.1,
-            // Shedding is an answer that other seeds must never give, so CI runs these seeds besides, and not in their place.
-            // It reaches the paths that shed: with `holes` and `log-holes`, 2 of 600 such seeds showed a bug. Use
-            // `--with overload` after a change to a queue or the cache. No journal entry covers the feature;
-            // journal/bug-accepted-loss-gave-up-logged-claims.md has that find.
-            Self::Overload => 0.0,
+            // Shedding is an answer that other seeds must never give.
+            Self::Overload => 0.08,
             Self::FailedSyncs => 0.08,
             // The word would end a repair that is stuck, and so hide it.
             // It checks that an early word gives up nothing that has a copy; what it finds was not counted. Use
@@ -94,13 +91,11 @@ impl Feature {
             // journal/bug-accepted-loss-gave-up-logged-claims.md, "Test".
             Self::EarlyAcceptance => 0.0,
             Self::Datagrams => 0.3,
-            // An erase leaves the other operations less to be checked by, so these seeds run besides, in `tests/seeds.rs`.
-            // Use `--with apps` after a change to outcomes, checkpoints or the log. See journal/erasing.md.
-            Self::Apps => 0.0,
-            // CI runs these seeds besides. Use `--with upgrade` after a change that depends on the format.
-            Self::Upgrade => 0.0,
-            // CI runs these seeds besides. Use `--with odd-requests` after a change to how edits are bound or counted.
-            Self::OddRequests => 0.0,
+            // An erase leaves the other operations less to be checked by.
+            Self::Apps => 0.1,
+            // Less is demanded of format 4.
+            Self::Upgrade => 0.08,
+            Self::OddRequests => 0.1,
         }
     }
 

@@ -68,6 +68,8 @@ pub enum Which {
     All,
     First,
     Last,
+    /// Copies of all, which stay held.
+    Copies,
 }
 
 /// Does nothing, and costs nothing, until it is given a rule.
@@ -154,6 +156,7 @@ impl Interceptor {
         let matches = |(envelope, _): &(Envelope, Vec<u8>)| pattern.matches(envelope);
         let at = match which {
             Which::All => return self.held.extract_if(.., |held| matches(held)).collect(),
+            Which::Copies => return self.held.iter().filter(|held| matches(held)).cloned().collect(),
             Which::First => self.held.iter().position(matches),
             Which::Last => self.held.iter().rposition(matches),
         };

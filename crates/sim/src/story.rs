@@ -15,7 +15,7 @@
 //! | `NAME@NODE read [ordered]`, `again` | a read; the session's last request under the same id, an edit with `only_seen` |
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
 //! | `NAME@NODE claim ITEM under NAME` | a claim under the id of that session's last claim |
-//! | `given-up NAME…` | an accepted loss may have taken the outcome of each one's last claim, and of no other. The story then ends without a check of its history |
+//! | `given-up NAME…` | an accepted loss may have taken the outcome of each one's last claim, and of no other. `+ITEM` gives up the edits so far of the items that begin so |
 //! | `feed NODE ends\|fails\|ends-or-fails` | a new reader's first page there has every receipt that was answered; it gets none, or not the last |
 //! | `stamps rise` | each outcome that the story was told has a higher stamp than the one before |
 //! | a request without `->` | is sent, and the story goes on without its answer |
@@ -433,9 +433,10 @@ impl Teller {
             ["given-up", names @ ..] => {
                 self.end = World::demand_a_good_end_after_a_loss;
                 for name in names {
-                    let id = self.id_of_claim(name)?.replace('-', "");
-                    let id = u128::from_str_radix(&id, 16).map_err(|_| nonsense(name))?.to_be_bytes();
-                    self.world.clients.decided.retain(|(_, decided)| decided.0 != id);
+                    match name.strip_prefix('+') {
+                        Some(prefix) => self.world.give_up_edits(prefix),
+                        None => self.world.give_up_outcome(&self.id_of_claim(name)?),
+                    }
                 }
                 return Ok(());
             }

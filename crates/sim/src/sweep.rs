@@ -68,7 +68,7 @@ impl fmt::Display for Sweep {
         let with: String = names.map(|name| format!(" --with {}", name.get_name())).collect();
         for (what, seeds) in kinds {
             writeln!(f, "FAILED {} times: {what} {:?}", seeds.len(), &seeds[..seeds.len().min(SEEDS_SHOWN)])?;
-            writeln!(f, "    cargo run --release -p trellis-sim -- --seed {}{with}", seeds[0])?;
+            writeln!(f, "    cargo run --profile sweep -p trellis-sim -- --seed {}{with}", seeds[0])?;
         }
         write!(f, "{} seeds, {} failed ", self.seeds, self.failures.len())
     }

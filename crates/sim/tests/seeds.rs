@@ -34,3 +34,14 @@ fn seeds_with_erases_and_a_reader_of_the_feed_are_clean() {
         sweep(0..150, &[Feature::Apps], std::thread::available_parallelism().map_or(1, NonZeroUsize::get));
     assert!(sweep.failures.is_empty(), "{sweep}");
 }
+
+#[test]
+fn seeds_with_a_backup_and_an_import_are_clean() {
+    let sweep =
+        sweep(0..40, &[Feature::Backups], std::thread::available_parallelism().map_or(1, NonZeroUsize::get));
+    assert!(
+        sweep.failures.is_empty() && sweep.counts.get("demand: an import") > 100,
+        "{}{sweep}",
+        sweep.counts
+    );
+}

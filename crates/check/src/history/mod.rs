@@ -162,6 +162,9 @@ pub struct Route {
     /// The node's disk was an old one, from before the token was shortened. It could not tell all that the token covers.
     #[serde(default, skip_serializing_if = "is_default")]
     pub predates_token: bool,
+    /// Of an edit, if the recorder can see into the nodes: no step that ended an earlier round than this had its copy.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unagreed_until_round: u64,
 }
 
 /// One request to one node, and what came of it.

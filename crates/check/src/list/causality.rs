@@ -11,7 +11,8 @@ use super::cuts::never_heard;
 use super::decreases::{Decrease, Ties};
 use super::edits::{Edit, Edits, Kind, NEVER, Slot};
 use super::knowledge::Knowledge;
-use super::timeline::Timeline;
+use super::quantity;
+use super::timeline::{Timeline, round_shown};
 use crate::circumstances::Circumstances;
 use crate::history::{Attempt, Call};
 use crate::{Promise, Report};
@@ -29,6 +30,8 @@ pub struct Causality<'a> {
     outlooks: Vec<Option<Box<Outlook>>>,
     /// For each edit, what the sessions of its makers so far all knew, and how many makers are left.
     pasts: Vec<(Option<FixedBitSet>, usize)>,
+    /// For each decrease, what it has yet to take after the checkouts so far.
+    unspent: Vec<quantity::Span>,
 }
 
 /// Sets of the edits of one item, by their rank.
@@ -49,7 +52,9 @@ impl<'a> Causality<'a> {
     ) -> Self {
         let outlooks = std::iter::repeat_with(|| None).take(edits.all.len()).collect();
         let pasts = edits.all.iter().map(|edit| (None, edit.makers.len())).collect();
-        let mut causality = Self { timeline, run, checkouts: checkouts(timeline, run), outlooks, pasts };
+        let unspent = edits.all.iter().map(|edit| (-edit.amount).max(0)).map(|it| (it, it)).collect();
+        let mut causality =
+            Self { timeline, run, checkouts: checkouts(timeline, run), outlooks, pasts, unspent };
         for slot in &edits.slots {
             causality.relate_takers(&mut edits.all, slot, report);
             if slot.edits.len() <= MAX_EDITS_RELATED
@@ -121,6 +126,7 @@ impl<'a> Causality<'a> {
             let may_see = |at: usize| self.outlooks[index].as_ref().is_none_or(|it| it.may_see[all[at].rank]);
             Decrease {
                 part,
+                unspent: self.unspent[index],
                 may_have_seen: increases(&may_see),
                 saw: increases(&|at| sees(index, at)),
                 later: increases(&|at| sees(at, index) && !may_see(at)),
@@ -131,17 +137,21 @@ impl<'a> Causality<'a> {
         (!decreases.is_empty()).then_some(Ties { decreases })
     }
 
-    /// Whether it is a decrease that may have seen an increase which a checkout of `agreed` lacks. Any part of it may
-    /// then count in the next round, so from here on it is not sure to take anything.
-    pub fn carry(&mut self, index: usize, agreed: &Knowledge, edits: &Edits) -> bool {
-        let (edit, outlook) = (&edits.all[index], &mut self.outlooks[index]);
+    /// Whether it is a decrease that may have seen an increase which a checkout of `agreed` lacks. What it has not taken
+    /// from the receipt then counts in the next round.
+    pub fn may_be_carried(&self, index: usize, agreed: &Knowledge, edits: &Edits) -> bool {
+        let (edit, outlook) = (&edits.all[index], &self.outlooks[index]);
         let may_be_lacked = |&at: &usize| {
             let may_see = outlook.as_ref().is_none_or(|it| it.may_see[edits.all[at].rank]);
             edits.all[at].amount > 0 && may_see && !agreed.arrived[at] && !agreed.gone[at]
         };
-        let is_carried = edit.is_decrease() && edits.slots[edit.slot].edits.iter().any(may_be_lacked);
-        outlook.iter_mut().filter(|_| is_carried).for_each(|it| it.sees.clear());
-        is_carried
+        self.unspent[index].1 > 0 && edits.slots[edit.slot].edits.iter().any(may_be_lacked)
+    }
+
+    /// Notes how much a decrease has taken from a receipt.
+    pub fn spend(&mut self, index: usize, (least, most): quantity::Span) {
+        let unspent = &mut self.unspent[index];
+        *unspent = ((unspent.0 - most).max(0), (unspent.1 - least).max(0));
     }
 
     /// An edit is seen by its name. So whoever saw one may also have seen another that a caller sent under that name.
@@ -304,10 +314,6 @@ fn can_take(taker: &Edit, other: &Edit) -> bool {
 
 /// The attempts that may have closed a round. One in doubt can do so only until that round is seen to be over.
 fn checkouts(timeline: &Timeline, run: &Circumstances) -> Spans {
-    let round_shown = |attempt: &Attempt| {
-        let after_outcome = attempt.answer.outcome().map(|it| it.round + u64::from(it.ends_round()));
-        after_outcome.max(attempt.answer.list().map(|list| list.round))
-    };
     let span = |(at, attempt): (usize, &Attempt)| {
         let round = match attempt.call {
             Call::Checkout { round, .. } => round,

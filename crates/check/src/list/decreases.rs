@@ -7,7 +7,7 @@
 
 use fixedbitset::FixedBitSet;
 
-use super::quantity::{Part, Span};
+use super::quantity::{Part, Role, Span};
 
 /// What has become of an increase or a set, in one choice of the edits that count.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub struct Ties {
 /// A decrease and the increases around it, all by their index among the parts.
 pub struct Decrease {
     pub part: usize,
+    /// Its amount, less what it has taken from receipts.
+    pub unspent: Span,
     pub may_have_seen: FixedBitSet,
     pub saw: FixedBitSet,
     /// Those that surely came after it.
@@ -45,7 +47,7 @@ impl Ties {
     pub fn worths(&self, parts: &[Part], fates: &[Fate], shown: i64) -> Option<Vec<(usize, Span)>> {
         let may_count = |it: &Decrease| it.may_have_seen.ones().any(|at| fates[at] != Fate::Absent);
         let most: Vec<_> =
-            self.decreases.iter().map(|it| if may_count(it) { -parts[it.part].amount } else { 0 }).collect();
+            self.decreases.iter().map(|it| if may_count(it) { it.unspent.1 } else { 0 }).collect();
         if self.least_left(&shares(parts, |at| fates[at] != Fate::Absent), &most) > shown {
             return None;
         }
@@ -62,7 +64,7 @@ impl Ties {
                 let taken = (most - least).min(share.amount);
                 (share.amount, least) = (share.amount - taken, least + taken);
             }
-            (decrease.part, (least, most))
+            (decrease.part, (least.min(decrease.unspent.0), most))
         };
         Some(decreases.into_iter().map(worth).collect())
     }
@@ -84,6 +86,20 @@ impl Ties {
         }
         least
     }
+}
+
+/// How much one decrease has taken from a quantity in which the parts have these roles.
+pub fn taken_by(decrease: usize, parts: &[Part], roles: &[Role], shown: i64) -> Span {
+    let sum = |counts: fn(Role) -> bool, is_wanted: fn(&Part) -> bool| {
+        let counting =
+            || (0..parts.len()).filter(|&at| at != decrease && counts(roles[at])).map(|at| parts[at]);
+        let amounts =
+            |is_set| counting().filter(move |it| it.is_set == is_set && is_wanted(it)).map(|it| it.amount);
+        amounts(true).max().unwrap_or(0) + amounts(false).sum::<i64>()
+    };
+    let (surely, maybe) = (|role| role == Role::Counts, |role| role != Role::DoesNotCount);
+    let least = sum(surely, |it| it.amount > 0) + sum(maybe, |it| it.amount < 0) - shown;
+    (least.max(0), (sum(maybe, |it| it.amount > 0) - shown).max(0))
 }
 
 fn shares(parts: &[Part], stands: impl Fn(usize) -> bool) -> Vec<Share> {

@@ -69,6 +69,8 @@ pub struct Edit<'a> {
     pub done_us: u64,
     /// No copy saw an edit that was first sent after this, but for those in its `after`.
     pub horizon_us: u64,
+    /// No step that ended an earlier round saw a copy.
+    pub first_round: u64,
     /// The most copies that there may be.
     pub copies: u32,
     /// There was no second copy before this.
@@ -310,6 +312,7 @@ impl<'a> Edit<'a> {
             sent_us,
             done_us: 0,
             horizon_us: 0,
+            first_round: tries().map(|attempt| timeline.first_round_of(attempt, run)).min().unwrap_or(0),
             copies: 0,
             repeated_us: sent_us,
             counts_once: true,

@@ -6,16 +6,22 @@ use crate::circumstances::Circumstances;
 use crate::history::{Answer, Attempt, Call, Verdict};
 use crate::{Promise, Report};
 
-/// A replica that has an erase shows no outcome from before that. A repeat does not wait for its token, so it is the list
-/// in its answer that tells what the replica has.
+/// No outcome from before an erase is shown under a token that covers the erase, or beside a list that has it.
 pub fn check(timeline: &Timeline, steps: &Steps, report: &mut Report) {
     let erases: Vec<_> =
         steps.taken.values().filter(|step| step.outcome.verdict == Verdict::Erased).collect();
-    for (_, repeat) in timeline.iter() {
-        let Answer::Decided { outcome, list: Some(list), .. } = &repeat.answer else { continue };
-        if let Some(erase) = erases.iter().rfind(|it| it.outcome.position <= list.position) {
+    for (index, attempt) in timeline.iter() {
+        let (Answer::Decided { outcome, .. }
+        | Answer::Recorded { outcome, .. }
+        | Answer::Bought { outcome, .. }) = &attempt.answer
+        else {
+            continue;
+        };
+        let known =
+            timeline.links[index].floor.position.max(attempt.answer.list().map_or(0, |it| it.position));
+        if let Some(erase) = erases.iter().rfind(|it| it.outcome.position <= known) {
             report.demand(Promise::RemovalsHold, outcome.position >= erase.outcome.position, || {
-                ("an outcome was shown after its list was erased", [timeline.attempts[erase.answer], repeat])
+                ("an outcome was shown after its list was erased", [timeline.attempts[erase.answer], attempt])
             });
         }
     }

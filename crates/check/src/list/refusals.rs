@@ -88,31 +88,45 @@ impl<'a> Causes<'a> {
                 && self.timeline.iter().any(|(_, other)| is_higher(other) && is_old(other))
     }
 
-    /// Whether the replica may have held a later edit of some item, whose token had no room to name an earlier one that
-    /// was out of reach. That one was sent to two nodes, or was one of too many to tell.
+    /// Whether the replica may have held an edit of an item that is asked for, whose token had no room to name an earlier
+    /// one that the replica lacked. That one had a second copy, or the list has had so many edits that a token's filters may err.
     fn may_be_in_doubt(&self, asker: &Attempt) -> bool {
-        let is_sent = |it: &&Attempt| {
+        let is_sent = |(_, it): &(usize, &Attempt)| {
             it.call.is_edit() && !it.answer.is_refusal() && !self.run.precedes(asker.answered_us, it.sent_us)
         };
-        let edits = Vec::from_iter(self.timeline.attempts.iter().copied().filter(is_sent));
-        let is_sent_twice = |it: &&&'a Attempt| {
-            self.under_id(it).iter().any(|other| other.route.node != it.route.node || other.route.passed_on)
+        let edits = Vec::from_iter(self.timeline.iter().filter(is_sent));
+        let is_asked = |part: &&Call| match &asker.call {
+            Call::Claim { item, .. } => part.item() == Some(item),
+            Call::ClaimAll { items, .. } => items.iter().any(|item| part.item() == Some(item)),
+            call => matches!(call, Call::Read | Call::OrderedRead | Call::Checkout { .. }),
         };
-        let items = HashSet::from_iter(
-            edits.iter().filter(is_sent_twice).flat_map(|it| it.call.parts()).map(Call::item),
-        );
-        let may_lack_a_name = |(earlier, edit): (usize, &&Attempt)| {
-            let is_of_items = || edit.call.parts().iter().any(|part| items.contains(&part.item()));
-            let is_asked = |part: &Call| match &asker.call {
-                Call::Claim { item, .. } => part.item() == Some(item),
-                Call::ClaimAll { items, .. } => items.iter().any(|item| part.item() == Some(item)),
-                call => matches!(call, Call::Read | Call::OrderedRead | Call::Checkout { .. }),
+        let is_apart = |one: &Attempt, other: &Attempt| {
+            one.route.node != other.route.node
+                || one.route.passed_on
+                || other.route.passed_on
+                || !self.run.keeps_disk(one)
+        };
+        let may_lack_a_name = |(nth, &(index, later)): (usize, &(usize, &'a Attempt))| {
+            let items = Vec::from_iter(later.call.parts().iter().filter(is_asked).map(Call::item));
+            if later.token.is_empty() || items.is_empty() {
+                return false;
+            }
+            let own = HashSet::from_iter(self.timeline.ancestors(index));
+            let told_us = self.timeline.links[index].told_us;
+            let covered = || {
+                edits.iter().filter(|(at, it)| own.contains(at) || !self.run.precedes(told_us, it.sent_us))
             };
-            !edit.token.is_empty()
-                && edit.call.parts().iter().any(is_asked)
-                && (earlier > MIN_UNTOLD || earlier > MIN_NAMED && is_of_items())
+            let count = covered().count();
+            count > MIN_NAMED
+                && covered().any(|&(_, earlier)| {
+                    let is_copy = |it: &&Attempt| !std::ptr::eq(*it, earlier) && !it.answer.is_refusal();
+                    let is_of_item = || earlier.call.parts().iter().any(|part| items.contains(&part.item()));
+                    is_apart(earlier, later)
+                        && is_apart(earlier, asker)
+                        && (nth > MIN_UNTOLD || is_of_item() && self.under_id(earlier).iter().any(is_copy))
+                })
         };
-        !self.run.was_healthy_for(asker) && edits.iter().enumerate().any(may_lack_a_name)
+        !self.run.was_healthy_for(asker) && edits.iter().enumerate().rev().any(may_lack_a_name)
     }
 
     /// Whether the replica of `attempt` surely had a copy from one of these attempts under one name.

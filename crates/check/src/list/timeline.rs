@@ -8,12 +8,15 @@ use std::collections::BTreeSet;
 use foldhash::{HashMap, HashMapExt};
 use smallvec::SmallVec;
 
+use crate::circumstances::Circumstances;
 use crate::history::{Answer, Attempt};
 
 pub struct Timeline<'a> {
     /// Parents come before their children.
     pub attempts: Vec<&'a Attempt>,
     pub links: Vec<Link>,
+    /// When an answer first showed each later round.
+    rounds: Vec<(u64, u64)>,
 }
 
 pub struct Link {
@@ -79,7 +82,16 @@ impl<'a> Timeline<'a> {
                 givers.insert(token.as_str(), index);
             }
         }
-        Self { attempts, links }
+        let mut rounds =
+            Vec::from_iter(attempts.iter().filter_map(|it| Some((it.answered_us, round_shown(it)?))));
+        rounds.dedup_by(|later, earlier| later.1 <= earlier.1);
+        Self { attempts, links, rounds }
+    }
+
+    /// No step that ended an earlier round than this can have seen what the attempt did.
+    pub fn first_round_of(&self, attempt: &Attempt, run: &Circumstances) -> u64 {
+        let shown = &self.rounds[..self.rounds.partition_point(|it| run.precedes(it.0, attempt.sent_us))];
+        shown.last().map_or(0, |it| it.1).max(attempt.route.unagreed_until_round)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, &'a Attempt)> {
@@ -115,6 +127,12 @@ fn tells_of_others(attempt: &Attempt) -> bool {
 
 pub fn ended_us(attempt: &Attempt) -> u64 {
     if attempt.answer == Answer::None { attempt.sent_us } else { attempt.answered_us }
+}
+
+/// The latest round that the answer itself shows to have been opened.
+pub fn round_shown(attempt: &Attempt) -> Option<u64> {
+    let after_outcome = attempt.answer.outcome().map(|it| it.round.saturating_add(it.ends_round().into()));
+    after_outcome.max(attempt.answer.list().map(|list| list.round))
 }
 
 /// The furthest position that the answer itself shows to have been taken.

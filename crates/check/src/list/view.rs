@@ -11,9 +11,10 @@ use fixedbitset::FixedBitSet;
 
 use super::blame::{blame, blame_field};
 use super::causality::Causality;
+use super::decreases::taken_by;
 use super::edits::{Ack, Edits, Key, Kind};
 use super::knowledge::Knowledge;
-use super::quantity::{Part, Role, explain};
+use super::quantity::{Part, Role, Span, explain};
 use super::steps::Steps;
 use super::timeline::Timeline;
 use crate::circumstances::Circumstances;
@@ -90,6 +91,8 @@ pub struct Seen {
     pub state: Knowledge,
     /// The edits that surely count in a quantity shown, or in hiding an item.
     pub shown: Vec<usize>,
+    /// How much each decrease has taken from a receipt.
+    spent: Vec<(usize, Span)>,
 }
 
 pub struct Judge<'a> {
@@ -186,26 +189,32 @@ impl<'a> Judge<'a> {
 
     pub fn examine(&mut self, sight: &Sight, past: &Knowledge, report: &mut Report) -> Seen {
         let sent = self.edits.all.partition_point(|edit| !self.run.precedes(sight.answered_us, edit.sent_us));
+        let made_by = |judge: &Self, round: u64| {
+            Vec::from_iter((0..sent).filter(|&index| judge.edits.all[index].first_round <= round))
+        };
         if sight.round > self.round {
             // A checkout went by whose receipt no client got.
-            self.maybe_bought.insert_range(..sent);
+            let within_reach = made_by(self, sight.round - 1);
+            self.maybe_bought.extend(within_reach.iter().copied());
             if self.erase_in_doubt_us.is_some_and(|sent_us| !self.run.precedes(sight.answered_us, sent_us)) {
-                self.maybe_erased.insert_range(..sent);
+                self.maybe_erased.extend(within_reach.iter().copied());
             }
+            within_reach.into_iter().for_each(|index| self.causality.spend(index, (0, i64::MAX)));
             self.close_round(sight.round, false, sight.answer);
         }
         if let Contents::Erased = sight.contents {
-            let within_reach: Vec<_> =
-                (0..sent).filter(|&index| !self.lay_across_a_cut(sight, index)).collect();
+            let mut within_reach = made_by(self, sight.round);
+            within_reach.retain(|&index| !self.lay_across_a_cut(sight, index));
             self.maybe_bought.extend(within_reach.iter().copied());
             self.maybe_erased.extend(within_reach);
         }
-        let mut seen = Seen { state: self.agreed.clone(), shown: Vec::new() };
+        let mut seen = Seen { state: self.agreed.clone(), shown: Vec::new(), spent: Vec::new() };
         seen.state.join(past);
         let violations = self.violations;
         loop {
             let open = self.take_in(sight, sent, &mut seen.state);
             seen.shown.clear();
+            seen.spent.clear();
             if self.violations < MOST_VIOLATIONS {
                 self.judge_slots(sight, past, open, &mut seen, report);
             }
@@ -239,8 +248,9 @@ impl<'a> Judge<'a> {
         }
         self.agreed.clone_from(&seen.state);
         if let Contents::Receipt(_) = sight.contents {
+            seen.spent.iter().for_each(|&(index, taken)| self.causality.spend(index, taken));
             for &index in seen.shown.iter().filter(|&&index| self.edits.can_be_bought(index)) {
-                if self.causality.carry(index, &self.agreed, &self.edits) {
+                if self.causality.may_be_carried(index, &self.agreed, &self.edits) {
                     continue;
                 }
                 let witnesses = &mut self.witnesses[index];
@@ -259,9 +269,9 @@ impl<'a> Judge<'a> {
         self.round = next;
         let emptied: Vec<_> = self.agreed.arrived.difference(&self.agreed.gone).collect();
         for index in emptied.into_iter().filter(|&index| is_erased || self.edits.can_be_bought(index)) {
-            self.maybe_bought.insert(index);
             let edit = &self.edits.all[index];
-            let is_carried = !is_erased && self.causality.carry(index, &self.agreed, &self.edits);
+            let is_carried = !is_erased && self.causality.may_be_carried(index, &self.agreed, &self.edits);
+            self.maybe_bought.extend((!is_carried).then_some(index));
             if edit.counts_once && edit.kind != Kind::Remove && !is_carried {
                 self.agreed.gone.insert(index);
                 self.witnesses[index].gone = Some(witness);
@@ -469,12 +479,24 @@ impl<'a> Judge<'a> {
             *(if exact { &mut coverage.quantities_exact } else { &mut coverage.quantities_ambiguous }) += 1;
         }
         for (index, role) in with_role() {
-            if role != Role::DoesNotCount {
-                if matches!(sight.contents, Contents::Receipt(_)) {
+            if role == Role::DoesNotCount && seen.state.arrived[index] && self.edits.all[index].counts_once {
+                seen.state.gone.insert(index);
+            }
+        }
+        if matches!(sight.contents, Contents::Receipt(_)) {
+            let parts = Vec::from_iter(candidates.iter().map(|it| it.1));
+            for (part, (index, _)) in with_role().enumerate().filter(|(_, it)| it.1 != Role::DoesNotCount) {
+                let edit = &self.edits.all[index];
+                let is_exact = edit.counts_once
+                    && self.run.precedes(sight.answered_us, self.edits.slots[edit.slot].may_miscount_from_us);
+                if edit.is_decrease() {
+                    let taken = taken_by(part, &parts, roles, value.quantity.unwrap_or(0));
+                    seen.spent.push((index, if is_exact { taken } else { (0, i64::MAX) }));
+                }
+                // In format 4, a checkout buys a decrease that has taken nothing.
+                if !edit.is_decrease() || !is_exact || self.run.may_write_format_4 {
                     self.maybe_bought.insert(index);
                 }
-            } else if seen.state.arrived[index] && self.edits.all[index].counts_once {
-                seen.state.gone.insert(index);
             }
         }
         true

@@ -1,5 +1,6 @@
 //! What edits mean, worked out afresh for each answer from what every copy saw. Nothing is summed or forgotten.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
@@ -18,6 +19,8 @@ pub struct State {
     pub arrived: FixedBitSet,
     /// Those that a set, a remove or a checkout here has seen.
     pub gone: FixedBitSet,
+    /// What each carried decrease has taken from receipts, by its name.
+    pub spent: BTreeMap<usize, i64>,
     pub position: usize,
 }
 
@@ -25,11 +28,15 @@ impl State {
     pub fn join(&mut self, other: &Self) {
         self.arrived.union_with(&other.arrived);
         self.gone.union_with(&other.gone);
+        for (&name, &theirs) in &other.spent {
+            self.spent.entry(name).and_modify(|ours| *ours = theirs.max(*ours)).or_insert(theirs);
+        }
         self.position = self.position.max(other.position);
     }
 }
 
 /// One part of one copy of a request.
+#[derive(Clone)]
 struct Copy {
     /// The same part of the first copy.
     name: usize,
@@ -167,11 +174,31 @@ impl Edits {
     }
 
     pub fn buy(&self, agreed: &mut State, spared: Option<usize>) {
-        for copy in agreed.arrived.ones().filter(|&copy| Some(copy) != spared) {
+        let carried = self.carry(agreed);
+        let is_bought = |&copy: &usize| Some(copy) != spared && !carried.contains(&self.copies[copy].name);
+        for copy in agreed.arrived.ones().filter(is_bought) {
             if self.copies[copy].call.item().is_some() || self.makes(Mistake::CheckoutTakesListFields) {
                 agreed.gone.grow_and_insert(copy);
             }
         }
+    }
+
+    /// The decreases that saw an increase which is not agreed, and take less than their amount from the receipt.
+    fn carry(&self, agreed: &mut State) -> BTreeSet<usize> {
+        let (mut without, mut carried) = (agreed.clone(), BTreeSet::new());
+        for at in agreed.arrived.ones().filter(|&at| self.copies[at].amount() < 0) {
+            let (copy, item) = (&self.copies[at], self.copies[at].call.item());
+            let is_lacked = |&seen: &usize| self.copies[seen].amount() > 0 && !agreed.arrived.contains(seen);
+            let mut standing = self.standing(&self.here(item, &without), &without).into_iter();
+            if copy.saw.iter().any(is_lacked) && standing.any(|at| self.copies[at].name == copy.name) {
+                let with = self.quantity(item, &without);
+                without.gone.grow_and_insert(at);
+                let spent = agreed.spent.entry(copy.name).or_default();
+                *spent += self.quantity(item, &without) - with;
+                carried.extend((*spent < -copy.amount()).then_some(copy.name));
+            }
+        }
+        carried
     }
 
     /// The items and the fields.
@@ -232,8 +259,17 @@ impl Edits {
         {
             return 0;
         }
-        let standing = self.standing(&here, state).into_iter().map(|at| &self.copies[at]);
-        let mut live: Vec<_> = standing.filter(|it| field_of(&it.call).is_none()).collect();
+        let mut standing =
+            Vec::from_iter(self.standing(&here, state).into_iter().map(|at| Cow::Borrowed(&self.copies[at])));
+        for copy in &mut standing {
+            if let Some(spent) = state.spent.get(&copy.name)
+                && let Call::Change { by, .. } = &mut copy.to_mut().call
+            {
+                *by += spent;
+            }
+        }
+        let mut live: Vec<_> =
+            standing.iter().map(Cow::as_ref).filter(|it| field_of(&it.call).is_none()).collect();
         let increases: Vec<_> = live.iter().copied().filter(|it| it.amount() > 0).collect();
         let saw = |decrease: &Copy, increase: &Copy| {
             let is_a_copy = |&at: &usize| self.copies[at].name == increase.name && state.arrived.contains(at);

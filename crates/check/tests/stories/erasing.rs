@@ -1,6 +1,7 @@
 use trellis_check::Promise::*;
+use trellis_check::check;
 
-use crate::judge;
+use crate::{judge, script};
 
 const ERASED: &str = "
     ann west add milk 5 -> ok
@@ -52,5 +53,42 @@ fn an_erase_takes_nothing_from_across_a_cut() {
          ann west erase -> erased unheard=east
          wait 2",
         &[("bob east read -> tea=2 round=1", None), ("bob east read -> round=1", Some(ReadsCoverToken))],
+    );
+}
+
+#[test]
+fn an_erase_takes_nothing_that_was_sent_after_its_round_had_ended() {
+    judge(
+        "ann west erase #1 -> unknown
+         bob east read -> round=1 @1
+         bob east add tea 2 -> ok",
+        &[
+            ("bob east read -> tea=2 round=1 @1", None),
+            ("ann west outcome #1 -> erased @1; bob east read -> round=1", Some(ReadsCoverToken)),
+        ],
+    );
+}
+
+#[test]
+fn an_erase_takes_nothing_that_the_recorder_knows_it_has_not_seen() {
+    let mut history = script::history(
+        "bob east add tea 2 -> ok
+         ann west erase sync=session -> erased
+         bob east read -> round=1",
+    );
+    assert!(check(&history).is_clean());
+    history.attempts[0].route.unagreed_until_round = 1;
+    assert_eq!(check(&history).broken(), [ReadsCoverToken]);
+}
+
+#[test]
+fn no_outcome_is_shown_under_the_token_of_a_later_erase() {
+    judge(
+        &format!("{ERASED}\nann west erase -> erased"),
+        &[
+            ("ann east outcome #1 token=none -> won 5 @1 round=0", None),
+            ("ann east outcome #1 -> won 5 @1 round=0", Some(RemovalsHold)),
+            ("ann east claim milk #1 -> won 5 @1 round=0", Some(RemovalsHold)),
+        ],
     );
 }

@@ -158,3 +158,20 @@ fn an_overdraft_may_take_a_concurrent_add_and_never_a_later_one() {
         ],
     );
 }
+
+#[test]
+fn a_checkout_carries_just_what_a_decrease_has_not_taken() {
+    judge(
+        "ann west add milk 10 -> ok
+         cut east
+         ann east add milk 500 -> ok
+         ann west change milk -30 -> ok
+         bob west checkout 0 -> won unheard=east
+         wait 2",
+        &[
+            ("final -> milk=480 round=1", None),
+            ("final -> milk=500 round=1", Some(EditsSurvive)),
+            ("final -> milk=470 round=1", Some(EditsSurvive)),
+        ],
+    );
+}

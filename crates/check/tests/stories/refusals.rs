@@ -105,3 +105,21 @@ fn an_edit_is_behind_only_for_its_after_or_an_old_id() {
         ],
     );
 }
+
+#[test]
+fn an_item_is_in_doubt_only_if_a_full_token_covers_a_copy_that_the_replica_may_lack() {
+    let beginning = |again: &str, filler: &str| {
+        let fillers = format!("{filler} east add eggs 1 -> ok\n").repeat(9);
+        format!(
+            "ann west add milk 1 #1 -> ?\nann east add milk 1 #{again} -> ok\n{fillers}ann west remove milk -> ok"
+        )
+    };
+    let refused = |call| (call, Some(ErrorsJustified));
+    judge(
+        &beginning("1", "ann"),
+        &[("bob west claim milk -> behind", None), refused("bob west claim eggs -> behind")],
+    );
+    judge(&beginning("2", "ann"), &[refused("bob west claim milk -> behind")]);
+    judge(&beginning("1", "cat"), &[refused("bob west claim milk -> behind")]);
+    judge(&"ann west add milk 1 -> ok\n".repeat(70), &[refused("bob west read -> behind")]);
+}

@@ -353,8 +353,13 @@ impl<O: Object> Visit<'_, O> {
 
     pub fn on_verdict(&mut self, verdict: Verdict) {
         // A later list will do only if the step was certainly not this ask's own. Raft will bring that one.
+        // A leader that gets an offer twice answers the copy from the record.
+        let is_anothers = |ask: &Ask| {
+            let offer = ask.offered.as_ref().zip(verdict.outcome.as_ref());
+            ask.offers <= 1 && offer.is_none_or(|(it, outcome)| outcome.stamp < it.offer.operation.time)
+        };
         let usable =
-            |ask: &Ask| ask.brief || verdict.view.is_some() && (verdict.exact.is_some() || ask.offers <= 1);
+            |ask: &Ask| ask.brief || verdict.view.is_some() && (verdict.exact.is_some() || is_anothers(ask));
         while let Some(ask) = self.take_ask(|ask| ask.id == verdict.id && usable(ask)) {
             let view = verdict.view.clone().filter(|_| !ask.brief);
             let may_be_own = verdict.outcome.as_ref().is_some_and(|it| ask.may_have_caused(it));

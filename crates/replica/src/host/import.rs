@@ -13,7 +13,7 @@ use crate::disk::record::Record;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::spread::fetch::{Body, Echo, Fetched};
-use crate::{BatchId, Frontier, Refusal, ShardId};
+use crate::{BatchId, Refusal, ShardId};
 
 /// An object to import. Decoding a long one takes a while, so it is done before the host is asked.
 pub struct Import<O> {
@@ -60,7 +60,7 @@ impl<O: Object> Host<O> {
             }
             let mut result = None;
             if !shard.visit(cx, key, |visit| result = Some(visit.import(import))) {
-                shard.run(cx, key, Task::Seek(Frontier::default()));
+                shard.run(cx, key, Task::Keep);
             }
             result
         });

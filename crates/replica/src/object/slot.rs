@@ -184,6 +184,7 @@ pub struct Busy {
     pub survey: Survey,
     pub history_jobs: HistoryJobs,
     pub lookups: Lookups,
+    pub kept_until: Option<Duration>,
 }
 
 impl Busy {
@@ -192,6 +193,7 @@ impl Busy {
             && !self.fetching.is_about_to_ask()
             && self.history_jobs.is_idle()
             && self.backlog.is_idle()
+            && self.kept_until.is_none()
     }
 
     /// Whether a request or a change waits on the object.

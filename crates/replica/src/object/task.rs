@@ -44,6 +44,8 @@ pub enum Task {
     Pull(u64),
     /// Fetches the object from every peer in reach, unless it has come this far.
     Seek(Frontier),
+    /// Keeps the object in memory, however full the cache, for a caller that is about to ask again.
+    Keep,
 
     Offer(Box<Offer>),
     Poll(Poll),

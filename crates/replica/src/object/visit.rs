@@ -15,6 +15,8 @@ use crate::spread::edit::Edit;
 use crate::spread::read::Wants;
 use crate::{Action, Answer, Refusal, SyncLevel, View};
 
+const KEEP_FOR: Duration = Duration::from_millis(100);
+
 pub struct Visit<'a, O> {
     pub replica: &'a mut Replica,
     pub cx: &'a mut Context,
@@ -54,6 +56,7 @@ impl<O: Object> Visit<'_, O> {
             Task::Pull(id) => self.pull(id),
             Task::Seek(frontier) if self.covers(&frontier) => {}
             Task::Seek(_) => _ = self.hear_from(self.replica.peers_in_reach(self.cx), self.cx.now()),
+            Task::Keep => self.slot.busy().kept_until = Some(self.cx.now() + KEEP_FOR),
 
             Task::Offer(offer) => self.on_offer(offer),
             Task::Poll(poll) => self.on_poll(&poll),
@@ -119,6 +122,7 @@ impl<O: Object> Visit<'_, O> {
             self.send_fetches();
             let now = self.cx.now();
             self.slot.busy().lookups.expire(now);
+            self.slot.busy().kept_until.take_if(|until| *until <= now);
             self.slot.busy.take_if(|busy| busy.is_idle());
         }
     }
@@ -129,6 +133,7 @@ impl<O: Object> Visit<'_, O> {
         let Some(busy) = &self.slot.busy else { return Duration::MAX };
         let only_orders = busy.delayed.is_empty()
             && busy.salvaging_since.is_none()
+            && busy.kept_until.is_none()
             && busy.edits.is_empty()
             && busy.readers.is_empty()
             && busy.early.is_empty()

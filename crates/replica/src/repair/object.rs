@@ -257,6 +257,7 @@ impl<O: Object> Visit<'_, O> {
             | Task::Staged(..)
             | Task::Pull(_)
             | Task::Seek(_)
+            | Task::Keep
             | Task::Verdict(_)
             | Task::Found(..)
             | Task::LongOutcome(..)

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use trellis_check::history::Fault;
 use trellis_lattice::{AnyObject, Key, Object, Point};
@@ -23,6 +24,7 @@ const TRIES: usize = 100;
 
 #[derive(Default)]
 pub struct Backup {
+    began: Duration,
     /// By shard, as a restore writes them.
     rows: Vec<Vec<Row>>,
     objects: Vec<(Key, Frontier, View)>,
@@ -46,6 +48,7 @@ impl World {
     /// of theirs, it must have all that was acknowledged before it began. None if it did not.
     pub fn back_up(&mut self) -> Checked<Option<Backup>> {
         let (decided, tokens) = (self.clients.decided.clone(), self.clients.tokens.clone());
+        let mut backup = Backup { began: self.now(), ..Backup::default() };
         let mut reaches = Vec::new();
         for node in self.shape.nodes().chain(self.shape.nodes()) {
             if !self.map.destroyed.contains(&node) {
@@ -53,7 +56,6 @@ impl World {
                 reaches.extend(found);
             }
         }
-        let mut backup = Backup::default();
         for shard in self.map.shard_ids() {
             let source = self.dice.one_of(self.map.tenants(shard)).node;
             let reaches = reaches.iter().filter(|(of, _)| *of == shard).map(|(_, reach)| reach).collect();
@@ -194,7 +196,7 @@ impl World {
             let is_right = is_after(later.len()) || is_skewed && (0..later.len()).any(is_after);
             demand!(is_right, "a restore changed an object", "{key:?}: {view:?}\n{shown:?}");
         }
-        heir.demand_an_import_of(self, id.format)?;
+        heir.demand_an_import_of(self, id.format, backup.began)?;
         let key = heir.clients.keys[0].clone();
         let undecided = heir.claim_at(&key, &heir.replicas_of(&key), TIME_TO_DECIDE)?;
         demand!(undecided.is_empty(), "a restored cluster did not order", "{}", heir.describe_nodes());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use trellis_check::history::Fault;
 use trellis_format::FORMAT_5;
@@ -14,16 +15,21 @@ use crate::dice::ms;
 use crate::failure::{Checked, Failure, demand};
 use crate::world::{World, store_failed};
 
-const MIN_CACHE_BYTES: usize = 1 << 20;
-
 impl World {
     /// Two replicas of each shard of `old`, which has ended, are imported twice, in any order. Each object must then show
     /// what it did there, but for the items that are claimed, unless the import has said that it cannot tell.
-    pub(super) fn demand_an_import_of(&mut self, old: &World, backup_format: u8) -> Checked {
-        // After harm the backup may have edits that were lost later. And an import needs an object to stay in memory for a moment.
-        if old.shape.cache_bytes < MIN_CACHE_BYTES
-            || !old.history.faults.iter().all(|fault| matches!(fault, Fault::Cut { .. }))
-        {
+    pub(super) fn demand_an_import_of(
+        &mut self,
+        old: &World,
+        backup_format: u8,
+        backup_began: Duration,
+    ) -> Checked {
+        // The backup may have edits that a disk lost later.
+        let is_later_harm = |fault: &Fault| {
+            matches!(fault, Fault::DiskLost { at_us, .. } | Fault::DiskDamaged { at_us, .. }
+                if u128::from(*at_us) >= backup_began.as_micros())
+        };
+        if old.history.faults.iter().any(is_later_harm) {
             return Ok(());
         }
         let mut copies = Vec::new();

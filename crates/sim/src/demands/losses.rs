@@ -3,6 +3,7 @@
 //! An operator who believed every report of a loss would hide a repair that had merely given up. So the world looks
 //! at the replicas' memory and disks for itself.
 
+use trellis_check::history::{self, Attempt};
 use trellis_lattice::{Key, list};
 use trellis_mesh::NodeId;
 use trellis_replica::store::{Store, Table};
@@ -104,7 +105,7 @@ impl World {
         self.demand_order_after_a_loss(shard, &replicas)
     }
 
-    /// A history that spans such a loss breaks the promises by its nature. What is left must be alike everywhere, and last.
+    /// All but what was given up by name must keep the promises, be alike everywhere, and last.
     pub fn demand_a_good_end_after_a_loss(&mut self) -> Checked {
         self.demand_settling()?;
         let first = self.clients.keys[0].clone();
@@ -112,7 +113,29 @@ impl World {
         let views = self.demand_convergence()?;
         self.demand_survival_of_power_loss(&views)?;
         self.demand_equal_outcomes()?;
-        self.demand_no_alarms()
+        self.demand_no_alarms()?;
+        self.demand_a_clean_history()
+    }
+
+    /// The history goes on as if that operation had never been answered, so it may or may not have had its effect.
+    pub fn give_up_outcome(&mut self, id: &str) {
+        self.clients.decided.retain(|(_, it)| uuid::Uuid::from_bytes(it.0).to_string() != id);
+        for attempt in self.history.attempts.iter_mut().filter(|it| it.id == id) {
+            attempt.answer = history::Answer::None;
+        }
+    }
+
+    /// As if a removal of just each edit so far of the items that begin so had been sent now, and not answered.
+    pub fn give_up_edits(&mut self, prefix: &str) {
+        let removal = |edit: &Attempt| {
+            let item =
+                edit.call.item().filter(|item| edit.call.is_edit() && item.starts_with(prefix))?.clone();
+            let (route, now) = (edit.route.clone(), self.now().as_micros() as u64);
+            let removal = Attempt::new(route, now, edit.list.clone(), history::Call::Remove { item });
+            Some(Attempt { only_seen: true, after: vec![edit.id.clone()], ..removal })
+        };
+        let removals = Vec::from_iter(self.history.attempts.iter().filter_map(removal));
+        self.history.attempts.extend(removals);
     }
 
     fn demand_order_after_a_loss(&mut self, shard: ShardId, replicas: &[NodeId]) -> Checked {

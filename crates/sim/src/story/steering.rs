@@ -17,7 +17,7 @@
 //! |---|---|
 //! | `hold MESSAGES` | from now on they wait at their receiver |
 //! | `drop MESSAGES`, `pass MESSAGES` | from now on they are lost, or arrive; so do those that are held |
-//! | `deliver [first\|last] MESSAGES` | awaits them, and hands over those held, or one; later ones are still held |
+//! | `deliver [first\|last\|copies] MESSAGES` | awaits them, and hands over those held, or one, or copies; later ones are still held |
 //! | `await MESSAGES` | lets time pass until one of each name, on each link named, is held or has newly come |
 //! | `forge OLD as NEW in MESSAGES` | in those held, replaces a word with another as long: their sender lies |
 //! | `expect no MESSAGES` | none is held |
@@ -50,6 +50,7 @@ impl Teller {
             ["drop", name, ..] if is_name(name) => self.rule(&words[1..], Fate::Drop),
             ["deliver", "first", ..] => self.deliver(&words[2..], Which::First),
             ["deliver", "last", ..] => self.deliver(&words[2..], Which::Last),
+            ["deliver", "copies", ..] => self.deliver(&words[2..], Which::Copies),
             ["deliver", ..] => self.deliver(&words[1..], Which::All),
             ["await", name, ..] if is_name(name) => self.await_messages(&words[1..]),
             ["await", node, state] => self.await_state(node, state, true, TIMEOUT),

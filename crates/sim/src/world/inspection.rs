@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use trellis_lattice::{Key, Object, Point, Seen};
+use trellis_lattice::{Key, Object, Point, Seen, list};
 use trellis_mesh::NodeId;
 use trellis_replica::{BatchId, Counters, Frontier, Host, Seat, ShardId, ShardStatus, Status};
 
@@ -98,6 +98,23 @@ impl World {
             );
         }
         Ok(())
+    }
+
+    /// From outside, an erase or a checkout without a known receipt may have seen any edit. The agreed states tell
+    /// the checker which it has not.
+    pub fn note_unagreed_edits(&mut self) {
+        for (&index, (dots, retirements)) in self.clients.new_dots.iter().filter(|(_, it)| !it.0.is_empty()) {
+            let attempt = &mut self.history.attempts[index];
+            let Some(number) = self.clients.keys.iter().position(|it| it.name() == attempt.list) else {
+                continue;
+            };
+            let states = self.agreed_states.first.range((number, 0)..=(number, u64::MAX)).map(|it| it.1);
+            let lacks =
+                |seen: &Seen| seen.retirements() <= *retirements && !dots.iter().any(|dot| seen.has(dot));
+            if let Some((_, view, _)) = states.take_while(|it| lacks(&it.2)).last() {
+                attempt.route.unagreed_until_round = list::View::decode(view).expect("a list wrote it").round;
+            }
+        }
     }
 
     /// A node alone may agree on edits and retire them before its object is next looked at. Its log shows that.

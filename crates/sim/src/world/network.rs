@@ -53,6 +53,7 @@ impl Flow {
     }
 }
 
+#[derive(Clone)]
 pub struct Packet {
     sender: NodeId,
     sender_life: u64,
@@ -60,24 +61,6 @@ pub struct Packet {
     /// The nodes that it has yet to reach, the last one first.
     hops: Vec<NodeId>,
     bytes: Vec<u8>,
-}
-
-impl Packet {
-    /// The transport drops every copy. The protocol needs that only of offers: a leader would answer the copy as a
-    /// repeated request, with a later list than the claim's own.
-    fn repeated(&self) -> Self {
-        let bytes = if self.flow == Flow::Heartbeats {
-            self.bytes.clone()
-        } else {
-            let pieces = trellis_replica::split(&self.bytes).flatten().map(|(_, piece)| piece);
-            pieces
-                .filter(|piece| trellis_replica::message_name(piece) != "Offer")
-                .flatten()
-                .copied()
-                .collect()
-        };
-        Self { hops: self.hops.clone(), bytes, ..*self }
-    }
 }
 
 impl World {
@@ -159,7 +142,7 @@ impl World {
         }
         *last = arrival.max(*last) + on_the_wire;
         if let Some(later) = repeat {
-            self.agenda.at(*last + held_up + later, Event::Arrival { from, to, packet: packet.repeated() });
+            self.agenda.at(*last + held_up + later, Event::Arrival { from, to, packet: packet.clone() });
         }
         self.agenda.at(*last + held_up, Event::Arrival { from, to, packet });
     }

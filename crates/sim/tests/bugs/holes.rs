@@ -963,10 +963,9 @@ fn a_backup_is_not_whole_if_rot_takes_an_edit_that_was_stored_ahead_of_its_strea
 
 /// Only the first list rots, and all its edits had spread.
 #[test]
-#[ignore = "takes six minutes"]
 fn no_edit_is_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_name() {
     let others = (1000..2400).map(|n| format!("n{n}@south:{n} add tea 1 -> ok\n")).collect::<String>();
-    tell(&format!(
+    let story = format!(
         "
         with 3000 lists
         with no cache
@@ -984,7 +983,9 @@ fn no_edit_is_called_lost_if_a_cut_off_node_has_edited_more_lists_than_it_can_na
         dan@south read         -> milk 1
         backup
     "
-    ));
+    );
+    // One telling takes most of a minute.
+    trellis_sim::tell_times(&story, 1);
 }
 
 /// The same, but east restarts before the stream arrives, and its log has not kept the names.

@@ -234,7 +234,9 @@ const BOBBYS_CLAIM: &str = "bobby@west claim zebra session -> won 1";
 #[test]
 fn a_claim_behind_a_lost_turn_of_edits_keeps_its_stored_outcome() {
     let adds = String::from_iter((0..60).map(|n| format!("bobby@west add item-{n} 1 -> ok\n")));
-    let after = format!("{ACCEPT}\n annie@south again -> won 2\n eve@east claim milk -> lost to annie");
+    let after = format!(
+        "given-up +milk +item\n{ACCEPT}\n annie@south again -> won 2\n eve@east claim milk -> lost to annie"
+    );
     behind_a_lost_turn(&format!("{adds} wait 3000"), "", &after);
 }
 
@@ -242,7 +244,8 @@ fn a_claim_behind_a_lost_turn_of_edits_keeps_its_stored_outcome() {
 fn a_timed_claim_behind_a_lost_turn_lasts_as_long_as_it_was_to() {
     let adds = String::from_iter((0..60).map(|n| format!("bobby@west add item-{n} 1 -> ok\n")));
     let after = format!(
-        "{ACCEPT}
+        "given-up +milk +item
+         {ACCEPT}
          eve@east add milk 1  -> ok
          eve@east claim milk  -> lost to annie
          wait 60000

@@ -387,3 +387,26 @@ fn a_shard_is_led_from_a_well_placed_region_and_returns_to_one() {
     ",
     );
 }
+
+/// The leader answers the copy from the record, beside a list that has bob's claim too.
+#[test]
+fn a_repeated_offer_gives_a_first_answer_no_later_list() {
+    tell(
+        "
+        ann@west add milk 1          -> ok
+        ann@west add eggs 1          -> ok
+        wait 1000
+        hold Offer from east
+        hold Raft Progress Fetched Acked to east
+        drop Verdict
+        ann@east claim milk session
+        deliver copies Offer
+        wait 100
+        bob@west claim eggs session  -> won 1
+        pass Verdict Offer
+        await Verdict to east
+        pass Any
+        ann                          -> won 1
+    ",
+    );
+}
