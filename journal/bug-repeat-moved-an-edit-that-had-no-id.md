@@ -1,6 +1,6 @@
 # The repeat of an edit that had no id moved it back
 
-Status: fixed for ids that this release's nodes make, but for a decrease whose token has seen some of the item, or that is in a batch. That one still goes with its token, and may take less than its first copy.
+Status: fixed for ids that this release's nodes make, but for a decrease whose repeat finds an add with a later id.
 
 ## Who found it
 
@@ -17,8 +17,9 @@ The first copy had seen all that its replica had, and was placed above that. The
 ## Fix
 
 A node marks the ids that it makes for edits, in four of their random bytes. A repeat under such an id goes 2^24 higher, as an edit does whose `after` has an unknown one. The first copy then speaks once the two meet.
-At first every repeat went higher. A model that tried to break the fix had such a decrease take its session's later add (`tests/cases/afterfix-22`). So a decrease goes higher only if it has seen no increase, and cannot count by itself.
-To let a marked row speak whatever its place would have changed the rule of counting, and so waited for format 5.
+At first every repeat went higher. A model that tried to break the fix had such a decrease take its session's later add (`tests/cases/afterfix-22`). So a decrease stays just below the lowest add whose id is not older than its own, unless it has seen no increase and cannot count by itself.
+There it may still take less than its first copy, which may have seen a higher add (`known_issue_the_repeat_of_a_decrease`).
+To let a marked row speak whatever its place would raise the edit when the copies meet, past adds that had seen the lower one.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A resent remove took its own session's later add
 
-Status: fixed from format 5 on. Under a token of format 4 that no longer names the edit, it still takes the later add.
+Status: fixed. A token of format 4 cannot tell what the edit had seen, so such a resend gets `unknown`. That is recognised by the first answer's frontier, since the token may have dropped the name (`tests/cases/afterfix-21`).
 
 ## Who found it
 

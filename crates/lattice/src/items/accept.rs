@@ -36,6 +36,11 @@ impl Part<'_> {
     pub fn takes(&self) -> bool {
         self.kind.is_removal() || self.kind == Kind::Decrease && self.amount < 0
     }
+
+    /// Of a part that takes: whether it matters if it has seen that row of its item.
+    pub(super) fn bears_on(&self, row: &Row) -> bool {
+        self.kind.reaches(self.field, row.field) || self.kind == Kind::Decrease && row.kind.is_increase()
+    }
 }
 
 impl Submission<'_> {
@@ -220,10 +225,12 @@ impl Items {
             if parts[..first].iter().any(|earlier| earlier.item == item) {
                 continue;
             }
-            let takes = parts.iter().any(|part| part.item == item && part.takes());
+            let takers: SmallVec<[_; 1]> =
+                parts.iter().filter(|part| part.item == item && part.takes()).collect();
+            let takes = !takers.is_empty();
             let needs_binding = takes || terms.may_hold_others();
             let pile = (needs_binding || may_overflow).then(|| self.piles.get(self.context(), item));
-            let bound = pile.filter(|_| needs_binding).map(|pile| self.bind(terms, item, pile, takes));
+            let bound = pile.filter(|_| needs_binding).map(|pile| self.bind(terms, item, pile, &takers));
             let (rebound, mut rows);
             rows = terms.rows(parts, item, bound.as_ref());
             if let Some(pile) = pile {

@@ -167,7 +167,9 @@ impl Items {
         submission.token.names().all(|it| it.id != id) && !self.has_row_with(id)
     }
 
-    pub(super) fn bind(&self, terms: &Terms, item: &[u8], pile: Pile, takes: bool) -> Bound {
+    /// `takers` are the request's parts that take from the item.
+    pub(super) fn bind(&self, terms: &Terms, item: &[u8], pile: Pile, takers: &[&Part]) -> Bound {
+        let takes = !takers.is_empty();
         let (Submission { request, token, ahead, .. }, hash) = (terms.submission, Name::hash_of_item(item));
         let in_token = token.names().filter(|it| [hash, Name::ANY_ITEM].contains(&it.item)).map(|it| it.id);
         let unseen = token.stands_in().then(|| unpack(pile.beyond(&terms.saw))).into_iter().flatten();
@@ -213,7 +215,7 @@ impl Items {
             Order { awaited, followed, held, clock: if held > followed { token.clock } else { 0 } }
         });
         let is_named = |id| of_takers.iter().any(|it| it.0 == id);
-        let spans = if takes { self.spans_of(terms, item, pile, is_named) } else { Vec::new() };
+        let spans = if takes { self.spans_of(terms, item, pile, takers, is_named) } else { Vec::new() };
         let unnamed = self.unnamed_of(terms, item);
         let binding = |own: Option<EditId>| {
             let (names, awaits) =

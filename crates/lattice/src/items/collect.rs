@@ -36,6 +36,7 @@ impl Items {
         if rows > MANY_ROWS
             || may_drop_any && (self.piles.has_long() || self.is_erasing())
             || left.sealed_in.is_some()
+            || self.settled().keeps_masks()
             || self.needs_mending
         {
             Garbage::Much
@@ -72,6 +73,7 @@ impl Items {
         !cut.retired.is_empty()
             || left.bought > self.young / RIPE_SHARE
             || cut.unsummed.is_some() && left.sealed_in.is_some_and(|turn| turn <= cut.turn)
+            || !cut.leaves_a_replica_out() && self.settled().keeps_masks()
             || is_last_chance && left.young_id.is_some_and(|millis| millis < cut.ids_before)
             || is_last_chance && left.awaited.iter().any(|dot| self.seen.merged.has(dot))
     }
@@ -96,7 +98,11 @@ impl Items {
             self.settled().passed.iter().chain(cut.seen.meet(&self.seen.agreed).iter()).collect();
         let bequests = self.bequests(|row| is_old(row, &passed, cut));
         let mut settled = self.settled.take().unwrap_or_default();
+        let is_of_format_5 = self.turn.is_some();
+        settled.before_absence =
+            (is_of_format_5 && cut.leaves_a_replica_out()).then(|| settled.everywhere().clone().into());
         (settled.turn, settled.passed) = (turn, passed);
+        let keeps_masks = settled.keeps_masks();
         bequests.iter().for_each(|it| settled.forgotten.join(it));
         let Settled { bought, passed, forgotten, .. } = &mut *settled;
         let cx = Context { seen: &self.seen, retired: &self.retired, bought, work: &self.work };
@@ -119,6 +125,8 @@ impl Items {
             passed,
             forgotten,
             erased,
+            keeps_masks,
+            is_of_format_5,
             left,
             has_seal: false,
             young: 0,
@@ -176,6 +184,9 @@ struct Pass<'a> {
     forgotten: &'a Forgotten,
     /// The old edits that are [masked](super::erased), and so no longer in their items' piles.
     erased: BTreeSet<EditId>,
+    /// A replica that is left out may bring copies of those, and only a mask takes their text away.
+    keeps_masks: bool,
+    is_of_format_5: bool,
     left: Left,
     has_seal: bool,
     young: u32,
@@ -194,7 +205,7 @@ impl Pass<'_> {
         }
         let mut rows = Judged::new();
         let idle = self.judge(pile, &mut rows);
-        let summed = sum::step(pile, &mut rows, self.turn, self.cut, self.passed);
+        let summed = sum::step(pile, &mut rows, self.turn, self.cut, self.passed, self.is_of_format_5);
         let was_taken = |row: &Row| self.forgotten.recall(row.id, row.age) == Memory::Taken;
         let has_unagreed = pile.unagreed_rows() > 0;
         let (has_repeats, mut kept) =
@@ -202,7 +213,7 @@ impl Pass<'_> {
         for &(mut row, fate) in &rows {
             let is_old = is_old(&row, self.passed, self.cut);
             let waits = (row.kind.is_removal() || idle.contains(&edit_of(&row))) && self.waits(pile, &row);
-            if is_old && waits {
+            if is_old && (waits || self.keeps_masks && self.erased.contains(&row.id)) {
                 let awaited: Seen = self.awaited(&row, agreed).collect();
                 self.left.awaited.join(&awaited);
             } else if is_old && fate == Fate::Spent {

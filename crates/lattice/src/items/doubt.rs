@@ -13,7 +13,7 @@ use super::pile::{Counted, Pile};
 use super::row::{Age, Kind, Row, unpack};
 use crate::token::{IdBound, Unnamed};
 use crate::wire::{Origins, Reader};
-use crate::{Dot, Point, Seen};
+use crate::{Dot, EditId, Point, Seen};
 
 /// Each item with rows that may lack unnamed edits. With it, the rows that were found in doubt, unless it has changed since.
 #[derive(Clone, Debug, Default)]
@@ -26,9 +26,8 @@ struct Suspects {
     found: Option<(Seen, Seen)>,
 }
 
-/// Once a row is old, every replica has had what it lacked.
 fn read(row: &Row) -> Option<(Unnamed, IdBound)> {
-    let mut reader = Reader(Some(row.binding.unnamed()).filter(|it| !it.is_empty() && row.age != Age::Old)?);
+    let mut reader = Reader(Some(row.binding.unnamed()).filter(|it| !it.is_empty())?);
     Some((Unnamed::read(&mut reader, Origins::default()).ok()?, IdBound::read(&mut reader).ok()?))
 }
 
@@ -94,10 +93,15 @@ impl Items {
 
     /// None if no row lacks unnamed edits any more.
     fn rows_in_doubt(&self, pile: Pile) -> Option<Seen> {
-        let (counted, young) = (pile.count(Point::Merged), || unpack(pile.beyond(&self.settled().passed)));
+        let (counted, everywhere) = (pile.count(Point::Merged), self.settled().everywhere());
+        // Otherwise every replica has had what it lacked.
+        let is_young = |row: &Row| row.age != Age::Old || !everywhere.has(row.dot);
         let lacks = |it: &(Row, Unnamed, IdBound)| it.1.dots.iter().any(|dot| self.lacks_edit(dot));
-        let later =
-            pile.rows().filter_map(|row| read(&row).map(|(unnamed, ids)| (row, unnamed, ids))).filter(lacks);
+        let later = pile
+            .rows()
+            .filter(is_young)
+            .filter_map(|row| read(&row).map(|(unnamed, ids)| (row, unnamed, ids)))
+            .filter(lacks);
         let later = Vec::from_iter(later);
         let mut all = later.first().map(|it| (it.1.clone(), it.2))?;
         for (_, unnamed, ids) in &later {
@@ -108,7 +112,7 @@ impl Items {
             ids.covers(row.age.bound()) && unnamed.ids.may_have(row.id)
         };
         let is_in_doubt = |row: &Row| {
-            row.age != Age::Old
+            row.id > EditId::SUM
                 && fits(row, &all.0, all.1)
                 && counted.fate(row) != Fate::Spent
                 && later.iter().any(|(by, unnamed, ids)| {
@@ -118,7 +122,7 @@ impl Items {
                         && would_change(&counted, by, row)
                 })
         };
-        Some(young().filter(is_in_doubt).map(|row| row.dot).collect())
+        Some(unpack(pile.beyond(everywhere)).filter(is_in_doubt).map(|row| row.dot).collect())
     }
 }
 

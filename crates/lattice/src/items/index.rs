@@ -66,11 +66,11 @@ impl Items {
         if self.index.is_some() || self.piles.is_small() {
             return;
         }
-        let (mut index, mut ids, passed) = (Index::default(), Vec::new(), &self.settled().passed);
+        let (mut index, mut ids, everywhere) = (Index::default(), Vec::new(), self.settled().everywhere());
         self.piles.visit(self.context(), None, |item, pile| {
             for row in pile.rows() {
                 ids.push(row.id);
-                if !passed.has(row.dot) && !is_mask(item) {
+                if !everywhere.has(row.dot) && !is_mask(item) {
                     index.note_if_new(item, &row);
                 }
             }

@@ -178,7 +178,8 @@ impl Items {
 
     pub fn collectable_bytes(&self) -> usize {
         let beside_items = self.heap_bytes().saturating_sub(self.piles.size().weight);
-        beside_items.min(self.young as usize * BYTES_PER_YOUNG_EDIT)
+        beside_items
+            .min(self.young as usize * BYTES_PER_YOUNG_EDIT + self.settled().forgotten.ids.heap_bytes())
     }
 
     pub fn prefetch(&self, purpose: Purpose) {

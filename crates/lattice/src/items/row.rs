@@ -187,7 +187,8 @@ impl<'a> Row<'a> {
             name: self.name(item),
             item: ItemKey::of(item),
             place: leaves_something.then_some(self.place),
-            ids: self.age.bound(),
+            // An old row has lost its id's time. It is recent only while a replica is left out.
+            ids: if self.age == Age::Old { IdBound::ANY } else { self.age.bound() },
             follows_unlisted: false,
         }
     }

@@ -12,6 +12,8 @@ pub(super) struct Settled {
     pub turn: u64,
     /// All the cuts so far.
     pub passed: Seen,
+    /// Those that left no replica out, if the last one has. Only an entry of format 5 notes that.
+    pub before_absence: Option<Box<Seen>>,
     pub forgotten: Forgotten,
     /// Some item may have a [seal](super::sum).
     pub has_seal: bool,
@@ -43,6 +45,7 @@ impl Settled {
             bought: Seen::NONE,
             turn: 0,
             passed: Seen::NONE,
+            before_absence: None,
             forgotten: Forgotten::NONE,
             has_seal: false,
             is_erasing: false,
@@ -64,18 +67,30 @@ impl Settled {
         size_of::<Self>() + dots * size_of::<Dot>() + self.forgotten.heap_bytes()
     }
 
+    /// Every replica has had these edits, so none has a copy that is yet to come.
+    pub fn everywhere(&self) -> &Seen {
+        self.before_absence.as_deref().unwrap_or(&self.passed)
+    }
+
+    /// Whether [masks](super::erased) are kept for a replica that was left out.
+    pub fn keeps_masks(&self) -> bool {
+        self.is_erasing && self.before_absence.is_some()
+    }
+
     pub fn note_checkout(&mut self, bought: &Seen) {
         self.bought.join(bought);
         self.left.bought = self.left.standing;
     }
 
     pub fn write(settled: Option<&Self>, origins: Origins, out: &mut Vec<u8>) {
-        let Some(Self { bought, turn, passed, forgotten, has_seal, is_erasing, left }) = settled else {
+        let Some(Self { bought, turn, passed, before_absence, forgotten, has_seal, is_erasing, left }) =
+            settled
+        else {
             return out.put_byte(0);
         };
-        out.put_byte(
-            1 + u8::from(*has_seal) + 2 * u8::from(*is_erasing) + 4 * u8::from(!forgotten.ids.is_empty()),
-        );
+        let flags = [*has_seal, *is_erasing, !forgotten.ids.is_empty(), before_absence.is_some()];
+        out.put_byte(1 + flags.iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(*flag)));
+        before_absence.iter().for_each(|seen| origins.put_seen(out, seen));
         [bought, passed, &left.awaited].into_iter().for_each(|seen| origins.put_seen(out, seen));
         out.put_number(*turn);
         [left.standing, left.bought, left.idle_origins].into_iter().for_each(|it| out.put_number(it.into()));
@@ -86,11 +101,12 @@ impl Settled {
     }
 
     pub fn read(reader: &mut Reader, origins: Origins) -> Result<Option<Box<Self>>, Malformed> {
-        let [has_seal, is_erasing, has_ids] = match reader.byte()? {
+        let [has_seal, is_erasing, has_ids, has_absence] = match reader.byte()? {
             0 => return Ok(None),
-            tag => [1, 2, 4].map(|bit| (tag - 1) & bit != 0),
+            tag => [1, 2, 4, 8].map(|bit| (tag - 1) & bit != 0),
         };
         let mut seen = || origins.read_seen(reader);
+        let before_absence = has_absence.then(|| seen().map(Box::new)).transpose()?;
         let (bought, passed, awaited, turn) = (seen()?, seen()?, seen()?, reader.number()?);
         let mut count = || reader.number_up_to(u32::MAX.into()).map(|it| it as u32);
         let left = Left {
@@ -105,6 +121,7 @@ impl Settled {
             bought,
             turn,
             passed,
+            before_absence,
             forgotten: Forgotten::read(reader, has_ids)?,
             has_seal,
             is_erasing,

@@ -45,7 +45,14 @@ pub(super) struct Summed {
 type Numbers = BTreeMap<Origin, BTreeSet<u64>>;
 
 /// Sums what is sealed, and seals more. The rows that it replaces are spent.
-pub(super) fn step(pile: Pile, rows: &mut [(Row, Fate)], turn: u64, cut: &Cut, passed: &Seen) -> Summed {
+pub(super) fn step(
+    pile: Pile,
+    rows: &mut [(Row, Fate)],
+    turn: u64,
+    cut: &Cut,
+    passed: &Seen,
+    is_of_format_5: bool,
+) -> Summed {
     let mut summed = Summed::default();
     let is_counter = rows.iter().all(|(row, _)| row.kind == Kind::Count);
     if is_counter {
@@ -69,7 +76,8 @@ pub(super) fn step(pile: Pile, rows: &mut [(Row, Fate)], turn: u64, cut: &Cut, p
     });
     if sealed_in > Some(0) {
         let end = line.iter().take_while(|at| sealed.has(rows[**at].0.dot)).count();
-        summed.sum_up(pile.cx, &counted, rows, &line[..end], &sealed);
+        let max_retired_origins = if is_of_format_5 { unsummed } else { 0 };
+        summed.sum_up(pile.cx, &counted, rows, &line[..end], &sealed, max_retired_origins);
         line.drain(..end);
     }
     let edits = |line: &[usize]| line.iter().filter(|at| rows[**at].0.part < Role::Subtotal as u8).count();
@@ -117,6 +125,7 @@ impl Summed {
         rows: &mut [(Row, Fate)],
         start: &[usize],
         sealed: &Seen,
+        max_retired_origins: usize,
     ) {
         let replay = || start.iter().map(|at| &rows[*at].0);
         if let Some(first) = replay().find(|row| row.kind.is_increase()) {
@@ -133,12 +142,18 @@ impl Summed {
             let share = row.amount.min(left);
             left -= share;
             if share > 0 {
-                // Retired origins share their subtotals, so that most of them can be forgotten.
-                let origin = (!cx.retired.has(row.dot)).then_some(row.dot.origin);
-                shares.entry(origin).or_default().push((row.dot, counted.place(row).max(1), share));
+                let key = (cx.retired.has(row.dot), row.dot.origin);
+                shares.entry(key).or_default().push((row.dot, counted.place(row).max(1), share));
             }
         }
-        for (dot, place, amount) in shares.into_values().flat_map(subtotals) {
+        let retired = shares.split_off(&(true, Origin(0))).into_values();
+        // A removal that has seen one origin would take the others' adds with a shared subtotal. So only a crowd shares.
+        let mut totals = match retired.len() > max_retired_origins {
+            true => subtotals(retired.flatten().collect(), MAX_SUBTOTALS),
+            false => retired.flat_map(|it| subtotals(it, 1)).collect(),
+        };
+        totals.extend(shares.into_values().flat_map(|it| subtotals(it, MAX_SUBTOTALS)));
+        for (dot, place, amount) in totals {
             self.add(made(Role::Subtotal, dot, Kind::Add, place, amount));
         }
 
@@ -207,18 +222,15 @@ fn spend(rows: &mut [(Row, Fate)], chosen: &[usize], mut note: impl FnMut(&Row))
 
 /// Joins the lightest neighbours, so that a large add keeps a subtotal to itself. Each has its last dot, or an old disk's
 /// removal would take adds that it never saw.
-fn subtotals(mut shares: Vec<(Dot, u64, i64)>) -> Vec<(Dot, u64, i64)> {
+fn subtotals(mut shares: Vec<(Dot, u64, i64)>, most: usize) -> Vec<(Dot, u64, i64)> {
     shares.sort_unstable();
     let mut totals: Vec<(Dot, u64, i64)> = Vec::new();
     for share in shares {
         let has_same_dot = totals.last().is_some_and(|last| last.0 == share.0);
         totals.push(share);
         let lightest = || (1..totals.len()).min_by_key(|at| totals[at - 1].2 + totals[*at].2);
-        let at = if has_same_dot {
-            Some(totals.len() - 1)
-        } else {
-            lightest().filter(|_| totals.len() > MAX_SUBTOTALS)
-        };
+        let at =
+            if has_same_dot { Some(totals.len() - 1) } else { lightest().filter(|_| totals.len() > most) };
         if let Some(at) = at {
             let (later, earlier) = (totals.remove(at), &mut totals[at - 1]);
             *earlier = (later.0, earlier.1.max(later.1), earlier.2 + later.2);

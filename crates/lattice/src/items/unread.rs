@@ -25,17 +25,19 @@ impl Items {
         }
     }
 
-    /// The spans of its binding: those that may have an edit of the item which it does not cover otherwise.
+    /// The spans of its binding: those that may have an edit which the `takers` bear on, and do not cover otherwise.
     pub(super) fn spans_of(
         &self,
         terms: &Terms,
         item: &[u8],
         pile: Pile,
+        takers: &[&Part],
         is_named: impl Fn(EditId) -> bool,
     ) -> Vec<Span> {
         let Some(own) = terms.own.filter(|it| it.items.may_have(item)) else { return Vec::new() };
         let saw = self.saw_of(terms, item);
-        let has_more = |span: Span| self.lacks(terms, span) || pile.within(span).any(|row| !is_named(row.id));
+        let matters = |row: Row| takers.iter().any(|part| part.bears_on(&row)) && !is_named(row.id);
+        let has_more = |span: Span| self.lacks(terms, span) || pile.within(span).any(matters);
         own.spans.iter().filter(|span| !saw.has(span.last_dot()) && has_more(*span)).collect()
     }
 

@@ -37,7 +37,7 @@ impl Items {
         }
         // What is retired or behind a cut was everywhere, whatever this replica knows since its start.
         let mut since = self.seen.merged.meet(everywhere);
-        since.join(&self.settled().passed);
+        since.join(self.settled().everywhere());
         self.retired.stood_for(u64::MAX).for_each(|dot| _ = since.add(dot));
         self.warm_up();
         if let Some(index) = &self.index {

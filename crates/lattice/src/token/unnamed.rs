@@ -112,6 +112,8 @@ pub(crate) struct IdBound {
 }
 
 impl IdBound {
+    pub const ANY: Self = Self { last_millis: (1 << 48) - 1, has_numbers: true };
+
     pub fn join(&mut self, other: Self) {
         *self = Self {
             last_millis: self.last_millis.max(other.last_millis),

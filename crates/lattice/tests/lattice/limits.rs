@@ -238,3 +238,21 @@ fn limit_the_repeat_of_a_forgotten_add_at_an_unknown_copy_looks_like_an_add_that
     assert_eq!(repeat, only_copy);
     assert_eq!(only_copy.1, 1);
 }
+
+#[test]
+fn an_old_disks_removal_takes_no_summed_add_of_a_retired_origin_that_it_never_saw() {
+    let [mut list, mut other, mut old] = [1, 2, 3].map(Replica::list);
+    let seen_add = other.plain(add("milk"));
+    old.apply(&seen_add);
+    let removal = old.plain(Edit::Remove { item: "milk" });
+    list.apply(&seen_add);
+    (0..600).for_each(|_| _ = list.plain(add("milk")));
+    list.take(&Entry { delta: list.delta(), retired: Some(list.frontier().seen), ..Entry::default() });
+    for _ in 0..2 {
+        let (seen, turn) = (list.have.clone(), list.turn);
+        let cut = Some(Cut { seen, turn, ids_before: u64::MAX, unsummed: Some(256), ..Cut::default() });
+        list.take(&Entry { delta: list.delta(), cut, is_of_format_5: true, ..Entry::default() });
+    }
+    list.apply(&removal);
+    assert_eq!(list.shown().quantity("milk"), 600);
+}

@@ -270,6 +270,12 @@ fn an_item_is_in_doubt_while_it_has_a_copy_of_an_edit_that_a_token_had_no_room_t
     ]);
 }
 
+/// Seed 8635635 of the simulator, on 0a842926.
+#[test]
+fn a_resent_set_puts_an_item_in_doubt_beside_another_copy_of_the_set_that_it_replaced() {
+    tell(&[("a0=8 @0,1 24#B0o c0r c0=6 c1s 1:?", 6)]);
+}
+
 #[test]
 fn an_edit_that_is_no_such_copy_brings_no_doubt() {
     tell(&[

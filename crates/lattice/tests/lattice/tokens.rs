@@ -2,9 +2,9 @@
 
 use rand::prelude::*;
 use trellis_lattice::list::Edit;
-use trellis_lattice::{EditRequest, ItemKey, Object, Rejected, Token};
+use trellis_lattice::{Cut, EditRequest, ItemKey, Object, Rejected, Token};
 
-use crate::replica::{Replica, id, sealed, written};
+use crate::replica::{Entry, Replica, id, sealed, written};
 
 const REMOVE: Edit = Edit::Remove { item: "milk" };
 
@@ -263,4 +263,102 @@ fn a_resend_is_not_refused_for_what_its_token_had_no_room_for() {
         ann.token = answered;
     }
     assert_eq!(west.shown().quantity("milk"), 0);
+}
+
+#[test]
+fn a_put_is_bound_to_none_of_its_sessions_puts_of_other_fields() {
+    let (mut west, mut ann) = (Replica::list(1), Session::default());
+    for nth in 0..1000 {
+        west.plain(Edit::Put { item: None, field: &format!("his {nth}"), text: "x" });
+        ann.edit(&mut west, Edit::Put { item: None, field: &format!("her {nth}"), text: "x" }).unwrap();
+    }
+    assert!(west.object.heap_bytes() < 2000 * 500, "{} bytes", west.object.heap_bytes());
+}
+
+/// Seed 8610738 of the simulator, on 0a842926.
+#[test]
+fn a_join_with_a_resends_answer_still_covers_the_edits_that_were_not_resent() {
+    let notes = [true, false].map(|is_of_format_4| {
+        let [mut west, mut east] = [1, 2].map(|origin| Replica { is_of_format_4, ..Replica::list(origin) });
+        let mut ann = Session::default();
+        east.plain(add("tea", 1));
+        ann.edit(&mut east, Edit::Put { item: Some("milk"), field: "note", text: "oat" }).unwrap();
+        let sent = ann.token.clone();
+        ann.edit(&mut east, add("eggs", 1)).unwrap();
+        let again = EditRequest { answered: Some(ann.token.clone().into()), ..sealed(3, &[add("eggs", 1)]) };
+        let (accepted, _) = west.submit(&again, &sent).unwrap();
+        ann.token.join(&west.token_of_edit(sent, &again, accepted));
+        (0..8).for_each(|_| ann.edit(&mut east, add("eggs", 1)).unwrap());
+        ann.edit(&mut east, REMOVE).unwrap();
+        east.shown().text("milk", "note").is_some()
+    });
+    assert_eq!(notes, [true, false]);
+}
+
+#[test]
+fn a_collection_that_leaves_a_replica_out_ends_no_doubt_and_drops_no_name() {
+    let collect_without_east = |west: &mut Replica| {
+        let cut = Some(Cut { seen: west.have.clone(), ids_before: u64::MAX, ..Cut::default() });
+        west.take(&Entry { delta: west.delta(), cut, is_of_format_5: true, ..Entry::default() });
+        west.reload();
+    };
+    let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list), Session::default());
+    ann.clone().edit(&mut west, add("milk", 1)).unwrap();
+    ann.edit(&mut east, add("milk", 1)).unwrap();
+    (0..9).for_each(|_| ann.edit(&mut east, add("eggs", 1)).unwrap());
+    collect_without_east(&mut west);
+
+    east.submit(&sealed(100, &[REMOVE]), &west.read(Token::default()).unwrap()).unwrap();
+    assert_eq!(east.shown().quantity("milk"), 0);
+
+    ann.edit(&mut west, REMOVE).unwrap();
+    for _ in 0..2 {
+        assert!(west.object.is_in_doubt(&Default::default(), None));
+        collect_without_east(&mut west);
+    }
+}
+
+/// Bob's add might as well be another copy of one of Ann's, whose names her token has dropped.
+#[test]
+#[should_panic(expected = "in doubt for nothing")]
+fn known_issue_a_session_that_changes_sides_brings_no_doubt() {
+    let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list), Session::default());
+    west.submit(&sealed(1, &[add("milk", 1)]), &Token::default()).unwrap();
+    (0..2000).for_each(|_| ann.edit(&mut east, add("milk", 1)).unwrap());
+    ann.edit(&mut west, REMOVE).unwrap();
+    assert!(!west.object.is_in_doubt(&Default::default(), None), "in doubt for nothing");
+}
+
+/// West's clock is ahead, and it has a stray copy of the second add.
+#[test]
+#[should_panic(expected = "IdExpired")]
+fn known_issue_a_young_resend_is_taken_under_a_fast_clock() {
+    let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list), Session::default());
+    let edits = [Edit::Change { item: "milk", by: -1 }, add("milk", 1)];
+    edits.into_iter().for_each(|edit| ann.edit(&mut east, edit).unwrap());
+    west.submit(&sealed(3, &edits[1..]), &Token::default()).unwrap();
+    let shown = west.read(Token::default()).unwrap();
+    west.submit(&sealed(2, &edits[..1]), &shown).unwrap();
+    west.old_ids_before = 1000;
+    let again =
+        EditRequest { answered: Some(ann.token.into()), after: vec![id(2, 2)], ..sealed(3, &edits[1..]) };
+    west.submit(&again, &Token::default()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "it takes less")]
+fn known_issue_the_repeat_of_a_decrease_that_had_no_id_takes_no_less_beside_a_later_add() {
+    let [mut west, mut east] = [1, 2].map(Replica::list);
+    west.apply(&east.plain(add("milk", 1)));
+    let token = east.read(Token::default()).unwrap();
+    east.plain(add("milk", 5));
+    let again = EditRequest {
+        id: Some(id(9, 9).made_by_a_node()),
+        ..sealed(0, &[Edit::Change { item: "milk", by: -3 }])
+    };
+    east.submit(&EditRequest { is_first_copy: true, only_seen: false, ..again.clone() }, &token).unwrap();
+    west.submit(&sealed(10, &[add("milk", 10)]), &token).unwrap();
+    west.submit(&again, &token).unwrap();
+    west.merge(&east);
+    assert_eq!(west.shown().quantity("milk"), 13, "it takes less");
 }

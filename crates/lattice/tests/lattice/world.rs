@@ -751,7 +751,9 @@ impl World {
         self.retired.extend(retired.as_ref().map::<Seen, _>(all_retired));
         let bought = if ending.is_some() { leader.have.clone() } else { last.bought.clone() };
         let erased = if ending == Some(Ending::Erase) { leader.have.clone() } else { last.erased.clone() };
-        let entry = Entry { delta: leader.delta(), operation, cut, retired, is_of_format_5: false };
+        // The oracle carries no decrease over a checkout. `carried` tests that.
+        let is_of_format_5 = operation.is_none();
+        let entry = Entry { delta: leader.delta(), operation, cut, retired, is_of_format_5 };
         let outcome = leader.take(&entry);
         let result = (leader.view(Point::Agreed), outcome);
         self.log.push(Rc::new(Turn { entry, agreed: leader.have, bought, erased, stable, result }));

@@ -63,6 +63,8 @@ pub struct Stability {
     /// The mark of the last round that ended.
     passed: Mark,
     passed_at: Duration,
+    /// The edits of the last round that left no seat out, if a later one has.
+    before_absence: Option<Seen>,
     /// Earlier ones, oldest first, each with when its round ended.
     ageing: VecDeque<(Mark, Duration)>,
     aged: Mark,
@@ -87,6 +89,7 @@ impl Stability {
             round: None,
             passed,
             passed_at,
+            before_absence: None,
             ageing,
             aged,
             holds_for,
@@ -117,9 +120,9 @@ impl Stability {
         self.holds_for.is_some() && self.aged != self.passed
     }
 
-    /// The edits that every replica had when the last round ended.
+    /// The edits that every replica is known to have, also one that was given up.
     pub fn everywhere(&self) -> &Seen {
-        &self.passed.seen
+        self.before_absence.as_ref().unwrap_or(&self.passed.seen)
     }
 
     pub fn given_up(&self) -> Seats {
@@ -190,6 +193,7 @@ impl Stability {
             if mark != self.passed {
                 self.passed_at = survey.now;
             }
+            self.before_absence = (!self.given_up.is_empty()).then(|| self.everywhere().clone());
             (self.passed, self.holds_for) = (mark, Some(survey.lives));
         }
     }
@@ -279,6 +283,7 @@ mod tests {
         assert_eq!(watch.after(1, mark(601, 0), None), Some((500, 601)));
         assert_eq!(watch.after(LIFE, mark(601, 0), None), Some((601, 601)));
         assert!(!watch.0.allows_folding());
+        assert_eq!(*watch.0.everywhere(), mark(500, 0).seen);
         assert_eq!((watch.0.given_up(), watch.0.passed_edits()), (Seats::NONE.with(Seat(1)), 601));
         assert_eq!(watch.after(1, mark(601, 0), Some(mark(500, 7))), None);
         assert_eq!(watch.after(1, mark(601, 7), Some(mark(601, 7))), Some((601, 601)));
