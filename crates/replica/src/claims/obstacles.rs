@@ -41,6 +41,7 @@ impl<O: Object> Visit<'_, O> {
         if underway {
             return Some(Next::Wait);
         }
+        let mut is_ahead = false;
         if let Some(step) = &ask.step {
             match self.judge_id(ask.id, &ask.caller.token) {
                 Judgement::Recorded(Recorded::Yes(outcome)) => {
@@ -64,7 +65,7 @@ impl<O: Object> Visit<'_, O> {
                     let waits = !is_voted && self.cx.since(ask.caller.arrived) < ELECTION_TIMEOUT;
                     return if waits { Some(Next::Wait) } else { refuse(Refusal::IdAhead) };
                 }
-                Judgement::Recorded(Recorded::No) => {}
+                Judgement::Recorded(Recorded::No) => is_ahead = self.is_too_far_ahead(ask.id),
                 Judgement::TooOld if ask.may_take_effect() => return Some(Next::Answer(Answer::Unknown)),
                 // It is judged again when it can be offered. The clocks may be wrong only until then.
                 Judgement::TooOld if !self.replica.can_order(self.cx) => {}
@@ -140,7 +141,8 @@ impl<O: Object> Visit<'_, O> {
             }
         }
         let leader = self.replica.group.likely_leader().map(|seat| self.replica.tenancy.node(seat));
-        if leader.is_some_and(|node| self.cx.reaches(node)) && !self.has_unstored_lineage() {
+        // A candidate keeps offers, so an id that cannot be judged before the election ends must not go to one.
+        if leader.is_some_and(|node| self.cx.reaches(node)) && !self.has_unstored_lineage() && !is_ahead {
             None
         } else {
             wait_until(ELECTION_TIMEOUT)
@@ -229,5 +231,30 @@ fn a_session_whose_edits_are_all_here_is_not_called_unreachable_when_its_barrier
         rig.wait(1);
         rig.visit().advance_asks();
         assert_eq!(rig.output().answers, [(Ticket(0), Answer::Refused(refusal))]);
+    }
+}
+
+#[test]
+fn an_id_from_far_ahead_is_not_offered_to_a_candidate() {
+    use trellis_lattice::list::Operation;
+
+    use crate::object::task::Task;
+    use crate::rig::{ME, Rig};
+    use crate::{Action, Seat, Tenant, Ticket};
+
+    for (millis, offers) in [(1, 1), (1u128 << 47, 0)] {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        let standing = &mut rig.replica().standing;
+        (standing.rejoined, standing.disk.filled, standing.verified) = (Seats::first(5), true, true);
+        let raft = rig.replica().group.raft_mut();
+        raft.become_follower(1, raft::INVALID_ID);
+        raft.vote = crate::order::group::raft_id(Seat(1));
+
+        let operation = Operation::Claim { item: "milk", shopper: "ann", for_s: None }.encode().into();
+        let id = RequestId((millis << 80).to_be_bytes());
+        let claim = Action::Order { id, operation, sync: SyncLevel::Session, brief: true };
+        rig.visit().run(Task::request(Ticket(0), Default::default(), claim, Duration::ZERO));
+        rig.visit().advance_asks();
+        assert_eq!(rig.slot.busy().asks[0].offers, offers);
     }
 }
