@@ -125,7 +125,19 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn covers_session(&self, session: &Frontier) -> bool {
-        self.slot.head.turn >= session.turn && session.seen.iter().all(|dot| self.can_show(dot))
+        self.slot.head.turn >= session.turn
+            && session.seen.iter().all(|dot| self.can_show(dot))
+            && !self.lacks_found_edit_of(&session.seen)
+    }
+
+    /// Whether `seen` names an edit that was lost here and has turned up elsewhere. The shard's `have` counts it, so it would
+    /// pass for retired. But `seen` names it after all of this object's retirements, so only the peers together can show that.
+    fn lacks_found_edit_of(&self, seen: &Seen) -> bool {
+        let (losses, others) = (&self.replica.losses, self.replica.tenancy.others());
+        !losses.is_empty()
+            && seen.retirements() >= self.slot.seen().retirements()
+            && seen.iter().any(|dot| !self.slot.seen().has(dot) && losses.has_turned_up(&self.slot.key, dot))
+            && !self.slot.busy.as_ref().is_some_and(|busy| busy.fetching.answered().covers(others))
     }
 
     /// The shard's `have`, unless the object has lost some of that.
@@ -138,7 +150,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn has_all(&self, seen: &Seen) -> bool {
-        seen.iter().all(|dot| self.has(dot))
+        seen.iter().all(|dot| self.has(dot)) && !self.lacks_found_edit_of(seen)
     }
 
     pub fn covers(&self, frontier: &Frontier) -> bool {
@@ -208,4 +220,27 @@ fn an_object_under_repair_takes_an_edit_that_its_source_had_lost() {
     let retired = rig.visit().retired();
     rig.slot.object.merge(&delta, &retired).unwrap();
     assert!(rig.visit().has(second), "it neither has the edit nor takes it");
+}
+
+#[test]
+fn an_edit_that_has_turned_up_elsewhere_does_not_pass_for_retired() {
+    use trellis_mesh::NodeId;
+
+    use crate::repair::losses::Span;
+    use crate::rig::{ME, Rig, edits, key};
+    let mut rig = Rig::new(crate::Tenant::founder(ME));
+    let lost = edits(NodeId(1), 2);
+    rig.slot.object.retire(&Seen::default());
+    rig.slot.remember(&rig.shard.replica, &lost, &[]);
+    let mut session = Frontier { turn: 0, seen: lost.clone() };
+    session.seen.join(rig.slot.seen());
+    assert!(rig.visit().covers_session(&session));
+
+    rig.replica().losses.note_lost(1, &key(), lost.iter().filter_map(|last| Span::between(0, last)));
+    assert!(rig.replica().losses.note_present(2, &key(), &lost));
+    assert!(!rig.visit().covers_session(&session) && !rig.visit().has_all(&session.seen));
+
+    assert!(rig.replica().is_refilling());
+    rig.visit().on_news_of_losses();
+    assert!(rig.replica().damage.is_provisional(&key()), "no refill would bring the edit");
 }

@@ -335,6 +335,12 @@ impl Losses {
             && !self.was_found(key, dot)
     }
 
+    /// Whether the edit passed for lost, and some replica has it after all. A copy that lacks it may well count it.
+    pub fn has_turned_up(&self, key: &Key, dot: Dot) -> bool {
+        self.fates(key).any(|fate| matches!(fate, Fate::Lost(span) if span.has(dot)))
+            && !self.includes(key, dot)
+    }
+
     fn was_found(&self, key: &Key, dot: Dot) -> bool {
         self.details.found_through.get(&hash_with(self.shard, key, dot.origin)) >= Some(&dot.number)
     }
@@ -455,8 +461,11 @@ impl<O: Object> Visit<'_, O> {
     /// A peer has told of edits of the object that were lost, or have been found.
     pub fn on_news_of_losses(&mut self) {
         self.look_for_lost_edits();
-        let lacks_one = self.replica.losses.found(&self.slot.key).any(|dot| !self.has_merged(dot));
-        if lacks_one && !self.replica.is_refilling() {
+        let lacks_one = self.replica.losses.found(&self.slot.key).any(|dot| !self.slot.seen().has(dot));
+        // A refill brings an object only if a peer's progress shows more than this shard's, or it has yet to come at all.
+        let is_to_come =
+            self.replica.is_refilling() && self.slot.frontier(Point::Merged) == Frontier::default();
+        if lacks_one && !is_to_come {
             self.compare_with_every_peer();
         }
     }

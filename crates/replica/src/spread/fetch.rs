@@ -167,6 +167,11 @@ impl Fetching {
         !self.wanted.is_empty()
     }
 
+    /// The seats that have answered since the object was last idle.
+    pub fn answered(&self) -> Seats {
+        Seats::first(Seat::MOST).iter().filter(|seat| self.answered[seat.index()].is_some()).collect()
+    }
+
     /// The seats that have shown no later turn since then, in answers that damage kept from counting as heard.
     pub fn not_ahead_since(&self, since: Duration) -> Seats {
         self.not_ahead.iter().filter(|(_, sent)| *sent >= since).map(|(seat, _)| *seat).collect()
