@@ -9,7 +9,7 @@ so each pair was reviewed for something that tells the two apart, or one answer 
 
 | The issue | The best way out | Why not |
 |---|---|---|
-| A second winner after the leader's hole and two snapshots, or two empty disks and an heir's snapshot | Wait for `vouch` whenever the harmed and the restarted disks make a majority | That does end these two. But one bad log in a power cut then stops a shard, and three snapshots still fork it. Both twins are now stories, and must go on |
+| A second winner after the leader's hole and two snapshots, or two empty disks and an heir's snapshot | Wait for `vouch` whenever the harmed and the restarted disks make a majority | That does end these two. But one bad log in a power cut then stops a shard, and three snapshots still fork it. [It has since been built](waiting-beside-one-harmed-disk.md) |
 | `sync: all` misses a copied folder | A word from the operator after every new address | An image at the same address shows no sign |
 | It misses a snapshot from before a move | Wait for every machine that ever had the seat, or take no edit after a start until a peer confirms the seat | The first never ends once a machine is scrapped. The second stops edits after any restart behind a cut |
 | `session_lost` for an edit on the wire, or in a copy | Fence the old run's edits, or wait longer | A fence makes the answer true by destroying an acknowledged edit's last copy. No wait outlasts every cut |

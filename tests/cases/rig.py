@@ -122,6 +122,11 @@ class Node:
         self.process = None
 
     def stop(self): self.kill(signal.SIGTERM)
+    def rejoin_on_a_word(self):
+        """A node that is still opening its shards takes no word for them, so it is given until all count."""
+        need(within(20, lambda: self.json("GET", "/v1/status").get("awaiting_word")), f"{self.name} asks for no word")
+        need(within(20, lambda: self.json("POST", "/v1/admin/vouch").get("rejoining") == 0), f"{self.name} does not rejoin on a word")
+
     def wipe(self): self.kill(), shutil.rmtree(self.data, ignore_errors=True)
     def said(self, lines=3): return "".join(open(self.log).readlines()[-lines:]).strip()
 

@@ -20,6 +20,10 @@ pub struct Status {
     pub takes_claims: bool,
     pub unsettled: u64,
     pub catching_up: u64,
+    #[serde(default)]
+    pub forgetful: u64,
+    #[serde(default)]
+    pub awaiting_word: u64,
     pub peers: Vec<Peer>,
 }
 

@@ -180,7 +180,7 @@ fn advice_on_rejoining(asked: &[Asked]) -> Vec<String> {
     let line = |Asked { member, .. }: &Asked| {
         format!(
             "{} has restarted, and counts once it hears from enough other regions. If those cannot be brought back, \
-             or two have damaged or empty disks and claims do not resume, and it has surely run on no other folder since this one was last written, POST /v1/admin/vouch to {}.",
+             or one has a damaged or empty disk and claims do not resume, and it has surely run on no other folder since this one was last written, POST /v1/admin/vouch to {}.",
             member.name, member.http
         )
     };

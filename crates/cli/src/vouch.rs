@@ -12,7 +12,7 @@ const ASKED_AT_ONCE: usize = 64;
 const WHAT_IT_DOES: &str = "\
 A node cannot tell its disk from an old copy. So after a start it counts towards a majority only once it has heard from
 three regions that count, or from all. This gives your word, to every node that is waiting for that, in place of the regions
-that cannot answer. It also ends a wait for a claim that two damaged or empty disks may have taken with them.
+that cannot answer. It also ends the wait after a majority has restarted with a damaged or empty disk among it.
 With --node or --region it goes only to those. Name in --nodes each node that has started at a new address.
 
 Give it only for a disk that is the very one that its node last ran on: no snapshot, no earlier copy, no repaired file

@@ -467,7 +467,8 @@ impl<O: Object> Shard<O> {
             damage: replica.damage_status(),
             has_forgotten: replica.standing.disk.forgot.is_some()
                 || replica.is_outrun()
-                || replica.awaits_acceptance(cx),
+                || replica.awaits_acceptance(cx)
+                || replica.casts_doubt_on_restarted_disks(cx),
             has_lost_entries: replica.fragments.end() > replica.group.log().end(),
             awaits_acceptance: replica.awaits_acceptance(cx),
             is_in_doubt: replica.standing.disk.provenance.is_in_doubt(cx.settings.files),

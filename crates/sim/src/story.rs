@@ -42,6 +42,7 @@
 //! | `copy\|copy-files NODE`, `wipe\|flip\|unstore\|oldstore\|rollback\|rollforward NODE` | takes a snapshot of a disk, or copies its files; spoils that of a crashed node |
 //! | `move REGION`, `replace NODE` | removes its tenant, or that node; after `replace` the heir is seated before it has a copy |
 //! | `join REGION`, `lose\|dismiss\|destroy\|readmit NODE`, `vouch\|accept-loss NODE` | the map's other changes; the operator's word for a disk, or for a loss |
+//! | `vouch-truly` | if a shard waits beside a harmed disk, every disk that is no old copy gets a word, and 5 s pass |
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
 //! | `sleep DAYS` | every node is down for so long, and all troubles then end |
 //! | `fail-sync NODE` | one of its next syncs fails, which stops it for a moment. What it had written stays readable until the power goes |
@@ -337,6 +338,10 @@ impl Teller {
                 return self.world.heal();
             }
             ["settle"] => return self.world.demand_settling(),
+            ["vouch-truly"] => {
+                self.world.vouch_beside_a_harmed_disk();
+                return self.world.run_for(ms(5000));
+            }
             ["election"] => {
                 let old = self.world.leader_of(ShardId(0));
                 return self.await_leader(|node| Some(node) != old, ms(10_000));

@@ -4,6 +4,7 @@
 //! have made up for the last one. Everything else may strike meanwhile.
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -15,6 +16,7 @@ use trellis_demo::LocalCluster;
 
 use super::Saboteur;
 use super::operator::{Operator, OperatorKind};
+use super::saboteur::lock;
 use super::timed::stutter;
 use crate::plan::sleep_until;
 
@@ -58,16 +60,19 @@ pub struct Machines<'a> {
     tainted: Option<String>,
     /// It got an old or empty disk, and has not been seen to make up for that.
     refilling: Option<String>,
+    /// The last to get a wrong disk of any kind.
+    spoiled: &'a Mutex<Option<String>>,
 }
 
 impl<'a> Machines<'a> {
-    pub fn new(saboteur: &'a Saboteur<'a>) -> Self {
+    pub fn new(saboteur: &'a Saboteur<'a>, spoiled: &'a Mutex<Option<String>>) -> Self {
         Self {
             saboteur,
             operator: Operator::new(saboteur),
             copies: BTreeMap::new(),
             tainted: None,
             refilling: None,
+            spoiled,
         }
     }
 
@@ -213,6 +218,7 @@ impl<'a> Machines<'a> {
             return Ok(());
         }
         self.look_for_refill()?;
+        *lock(self.spoiled) = Some(node.to_owned());
         saboteur.announce(kind, one);
         saboteur.each(one, LocalCluster::kill)?;
         damage(saboteur.cluster)?;

@@ -11,6 +11,7 @@ mod operator;
 mod random;
 mod saboteur;
 mod timed;
+mod vouching;
 
 use anyhow::Result;
 use trellis_demo::LocalCluster;

@@ -3,6 +3,7 @@
 //! So nodes restart during cuts, and cuts heal while disks are being made up for. Each track deals its kinds like
 //! cards, so that all have come up before any comes again.
 
+use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -14,6 +15,7 @@ use serde::Deserialize;
 use super::Saboteur;
 use super::cuts::{self, CutKind};
 use super::machines::{MachineKind, Machines};
+use super::vouching::vouch_beside;
 use crate::plan::{join, sleep_until};
 use crate::population::Purpose;
 
@@ -33,16 +35,19 @@ impl RandomFaults {
     }
 
     pub(super) fn inflict(&self, saboteur: &Saboteur) -> Result<()> {
+        let spoiled = Mutex::default();
         std::thread::scope(|scope| {
+            let (_on_call, end) = mpsc::channel();
+            scope.spawn(|| vouch_beside(saboteur, &spoiled, end));
             let cutter = scope.spawn(|| {
                 self.deal(saboteur, 0, &self.cuts, |kind, rng, until| {
                     cuts::strike(saboteur, kind, rng, until)
                 })
             });
-            let mut machines = Machines::new(saboteur);
+            let mut machines = Machines::new(saboteur, &spoiled);
             let dealt =
                 self.deal(saboteur, 1, &self.machines, |kind, rng, until| machines.strike(kind, rng, until));
-            join(cutter).and(dealt)
+            join(cutter).and(dealt).and_then(|()| saboteur.wait_for_disks())
         })
     }
 

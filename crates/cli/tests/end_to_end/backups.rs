@@ -197,6 +197,7 @@ fn a_long_list_that_is_stored_with_patches_is_recovered_copied_compared_and_rest
     EVERY_REGION.iter().for_each(|node| cluster.kill(node).unwrap());
     cluster.wipe_disk(EAST).unwrap();
     cluster.start_all().unwrap();
+    [WEST, CENTRAL, NORTH].into_iter().for_each(|node| cluster.rejoin_on_a_word(node));
     cluster.wait_until_ready().unwrap();
     let verify = format!("status --verify --nodes {}", cluster.grpc(WEST));
     eventually("all replicas are alike", || when(trellis(cluster.dir(), &verify), |it| it.code == Some(0)));

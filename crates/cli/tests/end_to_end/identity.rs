@@ -1238,6 +1238,7 @@ fn a_folder_keeps_its_number_until_a_twin_that_only_its_neighbours_can_see_has_s
     let has_retired = || stray.passes("/v1/status");
     assert!(!has_retired(), "it has given up its votes for an empty disk");
     cluster.restart(fellow);
+    cluster.rejoin_on_a_word(fellow);
     eventually("it has retired", || when(has_retired(), |it| *it));
 }
 

@@ -7,28 +7,20 @@ use crate::{SEATS, Set};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Mistake {
-    /// What no disk has any more counts as lost only if a whole quorum is known to be harmed.
-    AllowForNoOldDisk,
-    /// Two old disks are allowed for beside a harmed one.
-    StopForOneHarmedDisk,
-    /// An entry that only a follower's hole names shows no harm to its leader's disk.
-    OverlookTheLeadersLoss,
-    /// A majority that is empty, outrun or cannot tell how far it had come needs no operator.
-    GoOnFromAMinority,
+    /// An entry that only one hole names was never committed.
+    OverlookOneHole,
+    /// Disks that are empty, outrun or cannot tell how far they had come need an operator only if they alone are a majority.
+    BelieveRestartedDisks,
     /// Such a disk passes for sound once it has rejoined, though no log meets its bar.
     TrustAnUnmetBar,
     TrustAnUnmetBarUnlessEmpty,
 
     /// A founder or an heir that has yet to be a full member counts as harmed, though it has lost nothing.
     CountNewcomersAsHarmed,
-    /// It cannot tell how far it had come, if no log meets its bar.
-    DoubtABarredNewcomer,
     /// It never counts as outrun.
     OverlookOutrunNewcomers,
     /// Or only until it has rejoined.
     ForgetThatANewcomerIsOutrun,
-    /// An heir is not told how far the log of a last tenant with a hole had come.
-    InheritNoLostEntries,
     /// An heir passes for sound whatever its last tenant had lost.
     CreditAnyInheritedLog,
     /// Or if that one had not yet found out that it is outrun.
@@ -54,14 +46,12 @@ impl Mistake {
     pub fn bounds(self) -> Bounds {
         use Mistake::*;
         let (faults, moves) = match self {
-            TakeNoLateWordForALastTenant | CreditNoBarredLog => (2, 1),
-            StopForOneHarmedDisk | CountNewcomersAsHarmed | DoubtABarredNewcomer | LowerNoBarOnAWord => {
-                (2, 0)
-            }
+            TakeNoLateWordForALastTenant => (2, 1),
+            CreditNoBarredLog => (0, 1),
+            CountNewcomersAsHarmed | LowerNoBarOnAWord => (2, 0),
             InheritFromARestartedTenant | OneWordForTwoDisks => (1, 1),
             OverlookOutrunNewcomers
             | ForgetThatANewcomerIsOutrun
-            | InheritNoLostEntries
             | CreditAnOutrunLog
             | CreditAnyInheritedLog => (3, 1),
             _ => (3, 0),
@@ -73,15 +63,17 @@ impl Mistake {
     pub fn story(self) -> Option<Vec<Step>> {
         let fail = |seat, disk| Step::Restart { seat, disk };
         let weigh = |seat| Step::Weigh { seat, heard: Set::below(SEATS).without(seat) };
-        let (hole, old) = (fail(0, Disk::Holed), fail(1, Disk::Old));
         let mut story = vec![Step::Begin { holders: 3, with_founder: false }];
+        let (old, pass_on) = (|seat| fail(seat, Disk::Old), Step::Move { seat: 2 });
         story.extend(match self {
-            Self::OverlookOutrunNewcomers | Self::ForgetThatANewcomerIsOutrun => {
-                vec![fail(2, Disk::Sound), Step::Move { seat: 2 }, fail(2, Disk::Outrun), hole, old]
+            Self::OverlookOutrunNewcomers => {
+                vec![fail(2, Disk::Sound), pass_on, fail(2, Disk::Outrun), old(0), old(1)]
             }
-            Self::InheritNoLostEntries => vec![hole, old, fail(2, Disk::Empty), Step::Move { seat: 0 }],
-            Self::CreditAnyInheritedLog => vec![hole, old, fail(2, Disk::Empty), Step::Move { seat: 2 }],
-            Self::CreditAnOutrunLog => vec![hole, old, fail(2, Disk::Outrun), Step::Move { seat: 2 }],
+            Self::ForgetThatANewcomerIsOutrun => {
+                vec![fail(2, Disk::Sound), pass_on, fail(2, Disk::Outrun), weigh(2), old(0), old(1)]
+            }
+            Self::CreditAnyInheritedLog => vec![old(0), old(1), fail(2, Disk::Empty), pass_on],
+            Self::CreditAnOutrunLog => vec![old(0), old(1), fail(2, Disk::Outrun), pass_on],
             _ => return None,
         });
         story.extend([weigh(2), weigh(1)]);

@@ -1,12 +1,12 @@
 //! When harmed disks stop a shard. Follows `replica/src/life/{doubt,rejoin,succession,vouch}.rs`.
 //!
-//! `rejoin` and `tentative` have messages, terms and rivals. This one has a single entry, of which seat 0 is the leader, and every kind of disk, move
+//! `rejoin` and `tentative` have messages, terms and rivals. This one has a single entry, and every kind of disk, move
 //! and word. A seat reads its peers' answers in one step, and an heir gets its log in one.
 //! It is held to two opposite promises:
 //!
 //! - What was decided is never passed over, even if all its disks lose it, as long as they [leave a sign](State::leaves_a_sign).
-//! - With all five connected, one fault never stops the shard. Nor do two, unless a hole names the entry, and then
-//!   true words for the other disks are enough.
+//! - With all five connected, it takes both a harmed disk and a majority's outage to stop the shard. Beside two harmed
+//!   disks, true words for the others are enough.
 
 mod mistake;
 mod rules;
@@ -46,7 +46,6 @@ pub enum Disk {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Seat {
-    is_leader: bool,
     /// Whether the entry ever was on the seat's disk, and whether it is now.
     had: bool,
     has: bool,
@@ -125,10 +124,7 @@ impl State {
 
     /// Whether the replicas must notice that every disk with the entry has lost it. Beyond this, an item can get a second winner.
     fn leaves_a_sign(&self) -> bool {
-        let count = |test: fn(&Seat) -> bool| self.seats_where(|it| it.had && test(it)).len();
-        let (names, old) = (count(|it| it.names), count(|it| it.disk == Disk::Old));
-        let is_named = names > 0 && old <= 1 || count(|it| it.names && !it.is_leader) > 0;
-        is_named || count(|it| matches!(it.disk, Disk::Outrun | Disk::OpenEnded | Disk::Empty)) >= MAJORITY
+        self.seats.iter().any(|it| it.had && it.disk != Disk::Old)
     }
 
     fn restart(&mut self, seat: u8, disk: Disk) {
@@ -149,8 +145,7 @@ impl Harm {
     fn begin(&self, state: &mut State, holders: u8, with_founder: bool) {
         for at in 0..SEATS {
             let (has, is_new) = (at < holders, with_founder && at + 1 == SEATS);
-            *state.at_mut(at) =
-                Seat { is_leader: at == 0, had: has, has, is_new, counts: !is_new, ..Seat::default() };
+            *state.at_mut(at) = Seat { had: has, has, is_new, counts: !is_new, ..Seat::default() };
         }
         (state.has_begun, state.is_decided) = (true, usize::from(holders) >= MAJORITY);
     }
@@ -173,15 +168,13 @@ impl Harm {
             self.vouch_for_last_tenant(&mut vouched, seat);
             self.vouch(&mut vouched, seat);
         }
-        let is_named = state.seats.iter().any(|it| it.names);
         let take_words = state.seats.iter().all(|it| !it.takes_no_word);
+        let is_outage = state.seats_where(|it| !it.counts || it.is_barred).len() >= MAJORITY;
         match state.faults {
-            0 | 1 if !self.orders_once_healed(state.clone()) => Err("one fault stops the shard"),
-            2 if !is_named && !self.orders_once_healed(state.clone()) => {
-                Err("two old or empty disks stop the shard")
-            }
-            2 if take_words && !self.orders_once_healed(vouched) => {
-                Err("no true word ends the wait after two faults")
+            0 if !self.orders_once_healed(state.clone()) => Err("sound disks stop the shard"),
+            _ if !is_outage && !self.orders_once_healed(state.clone()) => Err("a minority stops the shard"),
+            1 | 2 if take_words && !self.orders_once_healed(vouched.clone()) => {
+                Err("no true word ends the wait after a minority's faults")
             }
             _ => Ok(()),
         }

@@ -18,7 +18,7 @@ impl Seat {
 impl Harm {
     pub(super) fn weigh(&self, state: &mut State, me: u8, heard: Set) {
         let counted = heard.and(state.seats_where(|it| it.counts));
-        let is_complete = heard.len() + 1 == usize::from(SEATS) && !self.awaits_acceptance(state, me);
+        let is_complete = heard.len() + 1 == usize::from(SEATS) && !self.awaits_an_operator(state);
         if counted.len() < MAJORITY && !is_complete {
             return;
         }
@@ -35,39 +35,33 @@ impl Harm {
         seat.disk == Disk::Outrun && !is_overlooked
     }
 
-    fn may_be_lost(&self, harmed: usize) -> bool {
-        let least = 2 - usize::from(self.errs(Mistake::StopForOneHarmedDisk));
-        let old = if self.errs(Mistake::AllowForNoOldDisk) { 0 } else { 3 - least };
-        harmed >= MAJORITY || harmed >= least && harmed + old >= MAJORITY
+    /// Those that may have acknowledged an entry which is now in no log.
+    fn unproven(&self, state: &State) -> Set {
+        state.seats_where(|it| !it.counts || self.is_unmet(state, it))
+    }
+
+    /// A seat that has rejoined is no better off while no log meets its bar.
+    fn is_unmet(&self, state: &State, seat: &Seat) -> bool {
+        seat.is_barred
+            && !state.is_anywhere()
+            && !self.errs(Mistake::TrustAnUnmetBar)
+            && (seat.disk == Disk::Empty || !self.errs(Mistake::TrustAnUnmetBarUnlessEmpty))
     }
 
     fn may_entry_be_lost(&self, state: &State) -> bool {
-        let is_harmed = |it: &Seat| {
-            matches!(it.disk, Disk::Holed | Disk::OpenEnded | Disk::Empty)
-                || self.is_outrun(it)
-                || it.is_new && self.errs(Mistake::CountNewcomersAsHarmed)
-        };
-        let (harmed, names) = (state.seats_where(is_harmed).len(), state.seats_where(|it| it.names));
-        let has_leader_lost_it =
-            names.iter().any(|seat| !state.at(seat).is_leader) && !self.errs(Mistake::OverlookTheLeadersLoss);
-        !names.is_empty() && self.may_be_lost(if has_leader_lost_it { harmed.max(2) } else { harmed })
+        let least = 1 + usize::from(self.errs(Mistake::OverlookOneHole));
+        state.seats_where(|it| it.names).len() >= least && self.unproven(state).len() >= MAJORITY
     }
 
-    fn awaits_acceptance(&self, state: &State, me: u8) -> bool {
-        // A seat that has rejoined is no better off while no log meets its bar.
-        let is_unmet = |it: &Seat| {
-            it.is_barred
-                && !state.is_anywhere()
-                && !self.errs(Mistake::TrustAnUnmetBar)
-                && (it.disk == Disk::Empty || !self.errs(Mistake::TrustAnUnmetBarUnlessEmpty))
-        };
-        let cannot_tell = state.seats_where(|it| {
-            (matches!(it.disk, Disk::Empty | Disk::OpenEnded) || self.is_outrun(it))
-                && (!it.counts || is_unmet(it))
-                || it.is_new && is_unmet(it) && self.errs(Mistake::DoubtABarredNewcomer)
-        });
-        let is_majority = cannot_tell.len() >= MAJORITY && !self.errs(Mistake::GoOnFromAMinority);
-        (!state.at(me).counts || cannot_tell.has(me)) && is_majority
+    fn awaits_an_operator(&self, state: &State) -> bool {
+        let unproven = self.unproven(state).and(state.seats_where(|it| it.disk != Disk::Holed));
+        let cannot_tell = unproven.and(state.seats_where(|it| {
+            matches!(it.disk, Disk::Empty | Disk::OpenEnded)
+                || self.is_outrun(it)
+                || it.is_new && self.errs(Mistake::CountNewcomersAsHarmed)
+        }));
+        let least = if self.errs(Mistake::BelieveRestartedDisks) { MAJORITY } else { 1 };
+        cannot_tell.len() >= least && unproven.len() >= MAJORITY
     }
 
     /// The heir counts at once if the last tenant did. It gets the credit for a log only if that is whole, and meets its bar or is a full member's.
@@ -81,7 +75,6 @@ impl Harm {
         let is_whole = matches!(seat.disk, Disk::Sound | Disk::Old) && !is_short;
         let loses_credit = seat.disk == Disk::Sound && seat.is_barred && seat.is_new;
         seat.takes_no_word |= seat.is_barred && seat.disk == Disk::Sound && !loses_credit;
-        seat.names &= !self.errs(Mistake::InheritNoLostEntries);
         (seat.is_new, seat.lacks_last_tenants_word) = (true, is_whole);
         if !is_whole {
             let is_credited = self.errs(Mistake::CreditAnyInheritedLog)

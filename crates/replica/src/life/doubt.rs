@@ -20,14 +20,6 @@ use crate::order::group::raft_id;
 use crate::order::raft_log::{Hard, LogEnd};
 use crate::spread::progress::Progress;
 
-/// Whether a promise that no disk has any more may have been made by a whole `quorum`, when so many disks are known to be `harmed`.
-///
-/// An old disk may show no sign, and then denies its promises as a sound one would. So one such disk is allowed for. But not
-/// beside a single harmed one, or one fault could stop a shard over an entry or an offer that was never decided.
-pub fn may_be_lost(harmed: usize, quorum: usize) -> bool {
-    harmed >= quorum || harmed >= 2 && harmed + 1 == quorum
-}
-
 /// Whether the seat voted for another in the term of this entry, and so cannot have made it.
 ///
 /// A leader sends nothing before it is on disk. So if no log has the entry any more, a second disk is harmed, though it may show no sign.

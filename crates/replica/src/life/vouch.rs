@@ -84,7 +84,8 @@ impl Replica {
         let disk = self.standing.disk;
         let promises =
             if disk.founded { Some(Default::default()) } else { self.standing.unconfirmed_promises };
-        promises.filter(|_| disk.forgot.is_none() && !self.is_outrun() && !self.is_refilling())
+        let was_emptied = self.is_refilling() && !self.is_filling_a_new_seat();
+        promises.filter(|_| disk.forgot.is_none() && !self.is_outrun() && !was_emptied)
     }
 
     /// Whether it is refilling only because its seat has just passed to it. Any other refill shows that the disk has lost
@@ -125,8 +126,10 @@ fn a_refill_casts_no_doubt_on_the_disk_only_while_its_seat_is_changing_hands() {
     use crate::rig::{ME, NEIGHBOUR, Rig, passed};
     let mut rig = Rig::heir(7);
     assert!(rig.replica().is_refilling() && rig.replica().is_filling_a_new_seat());
+    assert!(rig.replica().vouchable_promises().is_none(), "it knows nothing of what the seat has promised");
     rig.replica().standing.unconfirmed_promises = Some(Default::default());
-    assert!(rig.replica().vouchable_promises().is_none(), "the word is for the node's other shards");
+    assert!(rig.replica().vouchable_promises().is_some());
     rig.place(passed(NEIGHBOUR, ME, 7));
     assert!(rig.replica().is_refilling() && !rig.replica().is_filling_a_new_seat());
+    assert!(rig.replica().vouchable_promises().is_none());
 }

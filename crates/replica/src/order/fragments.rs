@@ -258,7 +258,10 @@ impl Replica {
             self.fragments.rounds >= if self.fragments.links.is_empty() { 1 } else { ROUNDS_TO_POOL };
         // A node without a seat never rejoins. If it kept silent, its damaged heir would wait for it for ever.
         let will_rejoin = self.tenancy.seat.is_some() && !self.is_rejoined();
-        let will_pool = will_rejoin && self.knows_of_fragments() && !self.awaits_acceptance(cx);
+        let will_pool = will_rejoin
+            && self.knows_of_fragments()
+            && !self.awaits_acceptance(cx)
+            && !self.doubts_restarted_disks(cx);
         // An empty disk can gain only what some peer has, and that one will keep silent for it.
         let has_a_stake = !self.fragments.is_empty() || self.group.log().end().index > 0;
         if has_a_stake && !is_pooled && (will_pool || self.may_piece_together(cx)) {

@@ -1,8 +1,8 @@
 //! When restarts may stop a shard from ordering, and the operator who then vouches for the disks.
 //!
 //! An operator who vouched at every delay would hide a replica that fails to rejoin by itself. So the world gives no word
-//! unless a majority has been down or rejoining at once, and either some node that must answer never will, or two harmed
-//! disks may have taken a claim with them.
+//! unless a majority has been down or rejoining at once, and either some node that must answer never will, or a
+//! [harmed disk](super::doubts) is among them.
 
 use std::time::Duration;
 
@@ -96,55 +96,36 @@ impl World {
     }
 
     /// Whether the world has given a running node a reason to rejoin anew: it has harmed its disk, or run a copy of it.
-    fn has_cause_for_doubt(&self, node: NodeId) -> bool {
+    pub(super) fn has_cause_for_doubt(&self, node: NodeId) -> bool {
         let machine = self.machine(node);
         let was_cloned = self.shape.nodes().any(|other| self.machine(other).copy_of == Some(node));
         machine.has_forgotten || machine.has_lost_rows || was_cloned
     }
 
     pub(super) fn vouch_if_the_contract_asks_for_it(&mut self) {
-        self.vouch_where(Self::lacks_an_answer_for_good, "world: words that a shard needed");
-    }
-
-    pub(super) fn vouch_beside_two_harmed_disks(&mut self) {
-        self.vouch_where(Self::doubts_a_third_disk, "world: words beside two harmed disks");
-    }
-
-    /// As `trellis vouch` does it: for each node that waits in such a shard, unless the node knows better.
-    fn vouch_where(&mut self, is_stopped: fn(&Self, ShardId) -> bool, count: &str) {
-        let stopped: Vec<_> = self.outages.iter().copied().filter(|shard| is_stopped(self, *shard)).collect();
         for node in self.shape.nodes() {
-            let shards: Vec<_> = self.statuses(node).flat_map(|it| it.shards).collect();
-            let is_obstacle = |it: &ShardStatus| {
-                it.seat.is_some() && (it.has_forgotten || it.refilling && !it.filling_new_seat)
-                    || it.damage.holes + it.damage.objects > 0
-                    || it.damage.is_lost
+            let is_stopped = |shard| {
+                self.outages.contains(&shard)
+                    && self.lacks_an_answer_for_good(shard)
+                    && !self.could_rejoin(shard).contains(&node)
             };
-            let needs_word = |it: &ShardStatus| {
-                it.awaits_word && stopped.contains(&it.shard) && !self.could_rejoin(it.shard).contains(&node)
-            };
-            if shards.iter().any(needs_word) && !shards.iter().any(is_obstacle) {
-                self.trace.counts.add(count, 1);
+            if self.shards_awaiting_word(node).any(is_stopped) {
+                self.trace.counts.add("world: words that a shard needed", 1);
                 self.vouch_for(node);
             }
         }
     }
 
-    /// Whether an entry or an offer is missing beside two disks that the world has harmed. The replicas must then wait in case
-    /// a third disk is an old one: see `journal/bug-two-harmed-disks-stop-a-shard.md`.
-    fn doubts_a_third_disk(&self, shard: ShardId) -> bool {
-        let tenants = self.map.tenants(shard);
-        let statuses = || tenants.iter().filter_map(|it| Some((it, self.shard_status(it.node, shard)?)));
-        let is_harmed = |(tenant, it): &(&Tenant, ShardStatus)| {
-            let last_tenant = tenant.succession.and(tenant.predecessors.last());
-            self.forgetful.contains(&tenant.node)
-                || it.has_forgotten && self.has_cause_for_doubt(tenant.node)
-                || last_tenant.is_some_and(|node| self.has_cause_for_doubt(*node)) && !it.awaits_word
+    /// None if `trellis vouch` would refuse, since the node knows better.
+    pub(super) fn shards_awaiting_word(&self, node: NodeId) -> impl Iterator<Item = ShardId> + use<> {
+        let shards: Vec<_> = self.statuses(node).flat_map(|it| it.shards).collect();
+        let is_obstacle = |it: &ShardStatus| {
+            it.seat.is_some() && (it.has_forgotten || it.refilling && !it.filling_new_seat)
+                || it.damage.holes + it.damage.objects > 0
+                || it.damage.is_lost
         };
-        statuses().filter(|(_, it)| it.stalled && it.leader.is_none()).count() == tenants.len()
-            && statuses().all(|(_, it)| it.rejoined || it.awaits_acceptance)
-            && statuses().any(|(_, it)| it.has_lost_entries || it.awaits_acceptance)
-            && statuses().filter(is_harmed).count() >= 2
+        let is_refused = shards.iter().any(is_obstacle);
+        shards.into_iter().filter(move |it| it.awaits_word && !is_refused).map(|it| it.shard)
     }
 
     /// Whether a tenant is gone, or the last tenant of a moving seat is, and has not been declared destroyed.

@@ -574,7 +574,7 @@ fn a_list_is_not_shown_without_an_edit_that_its_replica_has_acknowledged_and_may
 }
 
 #[test]
-fn an_entry_that_only_one_damaged_log_had_bars_no_leader() {
+fn an_entry_that_only_one_damaged_log_had_bars_no_leader_after_true_words() {
     for (regions, nodes) in [(3, "west central north"), (5, "west central north south east")] {
         tell(&format!(
             "
@@ -594,6 +594,7 @@ fn an_entry_that_only_one_damaged_log_had_bars_no_leader() {
             erase annie west
             heal
             wait 6000
+            vouch-truly
             eve@north claim milk   -> lost to annie
         "
         ));
@@ -1286,8 +1287,8 @@ fn so_it_does_if_a_followers_hole_and_two_old_disks_take_it() {
 }
 
 /// The hole is in the leader's log, and has taken all that told of the entry and its commit. The answers are the same as if
-/// there had been no claim, and one fault must not stop a shard.
-fn the_leaders_hole_meets_two_old_disks(claim: &str) {
+/// there had been no claim, and central and north had only restarted.
+fn the_leaders_hole_meets_two_restarts(claim: &str, harm: &str, then: &str) {
     tell(&format!(
         "
         with log holes
@@ -1298,25 +1299,43 @@ fn the_leaders_hole_meets_two_old_disks(claim: &str) {
         wait 3000
         {claim}
         crash west central north
-        erase * west
-        rollback central north
+        copy west
+        {harm}
         heal
         wait 15000
-        eve@east claim milk    -> won 1
+        eve@east claim milk    -> no_majority
+        {then}
     "
     ));
 }
 
 #[test]
-fn a_shard_goes_on_if_the_leaders_hole_and_two_old_disks_have_taken_nothing() {
-    the_leaders_hole_meets_two_old_disks("");
+fn one_true_word_is_enough_if_the_leaders_hole_meets_two_restarts() {
+    let then = "vouch north \n wait 5000 \n fay@east claim milk -> won 1";
+    the_leaders_hole_meets_two_restarts("", "erase * west", then);
 }
 
-/// See docs/faults.md.
 #[test]
-#[should_panic(expected = "two replicas agreed on different states")]
-fn limit_a_claim_gets_a_second_winner_if_the_leaders_hole_and_two_old_disks_take_it_together() {
-    the_leaders_hole_meets_two_old_disks("annie@west claim milk session -> won 1");
+fn so_is_accepting_the_loss() {
+    let then = "accept-loss west central north south east \n wait 15000 \n fay@east claim milk -> won 1";
+    the_leaders_hole_meets_two_restarts("", "wipe west \n rollback central north", then);
+}
+
+#[test]
+fn a_shard_stops_if_the_leaders_hole_or_empty_disk_and_two_old_disks_take_a_claim_together() {
+    let claim = "annie@west claim milk session -> won 1 \n wait 500";
+    let then = "
+        vouch-truly
+        eve@east claim milk    -> no_majority
+        crash west
+        rollback west                            # its disk turns up
+        heal
+        settle
+        fay@east claim milk    -> lost to annie
+    ";
+    for harm in ["erase * west", "erase annie west", "wipe west"] {
+        the_leaders_hole_meets_two_restarts(claim, &format!("{harm} \n rollback central north"), then);
+    }
 }
 
 /// Central has entries behind one hole, and has lost its last entry in another. Its heir must not take the former for its log's end.
@@ -1413,7 +1432,7 @@ fn no_true_word_ends_the_wait_for_an_entry_that_was_committed() {
 
 /// Central was cut off as the cluster was founded, so its log is empty. But it has lost nothing.
 #[test]
-fn one_hole_stops_no_shard_though_a_founder_has_yet_to_get_an_entry() {
+fn one_hole_needs_only_true_words_though_a_founder_has_yet_to_get_an_entry() {
     tell(
         "
         with log holes
@@ -1432,6 +1451,7 @@ fn one_hole_stops_no_shard_though_a_founder_has_yet_to_get_an_entry() {
         erase annie west
         heal
         wait 15000
+        vouch-truly
         eve@east claim milk    -> won 1
     ",
     );
@@ -1523,7 +1543,7 @@ fn an_accepted_loss_gives_up_no_logged_claim_though_most_replicas_refill_and_not
 
 /// Central has run since the founding, so its answer counts at once and is not asked for again. It rejoins before the others do.
 #[test]
-fn one_hole_stops_no_shard_though_a_founder_rejoins_after_it_has_answered() {
+fn one_hole_needs_only_true_words_though_a_founder_rejoins_after_it_has_answered() {
     tell(
         "
         with log holes
@@ -1549,6 +1569,7 @@ fn one_hole_stops_no_shard_though_a_founder_rejoins_after_it_has_answered() {
         wait 1000
         heal
         wait 15000
+        vouch-truly
         eve@east claim milk    -> won 1
     ",
     );

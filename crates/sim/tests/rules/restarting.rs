@@ -67,6 +67,7 @@ fn a_rival_comes_back(clocks: &str) {
         pass Any
         mend west central north south east
         wait 6000
+        vouch-truly
         cat@south claim milk session  -> lost to ann
     "
     ));
@@ -447,6 +448,7 @@ fn all_five_rejoin_though_two_seats_are_changing_hands() {
         pass Any
         mend west-1 central-1 east-1 north-1 south-2
         wait 15000
+        vouch-truly
         expect west rejoined
     ",
     );

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::json;
 use trellis_demo::{ClusterConfig, LocalCluster, Manifest};
 
-use super::{BINARY, List, Seat, concurrently, new_id};
+use super::{BINARY, List, Reply, Seat, concurrently, eventually, get, new_id, post, when};
 
 /// From this age of a cut, a request that cannot be served must be refused rather than left in doubt.
 const CUT_IS_KNOWN: Duration = Duration::from_secs(3);
@@ -78,6 +78,20 @@ impl Cluster {
     /// Puts these regions or nodes on one side, and the rest on the other.
     pub fn cut(&self, side: &[&str]) {
         self.network().partition(side).unwrap();
+    }
+
+    /// A node that is still opening its shards takes no word for them, so it is given until all count.
+    pub fn rejoin_on_a_word(&self, node: &str) {
+        let has = |reply: Reply, name: &str, test: fn(u64) -> bool| {
+            let status: serde_json::Value = serde_json::from_str(&reply.text).unwrap_or_default();
+            when(status[name].as_u64(), |count| count.is_some_and(test))
+        };
+        eventually("it asks for a word", || {
+            has(get(&self.url(node, "/v1/status")), "awaiting_word", |it| it > 0)
+        });
+        eventually("it has rejoined", || {
+            has(post(&self.url(node, "/v1/admin/vouch"), ""), "rejoining", |it| it == 0)
+        });
     }
 
     pub fn cut_until_known(&self, side: &[&str]) {
