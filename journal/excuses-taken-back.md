@@ -15,6 +15,7 @@ A model that had written none of the checks held each against the promises, and 
 | `behind` for an item in doubt | Any list with 65 edits, or with nine and a second copy | Besides, one token must cover nine, and one of them must be from another node | Seed 2688, while all 65 had to be behind one token: its filters erred with 62 |
 | The simulator's import | Small caches, and any harm to a disk | Only harm after the backup began | [40 of 150 seeds](bug-import-never-met-its-list.md) |
 | `stress-03` | No claim decided; four nodes; the first 10 s | Every claim is decided on the slow disks, none ever gets `no_majority`, and every shard comes to order at every node | Nothing |
+| A bare majority's progress | Every link that drops frames while heartbeats pass was mended first | Those to the other regions stay, unless the majority needs a way round | Nothing in seeds 0 to 2,999, with the demand made of each that has such a fault |
 | Sweeps | Overflows, debug assertions, repeated offers, and four features | They have them all | [A repeated offer](bug-repeated-offer-gave-a-later-list.md), in one seed of 3,000 |
 
 `order-11:OLD=1` is back, and passes. So are the new sessions of `libraries-23` and `libraries-24`, each with an exact count.

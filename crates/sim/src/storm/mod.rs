@@ -97,9 +97,12 @@ impl World {
     fn beyond_the_spared(&self, trouble: Trouble) -> Option<Trouble> {
         let (nodes, spared_links) = &self.storm.spared;
         match trouble {
-            // A leader that such links cut off from most replicas is replaced, and a single one is gone round,
-            // which stories show. But the way round may have such a link too, and no other is then tried.
-            Trouble::Network(_, Hazard::Unseen(..) | Hazard::Narrow(..)) => None,
+            // A majority that needs a way round may choose one with such a link, and no other is then tried.
+            Trouble::Network(_, Hazard::Unseen(..) | Hazard::Narrow(..))
+                if *spared_links != Links::between(nodes, nodes) =>
+            {
+                None
+            }
             Trouble::Network(links, hazard) => Some(Trouble::Network(links.minus(*spared_links), hazard)),
             Trouble::Node(node, _) => (!nodes.contains(&node)).then_some(trouble),
         }

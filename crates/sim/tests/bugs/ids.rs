@@ -733,3 +733,42 @@ fn a_restarted_node_takes_a_young_edit_as_soon_as_all_clocks_are_put_right() {
     "
     ));
 }
+
+/// East's copy of the add, which the removal covers and cannot name, is gone for good. South's reaches everyone.
+fn a_doubt_ends(harm: &str, word: &str) {
+    let fillers = String::from_iter((0..9).map(|n| format!("ann@east add item-{n} 1 own -> ok\n")));
+    tell(&format!(
+        "
+        with log holes
+        cut south
+        cut east
+        zoe@south add yak 1       -> ok
+        wait 100
+        ann@south add milk 1 own
+        wait 100
+        ann@east again            -> ok
+        {fillers}
+        ann@west remove milk own  -> ok
+        crash east south
+        wipe east
+        {harm}
+        heal
+        wait 15000
+        {word}
+        wait 15000
+        bob@north read            -> milk 1 | milk 1, yak 1
+    "
+    ));
+}
+
+#[test]
+fn a_doubt_ends_once_every_replica_has_its_row() {
+    a_doubt_ends("", "");
+}
+
+/// The row lies behind a gap in south's edits, so no replica's progress ever covers it.
+#[test]
+#[should_panic(expected = "but it was: behind")]
+fn known_issue_a_doubt_ends_though_a_hole_has_taken_an_edit_before_its_row() {
+    a_doubt_ends("erase yak south", "accept-loss west central north south east");
+}
