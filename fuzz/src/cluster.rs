@@ -121,7 +121,7 @@ impl Cluster {
                 self.machines[usize::from(to)].received.push((NodeId(node as u16), frame));
             }
         }
-        self.answers.extend(out.answers);
+        self.answers.extend(out.answers.into_iter().filter(|it| it.0 != Ticket::UNAWAITED));
         work
     }
 }

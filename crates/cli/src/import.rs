@@ -24,7 +24,7 @@ Claims and checkouts are not imported, and what they took stays taken. Whatever 
 Exit codes:
   0  every replica has the imported edits
   1  it did not finish; run it again
-  3  the folder is damaged, or the objects that it names were left as they are; the rest is imported";
+  3  the folder is damaged, or the objects that it names need your hand; the rest is imported";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -139,7 +139,7 @@ impl Totals {
                 .chain(&differences)
                 .try_for_each(|line| writeln!(std::io::stdout(), "{line}"))?;
             self.objects += 1;
-            self.doubted += u64::from(sent.imported.doubt.is_some() || !sent.imported.withheld.is_empty());
+            self.doubted += u64::from(!sent.imported.is_whole());
             self.changed += u64::from(sent.imported.edits > 0);
             self.edits += sent.imported.edits;
             self.differing += u64::from(!differences.is_empty());
@@ -161,7 +161,14 @@ fn remarks(Sent { foreign: Foreign { key, .. }, imported }: &Sent) -> Vec<String
         format!("{object}: {item:?} is NOT IMPORTED, since it is not known how much of it a claim took")
     });
     let doubt = imported.doubt.map(|doubt| format!("{object}: NOT IMPORTED, since {doubt}"));
-    doubt.into_iter().chain(withheld).chain(taken).collect()
+    let claims = imported.still_claimed.iter().filter(|_| !imported.lacks_erase).map(|item| {
+        let item = String::from_utf8_lossy(item);
+        format!("{object}: NOT IMPORTED in full, since the folder may have ended the claim of {item:?}; release it unless it is newer")
+    });
+    let erase = imported.lacks_erase.then(|| {
+        format!("{object}: NOT IMPORTED in full, since the folder has erased it, and its claims and receipts are still here; erase it again")
+    });
+    doubt.into_iter().chain(erase).chain(claims).chain(withheld).chain(taken).collect()
 }
 
 /// What the folder shows and the cluster does not. What only the cluster has gained is no difference.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::counter::{self, Counter};
-use crate::import::{Doubt, Kinship, Lacked};
+use crate::import::{Kinship, Lacked};
 use crate::list::InDoubt;
 use crate::list::{self, List};
 use crate::register::{self, Register};
@@ -197,11 +197,11 @@ impl Object for AnyObject {
         dispatch!(self, object => object.delta_within(difference), Self::Unknown(_) => Err(Malformed))
     }
 
-    fn lacked_of(&self, other: &Self, kinship: &Kinship) -> Result<Lacked, Doubt> {
+    fn lacked_of(&self, other: &Self, kinship: &Kinship) -> Lacked {
         match (self, other) {
             (Self::List(own), Self::List(other)) => own.lacked_of(other, kinship),
             (Self::Counter(own), Self::Counter(other)) => own.lacked_of(other, kinship),
-            _ => Ok(Lacked::default()),
+            _ => Lacked::default(),
         }
     }
 

@@ -4,7 +4,7 @@
 //! and adds to an agreed total that is subtracted.
 
 use crate::edited::{Edited, Ordered};
-use crate::import::{Doubt, Kinship, Lacked};
+use crate::import::{Kinship, Lacked};
 use crate::items::{Items, Kind, Part, Parts};
 use crate::wire::{Put, Reader};
 use crate::{EditBytes, MAX_AMOUNT, Malformed, Point};
@@ -63,7 +63,7 @@ impl Ordered for Taken {
         Ok(())
     }
 
-    fn lacked_of(own: &Counter, other: &Counter, kinship: &Kinship) -> Result<Lacked, Doubt> {
+    fn lacked_of(own: &Counter, other: &Counter, kinship: &Kinship) -> Lacked {
         own.items.lacked_of_counter(&other.items, kinship, [own.ordered.0, other.ordered.0])
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::import::{Doubt, Kinship, Lacked};
+use crate::import::{Kinship, Lacked};
 use crate::items::{Items, Parts};
 use crate::list::InDoubt;
 use crate::wire::Reader;
@@ -32,7 +32,7 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
     fn is_futile(_: &Items, _operation: &[u8]) -> bool {
         false
     }
-    fn lacked_of(own: &Edited<Self>, other: &Edited<Self>, kinship: &Kinship) -> Result<Lacked, Doubt>;
+    fn lacked_of(own: &Edited<Self>, other: &Edited<Self>, kinship: &Kinship) -> Lacked;
     /// Whether what the item shows can change the operation's outcome.
     fn depends_on(_operation: &[u8], _item: &[u8]) -> bool {
         true
@@ -213,7 +213,7 @@ impl<T: Ordered> Object for Edited<T> {
         Items::delta_within(reader)
     }
 
-    fn lacked_of(&self, other: &Self, kinship: &Kinship) -> Result<Lacked, Doubt> {
+    fn lacked_of(&self, other: &Self, kinship: &Kinship) -> Lacked {
         T::lacked_of(self, other, kinship)
     }
 

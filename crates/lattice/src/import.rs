@@ -24,6 +24,8 @@ pub struct Kinship {
     pub turn: u64,
     /// How much was won of the items that are claimed there, as far as that is known.
     pub won: Vec<(Vec<u8>, i64)>,
+    /// It may have released a claim since the two parted.
+    pub may_have_released: bool,
     /// The live object is known to have taken every turn of the other copy, and every step.
     pub has_their_turns: bool,
     pub has_their_steps: bool,
@@ -62,8 +64,12 @@ pub struct Lacked {
     pub edits: u64,
     /// The items from which it takes what the other history has removed, bought or claimed, with no edit of that history.
     pub taken: Vec<Vec<u8>>,
-    /// The items of which it leaves out edits that may have come after their claim.
+    /// The items whose quantities it leaves as they are, since it is not known what a claim took of them.
     pub withheld: Vec<Vec<u8>>,
+    /// The items whose live claims the other history may have ended. No delta can end one.
+    pub still_claimed: Vec<Vec<u8>>,
+    /// Why it brings no edit. The delta then only notes that.
+    pub doubt: Option<Doubt>,
     /// A later turn of the other history has been imported.
     pub is_outdated: bool,
 }
@@ -83,4 +89,8 @@ pub enum Doubt {
     Steps,
     #[error("the two sides come from different migrations, and it is not known what those share")]
     Migration,
+    #[error("a checkout on one side has left a decrease waiting for an add")]
+    Carried,
+    #[error("a folder that was in doubt may have removed, bought or claimed these edits")]
+    Earlier,
 }

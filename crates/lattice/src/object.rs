@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::import::{Doubt, Kinship, Lacked};
+use crate::import::{Kinship, Lacked};
 use crate::list::InDoubt;
 use crate::token::{IdBound, ItemFilter, Name, SeenWhole};
 use crate::{Dot, EditId, EditRequest, ItemKey, Key, Purpose, RecentEdits, Seen, Token};
@@ -149,8 +149,8 @@ pub trait Object: Clone + Send + 'static {
 
     /// What to merge so that every edit of `other`, which may be of another history, counts once, unless it was removed or
     /// a step has taken it.
-    fn lacked_of(&self, _other: &Self, _kinship: &Kinship) -> Result<Lacked, Doubt> {
-        Ok(Lacked::default())
+    fn lacked_of(&self, _other: &Self, _kinship: &Kinship) -> Lacked {
+        Lacked::default()
     }
     /// The names of what `other` has had and no longer shows, though this object does.
     fn gone_from(&self, _other: &Self) -> Vec<Vec<u8>> {

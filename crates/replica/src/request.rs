@@ -11,6 +11,11 @@ use crate::{Seats, ShardId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
 
+impl Ticket {
+    /// Of what a host asks of itself during an import. The caller drops its answer.
+    pub const UNAWAITED: Self = Self(u64::MAX);
+}
+
 #[derive(Clone, Debug)]
 pub struct Request {
     pub ticket: Ticket,

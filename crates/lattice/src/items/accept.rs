@@ -181,13 +181,7 @@ impl Items {
 
     /// Whether an edit that has no row here was taken all the same, or why that cannot be told.
     fn judge_unknown(&self, submission: &Submission, id: EditId, age: Age) -> Result<bool, Rejected> {
-        let may_be_bequeathed = submission.is_old(age) || matches!(age, Age::Numbered(..));
-        let memory = if may_be_bequeathed {
-            self.recall_with_bequests(id, age)
-        } else {
-            self.settled().forgotten.recall(id, age)
-        };
-        match memory {
+        match self.recall_with_bequests(id, age) {
             Memory::Taken => Ok(true),
             Memory::Expired(before) => Err(Rejected::IdExpired(before)),
             Memory::New if submission.is_unverified && submission.is_old(age) => Err(Rejected::UnverifiedId),

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Items;
 use super::binding::Binding;
 use super::count::{Context, Fate};
+use super::import::is_bequest;
 use super::pile::{Judged, Pile};
 use super::piles::Piles;
 use super::row::{Row, unpack};
@@ -119,7 +120,9 @@ impl Items {
             if judged.is_empty() {
                 return;
             }
-            let (spent, standing): (Vec<_>, Vec<_>) = judged.into_iter().partition(|it| it.1 == Fate::Spent);
+            // A bequest's text is only ids, whose repeats would count again without it.
+            let (spent, standing): (Vec<_>, Vec<_>) =
+                judged.into_iter().partition(|it| it.1 == Fate::Spent && !is_bequest(&it.0));
             let fields: Vec<_> = spent.iter().map(|(row, _)| mask_field(row)).collect();
             // Sums and seals have no copies, and take nothing.
             let edits = spent.iter().zip(&fields).filter(|((row, _), _)| row.id > EditId::SUM);

@@ -219,6 +219,17 @@ impl Forgotten {
         }
     }
 
+    /// Lets it recognise just these edits, with no collection.
+    pub fn note_exactly(&mut self, edits: &[(EditId, Age)]) {
+        let dated = edits.iter().filter_map(|(id, age)| Some((*id, age.millis()?, Kept::Whole)));
+        self.ids.note(&Vec::from_iter(dated), (0, 0), true);
+        for (_, age) in edits {
+            if let Age::Numbered(writer, number) = *age {
+                self.note_run(writer, (number, number), 0, true);
+            }
+        }
+    }
+
     fn note_unlisted(&mut self, age: Age, today: u32) {
         let after = age.millis().map_or(0, |millis| millis.saturating_add(1));
         age.millis().into_iter().for_each(|millis| self.gaps.note(millis, self.ids_before));

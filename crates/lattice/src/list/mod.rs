@@ -18,7 +18,7 @@ pub use restore::InDoubt;
 pub use view::{Claims, Fields, Items, View};
 
 use crate::edited::{Edited, Ordered};
-use crate::import::{Claimed, Doubt, Kinship, Lacked};
+use crate::import::{Claimed, Kinship, Lacked};
 use crate::items::{self, Parts, is_name};
 pub use crate::items::{
     BYTES_PER_YOUNG_EDIT, ITEM_OVERHEAD, MAX_BATCH, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_TEXT,
@@ -135,6 +135,11 @@ impl Round {
     fn erase(&mut self, items: &mut items::Items) {
         items.erase();
         *self = Self::new(self.round.wrapping_add(1));
+    }
+
+    /// What tells one claim of the item from another.
+    fn terms_of(&self, item: &[u8]) -> (u64, Option<&[u8]>, Option<u64>) {
+        (self.round, self.claims.get(item), self.deadlines.get(item))
     }
 
     fn start_outcome(&self, tag: u8, outcome: &mut Vec<u8>) {
@@ -258,15 +263,26 @@ impl Ordered for Round {
             .is_ok_and(|it| it.claimed().any(|item| !items.has_agreed_increase(item.as_bytes())))
     }
 
-    fn lacked_of(own: &List, other: &List, kinship: &Kinship) -> Result<Lacked, Doubt> {
-        let is_claimed = |item: &[u8]| match other.ordered.claims.get(item) {
+    fn lacked_of(own: &List, other: &List, kinship: &Kinship) -> Lacked {
+        let (live, old) = (&own.ordered, &other.ordered);
+        let is_claimed = |item: &[u8]| match old.claims.get(item) {
             None => Claimed::No,
-            holder if (holder, other.ordered.round) == (own.ordered.claims.get(item), own.ordered.round) => {
-                Claimed::HereToo
-            }
+            Some(_) if old.terms_of(item) == live.terms_of(item) => Claimed::HereToo,
             Some(_) => Claimed::OnlyThere,
         };
-        own.items.lacked_of_list(&other.items, kinship, other.ordered.round > own.ordered.round, is_claimed)
+        let mut lacked = own.items.lacked_of_list(&other.items, kinship, old.round > live.round, is_claimed);
+        if !kinship.has_their_steps
+            && (old.round > live.round || old.round == live.round && kinship.may_have_released)
+        {
+            let mut claims = Vec::new();
+            live.claims.write(&mut claims);
+            let ended = Rows(&claims).map(|row| row.name).filter(|item| is_claimed(item) != Claimed::HereToo);
+            lacked.still_claimed = ended.map(Vec::from).collect();
+            if !kinship.they_have_own_steps {
+                own.items.keep_shared(&other.items, kinship, &mut lacked.still_claimed);
+            }
+        }
+        lacked
     }
 
     fn depends_on(operation: &[u8], item: &[u8]) -> bool {

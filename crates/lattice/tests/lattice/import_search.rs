@@ -39,6 +39,8 @@ struct Run {
     requests: Vec<(u64, EditRequest)>,
     is_counter: bool,
     unsummed: u32,
+    /// Small amounts come to the same sums in many ways.
+    max_amount: i64,
     has_claims: bool,
     /// Then the restored object only adds, since a decrease may take from any concurrent add.
     has_decreases: bool,
@@ -127,7 +129,7 @@ impl Run {
     fn go_on(&mut self, copy: &mut Copy, most: u32, only_adds: bool, is_old: bool) {
         for _ in 0..self.r.random_range(0..=most) {
             let item = ITEMS[if self.is_counter { 0 } else { self.r.random_range(0..2) }];
-            let amount = self.r.random_range(1..1_000_000);
+            let amount = self.r.random_range(1..=self.max_amount);
             match self.r.random_range(0..40) {
                 0..5 if self.may_collect => self.tidy(copy),
                 _ if only_adds => self.add(copy, item, amount),
@@ -143,7 +145,9 @@ impl Run {
                 _ if self.is_counter => self.add(copy, item, amount),
                 5 => {
                     let round = copy.replica.object.round();
-                    self.step(copy, Operation::Checkout { shopper: "ann", round }.encode());
+                    let operations = [Operation::Checkout { shopper: "ann", round }, Operation::Erase];
+                    let operation = operations[self.r.random_range(0..2)];
+                    self.step(copy, operation.encode());
                     ITEMS.iter().for_each(|item| (copy.take_amounts(item), copy.take_puts(item)).0);
                     copy.claimed.clear();
                 }
@@ -188,6 +192,7 @@ fn search(seed: u64) -> (u32, u32) {
     let (unsummed, is_exact, is_idle) =
         ([2, 256][r.random_range(0..2)], r.random_bool(0.7), r.random_bool(0.4));
     let run = &mut Run {
+        max_amount: [2, 1_000_000][r.random_range(0..2)],
         r,
         serial: 0,
         numbers: BTreeMap::new(),
@@ -211,7 +216,7 @@ fn search(seed: u64) -> (u32, u32) {
             folders.push(old.clone());
         }
     }
-    let requests = run.requests.clone();
+    let (requests, has_outcomes) = (run.requests.clone(), run.r.random_bool(0.7));
     for (at, folder) in folders.iter_mut().enumerate() {
         folder.replica.origin = Origin(500 + at as u64);
         (0..run.r.random_range(0..3)).for_each(|_| run.add(folder, ITEMS[0], 7));
@@ -226,7 +231,7 @@ fn search(seed: u64) -> (u32, u32) {
     turns.shuffle(&mut run.r);
 
     let (mut done, mut won, mut doubts) = (BTreeSet::new(), BTreeSet::new(), 0);
-    let mut unsure = BTreeSet::new();
+    let (mut unsure, mut named, mut doubted, mut resolved) = (BTreeSet::new(), BTreeSet::new(), None, None);
     for &at in &turns {
         if !is_idle && run.r.random_bool(0.5) {
             run.go_on(&mut live, 12, has_decreases || has_claims, false);
@@ -248,35 +253,65 @@ fn search(seed: u64) -> (u32, u32) {
             has_their_steps: folder.steps.is_empty() || folder.steps == backup.steps,
             they_have_own_steps: folder.steps.starts_with(&live.steps),
             may_bequeath: true,
-            won: folder.claimed.iter().map(|(item, it)| (item.as_bytes().to_vec(), it.0)).collect(),
+            won: folder
+                .claimed
+                .iter()
+                .filter(|_| has_outcomes)
+                .map(|(item, it)| (item.as_bytes().to_vec(), it.0))
+                .collect(),
             ..Kinship::default()
         };
-        let Ok(lacked) = live.replica.object.lacked_of(&folder.replica.object, &kinship) else {
-            assert!(!is_idle || !is_exact || at + 1 < folders.len(), "seed {seed}: a needless doubt");
-            doubts += 1;
-            continue;
-        };
-        assert!(
-            done.insert(at) || lacked.edits == 0 && lacked.taken.is_empty(),
-            "seed {seed}: a second run brings more"
-        );
+        let lacked = live.replica.object.lacked_of(&folder.replica.object, &kinship);
+        let before = live.replica.shown();
         let retired = if live.replica.have.retirements() > 0 { kinship.own.claimed } else { Seen::default() };
         live.replica.object.merge(&lacked.delta, &retired).unwrap();
         live.replica.have.join(live.replica.object.seen(Point::Merged));
         live.replica.reload();
+        let is_withheld = |item: &str| lacked.withheld.iter().any(|it| it == item.as_bytes());
+        for item in ITEMS {
+            let is_unchanged = before.quantity(item) == live.replica.shown().quantity(item);
+            assert!(
+                is_unchanged || lacked.doubt.is_none() && !is_withheld(item),
+                "seed {seed}: {item} is not left as it is"
+            );
+            assert!(
+                is_unchanged || doubted <= Some(folder.replica.turn),
+                "seed {seed}: an older folder undoes a doubt"
+            );
+            let was_named = named.contains(&(at, item)) && done.iter().all(|it| *it <= at) && is_idle;
+            assert!(
+                !was_named || is_withheld(item) || lacked.doubt.is_some(),
+                "seed {seed}: a second run does not name {item}"
+            );
+            named.extend(is_withheld(item).then_some((at, item)));
+            unsure.extend(is_withheld(item).then_some(item));
+        }
+        if lacked.doubt.is_some() {
+            let is_needless = is_idle && is_exact && unsure.is_empty() && at + 1 == folders.len();
+            assert!(!is_needless, "seed {seed}: a needless doubt");
+            (doubts, doubted) =
+                (doubts + 1, doubted.max(Some(folder.replica.turn).filter(|it| Some(*it) > resolved)));
+            continue;
+        }
+        if doubted >= Some(folder.replica.turn) {
+            continue;
+        }
+        resolved = doubted.take().map_or(resolved, |_| Some(folder.replica.turn));
+        assert!(
+            done.insert(at) || lacked.edits == 0 && lacked.taken.is_empty(),
+            "seed {seed}: a second run brings more"
+        );
 
         live.amounts.extend(folder.amounts.clone());
         live.puts.extend(folder.puts.clone());
         live.taken.extend(&folder.taken);
         for (item, (_, seen)) in &folder.claimed {
-            let is_withheld = lacked.withheld.iter().any(|it| it == item.as_bytes());
             let all = folder.amounts.iter().filter(|it| it.1.0 == *item).map(|it| it.0);
             won.extend(
                 all.filter(|it| {
                     backup.claimed.get(item).is_none_or(|own| own.1 != *seen) && seen.contains(it)
                 }),
             );
-            unsure.extend(is_withheld.then_some(*item));
         }
         // A repeat of what the folder has had changes nothing.
 
@@ -306,9 +341,10 @@ fn check(
         let sum =
             |is_in: &dyn Fn(&u64) -> bool| standing().filter(|it| is_in(it.0)).map(|it| it.1.1).sum::<i64>();
         // What a claim has won stays only if the backup had it.
-        let least = if unsure.contains(item) { 0 } else { sum(&|serial| !won.contains(serial)) };
+        let least = sum(&|serial| !won.contains(serial));
         let most = sum(&|serial| !won.contains(serial) || backup.amounts.contains_key(serial));
-        let is_judged = !has_decreases || !unsure.contains(item) && standing().all(|it| !won.contains(it.0));
+        let is_judged =
+            !unsure.contains(item) && (!has_decreases || standing().all(|it| !won.contains(it.0)));
         let quantity = shown.quantity(item);
         assert!(
             !is_judged || (least..=most.max(least)).contains(&quantity),

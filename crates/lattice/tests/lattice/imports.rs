@@ -14,12 +14,13 @@ fn kinship(live: &Replica, folder: &Replica) -> Kinship {
 }
 
 fn import(live: &mut Replica, folder: &Replica) -> u64 {
-    let lacked = live.object.lacked_of(&folder.object, &kinship(live, folder)).unwrap();
+    let lacked = live.object.lacked_of(&folder.object, &kinship(live, folder));
+    assert_eq!((lacked.doubt, &lacked.withheld[..]), (None, &[][..]));
     live.object.merge(&lacked.delta, &live.retired()).unwrap();
     live.have.join(live.object.seen(Point::Merged));
     live.reload();
     assert_eq!(
-        live.object.lacked_of(&folder.object, &kinship(live, folder)).unwrap().delta,
+        live.object.lacked_of(&folder.object, &kinship(live, folder)).delta,
         [0u8; 0],
         "a second run brings more"
     );

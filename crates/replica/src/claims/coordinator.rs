@@ -121,6 +121,10 @@ impl<O: Object> Visit<'_, O> {
         });
     }
 
+    pub fn is_asking_for(&mut self, ticket: crate::Ticket) -> bool {
+        self.slot.busy().asks.iter().any(|ask| ask.caller.ticket == ticket)
+    }
+
     pub fn ask_barrier(&mut self, caller: Caller, barrier: Barrier) {
         if self.slot.busy().asks.len() >= self.cx.settings.limits.waiters {
             return self.refuse(&caller, Refusal::Overloaded);

@@ -33,6 +33,8 @@ pub struct Foreign {
     pub(super) memory: Memory,
     /// How much of each claimed item was won, as far as the folder still has those outcomes.
     pub(super) won: Vec<(Vec<u8>, i64)>,
+    /// The position of its last step that may have released a claim, or 0.
+    pub(super) last_release: u64,
 }
 
 impl Foreign {
@@ -196,17 +198,18 @@ impl<O: Object> Reading<O> {
         let Self { key, head, memory, object, mut recent } = self;
         let (mut bytes, mut view, mut won) = (Vec::new(), Vec::new(), Vec::new());
         object.encode(&mut bytes);
+        let mut last_release = 0;
         if key.kind() == Some(list::KIND) && head.position > 0 {
             object.view(Point::Agreed, &mut view);
-        }
-        if let Some(view) = list::View::decode(&view).ok().filter(|it| it.claims().next().is_some()) {
             let (first, end) = (outcome_key(shard, &key, 0), outcome_key(shard, &key, head.position + 1));
             store.scan_remains(Table::Outcomes, &first..&end, &mut |_, value| {
                 recent.push(decode_outcome(value).outcome);
                 ControlFlow::Continue(())
             })?;
             recent.sort_by_key(|it| std::cmp::Reverse(it.position));
-            won = quantities_won(&view, &recent);
+            recent.dedup_by_key(|it| it.position);
+            won = quantities_won(&list::View::decode(&view).expect("it is a list's view"), &recent);
+            last_release = last_possible_release(head.position, &recent);
         }
         let has_retired = object.seen(Point::Merged).retirements() > 0;
         Ok(Foreign {
@@ -216,8 +219,18 @@ impl<O: Object> Reading<O> {
             head,
             memory: if has_retired { memory } else { Memory::default() },
             won,
+            last_release,
         })
     }
+}
+
+/// A step whose outcome is gone may have been one. `outcomes` has the newest first.
+fn last_possible_release(position: u64, outcomes: &[Outcome]) -> u64 {
+    let is_other =
+        |it: &Outcome| list::Outcome::decode(&it.bytes).is_ok_and(|it| it.verdict != list::Verdict::Released);
+    let others =
+        outcomes.iter().zip((1..=position).rev()).take_while(|(it, at)| it.position == *at && is_other(it));
+    position - others.count() as u64
 }
 
 /// Goes by the latest win of each item that is held. `outcomes` has the newest first.

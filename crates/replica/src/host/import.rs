@@ -3,17 +3,20 @@
 //! It merges what it lacks as if it had fetched that from a disk that returned, and then touches the object, so that its
 //! peers fetch it too. The object has then seen all that the folder has, so a second import finds nothing new.
 
-use trellis_lattice::import::{Doubt, Lacked};
+use std::ops::Range;
+
+use trellis_lattice::import::{Doubt, Kinship, Lacked};
 use trellis_lattice::{Malformed, Object, Point, Seen, seen_of_delta};
 
 use super::Host;
 use super::foreign::Foreign;
 use super::kinship::{Memory, Relation};
 use crate::disk::record::Record;
-use crate::object::task::Task;
+use crate::object::task::{Caller, Task};
 use crate::object::visit::Visit;
+use crate::order::lookup::Barrier;
 use crate::spread::fetch::{Body, Echo, Fetched};
-use crate::{BatchId, Refusal, ShardId};
+use crate::{BatchId, Refusal, ShardId, Ticket, Token};
 
 /// An object to import. Decoding a long one takes a while, so it is done before the host is asked.
 pub struct Import<O> {
@@ -38,6 +41,9 @@ pub struct Imported {
     /// See [`Lacked`].
     pub taken: Vec<Vec<u8>>,
     pub withheld: Vec<Vec<u8>>,
+    pub still_claimed: Vec<Vec<u8>>,
+    /// The folder has erased it, and it still has claims or outcomes that may be from before that.
+    pub lacks_erase: bool,
     /// What the folder had only [logged](Foreign::logged) is of no account.
     pub is_log_outdated: bool,
     /// Why it was left as it is.
@@ -47,8 +53,15 @@ pub struct Imported {
     pub gone: Vec<Vec<u8>>,
 }
 
+impl Imported {
+    /// Whether nothing is left for an operator to put right.
+    pub fn is_whole(&self) -> bool {
+        self.doubt.is_none() && self.withheld.is_empty() && self.still_claimed.is_empty() && !self.lacks_erase
+    }
+}
+
 impl<O: Object> Host<O> {
-    /// Merges what only the folder has. None while the object is being read: ask again.
+    /// Merges what only the folder has. None while the object is being read, or the folder's ids expire: ask again.
     ///
     /// Some dots then count as seen though they have no rows, and a peer that had those rows would differ for good.
     /// So the shard must first have [come up to](Self::come_up_to) every other replica.
@@ -59,7 +72,7 @@ impl<O: Object> Host<O> {
                 return Some(Err(Refusal::NotHere));
             }
             let mut result = None;
-            if !shard.visit(cx, key, |visit| result = Some(visit.import(import))) {
+            if !shard.visit(cx, key, |visit| result = visit.import(import).transpose()) {
                 shard.run(cx, key, Task::Keep);
             }
             result
@@ -78,27 +91,31 @@ impl<O: Object> Host<O> {
 }
 
 impl<O: Object> Visit<'_, O> {
-    fn import(&mut self, import: &Import<O>) -> Result<Imported, Refusal> {
+    fn import(&mut self, import: &Import<O>) -> Result<Option<Imported>, Refusal> {
         // Such an object cannot tell which edits it has had, so removed ones would come back.
         if self.lacks_object() || self.replica.damage.is_provisional(&self.slot.key) {
             return Err(Refusal::Damaged);
         }
-        let (Import { foreign, relation, .. }, own) = (import, &self.slot.head);
+        let Import { foreign, relation, .. } = import;
+        if !self.expire_ids_of(foreign.logged.as_deref().unwrap_or(foreign), *relation) {
+            return Ok(None);
+        }
+        let own = &self.slot.head;
         let compare = |foreign: &Foreign, other: &O| {
-            let memory = Memory::of(self.replica, &self.slot.key, self.slot.unspoken.as_deref());
-            self.slot.object.lacked_of(other, &relation.kinship(own, memory, foreign, self.cx.format()))
+            let kinship = self.kinship(foreign, *relation);
+            let lacks_erase = !kinship.has_their_steps && own.erased < foreign.head.erased.min(own.position);
+            (self.slot.object.lacked_of(other, &kinship), lacks_erase)
         };
-        let (mut lacked, mut other) = (compare(foreign, &import.object), &import.object);
+        let (mut result, mut other) = (compare(foreign, &import.object), &import.object);
         // An entry that was only logged may have been replaced. Whoever has a later turn of that history knows better.
-        let is_log_outdated = relation.is_same_history || lacked.as_ref().is_ok_and(|it| it.is_outdated);
+        let is_log_outdated = relation.is_same_history || result.0.is_outdated;
         if let (Some(logged), Some(object)) = (&foreign.logged, &import.logged)
             && !is_log_outdated
             && (own.position <= foreign.head.position || own.stamp < logged.head.stamp)
         {
-            (lacked, other) = (compare(logged, object), object);
+            (result, other) = (compare(logged, object), object);
         }
-        let doubt = lacked.as_ref().err().copied();
-        let Lacked { delta, edits, taken, withheld, .. } = lacked.unwrap_or_default();
+        let (Lacked { delta, edits, taken, withheld, still_claimed, doubt, .. }, lacks_erase) = result;
         if !delta.is_empty() {
             self.check_room()?;
             let fetched = Fetched {
@@ -121,14 +138,42 @@ impl<O: Object> Visit<'_, O> {
         }
         let mut view = Vec::new();
         self.slot.object.view(Point::Merged, &mut view);
-        Ok(Imported {
+        Ok(Some(Imported {
             edits,
             taken,
             withheld,
+            still_claimed,
+            lacks_erase,
             is_log_outdated,
             doubt,
             view,
             gone: self.slot.object.gone_from(other),
-        })
+        }))
+    }
+
+    fn kinship(&self, foreign: &Foreign, relation: Relation) -> Kinship {
+        let memory = Memory::of(self.replica, &self.slot.key, self.slot.unspoken.as_deref());
+        relation.kinship(&self.slot.head, memory, foreign, self.cx.format())
+    }
+
+    /// A step's effect comes without its outcome, so its repeat would run again. Says whether none can any more.
+    fn expire_ids_of(&mut self, foreign: &Foreign, relation: Relation) -> bool {
+        if relation.is_same_history || self.kinship(foreign, relation).has_their_steps {
+            return true;
+        }
+        let may_run =
+            |it: &Range<u64>| it.end > self.cx.expiry.expired_before() && !self.slot.head.expired.covers(it);
+        let Some(times) = foreign.head.used_ids.times().intervals().find(may_run) else { return true };
+        if !self.is_asking_for(Ticket::UNAWAITED) {
+            let caller = Caller {
+                ticket: Ticket::UNAWAITED,
+                token: Token::default(),
+                arrived: self.cx.now(),
+                view_bytes: 0,
+            };
+            self.ask_barrier(caller, Barrier::expiring(times));
+            self.advance_asks();
+        }
+        false
     }
 }

@@ -75,15 +75,17 @@ impl Relation {
             && theirs.used_ids.may_include_newest_of(&own.used_ids);
         let is_level = (own.position, own.stamp) == (theirs.position, theirs.stamp);
         let is_later = theirs.position < own.position && own.used_ids.surely_includes(&theirs.used_ids);
+        let they_have_own_steps = own.position == 0 || is_level || is_earlier;
         Kinship {
             own: memory.remembered(self.is_own_have_exact),
             theirs: foreign.memory.clone().remembered(self.is_their_have_exact),
             history: xxh3_64_with_seed(foreign.key.as_bytes(), self.history),
             turn: theirs.turn,
             won: foreign.won.clone(),
+            may_have_released: foreign.last_release > if they_have_own_steps { own.position } else { 0 },
             has_their_turns,
             has_their_steps: has_their_turns || theirs.position == 0 || is_level || is_later,
-            they_have_own_steps: own.position == 0 || is_level || is_earlier,
+            they_have_own_steps,
             migration: self.migration,
             may_bequeath: format >= FORMAT_5,
             counts_possible_repeats: self.counts_possible_repeats,

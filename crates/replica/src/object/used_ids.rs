@@ -30,6 +30,11 @@ impl UsedIds {
         self.0.end()
     }
 
+    /// The Unix milliseconds of them all.
+    pub fn times(&self) -> IdTimes {
+        self.0.intervals().map(|it| it.start.saturating_add(1) >> 16..(it.end >> 16) + 1).collect()
+    }
+
     pub fn prefetch(&self) {
         self.0.prefetch();
     }

@@ -14,6 +14,7 @@
 //!
 //! It does the same for a caller whose token has a turn that it lacks, since that turn may have erased the outcome.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use trellis_lattice::{Object, Point};
@@ -29,6 +30,8 @@ use crate::{Answer, Frontier, IdTimes, Outcome, Refusal, RequestId, Token, recei
 pub struct Barrier {
     pub id: RequestId,
     pub expires: bool,
+    /// So many milliseconds after the id's expire with it.
+    pub later_millis: u64,
     /// Only if it also expires the id.
     pub withholds: bool,
     /// None if the caller only looks the id up.
@@ -51,6 +54,7 @@ impl Barrier {
         Self {
             id,
             expires: matches!(judgement, Judgement::TooOld),
+            later_millis: 0,
             withholds: false,
             repeat,
             token_refusal: None,
@@ -63,15 +67,28 @@ impl Barrier {
         Self {
             id: RequestId([0; 16]),
             expires: false,
+            later_millis: 0,
             withholds: false,
             repeat: None,
             token_refusal: Some(refusal),
         }
     }
 
+    /// Only expires the ids from these Unix milliseconds, of which there is at least one.
+    pub fn expiring(times: Range<u64>) -> Self {
+        Self {
+            id: RequestId((u128::from(times.start) << 80).to_be_bytes()),
+            expires: true,
+            later_millis: times.end - times.start - 1,
+            ..Self::for_token(Refusal::IdExpired)
+        }
+    }
+
     /// Not the earlier times too: if the clocks are ahead, right ids are still to come from those.
     pub fn expired_times(self) -> IdTimes {
-        IdTimes::of(self.id.unix_millis()..self.id.unix_millis() + u64::from(self.expires))
+        IdTimes::of(
+            self.id.unix_millis()..self.id.unix_millis() + u64::from(self.expires) + self.later_millis,
+        )
     }
 
     /// The id of the barrier's operation, whose time says whether it withholds.

@@ -198,7 +198,8 @@ impl World {
             }
         }
         output.changed.clear();
-        output.answers.drain(..).try_for_each(|(ticket, answer)| self.take_answer(ticket, answer))
+        let mut awaited = output.answers.drain(..).filter(|it| it.0 != trellis_replica::Ticket::UNAWAITED);
+        awaited.try_for_each(|(ticket, answer)| self.take_answer(ticket, answer))
     }
 
     fn scan_time(&self, node: NodeId) -> Option<Duration> {

@@ -17,7 +17,7 @@ impl<'a> Pair<'a> {
         &'a self,
         bequests: &'a [Vec<u8>],
         [own_taken, their_taken]: [i64; 2],
-    ) -> Result<Lacked, Doubt> {
+    ) -> Result<(Draft<'a>, Lacked), Doubt> {
         let (own, theirs) = (self.own.items.judged(ITEM), self.theirs.items.judged(ITEM));
         let has_new_steps = !self.kinship.has_their_steps && self.has_later_turns();
         let key = |side: &super::Side, row: &Row| (side.name(row.dot), row.amount);
@@ -63,7 +63,8 @@ impl<'a> Pair<'a> {
             edits += u64::from(has_new_sum);
         }
         draft.bequeath(bequests);
-        Ok(draft.finish(their_taken != 0 || has_new_steps, edits))
+        draft.note_turn(their_taken != 0 || has_new_steps);
+        Ok((draft, Lacked { edits, ..Lacked::default() }))
     }
 
     /// A reset would have taken all that the two had in common. It leaves no trace once those origins are retired.

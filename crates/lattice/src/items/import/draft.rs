@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Pair;
 use super::side::LONG_AGO;
-use crate::import::{Doubt, Lacked};
+use crate::import::Doubt;
 use crate::items::Items;
 use crate::items::binding::{NewBinding, Order};
 use crate::items::row::{Age, Kind, Row};
@@ -150,20 +150,35 @@ impl<'a> Draft<'a> {
     }
 
     /// An import that brings nothing is noted only if it `matters` that this turn was seen.
-    pub fn finish(mut self, matters: bool, edits: u64) -> Lacked {
+    pub fn note_turn(&mut self, matters: bool) {
         let Pair { own, marker, .. } = self.pair;
         let follows_an_import = own.certain.get(marker.origin) > 0;
         if !own.certain.has(*marker)
             && (!self.seen.is_empty() || self.pair.has_later_turns() && (matters || follows_an_import))
         {
-            self.seen.add(*marker);
+            self.mark(*marker);
         }
-        Lacked {
-            delta: if self.seen.is_empty() { Vec::new() } else { self.encode() },
-            edits,
-            is_outdated: own.certain.get(marker.origin) > marker.number,
-            ..Lacked::default()
-        }
+    }
+
+    /// Adds a dot with no row.
+    pub fn mark(&mut self, dot: Dot) {
+        self.seen.add(dot);
+    }
+
+    /// A delta that has only such a dot.
+    pub fn of_mark(dot: Dot) -> Vec<u8> {
+        let (mut span, mut delta) = (Points::default(), Vec::new());
+        span.join(&Seen::from_iter([dot]), Point::Merged);
+        span.write(&mut delta);
+        delta
+    }
+
+    pub fn has_rows(&self) -> bool {
+        !self.piles.is_empty()
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        if self.seen.is_empty() { Vec::new() } else { self.encode() }
     }
 
     fn encode(&self) -> Vec<u8> {

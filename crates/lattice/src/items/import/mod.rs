@@ -11,19 +11,23 @@
 //! - [`side`] says whether a copy has had an edit, and [`draft`] builds the delta;
 //! - [`list`] and [`counter`] make the rows, and [`takers`] the removals among them;
 //! - [`bequest`] brings what recognises the repeats of dropped edits;
+//! - [`marks`] keeps one copy from undoing the doubt of another;
 //! - [`migrated`] keeps the items of two migrations apart.
 
 mod bequest;
 mod counter;
 mod draft;
 mod list;
+mod marks;
 mod migrated;
 mod side;
 mod takers;
 
 use std::collections::BTreeSet;
 
+pub(super) use bequest::is_bequest;
 use draft::Draft;
+use marks::Marks;
 use side::{Had, Side};
 
 use super::Items;
@@ -41,6 +45,7 @@ struct Pair<'a> {
     maker: Origin,
     /// Its number is the latest turn of that history which was imported, plus one.
     marker: Dot,
+    marks: Marks,
     /// The [names](Side::name) of the dots that only the other copy is known to have seen.
     news: Seen,
 }
@@ -53,20 +58,24 @@ impl Items {
         kinship: &Kinship,
         has_later_round: bool,
         is_claimed: impl Fn(&[u8]) -> Claimed,
-    ) -> Result<Lacked, Doubt> {
+    ) -> Lacked {
         let pair = Pair::new(self, other, kinship);
-        pair.import_list(&pair.bequests(), has_later_round, is_claimed)
+        pair.conclude(pair.import_list(&pair.bequests(), has_later_round, is_claimed))
     }
 
     /// The same, given what takes have taken from each.
-    pub fn lacked_of_counter(
-        &self,
-        other: &Self,
-        kinship: &Kinship,
-        taken: [i64; 2],
-    ) -> Result<Lacked, Doubt> {
+    pub fn lacked_of_counter(&self, other: &Self, kinship: &Kinship, taken: [i64; 2]) -> Lacked {
         let pair = Pair::new(self, other, kinship);
-        pair.import_counter(&pair.bequests(), taken)
+        pair.conclude(pair.import_counter(&pair.bequests(), taken))
+    }
+
+    /// Keeps the items of which `other` may have had an edit that was here too.
+    pub fn keep_shared(&self, other: &Self, kinship: &Kinship, items: &mut Vec<Vec<u8>>) {
+        let Pair { own, theirs, .. } = Pair::new(self, other, kinship);
+        let may_have_dropped = !own.has_every_row() && !own.possible.meet(&theirs.possible).is_empty();
+        let is_shared =
+            |(row, _): &(Row, Fate)| !is_imported(row) && theirs.possible.has(own.edit_name(row.dot));
+        items.retain(|item| may_have_dropped || self.judged(item).iter().any(is_shared));
     }
 
     /// The items that show here by edits which `other` has had, and no longer show there.
@@ -96,8 +105,10 @@ impl<'a> Pair<'a> {
     fn new(own: &'a Items, other: &'a Items, kinship: &'a Kinship) -> Self {
         let made = |role| Origin::made(kinship.history, role);
         let migrated = (kinship.migration != Migration::Same).then(|| made(3));
-        let (mut own, theirs) =
-            (Side::new(own, &kinship.own, None), Side::new(other, &kinship.theirs, migrated));
+        let (mut own, theirs) = (
+            Side::new(own, &kinship.own, None),
+            Side::new(other, &kinship.theirs, migrated).with_erased_ids(),
+        );
         // Otherwise it has dropped no row since the two parted, and its shard's vector would be news to every old object.
         let may_hide_news = !kinship.has_their_turns
             && (other.seen.merged.retirements() > own.items.seen.merged.retirements()
@@ -105,9 +116,12 @@ impl<'a> Pair<'a> {
         let seen = if may_hide_news { &theirs.certain } else { &theirs.named };
         let news = seen.iter().filter(|name| !own.is_certain_of(*name)).collect();
         let marker = Dot { origin: made(2), number: kinship.turn.saturating_add(1) };
-        // No other object has that origin, so the shard cannot claim too much of it.
-        own.certain.add(Dot { number: kinship.own.claimed.get(marker.origin), ..marker });
-        Self { own, theirs, kinship, maker: made(1), marker, news }
+        let marks = Marks { doubted: made(4), left_out: made(5) };
+        // No other object has those origins, so the shard cannot claim too much of them.
+        for origin in [marker.origin, marks.doubted, marks.left_out] {
+            own.certain.add(Dot { origin, number: kinship.own.claimed.get(origin) });
+        }
+        Self { own, theirs, kinship, maker: made(1), marker, marks, news }
     }
 
     /// Whether the other copy may have steps or collections that neither the live object nor an earlier import has had.
@@ -178,12 +192,16 @@ impl<'a> Pair<'a> {
     fn has_collected_only_theirs(&self) -> bool {
         let own = self.own.items.settled();
         let is_theirs = |dot: Dot| {
-            [self.maker, self.marker.origin].contains(&dot.origin)
+            [self.maker, self.marker.origin, self.marks.doubted, self.marks.left_out].contains(&dot.origin)
                 || self.theirs.is_certain_of(self.own.name(dot))
         };
         own.passed.iter().filter(Dot::is_edit).all(is_theirs)
             && self.own.forgotten.is_within(&self.theirs.forgotten)
     }
+}
+
+fn is_imported(amount: &Row) -> bool {
+    amount.binding.names().any(|id| id == EditId::IMPORTED)
 }
 
 /// Whether a collection made it, as a part of a sum. A migrated item's row has no id either, but is like an edit.

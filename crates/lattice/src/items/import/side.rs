@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use crate::import::Remembered;
 use crate::items::Items;
+use crate::items::erased::is_mask;
 use crate::items::forgotten::{Forgotten, Memory};
 use crate::items::row::{Age, Row};
 use crate::{Dot, Origin, Seen};
@@ -52,6 +53,25 @@ impl<'a> Side<'a> {
         let certain = with(&side.named, &remembered.certain);
         (side.possible, side.certain) = (with(&certain, &remembered.claimed), certain);
         side
+    }
+
+    /// A mask does not say of which item it is, so it cannot come as a row. Its edit counts as dropped.
+    pub fn with_erased_ids(mut self) -> Self {
+        let mut erased = Vec::new();
+        self.items.piles.visit(self.items.context(), None, |item, pile| {
+            if is_mask(item) {
+                erased.extend(pile.rows().filter(|row| row.age != LONG_AGO).map(|row| (row.id, row.age)));
+            }
+        });
+        if !erased.is_empty() {
+            self.forgotten.to_mut().note_exactly(&erased);
+        }
+        self
+    }
+
+    /// Whether no collection has dropped any.
+    pub fn has_every_row(&self) -> bool {
+        self.items.settled().passed.is_empty() && self.items.seen.merged.retirements() == 0
     }
 
     /// What a dot of this copy is called in both, whether or not an import has given it an [alias](Origin::alias).

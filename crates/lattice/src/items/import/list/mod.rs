@@ -3,24 +3,23 @@
 //!
 //! A claim cannot come, since the cluster may have given its item to another. So the edits that it took come as taken too.
 
+mod claim;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::bequest::is_bequest;
 use super::migrated::portable;
 use super::side::Had;
 use super::takers::{Taker, takers};
-use super::{Draft, Pair, is_of_sum};
+use super::{Draft, Pair, is_imported, is_of_sum};
 use crate::import::{Claimed, Doubt, Lacked};
-use crate::items::Items;
+use crate::items::binding::Binding;
 use crate::items::carry::is_carried;
 use crate::items::count::Fate;
 use crate::items::erased::is_mask;
 use crate::items::row::{Kind, Row};
 use crate::items::sum;
 use crate::{Dot, EditId, Origin, Seen};
-
-/// An item may have been removed several times, so a claim may have seen any stretch of its removed rows. So many are tried.
-const MAX_STARTS: usize = 256;
 
 type Judged<'a> = Vec<(Row<'a>, Fate)>;
 /// A row, by its dot and part.
@@ -50,6 +49,8 @@ struct Item<'a> {
     is_held_here: bool,
     /// The rows of the other copy that its claim has won, if that can be told.
     won: Option<BTreeSet<Place>>,
+    /// Its quantity is left as it is.
+    is_withheld: bool,
     sums: Sums,
     has_their_sum: bool,
     /// The live row that is the other's migrated one.
@@ -66,7 +67,7 @@ impl<'a> Pair<'a> {
         bequests: &'a [Vec<u8>],
         has_later_round: bool,
         is_claimed: impl Fn(&[u8]) -> Claimed,
-    ) -> Result<Lacked, Doubt> {
+    ) -> Result<(Draft<'a>, Lacked), Doubt> {
         let mut names = BTreeSet::new();
         for items in [self.own.items, self.theirs.items] {
             items
@@ -77,12 +78,14 @@ impl<'a> Pair<'a> {
         let may_have_checked_out = has_later_round && !self.kinship.has_their_steps && self.has_later_turns();
         let (is_apart, has_news) =
             (self.has_nothing_in_common(), self.has_summed_news() || may_have_checked_out);
-        let mut withheld = Vec::new();
+        let (mut withheld, mut leaves_out) = (Vec::new(), false);
         for name in names {
             let mut item = Item::new(self, name, is_claimed(name), is_apart, has_news)?;
+            item.check_carried()?;
             item.choose_live_rows()?;
-            withheld.extend(item.may_withhold_later_edits().then(|| name.to_vec()));
+            withheld.extend(item.is_withheld.then(|| name.to_vec()));
             item.bring_rows(&mut draft, &mut edits)?;
+            leaves_out |= item.is_withheld || item.is_claimed && !item.taken.is_empty();
             items.extend((!item.taken.is_empty() || !item.decreases.is_empty()).then_some(item));
         }
 
@@ -100,7 +103,11 @@ impl<'a> Pair<'a> {
         let trial = draft.trial()?;
         items.iter().try_for_each(|item| item.check(&trial.judged(item.name)))?;
         draft.bequeath(bequests);
-        Ok(Lacked { taken, withheld, ..draft.finish(false, edits.len() as u64) })
+        if leaves_out && self.first_left_out().is_none() {
+            draft.mark(Dot { origin: self.marks.left_out, ..self.marker });
+        }
+        draft.note_turn(false);
+        Ok((draft, Lacked { edits: edits.len() as u64, taken, withheld, ..Lacked::default() }))
     }
 }
 
@@ -115,17 +122,16 @@ impl<'a> Item<'a> {
         let (own, theirs) = (pair.own.items.judged(name), pair.theirs.items.judged(name));
         let (migrated, (taken, decreases)) = (pair.match_migrated(&own, &theirs)?, Default::default());
         // A claim of an earlier turn than was imported may have been released since.
-        let is_claimed = claimed != Claimed::No
-            && !pair.kinship.has_their_steps
-            && pair.own.certain.get(pair.marker.origin) <= pair.marker.number;
+        let is_claimed = claimed != Claimed::No && !pair.kinship.has_their_steps && !pair.is_outdated();
         let has_their_sum = theirs.iter().any(|it| stands(it) && is_of_sum(&it.0));
-        let quantity = pair.kinship.won.iter().find(|it| is_claimed && it.0 == name);
-        let won = quantity.and_then(|it| rows_won(pair.theirs.items, &theirs, it.1));
-        // The same shopper's claim is taken for the same claim, unless it is known what it won.
-        let is_claimed = is_claimed && (claimed == Claimed::OnlyThere || won.is_some());
+        let quantity = || pair.kinship.won.iter().find(|it| it.0 == name).map(|it| it.1);
+        let won = is_claimed.then(|| claim::rows_won(&pair.theirs, &theirs, quantity())).flatten();
+        let is_same_claim = claimed == Claimed::HereToo && !pair.kinship.may_have_released;
+        let is_claimed = is_claimed && (!is_same_claim || !pair.kinship.they_have_own_steps);
         let mut item = Self {
+            is_withheld: false,
             is_held_here: claimed == Claimed::HereToo,
-            won,
+            won: won.filter(|_| is_claimed),
             pair,
             name,
             own,
@@ -194,34 +200,42 @@ impl<'a> Item<'a> {
             && !self.theirs.iter().any(is_summed_only_here)
     }
 
-    /// Whether the other history's claim may have won this row of its own. It saw only rows that are agreed.
-    fn is_won(&self, row: &Row) -> bool {
-        let is_agreed = self.pair.theirs.items.seen.agreed.has(row.dot);
-        let is_copy = |it: &Row| it.is_copy_of(row);
-        let is_among = |won: &BTreeSet<Place>| {
-            won.contains(&place(row))
-                || self.theirs.iter().any(|it| is_copy(&it.0) && won.contains(&place(&it.0)))
-        };
-        self.is_claimed && row.kind.has_amount() && self.won.as_ref().map_or(is_agreed, is_among)
-    }
-
-    /// A claim won something. So if nothing else stands and its quantity is not known, it is taken to have won that row.
-    fn may_withhold_later_edits(&self) -> bool {
-        let Pair { own, theirs, kinship, .. } = self.pair;
-        let won = || self.theirs.iter().filter(|it| it.1 == Fate::Counts && self.is_won(&it.0));
-        self.won.is_none()
-            && (won().count() > 1 || kinship.won.iter().any(|it| it.0 == self.name))
-            && (won().any(|it| !own.is_certain_of(theirs.name(it.0.dot)))
-                || !self.taken.is_empty()
-                || self.has_their_sum && matches!(self.sums, Sums::Apart | Sums::Later))
-    }
-
     /// Whether a row that is spent or missing in the other copy may be in a sum of its that does not come.
     fn may_be_summed(&self, row: &Row) -> bool {
         self.sums == Sums::Known && self.has_their_sum && row.kind.has_amount()
     }
 
+    /// A [carried](crate::items::carry) row cannot travel, and the decrease that it is left of is bought.
+    fn check_carried(&self) -> Result<(), Doubt> {
+        let Pair { own, theirs, kinship, .. } = self.pair;
+        let carried = |rows: &Judged<'a>| {
+            Vec::from_iter(rows.iter().filter(|it| stands(it) && is_carried(&it.0)).map(|it| it.0))
+        };
+        let is_here = |row: &Row| self.own.iter().any(|it| it.0.is_copy_of(row));
+        let may_stay = |row: &Row| {
+            self.theirs.iter().any(|it| stands(it) && it.0.id == row.id)
+                || theirs.has_dropped(own.edit_name(row.dot), row) == Had::No
+        };
+        let has_theirs =
+            kinship.has_their_steps || self.pair.is_outdated() || carried(&self.theirs).iter().all(is_here);
+        if has_theirs && carried(&self.own).iter().all(may_stay) { Ok(()) } else { Err(Doubt::Carried) }
+    }
+
     fn choose_live_rows(&mut self) -> Result<(), Doubt> {
+        let unclaimed = self.is_claimed.then(|| self.rows_to_take(false)).transpose()?;
+        self.taken = self.rows_to_take(self.is_claimed)?;
+        self.is_withheld = unclaimed.is_some_and(|it| self.must_be_withheld(it != self.taken))
+            || self.may_lack_released_edits();
+        if self.is_withheld {
+            self.decreases.clear();
+            for (row, _) in self.own.iter().filter(|it| it.0.kind.has_amount()) {
+                self.taken.remove(&place(row));
+            }
+        }
+        Ok(())
+    }
+
+    fn rows_to_take(&mut self, is_claimed: bool) -> Result<BTreeSet<Place>, Doubt> {
         let Pair { own, theirs, .. } = self.pair;
         let by_dot = self.theirs.iter().map(|it| ((theirs.edit_name(it.0.dot), it.0.part), it));
         let (by_dot, by_id) =
@@ -232,7 +246,8 @@ impl<'a> Item<'a> {
         if self.has_their_sum && matches!(self.sums, Sums::Apart | Sums::Later) {
             self.pair.check_repeats_in_their_sum(&self.own, &self.theirs)?;
         }
-        for (row, fate) in self.own.iter().filter(|it| stands(it)) {
+        let mut taken = BTreeSet::new();
+        for (row, fate) in self.own.iter().filter(|it| stands(it) && !is_carried(&it.0)) {
             let name = own.edit_name(row.dot);
             let is_migrated = |it: &&(Row, Fate)| {
                 !is_of_sum(row) && (self.migrated == Some(row.dot) || theirs.name(it.0.dot) == name)
@@ -240,15 +255,16 @@ impl<'a> Item<'a> {
             let twin = by_id.get(&(row.id, row.part)).filter(|it| it.0.is_copy_of(row));
             let copy = by_dot.get(&(name, row.part)).or(twin).copied().or(their_migrated.filter(is_migrated));
             // A claim leaves what the cluster had by itself. Otherwise its holder could not make it again.
-            let may_be_won = self.pair.has_later_turns()
+            let may_be_won = is_claimed
+                && self.pair.has_later_turns()
                 && own.certain.get(self.pair.marker.origin) > 0
-                && (row.binding.names().any(|id| id == EditId::IMPORTED)
+                && (is_imported(row)
                     || row.kind == Kind::Set && row.binding.is_empty() && !self.is_held_here);
             let goes = match copy {
                 _ if self.is_live_sum(row) && self.sums != Sums::Alike => {
-                    self.sums == Sums::Later || self.is_claimed && may_be_won
+                    self.sums == Sums::Later || may_be_won
                 }
-                Some((copy, Fate::Spent)) => !self.may_be_summed(copy) || self.is_claimed && may_be_won,
+                Some((copy, Fate::Spent)) => !self.may_be_summed(copy) || may_be_won,
                 Some((copy, their_fate)) => {
                     if self.sums == Sums::Later && (*fate, *their_fate) == (Fate::Counts, Fate::Counts) {
                         self.decreases.extend((row.kind == Kind::Decrease).then(|| place(row)));
@@ -256,17 +272,15 @@ impl<'a> Item<'a> {
                     may_be_won && self.is_won(copy)
                 }
                 None => match theirs.has_dropped(name, row) {
-                    _ if self.may_be_summed(row) => {
-                        self.is_claimed && may_be_won && theirs.is_certain_of(name)
-                    }
+                    _ if self.may_be_summed(row) => may_be_won && theirs.is_certain_of(name),
                     Had::Yes => true,
                     Had::No => false,
                     Had::Unknown => return Err(Doubt::Forgotten),
                 },
             };
-            self.taken.extend(goes.then(|| place(row)));
+            taken.extend(goes.then(|| place(row)));
         }
-        Ok(())
+        Ok(taken)
     }
 
     fn bring_rows(&mut self, draft: &mut Draft<'a>, edits: &mut BTreeSet<Dot>) -> Result<(), Doubt> {
@@ -295,8 +309,12 @@ impl<'a> Item<'a> {
         for &(row, fate) in
             self.theirs.iter().filter(|it| !is_of_sum(&it.0) && !is_bequest(&it.0) && !is_carried(&it.0))
         {
-            let is_taken = row.kind.can_stand() && (fate == Fate::Spent || self.is_won(&row));
-            let is_here = self.migrated.is_some() && row.id == EditId::NONE;
+            // It comes only so that its repeat is recognised, and must take nothing: nor a live copy with it.
+            let is_withheld = self.is_withheld && !row.kind.has_field();
+            let row = if is_withheld { Row { binding: Binding::default(), ..row } } else { row };
+            let is_taken = row.kind.can_stand() && (fate == Fate::Spent || is_withheld || self.is_won(&row));
+            let is_here = self.migrated.is_some() && row.id == EditId::NONE
+                || is_withheld && live_ids.contains(&row.id);
             let is_summed = row.is_spent && self.may_be_summed(&row);
             if is_here
                 || is_summed
@@ -304,7 +322,7 @@ impl<'a> Item<'a> {
             {
                 continue;
             }
-            if matches!(row.kind, Kind::Set | Kind::Remove) && self.cuts_into_live_sum(&row) {
+            if matches!(row.kind, Kind::Set | Kind::Remove) && !is_withheld && self.cuts_into_live_sum(&row) {
                 return Err(Doubt::Sum);
             }
             let migrated = self.migrated.filter(|_| their_migrated.is_some_and(|it| covers(&row, &it.0)));
@@ -328,7 +346,7 @@ impl<'a> Item<'a> {
             }
             let is_won_or_bought = row.kind.can_stand()
                 && (self.is_won(&row) || theirs.items.context().of_item(self.name).is_spent_alone(&row));
-            edits.extend((!is_won_or_bought).then_some(dot));
+            edits.extend((!is_won_or_bought && !is_withheld).then_some(dot));
         }
         Ok(())
     }
@@ -354,7 +372,9 @@ impl<'a> Item<'a> {
             return Ok(imported.map(|it| it.0.id).collect());
         }
         let parts = || self.theirs.iter().filter(|it| stands(it) && is_of_sum(&it.0)).map(|it| &it.0);
-        let Some(first) = parts().next().filter(|_| !self.is_claimed) else { return Ok(Vec::new()) };
+        let Some(first) = parts().next().filter(|_| !self.is_claimed && !self.is_withheld) else {
+            return Ok(Vec::new());
+        };
         let subtotals = || parts().filter(|row| sum::is_subtotal(row));
         let amount = subtotals().fold(0i64, |sum, row| sum.saturating_add(row.amount));
         edits.insert(first.dot);
@@ -375,36 +395,6 @@ impl<'a> Item<'a> {
         };
         if result.iter().any(is_wrong) { Err(Doubt::Sum) } else { Ok(()) }
     }
-}
-
-/// The rows that a claim of this quantity has won. None if no rows fit, or if some that were removed since fit too.
-fn rows_won(items: &Items, rows: &Judged, quantity: i64) -> Option<BTreeSet<Place>> {
-    let seen = |fate: Fate| {
-        let is_seen = |row: &Row| items.seen.agreed.has(row.dot) && !items.settled().bought.has(row.dot);
-        Vec::from_iter(
-            rows.iter().filter(|it| it.1 == fate && it.0.kind.has_amount() && is_seen(&it.0)).map(|it| &it.0),
-        )
-    };
-    let removed = seen(Fate::Spent);
-    let may_have_won_removed = (0..removed.len().min(MAX_STARTS))
-        .any(|skipped| first_rows_worth(removed.clone(), skipped, quantity).is_some());
-    first_rows_worth(seen(Fate::Counts), 0, quantity).filter(|_| !may_have_won_removed)
-}
-
-/// The longest start of the replay that comes to the quantity, and has all of any sum. Later edits go after those.
-///
-/// What lies between two such starts comes to nothing. But its decreases would not count without what they saw.
-fn first_rows_worth(mut line: Vec<&Row>, skipped: usize, quantity: i64) -> Option<BTreeSet<Place>> {
-    line.sort_by_key(|row| (!is_of_sum(row), row.place, row.amount < 0, row.dot));
-    line.drain(..skipped);
-    let totals = line.iter().scan(0i64, |total, row| {
-        *total = total.saturating_add(row.amount).max(if is_of_sum(row) { i64::MIN } else { 0 });
-        Some(*total)
-    });
-    let summed = line.iter().filter(|row| is_of_sum(row)).count();
-    let (_, count) =
-        totals.zip(1..).filter(|(total, count)| *total == quantity && *count >= summed).last()?;
-    Some(line[..count].iter().map(|row| place(row)).collect())
 }
 
 fn stands((row, fate): &(Row, Fate)) -> bool {

@@ -1,0 +1,115 @@
+//! Which edits the other history's claim has won. No row says so, and its outcome has only the quantity.
+
+use std::collections::BTreeSet;
+
+use super::{Item, Judged, Place, Sums, place, stands};
+use crate::items::count::{self, Fate};
+use crate::items::import::side::Side;
+use crate::items::import::{Pair, is_imported, is_of_sum};
+use crate::items::row::{Kind, Row};
+
+impl Item<'_> {
+    /// Whether the other history's claim may have won this row of its own. It saw only rows that are agreed.
+    pub(super) fn is_won(&self, row: &Row) -> bool {
+        let is_agreed = self.pair.theirs.items.seen.agreed.has(row.dot);
+        let is_copy = |it: &Row| it.is_copy_of(row);
+        let is_among = |won: &BTreeSet<Place>| {
+            won.contains(&place(row))
+                || self.theirs.iter().any(|it| is_copy(&it.0) && won.contains(&place(&it.0)))
+        };
+        self.is_claimed && row.kind.has_amount() && self.won.as_ref().map_or(is_agreed, is_among)
+    }
+
+    /// Whether the import would have to guess what the claim won, or what a later decrease has taken of that.
+    ///
+    /// `takes_back` says that the claim is to take live rows.
+    pub(super) fn must_be_withheld(&self, takes_back: bool) -> bool {
+        let Pair { own, theirs, .. } = self.pair;
+        let is_new = |row: &Row| !own.is_certain_of(theirs.name(row.dot));
+        let was_withheld = self.pair.first_left_out().is_some();
+        let (won, mut later): (Vec<_>, Vec<_>) = amounts(&self.theirs).partition(|row| self.is_won(row));
+        if self.won.is_none() {
+            let has_new_sum = self.has_their_sum && matches!(self.sums, Sums::Apart | Sums::Later);
+            let came = |row: &Row| self.live_copies(row).any(|it| is_imported(&it.0));
+            let is_missing = |row: &&Row| is_new(row) || was_withheld && (!self.stays(row) || came(row));
+            return self.is_claimed && (takes_back || has_new_sum || won.iter().any(is_missing));
+        }
+        later.sort_by_key(|row| count::slot(row.place, row.amount));
+        count::replay(later.iter().copied()).take > 0
+            && later
+                .iter()
+                .any(|row| row.kind == Kind::Decrease && (is_new(row) || was_withheld && !self.stays(row)))
+            && won.iter().any(|row| self.stays(row))
+            && !won.iter().all(|row| self.stays(row))
+    }
+
+    /// Whether another copy's claim may have kept out an edit that is free in this one. It cannot come a second time.
+    pub(super) fn may_lack_released_edits(&self) -> bool {
+        let Pair { own, theirs, marker, maker, .. } = self.pair;
+        let is_removed_by_a_client = |row: &Row| {
+            let takes = |by: &Row, it: &Row| {
+                by.dot.origin != *maker
+                    && by.kind.reaches(by.field, it.field)
+                    && own.items.context().covers(by.binding, it)
+            };
+            self.live_copies(row).any(|(it, _)| self.own.iter().any(|(by, _)| takes(by, it)))
+        };
+        let is_missing = |row: &Row| {
+            own.is_certain_of(theirs.name(row.dot))
+                && !self.is_won(row)
+                && !self.stays(row)
+                && !is_removed_by_a_client(row)
+        };
+        // An older copy is of no account, unless it would take what the newer one has left as it is.
+        let takes_any =
+            self.own.iter().any(|(row, _)| row.kind.has_amount() && self.taken.contains(&place(row)));
+        let matters = |first: u64| if self.pair.is_outdated() { takes_any } else { first < marker.number };
+        self.pair.first_left_out().is_some_and(matters) && amounts(&self.theirs).any(is_missing)
+    }
+
+    /// Whether a row of the other copy stands here, and is not to go.
+    fn stays(&self, row: &Row) -> bool {
+        self.live_copies(row).any(|it| stands(it) && !self.taken.contains(&place(&it.0)))
+    }
+
+    fn live_copies(&self, row: &Row) -> impl Iterator<Item = &(Row<'_>, Fate)> {
+        let (is_sum, key) = (is_of_sum(row), (row.id, row.part));
+        self.own
+            .iter()
+            .filter(move |(it, _)| if is_sum { self.is_live_sum(it) } else { (it.id, it.part) == key })
+    }
+}
+
+fn amounts<'a>(rows: &'a Judged) -> impl Iterator<Item = &'a Row<'a>> {
+    rows.iter().filter(|it| it.1 == Fate::Counts && it.0.kind.has_amount()).map(|it| &it.0)
+}
+
+/// The rows that a claim has won, if that is certain. It is not once any that it may have seen were removed or dropped,
+/// since later adds may come to the same quantity.
+pub(super) fn rows_won(side: &Side, rows: &Judged, quantity: Option<i64>) -> Option<BTreeSet<Place>> {
+    let is_seen =
+        |row: &Row| side.items.seen.agreed.has(row.dot) && !side.items.settled().bought.has(row.dot);
+    let is_removed =
+        |(row, fate): &(Row, Fate)| *fate == Fate::Spent && row.kind.has_amount() && is_seen(row);
+    if !side.has_every_row() || rows.iter().any(is_removed) {
+        return None;
+    }
+    let line = Vec::from_iter(amounts(rows).filter(|row| is_seen(row)));
+    match line[..] {
+        [only] => Some([place(only)].into()),
+        _ => first_rows_worth(line, quantity?),
+    }
+}
+
+/// The longest start of the replay that comes to the quantity. Later edits go after those.
+///
+/// What lies between two such starts comes to nothing. But its decreases would not count without what they saw.
+fn first_rows_worth(mut line: Vec<&Row>, quantity: i64) -> Option<BTreeSet<Place>> {
+    line.sort_by_key(|row| (count::slot(row.place, row.amount), row.dot));
+    let totals = line.iter().scan(0i64, |total, row| {
+        *total = total.saturating_add(row.amount).max(0);
+        Some(*total)
+    });
+    let (_, count) = totals.zip(1..).filter(|(total, _)| *total == quantity).last()?;
+    Some(line[..count].iter().map(|row| place(row)).collect())
+}

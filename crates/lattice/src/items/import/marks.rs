@@ -1,0 +1,52 @@
+//! What an object remembers of the imports from one history that were not whole.
+//!
+//! A copy that was left out may have bought what an older one still shows. And a copy whose claim kept some edits out may
+//! be followed by one that has released them. So each of those leaves a dot with no row.
+
+use super::{Draft, Pair};
+use crate::import::{Doubt, Lacked};
+use crate::{Dot, Origin};
+
+pub struct Marks {
+    /// Its number is twice that of the latest marker which was in doubt, less one until such a copy is imported.
+    pub doubted: Origin,
+    /// Its number is that of the first marker whose claims kept edits out.
+    pub left_out: Origin,
+}
+
+impl Pair<'_> {
+    /// `drafted` has the rows to come, and what is to be said of them.
+    pub(super) fn conclude(&self, drafted: Result<(Draft, Lacked), Doubt>) -> Lacked {
+        let doubted = self.own.certain.get(self.marks.doubted);
+        let resolved = Dot { origin: self.marks.doubted, number: self.marker.number.saturating_mul(2) };
+        let in_doubt = Dot { number: resolved.number - 1, ..resolved };
+        // Copies of one turn differ in their edits, and only the operator's word makes the same copy pass.
+        let is_behind = doubted % 2 == 1
+            && (doubted > in_doubt.number
+                || doubted == in_doubt.number && !self.kinship.counts_possible_repeats);
+        let lacked = match drafted {
+            Err(doubt) if doubted >= in_doubt.number => Lacked { doubt: Some(doubt), ..Lacked::default() },
+            Err(doubt) => Lacked { doubt: Some(doubt), delta: Draft::of_mark(in_doubt), ..Lacked::default() },
+            Ok((draft, Lacked { withheld, .. })) if is_behind => {
+                Lacked { doubt: draft.has_rows().then_some(Doubt::Earlier), withheld, ..Lacked::default() }
+            }
+            Ok((mut draft, lacked)) => {
+                if doubted % 2 == 1 {
+                    draft.mark(resolved);
+                }
+                Lacked { delta: draft.finish(), ..lacked }
+            }
+        };
+        Lacked { is_outdated: self.is_outdated(), ..lacked }
+    }
+
+    /// Whether a later turn of the other history has been imported.
+    pub(super) fn is_outdated(&self) -> bool {
+        self.own.certain.get(self.marker.origin) > self.marker.number
+    }
+
+    /// The number of the first marker whose claims kept edits out.
+    pub(super) fn first_left_out(&self) -> Option<u64> {
+        Some(self.own.certain.get(self.marks.left_out)).filter(|number| *number > 0)
+    }
+}
