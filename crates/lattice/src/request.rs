@@ -52,6 +52,10 @@ impl EditId {
     /// Named by each amount that an import has brought, and by no edit.
     pub(crate) const IMPORTED: Self = Self(u64::MAX);
 
+    pub(crate) fn of_number(writer: Writer, number: u64) -> Self {
+        Self::hashed(xxh3_64_with_seed(&number.to_le_bytes(), writer.0))
+    }
+
     pub(crate) fn hashed(hash: u64) -> Self {
         Self(hash.max(Self::SUM.0 + 1))
     }
@@ -94,7 +98,6 @@ impl EditRequest {
     }
 
     pub fn edit_id(&self) -> EditId {
-        let by_number = || xxh3_64_with_seed(&self.number.to_le_bytes(), self.writer.unwrap_or_default().0);
-        self.id.map_or_else(|| EditId::hashed(by_number()), EditId::from)
+        self.id.map_or_else(|| EditId::of_number(self.writer.unwrap_or_default(), self.number), EditId::from)
     }
 }

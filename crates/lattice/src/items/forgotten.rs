@@ -132,11 +132,30 @@ impl Forgotten {
 
     /// Whether some writer's number is taken in both.
     pub fn shares_numbers_with(&self, other: &Self) -> bool {
-        self.writers.iter().filter_map(|(writer, own)| Some((own, other.writers.get(writer)?))).any(
-            |(own, theirs)| {
-                own.runs.iter().any(|run| theirs.runs.iter().any(|it| run.0 <= it.1 && it.0 <= run.1))
-            },
-        )
+        self.shared_numbers(other).next().is_some()
+    }
+
+    /// The ids of the writers' numbers that are taken in both.
+    pub fn shared_numbers(&self, other: &Self) -> impl Iterator<Item = EditId> {
+        let writers =
+            self.writers.iter().filter_map(|(writer, own)| Some((*writer, own, other.writers.get(writer)?)));
+        writers.flat_map(|(writer, own, theirs)| {
+            let shared = |run: &(u64, u64)| {
+                let (first, last) = *run;
+                theirs.runs.iter().flat_map(move |it| first.max(it.0)..=last.min(it.1))
+            };
+            own.runs.iter().flat_map(shared).map(move |number| EditId::of_number(writer, number))
+        })
+    }
+
+    /// Whether it has given up some listed ids or numbers, and kept only bounds.
+    pub fn has_melted(&self) -> bool {
+        self.ids.has_stretches() || self.writers.values().any(|it| it.numbers_from > 0)
+    }
+
+    /// Whether it stands in for ids of format 4. The rows that an import makes are dated 0.
+    pub fn has_unlisted(&self) -> bool {
+        self.ids_before > 1
     }
 
     /// Whether it stands in for no later id, and for no other number, than `other` does.

@@ -161,6 +161,25 @@ impl Ids {
                 .is_none_or(|it| Some(it.end - 1) <= other.0.as_deref().and_then(Lists::latest))
     }
 
+    /// The ids that it keeps whole, with their times.
+    pub fn whole(&self) -> impl Iterator<Item = (EditId, u64)> {
+        self.0.iter().flat_map(|it| &it.whole).map(|it| (it.id, it.millis))
+    }
+
+    /// The same for the others, each cut down to [what is kept](Self::mark_of).
+    pub fn marked(&self) -> impl Iterator<Item = (EditId, u64)> {
+        self.0.iter().flat_map(|it| &it.marked).map(|it| (Self::mark_of(EditId(it.0)), it.millis()))
+    }
+
+    pub fn mark_of(id: EditId) -> EditId {
+        EditId(Mark::of(id, 0).0)
+    }
+
+    /// Whether it knows some ids that clients made by nothing but their times.
+    pub fn has_stretches(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| !it.stretches.is_empty())
+    }
+
     /// Each has at most so many ids, or only stretches. Together they stand in for what it does.
     pub fn pieces(&self, most: usize) -> Vec<Self> {
         let Some(Lists { whole, marked, stretches, nodes_ids_before }) = self.0.as_deref() else {

@@ -33,8 +33,6 @@ struct Run {
     r: SmallRng,
     serial: u64,
     numbers: BTreeMap<Origin, u64>,
-    /// A repeat that both copies have collected cannot be told from another edit.
-    may_collect: bool,
     /// The adds, by their serial numbers.
     requests: Vec<(u64, EditRequest)>,
     is_counter: bool,
@@ -131,7 +129,7 @@ impl Run {
             let item = ITEMS[if self.is_counter { 0 } else { self.r.random_range(0..2) }];
             let amount = self.r.random_range(1..=self.max_amount);
             match self.r.random_range(0..40) {
-                0..5 if self.may_collect => self.tidy(copy),
+                0..5 => self.tidy(copy),
                 _ if only_adds => self.add(copy, item, amount),
                 5 if self.is_counter => {
                     self.step(copy, counter::Operation::Reset.encode());
@@ -196,7 +194,6 @@ fn search(seed: u64) -> (u32, u32) {
         r,
         serial: 0,
         numbers: BTreeMap::new(),
-        may_collect: true,
         requests: Vec::new(),
         is_counter,
         unsummed,
@@ -226,7 +223,6 @@ fn search(seed: u64) -> (u32, u32) {
     let wrongly_claimed = if is_exact { Seen::default() } else { old.replica.have.clone() };
     let (backup, has_early_repeats) =
         (live.clone(), !is_idle && !has_claims && !has_decreases && run.r.random_bool(0.5));
-    run.may_collect = !has_early_repeats;
     let mut turns = Vec::from_iter((0..folders.len()).chain(0..folders.len()));
     turns.shuffle(&mut run.r);
 
@@ -236,10 +232,9 @@ fn search(seed: u64) -> (u32, u32) {
         if !is_idle && run.r.random_bool(0.5) {
             run.go_on(&mut live, 12, has_decreases || has_claims, false);
         }
-        // A device repeats an add that the cluster may lack. If the folder has removed that and knows only its time, it stays.
+        // A device repeats an add that the cluster may lack.
         if has_early_repeats
             && let Some((serial, request)) = requests.choose(&mut run.r)
-            && (request.id.is_none() || !old.taken.contains(serial))
             && live.replica.submit(request, &Token::default()).is_ok_and(|it| it.1.is_some())
         {
             live.amounts.insert(*serial, old.amounts[serial]);

@@ -2,23 +2,29 @@
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use trellis_lattice::import::{Kinship, Remembered};
+use trellis_lattice::import::{Doubt, Kinship, Lacked, Remembered};
 use trellis_lattice::list::{Edit, Operation};
-use trellis_lattice::{Dot, Object, Origin, Point, counter};
+use trellis_lattice::{Dot, EditRequest, Object, Origin, Point, Token, Writer, counter};
 
-use crate::replica::{Entry, Replica};
+use crate::replica::{Entry, Replica, id, sealed};
 
 fn kinship(live: &Replica, folder: &Replica) -> Kinship {
     let remembered = |it: &Replica| Remembered { certain: it.have.clone(), claimed: it.have.clone() };
     Kinship { own: remembered(live), theirs: remembered(folder), turn: folder.turn, ..Kinship::default() }
 }
 
-fn import(live: &mut Replica, folder: &Replica) -> u64 {
-    let lacked = live.object.lacked_of(&folder.object, &kinship(live, folder));
-    assert_eq!((lacked.doubt, &lacked.withheld[..]), (None, &[][..]));
+fn try_import(live: &mut Replica, folder: &Replica, won: Option<i64>) -> Lacked {
+    let won = Vec::from_iter(won.map(|quantity| (b"milk".to_vec(), quantity)));
+    let lacked = live.object.lacked_of(&folder.object, &Kinship { won, ..kinship(live, folder) });
     live.object.merge(&lacked.delta, &live.retired()).unwrap();
     live.have.join(live.object.seen(Point::Merged));
     live.reload();
+    lacked
+}
+
+fn import(live: &mut Replica, folder: &Replica) -> u64 {
+    let lacked = try_import(live, folder, None);
+    assert_eq!((lacked.doubt, &lacked.withheld[..]), (None, &[][..]));
     assert_eq!(
         live.object.lacked_of(&folder.object, &kinship(live, folder)).delta,
         [0u8; 0],
@@ -99,7 +105,12 @@ fn a_sum_comes_whole_in_place_of_the_parts_that_the_cluster_has() {
         (0..20).for_each(|nth| change(&mut folder, "milk", if nth % 4 == 3 { -9 } else { 100_000_000 }));
         folder.collect(16);
     }
-    change(&mut stranger, "tea", 1);
+    let tea = EditRequest {
+        id: Some(id(2, 1)),
+        edit: Edit::Add { item: "tea", quantity: 1 }.encode(),
+        ..Default::default()
+    };
+    stranger.submit(&tea, &Token::default()).unwrap();
     import(&mut stranger, &folder);
     (0..3).for_each(|_| _ = stranger.collect(16));
     assert_eq!(stranger.shown().quantity("milk"), folder.shown().quantity("milk"));
@@ -145,5 +156,87 @@ fn another_clusters_list_arrives_as_it_was_and_does_not_return_once_it_is_bought
         live.take(&Entry { operation, ..Entry::default() });
         restart(&mut live);
         assert_eq!(import(&mut live, &folder), 0, "seed {seed}");
+    }
+}
+
+const CLAIM: Operation = Operation::Claim { item: "milk", shopper: "ann", for_s: None };
+
+fn decide(list: &mut Replica, operation: Operation) {
+    list.take(&Entry {
+        delta: list.delta(),
+        operation: Some(operation.encode()),
+        is_of_format_5: true,
+        ..Entry::default()
+    });
+}
+
+#[test]
+fn an_add_in_place_of_what_a_claim_won_is_named_by_every_run() {
+    for (is_collected, won) in [(true, Some(1)), (true, None), (false, None)] {
+        let (mut folder, mut live) = (Replica::list(1), Replica::list(1000));
+        change(&mut folder, "milk", 1);
+        decide(&mut folder, CLAIM);
+        folder.plain(Edit::Remove { item: "milk" });
+        change(&mut folder, "milk", 1);
+        decide(&mut folder, CLAIM);
+        if is_collected {
+            folder.collect(256);
+        }
+        for _ in 0..2 {
+            assert_eq!(try_import(&mut live, &folder, won).withheld, [b"milk"]);
+            restart(&mut live);
+        }
+    }
+}
+
+#[test]
+fn what_an_older_folders_claim_kept_out_is_named_if_a_newer_one_has_released_it() {
+    let (mut folder, mut live) = (Replica::list(1), Replica::list(1000));
+    change(&mut folder, "milk", 1);
+    decide(&mut folder, CLAIM);
+    import(&mut live, &folder);
+    decide(&mut folder, Operation::Release { item: "milk", shopper: "ann" });
+    for _ in 0..2 {
+        assert_eq!(try_import(&mut live, &folder, None).withheld, [b"milk"]);
+    }
+}
+
+#[test]
+fn a_carried_decrease_is_neither_left_behind_nor_deleted() {
+    let [mut west, mut east, mut live] = [1, 2, 1000].map(Replica::list);
+    let [add, decrease] =
+        [(1, 5), (2, -2)].map(|(serial, by)| sealed(serial, &[Edit::Change { item: "milk", by }]));
+    let (accepted, _) = east.submit(&add, &Token::default()).unwrap();
+    west.submit(&decrease, &east.token_of_edit(Token::default(), &add, accepted)).unwrap();
+    let before_the_checkout = west.clone();
+    decide(&mut west, Operation::Checkout { shopper: "bob", round: 0 });
+    let doubts = [&west, &east].map(|folder| try_import(&mut live, folder, None).doubt);
+    assert_eq!(doubts, [Some(Doubt::Carried), Some(Doubt::Earlier)]);
+
+    let mut live = fork(&west);
+    [&before_the_checkout, &east].into_iter().for_each(|folder| _ = import(&mut live, folder));
+    assert_eq!(live.shown().quantity("milk"), 3);
+}
+
+#[test]
+fn an_edit_that_both_sides_took_and_collected_counts_once_or_is_in_doubt() {
+    let (edit, writer) = (Edit::Add { item: "milk", quantity: 1 }.encode(), Some(Writer(7)));
+    for (id, writer, number, is_of_format_4, doubt) in [
+        (None, writer, 1, false, None),
+        (Some(id(5, 5)), writer, 0, false, None),
+        (Some(id(5, 5)), None, 0, false, Some(Doubt::Repeat)),
+        (Some(id(5, 5)), writer, 0, true, Some(Doubt::Repeat)),
+    ] {
+        let request = EditRequest { edit: edit.clone(), id, writer, number, ..Default::default() };
+        let [folder, mut live] = [1, 1000].map(|origin| {
+            let mut list = Replica { is_of_format_4, ..Replica::list(origin) };
+            list.submit(&request, &Token::default()).unwrap();
+            restart(&mut list);
+            list
+        });
+        assert_eq!((try_import(&mut live, &folder, None).doubt, live.shown().quantity("milk")), (doubt, 1));
+
+        let kinship = Kinship { counts_possible_repeats: true, ..kinship(&live, &folder) };
+        assert_eq!(live.object.lacked_of(&folder.object, &kinship).edits, u64::from(doubt.is_some()));
     }
 }

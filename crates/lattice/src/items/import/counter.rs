@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 
 use super::migrated::portable;
-use super::side::Had;
 use super::{Draft, Pair, is_of_sum};
 use crate::counter::ITEM;
 use crate::import::{Doubt, Lacked};
@@ -89,16 +88,14 @@ impl<'a> Pair<'a> {
         let (mut total, is_migrated_apart) = (0i64, self.are_migrated_apart());
         for (row, _) in live.iter().filter(|it| it.1 == Fate::Counts) {
             let name = self.own.edit_name(row.dot);
-            let is_shared = match self.theirs.has_dropped(name, row) {
+            let is_shared = match () {
                 _ if is_of_sum(row) && is_apart => false,
                 _ if is_of_sum(row) && self.has_collected_only_theirs() && !is_migrated_apart => true,
                 _ if is_of_sum(row) => return Err(Doubt::Sum),
                 _ if migrated == Some(row.dot) || row.dot.origin == self.maker => true,
                 _ if is_migrated_apart && row.id == EditId::NONE => return Err(Doubt::Migration),
                 _ if ids.contains(&row.id) || dots.contains(&name) => true,
-                Had::Yes => true,
-                Had::No => false,
-                Had::Unknown => return Err(Doubt::Forgotten),
+                _ => self.have_they_dropped(row)?,
             };
             total = total.saturating_add(if is_shared { row.amount } else { 0 });
         }

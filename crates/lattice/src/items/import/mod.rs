@@ -10,7 +10,7 @@
 //!
 //! - [`side`] says whether a copy has had an edit, and [`draft`] builds the delta;
 //! - [`list`] and [`counter`] make the rows, and [`takers`] the removals among them;
-//! - [`bequest`] brings what recognises the repeats of dropped edits;
+//! - [`bequest`] brings what recognises the repeats of dropped edits, and [`repeats`] finds those that both have dropped;
 //! - [`marks`] keeps one copy from undoing the doubt of another;
 //! - [`migrated`] keeps the items of two migrations apart.
 
@@ -20,19 +20,22 @@ mod draft;
 mod list;
 mod marks;
 mod migrated;
+mod repeats;
 mod side;
 mod takers;
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 pub(super) use bequest::is_bequest;
 use draft::Draft;
 use marks::Marks;
+use repeats::Repeats;
 use side::{Had, Side};
 
 use super::Items;
 use super::count::Fate;
-use super::row::Row;
+use super::row::{Age, Row};
 use crate::import::{Claimed, Doubt, Kinship, Lacked, Migration};
 use crate::{Dot, EditId, Origin, Point, Seen};
 
@@ -48,6 +51,7 @@ struct Pair<'a> {
     marks: Marks,
     /// The [names](Side::name) of the dots that only the other copy is known to have seen.
     news: Seen,
+    repeats: OnceCell<Repeats>,
 }
 
 impl Items {
@@ -121,7 +125,7 @@ impl<'a> Pair<'a> {
         for origin in [marker.origin, marks.doubted, marks.left_out] {
             own.certain.add(Dot { origin, number: kinship.own.claimed.get(origin) });
         }
-        Self { own, theirs, kinship, maker: made(1), marker, marks, news }
+        Self { own, theirs, kinship, maker: made(1), marker, marks, news, repeats: OnceCell::new() }
     }
 
     /// Whether the other copy may have steps or collections that neither the live object nor an earlier import has had.
@@ -148,6 +152,7 @@ impl<'a> Pair<'a> {
             Had::Unknown | Had::Yes => Ok(false),
             Had::No if has_twin => Ok(true),
             Had::No if self.own.has_dropped_edit_of(row) => Ok(false),
+            Had::No if self.is_old_repeat(row) => Ok(false),
             // A migration forgets every id so far. What it may hold of this item is judged by its amount.
             Had::No if stands && !self.are_migrated_apart() => {
                 self.check_repeat(&self.own, row).map(|()| true)
@@ -158,6 +163,10 @@ impl<'a> Pair<'a> {
 
     /// For the rows of one item, if the other copy's sum is to come. A live edit, taken or not, may repeat one that is in it.
     fn check_repeats_in_their_sum(&self, own: &[(Row, Fate)], theirs: &[(Row, Fate)]) -> Result<(), Doubt> {
+        let is_beside_a_sum = own.iter().any(|it| is_of_sum(&it.0))
+            && !self.are_migrated_apart()
+            && self.has_nothing_in_common();
+        self.doubt_repeat_if(is_beside_a_sum && !self.repeats().is_empty())?;
         let ids = BTreeSet::from_iter(theirs.iter().map(|it| it.0.id));
         let is_own = |row: &&Row| {
             row.kind.has_amount()
@@ -168,8 +177,35 @@ impl<'a> Pair<'a> {
     }
 
     fn check_repeat(&self, of: &Side, row: &Row) -> Result<(), Doubt> {
-        let is_doubted = of.may_have_dropped_id_of(row) && !self.kinship.counts_possible_repeats;
-        if is_doubted { Err(Doubt::Repeat) } else { Ok(()) }
+        let is_old = row.age == Age::Old && row.id > EditId::SUM;
+        self.doubt_repeat_if(of.may_have_dropped_id_of(row) || is_old && self.repeats().may_have(row))
+    }
+
+    fn is_old_repeat(&self, row: &Row) -> bool {
+        row.age == Age::Old && self.repeats().has(row)
+    }
+
+    /// For a live row of which the other copy has none: whether that has had its edit, under any dot.
+    fn have_they_dropped(&self, row: &Row) -> Result<bool, Doubt> {
+        match self.theirs.has_dropped(self.own.edit_name(row.dot), row) {
+            Had::Yes => Ok(true),
+            Had::No if !self.has_later_turns() => Ok(false),
+            Had::No if self.is_old_repeat(row) => Ok(true),
+            Had::No => self.check_repeat(&self.theirs, row).map(|()| false),
+            Had::Unknown => Err(Doubt::Forgotten),
+        }
+    }
+
+    fn doubt_repeat_if(&self, is_possible: bool) -> Result<(), Doubt> {
+        if is_possible && !self.kinship.counts_possible_repeats { Err(Doubt::Repeat) } else { Ok(()) }
+    }
+
+    /// There are none unless the live object has collected an edit of its own.
+    fn repeats(&self) -> &Repeats {
+        self.repeats.get_or_init(|| match self.has_passed_only_theirs() {
+            true => Repeats::default(),
+            false => Repeats::between(&self.own, &self.theirs),
+        })
     }
 
     /// Whether no edit is known to be in both, by its dot, its id or its writer's number.
@@ -190,13 +226,22 @@ impl<'a> Pair<'a> {
 
     /// Whether the live object has dropped or summed only edits that the other copy has had.
     fn has_collected_only_theirs(&self) -> bool {
-        let own = self.own.items.settled();
+        self.are_all_theirs(&self.own.items.settled().passed)
+            && self.own.forgotten.is_within(&self.theirs.forgotten)
+    }
+
+    /// The same by its dots alone, since a repeat has the id of the other's edit. Retired ones may have been passed too.
+    fn has_passed_only_theirs(&self) -> bool {
+        let retired = self.own.possible.iter().filter(|name| !self.own.named.has(*name)).collect();
+        self.are_all_theirs(&self.own.items.settled().passed) && self.are_all_theirs(&retired)
+    }
+
+    fn are_all_theirs(&self, dots: &Seen) -> bool {
         let is_theirs = |dot: Dot| {
             [self.maker, self.marker.origin, self.marks.doubted, self.marks.left_out].contains(&dot.origin)
                 || self.theirs.is_certain_of(self.own.name(dot))
         };
-        own.passed.iter().filter(Dot::is_edit).all(is_theirs)
-            && self.own.forgotten.is_within(&self.theirs.forgotten)
+        dots.iter().filter(Dot::is_edit).all(is_theirs)
     }
 }
 

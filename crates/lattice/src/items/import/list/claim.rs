@@ -30,7 +30,7 @@ impl Item<'_> {
         let (won, mut later): (Vec<_>, Vec<_>) = amounts(&self.theirs).partition(|row| self.is_won(row));
         if self.won.is_none() {
             let has_new_sum = self.has_their_sum && matches!(self.sums, Sums::Apart | Sums::Later);
-            let came = |row: &Row| self.live_copies(row).any(|it| is_imported(&it.0));
+            let came = |row: &Row| self.live_copies(row).any(|it| self.may_have_come(&it.0));
             let is_missing = |row: &&Row| is_new(row) || was_withheld && (!self.stays(row) || came(row));
             return self.is_claimed && (takes_back || has_new_sum || won.iter().any(is_missing));
         }
@@ -65,6 +65,11 @@ impl Item<'_> {
             self.own.iter().any(|(row, _)| row.kind.has_amount() && self.taken.contains(&place(row)));
         let matters = |first: u64| if self.pair.is_outdated() { takes_any } else { first < marker.number };
         self.pair.first_left_out().is_some_and(matters) && amounts(&self.theirs).any(is_missing)
+    }
+
+    /// Whether an import may have brought this live row. A collection empties a set's binding, which would tell.
+    pub(super) fn may_have_come(&self, row: &Row) -> bool {
+        is_imported(row) || row.kind == Kind::Set && row.binding.is_empty() && !self.is_held_here
     }
 
     /// Whether a row of the other copy stands here, and is not to go.

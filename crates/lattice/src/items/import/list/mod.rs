@@ -11,7 +11,7 @@ use super::bequest::is_bequest;
 use super::migrated::portable;
 use super::side::Had;
 use super::takers::{Taker, takers};
-use super::{Draft, Pair, is_imported, is_of_sum};
+use super::{Draft, Pair, is_of_sum};
 use crate::import::{Claimed, Doubt, Lacked};
 use crate::items::binding::Binding;
 use crate::items::carry::is_carried;
@@ -258,8 +258,7 @@ impl<'a> Item<'a> {
             let may_be_won = is_claimed
                 && self.pair.has_later_turns()
                 && own.certain.get(self.pair.marker.origin) > 0
-                && (is_imported(row)
-                    || row.kind == Kind::Set && row.binding.is_empty() && !self.is_held_here);
+                && self.may_have_come(row);
             let goes = match copy {
                 _ if self.is_live_sum(row) && self.sums != Sums::Alike => {
                     self.sums == Sums::Later || may_be_won
@@ -271,12 +270,8 @@ impl<'a> Item<'a> {
                     }
                     may_be_won && self.is_won(copy)
                 }
-                None => match theirs.has_dropped(name, row) {
-                    _ if self.may_be_summed(row) => may_be_won && theirs.is_certain_of(name),
-                    Had::Yes => true,
-                    Had::No => false,
-                    Had::Unknown => return Err(Doubt::Forgotten),
-                },
+                None if self.may_be_summed(row) => may_be_won && theirs.is_certain_of(name),
+                None => self.pair.have_they_dropped(row)?,
             };
             taken.extend(goes.then(|| place(row)));
         }

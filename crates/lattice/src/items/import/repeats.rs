@@ -1,0 +1,63 @@
+//! Finding the edits that both histories have taken under different dots, once both have collected their ids.
+//!
+//! A row that is [old](Age::Old) has its id's hash, but no time or number by which to look that up. So the two memories
+//! are compared with each other.
+
+use std::collections::BTreeSet;
+
+use super::side::Side;
+use crate::EditId;
+use crate::items::forgotten::{Forgotten, Memory};
+use crate::items::ids::Ids;
+use crate::items::row::{Age, Row};
+
+/// Each is hashed on the shard's thread.
+const MAX_NUMBERS: usize = 1 << 18;
+
+/// The ids that both copies have collected, or may have.
+#[derive(Default)]
+pub struct Repeats {
+    certain: BTreeSet<EditId>,
+    /// As [marks](Ids::mark_of).
+    possible: BTreeSet<EditId>,
+    /// Any other id may be among them.
+    is_open: bool,
+    /// Any of a row from format 4 may.
+    is_open_to_unlisted: bool,
+}
+
+impl Repeats {
+    pub fn between(own: &Side, theirs: &Side) -> Self {
+        let (own, theirs): (&Forgotten, &Forgotten) = (&own.forgotten, &theirs.forgotten);
+        let mut certain = BTreeSet::from_iter(own.shared_numbers(theirs).take(MAX_NUMBERS));
+        let is_inexact = |it: &Forgotten| it.has_melted() || it.has_unlisted();
+        let is_open = certain.len() == MAX_NUMBERS
+            || is_inexact(own) && is_inexact(theirs) && (own.has_melted() || theirs.has_melted());
+        let mut possible = BTreeSet::new();
+        for (one, other) in [(own, theirs), (theirs, own)] {
+            for (id, millis) in one.ids.whole().chain(one.ids.marked()) {
+                match other.recall(id, Age::Dated(millis)) {
+                    Memory::Taken => certain.insert(id),
+                    Memory::Expired(_) => possible.insert(Ids::mark_of(id)),
+                    Memory::New => false,
+                };
+            }
+        }
+        Self { certain, possible, is_open, is_open_to_unlisted: own.has_unlisted() && theirs.has_unlisted() }
+    }
+
+    pub fn has(&self, row: &Row) -> bool {
+        self.certain.contains(&row.id)
+    }
+
+    pub fn may_have(&self, row: &Row) -> bool {
+        self.is_open
+            || self.is_open_to_unlisted && !row.is_listed
+            || self.has(row)
+            || self.possible.contains(&Ids::mark_of(row.id))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.is_open && !self.is_open_to_unlisted && self.certain.is_empty() && self.possible.is_empty()
+    }
+}
