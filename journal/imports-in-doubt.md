@@ -18,7 +18,7 @@ The result is still one ordinary delta, so replicas have no new message.
 | The shard claims a dot that the list lacks | The row comes under an alias of its origin, which no shard claims |
 | Collected removals, checkouts, erases | What the folder has had, and does not show, is taken by a removal that the import makes |
 | Older folders | Every dot that the folder has seen counts as seen, with or without a row. A marker dot holds the latest turn that was imported |
-| Claims | The outcome says how much was won, and the longest start of the agreed replay that comes to that stays out. If removed rows fit too, the item is in doubt. An earlier import's rows are taken back |
+| Claims | The outcome says how much was won, and the longest start of the agreed replay that comes to that stays out. If any row was removed or the list was collected, [the item is in doubt](bug-import-guesses-what-a-claim-won.md). An earlier import's rows are taken back |
 | Sums | They replace the live rows if those are an earlier state, and come beside them if nothing is shared. A counter gets one correcting row, which also stands for takes and resets |
 | Forgotten ids | They travel in the text of an unset that takes nothing, until a collection takes them in. That needs format 5 |
 
@@ -41,18 +41,16 @@ Only the chosen way was built, except where a failure is named.
 `import_search.rs` ages an object, forks it, and imports copies in any order, twice. It showed these mistakes in the first drafts:
 rows that a removal had spent passed for summed; a removal cut into a live sum; a decrease went idle once a sum replaced what it had seen;
 a reset left no trace after a retirement; and a live repeat that was already spent counted again inside the folder's sum.
-It sums after 2 edits in half its runs and uses the restored object freely, and about one import in eleven is then in doubt. With an idle cluster and an exact backup, the newest folder never is.
+It sums after 2 edits in half its runs and uses the restored object freely, and about one import in eleven is then in doubt. With an idle cluster and an exact backup, the newest folder never is, unless an item was withheld before.
 
 ## What it costs
 
 - An import may exit with 3 where it used to exit with 0 and a difference.
 - An imported amount takes about 10 more bytes, and an imported list up to two more origins. From a cluster with a format 4 restore it may take one for each origin of its shard.
-- Each edit with a number or an old id makes one more lookup in its list.
+- Each edit with a number or an id of its own makes one more lookup in its list.
 - An import reads each shard of the folder twice.
 
 ## What is left
 
-- If what a claim won was removed and collected, and later adds come to the same quantity and are agreed, those pass for won. The difference is printed.
-- A repeat that was sent to the cluster, and an original in the folder, count twice if both sides have forgotten their ids' times. Nothing is left to compare.
-- If the folder has removed an edit and knows only its time, a repeat that the cluster took before the import stays.
+- An edit counts twice if a node made its id, a client sent that id to the other history, and both have collected it. [Why](bug-import-counts-a-collected-repeat.md).
 - Whether the cluster's steps are a start of the folder's goes by the ids' intervals. If both served at once, a counter's own take may be missed.

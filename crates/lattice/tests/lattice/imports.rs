@@ -219,7 +219,7 @@ fn a_carried_decrease_is_neither_left_behind_nor_deleted() {
 }
 
 #[test]
-fn an_edit_that_both_sides_took_and_collected_counts_once_or_is_in_doubt() {
+fn a_removed_edit_does_not_return_though_both_sides_have_collected_its_id() {
     let (edit, writer) = (Edit::Add { item: "milk", quantity: 1 }.encode(), Some(Writer(7)));
     for (id, writer, number, is_of_format_4, doubt) in [
         (None, writer, 1, false, None),
@@ -231,10 +231,13 @@ fn an_edit_that_both_sides_took_and_collected_counts_once_or_is_in_doubt() {
         let [folder, mut live] = [1, 1000].map(|origin| {
             let mut list = Replica { is_of_format_4, ..Replica::list(origin) };
             list.submit(&request, &Token::default()).unwrap();
+            if origin == 1000 {
+                list.plain(Edit::Remove { item: "milk" });
+            }
             restart(&mut list);
             list
         });
-        assert_eq!((try_import(&mut live, &folder, None).doubt, live.shown().quantity("milk")), (doubt, 1));
+        assert_eq!((try_import(&mut live, &folder, None).doubt, live.shown().quantity("milk")), (doubt, 0));
 
         let kinship = Kinship { counts_possible_repeats: true, ..kinship(&live, &folder) };
         assert_eq!(live.object.lacked_of(&folder.object, &kinship).edits, u64::from(doubt.is_some()));

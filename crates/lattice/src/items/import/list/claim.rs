@@ -30,8 +30,7 @@ impl Item<'_> {
         let (won, mut later): (Vec<_>, Vec<_>) = amounts(&self.theirs).partition(|row| self.is_won(row));
         if self.won.is_none() {
             let has_new_sum = self.has_their_sum && matches!(self.sums, Sums::Apart | Sums::Later);
-            let came = |row: &Row| self.live_copies(row).any(|it| self.may_have_come(&it.0));
-            let is_missing = |row: &&Row| is_new(row) || was_withheld && (!self.stays(row) || came(row));
+            let is_missing = |row: &&Row| is_new(row) || was_withheld && !self.stays(row);
             return self.is_claimed && (takes_back || has_new_sum || won.iter().any(is_missing));
         }
         later.sort_by_key(|row| count::slot(row.place, row.amount));
@@ -67,9 +66,14 @@ impl Item<'_> {
         self.pair.first_left_out().is_some_and(matters) && amounts(&self.theirs).any(is_missing)
     }
 
-    /// Whether an import may have brought this live row. A collection empties a set's binding, which would tell.
-    pub(super) fn may_have_come(&self, row: &Row) -> bool {
-        is_imported(row) || row.kind == Kind::Set && row.binding.is_empty() && !self.is_held_here
+    /// Whether the claim may take this live row. It leaves what the cluster had by itself, or its holder could not make it again.
+    pub(super) fn may_take_back(&self, row: &Row) -> bool {
+        let Pair { own, marker, .. } = self.pair;
+        let was_withheld = self.won.is_none() && self.pair.first_left_out().is_some();
+        // A collection empties a set's binding, which would tell.
+        let may_have_come =
+            is_imported(row) || row.kind == Kind::Set && row.binding.is_empty() && !self.is_held_here;
+        may_have_come && own.certain.get(marker.origin) > 0 && (self.pair.has_later_turns() || was_withheld)
     }
 
     /// Whether a row of the other copy stands here, and is not to go.

@@ -254,11 +254,7 @@ impl<'a> Item<'a> {
             };
             let twin = by_id.get(&(row.id, row.part)).filter(|it| it.0.is_copy_of(row));
             let copy = by_dot.get(&(name, row.part)).or(twin).copied().or(their_migrated.filter(is_migrated));
-            // A claim leaves what the cluster had by itself. Otherwise its holder could not make it again.
-            let may_be_won = is_claimed
-                && self.pair.has_later_turns()
-                && own.certain.get(self.pair.marker.origin) > 0
-                && self.may_have_come(row);
+            let may_be_won = is_claimed && self.may_take_back(row);
             let goes = match copy {
                 _ if self.is_live_sum(row) && self.sums != Sums::Alike => {
                     self.sums == Sums::Later || may_be_won
