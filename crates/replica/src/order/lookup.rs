@@ -269,8 +269,10 @@ fn an_old_outcome_is_withheld_once_a_replica_that_may_lack_it_has_expired_its_id
         };
         rig.slot.history.recent.push(Kept { newest_id: rank(id), outcome, index: 1 });
         let mut entry = crate::claims::samples::entry(1);
-        let (barrier, operation) =
-            (Barrier { id, expires, withholds, repeat: None, token_refusal: None }, &mut entry.operations[0]);
+        let (barrier, operation) = (
+            Barrier { id, expires, later_millis: 0, withholds, repeat: None, token_refusal: None },
+            &mut entry.operations[0],
+        );
         (operation.id, operation.step) = (barrier.own_id(RequestId([7; 16])), None);
         operation.expires = barrier.expired_times();
         rig.visit().take_entry(&entry);
