@@ -47,6 +47,16 @@ pub struct Ask {
     offered: Option<Box<Offered>>,
     /// The earlier offers. The leader may yet settle the entry of any, and its reports then say who was heard.
     given_up: Vec<Offered>,
+    pub(super) token_check: TokenCheck,
+}
+
+/// See [`Barrier::for_token`].
+pub(super) enum TokenCheck {
+    NotMade,
+    /// This ask is the barrier, and stands in for that one.
+    For(Box<Ask>),
+    /// The token's turn was not given up, so this replica only lags.
+    Passed,
 }
 
 /// One offer of an ask.
@@ -75,6 +85,7 @@ impl Ask {
             offers: 0,
             offered: None,
             given_up: Vec::new(),
+            token_check: TokenCheck::NotMade,
         }
     }
 
@@ -118,6 +129,7 @@ impl<O: Object> Visit<'_, O> {
             offers: 0,
             offered: None,
             given_up: Vec::new(),
+            token_check: TokenCheck::NotMade,
         });
     }
 
@@ -419,7 +431,12 @@ impl<O: Object> Visit<'_, O> {
         let recorded = outcome.as_ref().map_or(unheard, |it| it.unheard);
         let unheard = own.map_or(recorded, |it| it.offer.operation.named_beside(unheard.minus(heard(it))));
         match ask.barrier {
-            Some(barrier) => self.on_barrier_passed(ask.caller, barrier, agreed),
+            Some(barrier) => match ask.token_check {
+                TokenCheck::For(first) if agreed.turn >= ask.caller.token.frontier.turn => {
+                    self.slot.busy().asks.push_back(Ask { token_check: TokenCheck::Passed, ..*first })
+                }
+                _ => self.on_barrier_passed(ask.caller, barrier, agreed),
+            },
             None => self.answer(&ask.caller, answer(&ask, outcome, unheard, view, token)),
         }
     }

@@ -6,7 +6,7 @@ use rand::Rng;
 use trellis_lattice::Object;
 use trellis_mesh::Health;
 
-use super::coordinator::{Ask, Next};
+use super::coordinator::{Ask, Next, TokenCheck};
 use crate::object::fingerprint::Fingerprint;
 use crate::object::history::Recorded;
 use crate::object::visit::Visit;
@@ -109,11 +109,12 @@ impl<O: Object> Visit<'_, O> {
             }
             // A majority has every decided turn, though it may need a leader to tell, and this replica may lag.
             let lacks_only_turn = session.seen.iter().all(|dot| self.can_show(dot));
-            if !self.may_be_given_up(session.turn) {
+            if matches!(ask.token_check, TokenCheck::Passed) || !self.may_be_given_up(session.turn) {
                 return if lacks_only_turn { Some(Next::Wait) } else { refuse(refusal) };
             }
             let barrier = Barrier::for_token(if lacks_only_turn { Refusal::TimedOut } else { refusal });
-            *ask = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
+            let barrier = Ask::for_barrier(ask.caller.clone(), barrier, RequestId(self.cx.rng.random()));
+            ask.token_check = TokenCheck::For(Box::new(std::mem::replace(ask, barrier)));
         }
         // That is final. A replica that is cut off, or behind the session, may lack the checkout that made room.
         if ask.offers == 0 && ask.step.as_ref().is_some_and(|step| !self.slot.object.has_room_for(step)) {
@@ -203,34 +204,41 @@ fn a_list_that_is_full_of_claims_refuses_a_new_one_and_no_other_step() {
     assert!(refuses(&mut rig, CLAIMS));
 }
 
-#[test]
-fn a_session_whose_edits_are_all_here_is_not_called_unreachable_when_its_barrier_times_out() {
+/// A claim's session is a turn ahead and has seen these edits. No peer has supplied that, so a barrier stands in for it.
+#[cfg(test)]
+fn lagging_for_a_claim(seen: trellis_lattice::Seen) -> crate::rig::Rig {
     use trellis_lattice::list::Operation;
 
     use crate::object::task::Task;
-    use crate::rig::{ME, Rig, edits};
+    use crate::rig::{ME, Rig};
     use crate::{Action, Seat, Tenant, Ticket, Token};
 
-    let elsewhere = edits(trellis_mesh::NodeId(1), 1);
+    let mut rig = Rig::new(Tenant::founder(ME));
+    let standing = &mut rig.replica().standing;
+    (standing.rejoined, standing.disk.filled, standing.verified) = (Seats::first(5), true, true);
+    rig.replica().group.raft_mut().become_follower(0, crate::order::group::raft_id(Seat(1)));
+
+    let mut token = Token::default();
+    (token.frontier.turn, token.frontier.seen) = (1, seen);
+    let operation = Operation::Claim { item: "milk", shopper: "ann", for_s: None }.encode().into();
+    let id = RequestId(1u128.to_be_bytes());
+    let claim = Action::Order { id, operation, sync: SyncLevel::Session, brief: true };
+    rig.visit().run(Task::request(Ticket(0), token, claim, Duration::ZERO));
+    rig.wait(4);
+    rig.visit().advance_asks();
+    assert!(rig.slot.busy().asks[0].barrier.is_some());
+    rig
+}
+
+#[test]
+fn a_session_whose_edits_are_all_here_is_not_called_unreachable_when_its_barrier_times_out() {
+    let elsewhere = crate::rig::edits(trellis_mesh::NodeId(1), 1);
     for (seen, refusal) in [(elsewhere, Refusal::SessionUnreachable), (Default::default(), Refusal::TimedOut)]
     {
-        let mut rig = Rig::new(Tenant::founder(ME));
-        let standing = &mut rig.replica().standing;
-        (standing.rejoined, standing.disk.filled, standing.verified) = (Seats::first(5), true, true);
-        rig.replica().group.raft_mut().become_follower(0, crate::order::group::raft_id(Seat(1)));
-
-        let mut token = Token::default();
-        (token.frontier.turn, token.frontier.seen) = (1, seen);
-        let operation = Operation::Claim { item: "milk", shopper: "ann", for_s: None }.encode().into();
-        let id = RequestId(1u128.to_be_bytes());
-        let claim = Action::Order { id, operation, sync: SyncLevel::Session, brief: true };
-        rig.visit().run(Task::request(Ticket(0), token, claim, Duration::ZERO));
-        rig.wait(4);
-        rig.visit().advance_asks();
-        assert!(rig.slot.busy().asks[0].barrier.is_some());
+        let mut rig = lagging_for_a_claim(seen);
         rig.wait(1);
         rig.visit().advance_asks();
-        assert_eq!(rig.output().answers, [(Ticket(0), Answer::Refused(refusal))]);
+        assert_eq!(rig.output().answers, [(crate::Ticket(0), Answer::Refused(refusal))]);
     }
 }
 
@@ -257,4 +265,16 @@ fn an_id_from_far_ahead_is_not_offered_to_a_candidate() {
         rig.visit().advance_asks();
         assert_eq!(rig.slot.busy().asks[0].offers, offers);
     }
+}
+
+#[test]
+fn a_claim_is_offered_once_its_barrier_has_shown_that_the_replica_only_lagged() {
+    let mut rig = lagging_for_a_claim(Default::default());
+    let mut entry = super::samples::entry(1);
+    (entry.operations[0].id, entry.operations[0].step) = (rig.slot.busy().asks[0].id, None);
+    rig.visit().take_entry(&entry);
+    rig.visit().advance_asks();
+    assert_eq!(rig.output().answers, []);
+    let ask = &rig.slot.busy().asks[0];
+    assert!(ask.step.is_some() && ask.offers == 1);
 }
