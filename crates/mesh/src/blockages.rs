@@ -12,6 +12,8 @@ use crate::NodeId;
 
 /// Nothing tests a way that frames avoid, so after this time they try it again.
 const BLOCKED_FOR: Duration = Duration::from_secs(30);
+/// They do so after this time already, if the way that they took instead loses most of them.
+const BLOCKED_BESIDE_LOSS_FOR: Duration = Duration::from_secs(5);
 /// The time for the other end to follow to a new way, and for a probe to come back by it.
 const TRIAL: Duration = Duration::from_millis(1500);
 
@@ -75,6 +77,11 @@ impl Blockages {
 
     pub fn until(&self, way: Way) -> Option<Duration> {
         self.found.get(&way).max(self.reported.get(&way)).copied()
+    }
+
+    /// The same for a way that loses most of its packets. A probe gets through now and then, so it may never be marked.
+    pub fn until_if_lossy(&self, way: Way, now: Duration) -> Option<Duration> {
+        self.until(way).max(Some(now + BLOCKED_FOR - BLOCKED_BESIDE_LOSS_FOR))
     }
 
     pub fn reports(&self, now: Duration, from: NodeId, to: NodeId) -> impl Iterator<Item = Blockage> {

@@ -13,6 +13,7 @@ const WAIT_STEP_MILLIS: u128 = 25;
 /// Sending urgent messages twice hides this much loss. Each percent beyond it is worth a detour of `COST_PER_PERCENT`.
 const HIDDEN_LOSS: f64 = 0.01;
 const COST_PER_PERCENT: Duration = Duration::from_millis(40);
+pub(crate) const COST_OF_LOSING_HALF: Duration = COST_PER_PERCENT.saturating_mul(50);
 /// Beyond this, waiting for a node costs claims more than doing without it.
 const MAX_STEADY_LOSS: f64 = 0.15;
 

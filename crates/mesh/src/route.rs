@@ -20,6 +20,7 @@ use crate::NodeId;
 use crate::blockages::Way;
 use crate::heartbeat::{Offer, micros};
 use crate::neighbour::Neighbour;
+use crate::quality::COST_OF_LOSING_HALF;
 
 /// Enough for seven regions in a row.
 pub const MOST_RELAYS: usize = 5;
@@ -98,7 +99,7 @@ pub(crate) fn choose(
         let in_use = target.route.as_ref().is_some_and(|used| used.relays == route.relays);
         let change = if in_use { Duration::ZERO } else { COST_OF_CHANGE };
         let cost = route.round_trip + route.cost_of_loss + route.relays.iter().map(relay_cost).sum() + change;
-        (Rank::of(route, cost, target), cost)
+        (Rank::of(route, cost, target, now), cost)
     })
 }
 
@@ -122,14 +123,17 @@ enum Rank {
 }
 
 impl Rank {
-    fn of(route: &Route, cost: Duration, target: &Neighbour) -> Self {
+    fn of(route: &Route, cost: Duration, target: &Neighbour, now: Duration) -> Self {
         if target.blockages.is_empty() {
             return Self::Usual { is_unsteady: !route.steady, is_blocked: route.is_blocked };
         }
         let way = Way::through(&route.relays);
         Self::Searching {
             is_hopeless: way != Way::DIRECT && route.is_blocked,
-            blocked_until: target.blockages.until(way),
+            blocked_until: match route.cost_of_loss >= COST_OF_LOSING_HALF {
+                true => target.blockages.until_if_lossy(way, now),
+                false => target.blockages.until(way),
+            },
             relays: route.relays.len(),
             is_unfit: !route.steady || cost >= COST_OF_AILING_RELAY,
             way,

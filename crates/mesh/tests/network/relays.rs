@@ -171,6 +171,24 @@ fn both_ends_go_round_a_blocked_link_and_later_try_it_again() {
     }
 }
 
+#[test]
+fn a_blocked_link_is_soon_tried_again_if_the_only_way_round_loses_most_frames() {
+    for seed in SEEDS {
+        let mut world = World::settled(seed, None);
+        [2, 3].into_iter().for_each(|node| world.isolate(node));
+        [0, 4]
+            .into_iter()
+            .for_each(|end| world.spoil(end, 1, crate::world::Flaw { loss: 0.4, ..Default::default() }));
+        world.run(8000);
+        note_blocked(&mut world, 0, 4);
+        world.within(3000, |world| world.route(0, 4) == Some(vec![1]));
+        world.run(7000);
+        world.throughout(10_000, |world| {
+            [world.route(0, 4), world.route(4, 0)] == [Some(vec![]), Some(vec![])]
+        });
+    }
+}
+
 /// As when that node's threads stall for some seconds.
 #[test]
 fn a_node_whose_links_are_all_blocked_keeps_them_and_its_health() {
