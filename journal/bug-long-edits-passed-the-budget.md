@@ -16,7 +16,7 @@ With an allocator that counted, 668 MiB were about these:
 ## Fix
 
 - Long edits are taken only as fast as the resident memory allows (`admission/headroom.rs`). Below half of the budget that is hardly a limit. From there the rate falls,
-  and from three quarters it is a 2,048th of the budget a second. It never stops, since what fills a node may not leave. Peers' edits cannot be refused, but their origins hold the same lists.
+  and from three quarters each sender has only its own 2,048th of the budget a second. It never stops, since what fills a node may not leave. Peers' edits cannot be refused, but their origins hold the same lists.
 - Checkpoints wait while others that are not yet stored take half of a worker's queue. A catch-up has as much in flight at most.
 - mimalloc is built without those pages (`.cargo/config.toml`). `CFLAGS` in the environment replaces that setting.
 
@@ -27,11 +27,13 @@ With an allocator that counted, 668 MiB were about these:
 | Only the first two | 206 | 241 |
 | All | 199 | 559 |
 
+At first that least rate was for all senders together. A model that tested the fix showed one household using it up for the others (`afterfix-40`).
+
 Tighter books for each part were not tried. They would not see the allocator, which was half of it.
 
 ## Test
 
-`memory-03`, and `long_edits_slow_down_as_memory_fills_and_never_stop`.
+`memory-03`, `afterfix-40`, and `long_edits_slow_down_as_memory_fills_and_never_stop`.
 
 ## Cost
 

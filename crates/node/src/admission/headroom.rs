@@ -6,13 +6,17 @@
 
 use std::time::Duration;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
+
+use super::HouseholdId;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// A byte that is taken may need so many by the time that the figure shows it.
 const GROWTH: usize = 16;
-/// Edits get a part of the budget each second however full the node is, since what fills it may never leave.
-const SECONDS_FOR_BUDGET: usize = 2048;
+/// In each such period, each sender gets a part of the budget however full the node is. Others may have filled it.
+const PERIOD: Duration = Duration::from_secs(4);
+const PARTS: usize = 512;
 /// A node needs about that much before it has any list.
 const MIN_BUDGET_BYTES: usize = 256 << 20;
 
@@ -25,11 +29,13 @@ struct Allowance {
     /// One edit may take it below zero.
     bytes: f64,
     reviewed: Duration,
+    taken_in_period: HashMap<HouseholdId, usize>,
 }
 
 impl Headroom {
     pub fn new(budget_bytes: usize) -> Self {
-        let allowance = Allowance { bytes: f64::INFINITY, reviewed: Duration::ZERO };
+        let allowance =
+            Allowance { bytes: f64::INFINITY, reviewed: Duration::ZERO, taken_in_period: HashMap::default() };
         Self { budget: budget_bytes.max(MIN_BUDGET_BYTES), allowance: Mutex::new(allowance) }
     }
 
@@ -40,18 +46,26 @@ impl Headroom {
 
     pub fn review(&self, resident_bytes: usize, now: Duration) {
         let allowance = &mut *self.allowance.lock();
+        if now.as_secs() / PERIOD.as_secs() > allowance.reviewed.as_secs() / PERIOD.as_secs() {
+            allowance.taken_in_period = HashMap::default();
+        }
         let elapsed = now.saturating_sub(std::mem::replace(&mut allowance.reviewed, now));
         let spare = (self.budget / 4 * 3).saturating_sub(resident_bytes);
-        let per_second = (spare / GROWTH).max(self.budget / SECONDS_FOR_BUDGET) as f64;
+        let per_second = (spare / GROWTH) as f64;
         allowance.bytes = if resident_bytes < self.budget / 2 {
-            (spare / GROWTH) as f64
+            per_second
         } else {
             (allowance.bytes + per_second * elapsed.as_secs_f64()).min(per_second)
         };
     }
 
-    pub fn try_take(&self, bytes: usize) -> bool {
+    pub fn try_take(&self, sender: HouseholdId, bytes: usize) -> bool {
         let mut allowance = self.allowance.lock();
+        let taken = allowance.taken_in_period.entry(sender).or_default();
+        if *taken < self.budget / PARTS {
+            *taken += bytes;
+            return true;
+        }
         let has_some = allowance.bytes > 0.0;
         if has_some {
             allowance.bytes -= bytes as f64;
@@ -66,11 +80,11 @@ fn long_edits_slow_down_as_memory_fills_and_never_stop() {
         let headroom = Headroom::new(1024 << 20);
         let take_all = |tenth: u64| {
             headroom.review(resident_mib << 20, Duration::from_millis(100 * tenth));
-            std::iter::from_fn(|| headroom.try_take(1 << 20).then_some(())).count()
+            std::iter::from_fn(|| headroom.try_take(HouseholdId::UNLIMITED, 1 << 20).then_some(())).count()
         };
         (0..600).map(take_all).sum::<usize>()
     };
     let [empty, fuller, full, over] = [100, 608, 768, 2000].map(mib_in_a_minute);
-    assert!(empty > 20_000 && (590..620).contains(&fuller), "{empty}, {fuller}");
+    assert!(empty > 20_000 && (620..650).contains(&fuller), "{empty}, {fuller}");
     assert!((29..32).contains(&full) && over == full, "{full}, {over}");
 }

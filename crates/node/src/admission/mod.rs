@@ -9,7 +9,7 @@
 //! | Time for reading sockets | a household; each stranger, and all together (`bucket`, `strangers`) | its sockets wait |
 //! | Workers' time, disk reads and new lists | a household (`cost`, `loads`) | requests are refused |
 //! | A worker's pauses to copy long lists | a household (`cost`) | reads of such lists are refused |
-//! | The process's memory as a whole | long edits, as one (`headroom`) | those are refused |
+//! | The process's memory as a whole | whoever sends many long edits (`headroom`) | those are refused |
 //! | The disk | a household (`growth`) | requests that may add to it are refused |
 //! | A worker, when all together ask too much | the heaviest household or list, then everybody (`shedding`, `turnstile`) | requests are refused |
 //!

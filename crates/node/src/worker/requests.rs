@@ -30,8 +30,7 @@ const SHORT_ANSWER_BYTES: usize = 256;
 /// For a longer answer, memory is set aside before the host is asked. The host copies the list for each request, and
 /// may answer a thousand claims at one stroke.
 const RESERVE_FROM_BYTES: usize = 4 << 10;
-/// From this size, an edit needs [headroom](crate::admission::Headroom). A household's are slowed by its own allowance too,
-/// and its everyday edits must not depend on what others send.
+/// From this size, an edit needs [headroom](crate::admission::Headroom). A household's are slowed by its own allowance too.
 const LONG_EDIT_BYTES: ByClass<usize> = [1 << 10, 16 << 10];
 
 impl Worker {
@@ -181,7 +180,7 @@ impl Worker {
         }
         if let Action::Edit(request) = &call.action
             && request.edit.len() >= LONG_EDIT_BYTES[class_of(account)]
-            && !self.node.headroom.try_take(request.edit.len())
+            && !self.node.headroom.try_take(account.household(), request.edit.len())
         {
             return self.fail(&pending, &Overload::ListMemory.into());
         }
