@@ -90,4 +90,6 @@ The next thing to try is to cut eagerly only while neither end is short of CPU, 
 - A sudden cap slows claims for 3 to 5 s. Later, each overshoot of the window costs a second or so.
 - A heal under the cap fails some claims, and the catch-up after it can shed local calls for want of CPU.
 - In one run, a single region led nearly all shards, so the cap was 38% of its traffic. Most claims failed. That was before the last two steps, and was not run again.
-- A catch-up still closes its window behind lanes that are jammed by a lack of CPU.
+- A catch-up closed its window behind lanes that were jammed by a lack of CPU. That is [fixed](bug-catch-up-yielded-for-ever.md).
+- `stress-05` shows the rest. At `--scale 0.04`, a sudden cap at a quarter of the leader's traffic had all 1,024 shards hold elections within seconds, and those then filled the links.
+  In 30 s, 12,800 calls were refused and 6,300 ended as `unknown`. Local edits went on, and all were level 15 s after the cap. No fix was tried.

@@ -22,3 +22,16 @@ An excess of 8 KB on any list that is counted now fails the test, and 342 of 348
 A planted message of 9 KB on one list gave 10,331, while the mean stayed at 1,440.
 
 The price is one addition for each message that a node receives, which was not timed.
+
+## Just after the heal, with loss, and in format 5
+
+Claims are counted again just after the heal, by the shards' messages alone and with no shard left out. That gave 1,636 and 1,723 bytes a claim.
+
+The scenario had not hung at 0.1% loss. It ended in nine minutes with 50,000 edits on one list of each kind, and in seven and a half at CI's size. Four of those it waited for sizes that format 5 no longer reaches:
+
+| At CI's size | Limit | Format 5 | Why | The check now |
+|---|---|---|---|---|
+| Items came and went | twice a fresh list | 12 times | 3 bytes for each [remembered id](remembering-ids.md) | Takes exactly those off, and finds 1.00 |
+| One quantity changed | 16 KiB more | 25 KB beyond its ids | A decrease [names its session's unread increases](own-edits-as-spans.md). That is by reading, and was not measured apart | Allows for the most that those can take: 52 KB in all |
+
+The second check is looser than it was.

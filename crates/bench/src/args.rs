@@ -49,6 +49,9 @@ pub struct Args {
     /// Keep the started cluster's data and logs here [default: a temporary folder]
     #[arg(long, conflicts_with = "nodes", help_heading = "The cluster")]
     pub(crate) dir: Option<PathBuf>,
+    /// The first of the started cluster's ports [default: free ones]
+    #[arg(long, conflicts_with = "nodes", help_heading = "The cluster")]
+    pub port: Option<u16>,
     /// In the end, stop the started nodes instead of killing them, so that a profiler in them can write its results
     #[arg(long, conflicts_with = "nodes", help_heading = "The cluster")]
     pub(crate) stop_nodes: bool,

@@ -13,6 +13,7 @@ pub fn launch(args: &Args, scenario: &Scenario) -> Result<LocalCluster> {
     let mut config = ClusterConfig::new(args.node_binary.clone().map_or_else(std::env::current_exe, Ok)?);
     config.secured = args.tls || scenario.cluster.tls;
     config.dir = args.dir.clone();
+    config.first_port = args.port;
     config.regions = scenario.region_names().collect();
     config.nodes_per_region = args.nodes_per_region.unwrap_or(scenario.cluster.nodes_per_region);
     config.spares_per_region = scenario.cluster.spares_per_region;

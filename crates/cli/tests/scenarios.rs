@@ -93,7 +93,12 @@ fn a_long_past_adds_nothing_to_a_claim_or_to_the_disk() {
     let report = run(
         "tombstones",
         10,
-        &["tombstones.churn = 3000", "tombstones.restarts = 20", "tombstones.copies = 12"],
+        &[
+            "tombstones.churn = 3000",
+            "tombstones.restarts = 20",
+            "tombstones.copies = 12",
+            "cluster.links.loss_percent = 0.01",
+        ],
     );
     for figure in ["claim_bytes", "away_claim_bytes"] {
         expect(&report, figure, ..4096.0);
@@ -101,8 +106,11 @@ fn a_long_past_adds_nothing_to_a_claim_or_to_the_disk() {
     for claims in ["first", "later", "away_first", "away_later"] {
         expect(&report, &format!("{claims}_claim_bytes_in_a_shard"), 1.0..8192.0);
     }
+    // This one includes whatever else the heal brings.
+    expect(&report, "healed_claim_bytes_in_a_shard", 1.0..16_384.0);
     expect(&report, "stored_vs_fresh", ..2.0);
-    expect(&report, "stored_bytes_of_changes", ..=16_384.0);
+    // Each of 256 unsummed decreases names up to 47 increases of its session.
+    expect(&report, "stored_bytes_of_changes", ..=16_384.0 + 256.0 * 47.0 * 3.0);
 }
 
 #[test]

@@ -396,3 +396,26 @@ mod tests {
         assert!(long.has_room_for(10 * MIB) && !long.has_room_for(80 * MIB));
     }
 }
+
+/// Each side of a cut stops at its own ceiling, and the merge cannot refuse. See `journal/bug-busy-lists-fill-memory.md`.
+#[test]
+#[should_panic(expected = "grows with the absence")]
+fn known_issue_a_list_in_use_keeps_its_whole_backlog_in_memory() {
+    use trellis_lattice::{Object, list::Edit};
+
+    use crate::object::task::Task;
+    use crate::{Action, RequestId, Ticket};
+
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    (rig.replica().standing.disk.filled, rig.replica().standing.verified) = (true, true);
+    let [short, long] = [0..2000u128, 2000..8000].map(|numbers| {
+        for number in numbers {
+            let item = &(number / 2 % 20).to_string();
+            let edit = if number % 2 == 0 { Edit::Add { item, quantity: 1 } } else { Edit::Remove { item } };
+            let action = Action::edit(RequestId(number.to_be_bytes()), edit.encode());
+            rig.visit().run(Task::request(Ticket(0), Default::default(), action, Duration::ZERO));
+        }
+        rig.slot.object.heap_bytes()
+    });
+    assert!(long < 2 * short, "its memory grows with the absence, from {short} to {long} bytes");
+}

@@ -26,6 +26,7 @@ pub(super) fn figures(run: &Run) -> Found {
         ("cut_claims_answered", run.waits(cut.clone(), own_claims).answered() as f64),
         ("cut_others_claim_p99_ms", run.p99(cut.clone(), |second| second.claims_in(!away))),
         ("merge_claim_p99_ratio", worst_vs_usual(&|second| second.claims_in(!away))),
+        ("merge_claims_failed", run.waits(merge.clone(), |second| second.claims_in(!away)).failed as f64),
         ("merge_edit_p99_ratio", worst_vs_usual(&|second| second.edits_in(u8::MAX))),
         (
             "healed_claim_p99_ms",
