@@ -75,7 +75,6 @@ From a review of the changes up to `1e422c1`.
 
 A model that had written none of them read the changes to the checks. Some that it found too wide were then narrowed. These were not, or not wholly:
 
-- `trellis check` allows `id_expired` for the ids of `edits-34`.
 
 Other leads:
 
