@@ -20,7 +20,8 @@ The tests had one decrease each, and the random histories compare replicas only 
 Each takes what it finds at its own place in the replay (`items/carry.rs`).
 
 That alone loses a decrease in another way. Ann's may use up Bob's add in the receipt. His is then carried, and has seen nothing that is still to come.
-So a decrease that only other waiting ones have displaced counts as having seen what they await.
+So a decrease that only other waiting ones have displaced counts as having seen what they have.
+At first it got all that they awaited, which is a token's frontier. A model that tried to break the fix had it take an add that nobody had seen (`tests/cases/afterfix-41`).
 
 ## Test
 

@@ -39,5 +39,9 @@ The test world demands of every history that a removal leaves nothing standing w
 
 Availability: behind such a cut the list cannot be read or checked out, at the majority too.
 At first every answer with the list was refused, and so every claim that was not `brief`. Two of 600 seeds, and a story with a choked leader, then found a connected majority that decided no claim of an unrelated item. So those claims go on.
+A second try refused only claims and releases that are not `brief`. Of 700 seeds, one then had a majority that decided nothing, and three had errors that the checker does not allow. It was taken back, and `tests/cases/edits-36` is expected to fail.
+What is left to try is to decide the claim and leave out its `list`. That changes an answer's shape for every caller.
+
+A doubt for nothing cannot be avoided with a bounded token. In one history the majority's add is a copy of one of the session's thousands, and must not show. In the other it is another shopper's, and must.
 A token is up to about 90 bytes longer while it has unnamed edits, and 7 for the bound.
 A large list keeps each origin's newest 64 edits at hand, where it kept 24. Speed was not measured.

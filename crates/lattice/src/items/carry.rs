@@ -6,15 +6,16 @@
 //!
 //! Only an entry of format 5 carries. The next checkout spends the row, or carries what is left of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::binding::NewBinding;
+use super::binding::{Binding, NewBinding};
 use super::count::{self, Effect, Fate};
 use super::erased::is_mask;
 use super::pile::{Judged, Pile};
 use super::row::{Edit, Kind, Row, edit_of, unpack};
 use super::{Items, MAX_BATCH};
-use crate::{Point, Seen};
+use crate::spans::Spans;
+use crate::{EditId, Point, Seen};
 
 /// A carried row has its decrease's dot, and so a part that neither a batch nor a [sum](super::sum) has.
 const FIRST_PART: u8 = 150;
@@ -87,19 +88,49 @@ fn waiting<'a>(pile: Pile, agreed: &'a Judged) -> impl Iterator<Item = &'a Row<'
     standing.map(|it| &it.0).filter(move |row| waits(pile, row))
 }
 
+/// What some decreases have seen, and the checkout lacks.
+#[derive(Default)]
+struct Expected {
+    saw: Seen,
+    spans: Spans,
+    names: BTreeSet<EditId>,
+    awaits: Seen,
+}
+
+impl Expected {
+    fn by<'a>(pile: Pile, decreases: impl Iterator<Item = &'a Row<'a>>) -> Self {
+        let (agreed, mut all, mut spans) = (&pile.cx.seen.agreed, Self::default(), Vec::new());
+        for Row { binding, .. } in decreases {
+            all.saw.join(&binding.saw().filter(|dot| !agreed.has(*dot)).collect());
+            all.awaits.join(&binding.awaits().filter(|dot| !agreed.has(*dot)).collect());
+            spans.extend(binding.spans().filter(|span| !agreed.has(span.last_dot())));
+            all.names.extend(binding.names());
+        }
+        all.spans.extend(spans);
+        all.names.retain(|id| *id > EditId::SUM && !pile.rows_with(*id).any(|row| agreed.has(row.dot)));
+        all
+    }
+
+    fn beside(&self, own: Binding) -> NewBinding {
+        let saw = Seen::from_iter(own.saw().chain(self.saw.iter()));
+        let awaits = Seen::from_iter(own.awaits().chain(self.awaits.iter()));
+        let (mut spans, own_names) = (self.spans.clone(), BTreeSet::from_iter(own.names()));
+        spans.extend(own.spans());
+        let names = own.names().chain(self.names.difference(&own_names).copied());
+        NewBinding::with_spans(saw.iter(), names, awaits.iter(), own.order(), spans.iter(), own.unnamed())
+    }
+}
+
 fn rows_after_checkout(item: &[u8], pile: Pile) -> Vec<u8> {
     let mut agreed = Judged::new();
     pile.judge_agreed(&mut agreed);
     let (left, mut rows) = (remainders(pile, &agreed), Vec::new());
-    let awaited = waiting(pile, &agreed).flat_map(|row| row.binding.awaits());
-    let awaited = Seen::from_iter(awaited.filter(|dot| !pile.cx.seen.agreed.has(*dot)));
-    let widened = |Row { binding: it, .. }: &Row| {
-        let saw = Seen::from_iter(it.saw().chain(awaited.iter()));
-        it.with(saw.iter(), it.names(), awaited.iter(), it.order())
-    };
+    let has_taken = |row: &&Row| left[&edit_of(row)].amount < -row.amount;
+    let expected = Expected::by(pile, waiting(pile, &agreed).filter(has_taken));
     let left_of = |row: &Row| left.get(&edit_of(row)).filter(|it| it.amount > 0);
-    let bindings =
-        Vec::from_iter(agreed.iter().map(|it| left_of(&it.0)?.is_displaced.then(|| widened(&it.0))));
+    let bindings = Vec::from_iter(
+        agreed.iter().map(|it| left_of(&it.0)?.is_displaced.then(|| expected.beside(it.0.binding))),
+    );
     for (&(row, fate), binding) in agreed.iter().zip(&bindings) {
         rows.extend((!is_carried(&row)).then_some(row));
         if let Some(left) = left_of(&row).filter(|_| fate != Fate::Spent) {

@@ -104,3 +104,18 @@ fn changes_add_up_between_the_receipts_and_what_is_left_after_the_heal() {
         );
     }
 }
+
+#[test]
+fn a_displaced_decrease_takes_no_add_that_no_decrease_saw() {
+    let [mut west, mut east] = [1, 2].map(Replica::list);
+    east.apply(&west.plain(Edit::Add { item: "milk", quantity: 2 }));
+    east.plain(Edit::Add { item: "milk", quantity: 3 });
+    for serial in [1, 3] {
+        let mut token = west.read(Token::default()).unwrap();
+        send(&mut east, &sealed(serial, &[Edit::Add { item: "eggs", quantity: 1 }]), &mut token);
+        send(&mut west, &change(serial + 1, -2), &mut token);
+    }
+    assert_eq!(check_out(&mut west), 0);
+    west.merge(&east);
+    assert_eq!(west.shown().quantity("milk"), 3);
+}
