@@ -17,6 +17,7 @@ Their tokens had dropped spans, and the replica lacked those dots. So it could n
 ## Fix
 
 A resend is not held to that. The replica that took its first copy has already found no such edit.
+At first an answer could drop one more span than its request had, which the resend then missed. A model that tried to break the fix found that (`tests/cases/afterfix-42`). Spans are now dropped when a request comes.
 
 ## Test
 

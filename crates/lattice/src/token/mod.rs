@@ -88,8 +88,9 @@ impl From<Frontier> for Token {
 
 impl Token {
     /// Gives it the form of format 5. No node of format 4 reads that, or the rows that are bound to it.
+    /// A replica does this before it judges an edit by it.
     pub fn extend(&mut self) {
-        self.extension.get_or_insert_default();
+        self.extension.get_or_insert_default().own.make_room_for_an_answer();
     }
 
     pub fn is_extended(&self) -> bool {

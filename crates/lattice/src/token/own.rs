@@ -12,6 +12,8 @@ use crate::{Seen, Span};
 
 /// About 1 KiB at most.
 const MAX_SPANS: usize = 256;
+/// An edit's answer adds up to so many. It must blur none for them, since a resend is bound to it.
+const SPANS_OF_AN_ANSWER: usize = 2;
 /// Unless the last answer was about more.
 const MAX_SEEN_WHOLE: usize = 32;
 
@@ -81,10 +83,14 @@ impl OwnEdits {
         }
     }
 
+    pub fn make_room_for_an_answer(&mut self) {
+        self.blurred.join(&self.spans.keep_newest(MAX_SPANS));
+    }
+
     /// Lets `saw` stand for as much as it can, and bounds the rest.
     pub fn shorten(&mut self, saw: &mut Seen) {
         self.spans.move_into(saw);
-        self.blurred.join(&self.spans.keep_newest(MAX_SPANS));
+        self.blurred.join(&self.spans.keep_newest(MAX_SPANS + SPANS_OF_AN_ANSWER));
         self.blurred.retain(|dot| !saw.has(dot));
         self.whole.retain(|it| !saw.covers(&it.seen));
         if self.is_empty() {
