@@ -13,7 +13,7 @@ impl World {
         let tenants = self.map.tenants(shard);
         let statuses = || tenants.iter().filter_map(|it| Some((it, self.shard_status(it.node, shard)?)));
         let shows_true_harm = |(tenant, it): (&Tenant, ShardStatus)| {
-            let was_harmed = |node: &NodeId| self.has_cause_for_doubt(*node) || self.is_gone(*node);
+            let was_harmed = |node: &NodeId| self.is_harmed(*node, shard) || self.is_gone(*node);
             (it.has_forgotten || it.has_lost_entries)
                 && tenant.predecessors.iter().chain([&tenant.node]).any(was_harmed)
         };

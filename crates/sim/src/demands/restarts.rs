@@ -73,8 +73,8 @@ impl World {
                 }
                 // Or else the operator would rescue a store that doubts sound disks.
                 let is_founder = self.machine(tenant.node).life == 1 && tenant.since == 0;
-                let must_count = (is_founder || self.have_counted.contains(&life))
-                    && !self.has_cause_for_doubt(tenant.node);
+                let must_count =
+                    (is_founder || self.have_counted.contains(&life)) && !self.is_harmed(tenant.node, shard);
                 counting += usize::from(status.rejoined || must_count);
                 settled += usize::from(status.settled);
             }
@@ -95,11 +95,8 @@ impl World {
             .filter(|_| is_seated && machine.twin_of.is_none() && !self.is_gone(tenant.node))
     }
 
-    /// Whether the world has given a running node a reason to rejoin anew: it has harmed its disk, or run a copy of it.
-    pub(super) fn has_cause_for_doubt(&self, node: NodeId) -> bool {
-        let machine = self.machine(node);
-        let was_cloned = self.shape.nodes().any(|other| self.machine(other).copy_of == Some(node));
-        machine.has_forgotten || machine.has_lost_rows || was_cloned
+    pub(super) fn is_harmed(&self, node: NodeId, shard: ShardId) -> bool {
+        self.harmed.contains_key(&(node, shard))
     }
 
     pub(super) fn vouch_if_the_contract_asks_for_it(&mut self) {

@@ -282,6 +282,7 @@ impl World {
         let is_open_ended = self.contents_of(node, disk.clone()).is_open_ended;
         *self.machine_mut(node).disk() = disk;
         self.machine_mut(node).has_forgotten = true;
+        self.note_harm(node);
         let is_first_entry = |(_, fact): &(ShardId, Fact)| matches!(fact, Fact::Entry { index: 1, .. });
         if is_open_ended || lost.iter().any(is_first_entry) {
             self.log_holes.open_ended.insert(self.shape.region_of(node));

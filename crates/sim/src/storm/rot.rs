@@ -141,6 +141,7 @@ impl World {
 
     fn note_damage(&mut self, node: NodeId) {
         self.machine_mut(node).has_lost_rows = true;
+        self.note_harm(node);
         let (since_us, at_us) = (self.spread_until.as_micros() as u64, self.now().as_micros() as u64);
         self.history.push(Fault::DiskDamaged { node: self.shape.name_of(node).into(), since_us, at_us });
     }

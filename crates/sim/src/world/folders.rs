@@ -252,11 +252,13 @@ impl World {
         machine.install(image);
         (machine.intent, machine.is_vacant) = (intent, false);
         (machine.has_forgotten, machine.copy_of) = (true, Some(original));
+        self.note_harm(original);
         Ok(Some(twin))
     }
 
     /// The copy has found the original. It starts again with the latest map, in which it has no seat.
     pub(super) fn step_aside(&mut self, twin: NodeId) {
+        self.machine(twin).copy_of.into_iter().for_each(|original| self.note_harm(original));
         let map = ClusterMap::clone(&self.map);
         self.machine_mut(twin).take_place(Box::new(Place { node: twin, is_founding: false, map }));
     }

@@ -31,6 +31,7 @@ use trellis_check::history::{History, Setup};
 use trellis_lattice::AnyObject;
 use trellis_map::{BackupId, ClusterMap};
 use trellis_mesh::NodeId;
+use trellis_replica::Tenant;
 use trellis_replica::store::{Row, Store};
 use trellis_replica::{Host, ShardId};
 pub use troubles::{Ailment, Hazard, Links, Trouble, TroubleId};
@@ -88,6 +89,9 @@ pub struct World {
     pub map_delay: Duration,
     /// The nodes with forgetful disks, until they are settled.
     pub forgetful: BTreeSet<NodeId>,
+    /// The replicas whose disks were harmed or cloned, and in which life. A running node may not have met the harm yet,
+    /// so each stays until it has settled in a later one.
+    pub harmed: BTreeMap<(NodeId, ShardId), u64>,
     /// The shards in which a majority has been down or rejoining at once, until enough are settled to let the rest rejoin.
     pub outages: BTreeSet<ShardId>,
     /// The replicas that have been seen to count, each with its machine's life and the `since` of its tenancy.
@@ -169,6 +173,7 @@ impl World {
             interceptor: Interceptor::default(),
             map_delay: ms(100),
             forgetful: BTreeSet::new(),
+            harmed: BTreeMap::new(),
             outages: BTreeSet::new(),
             have_counted: BTreeSet::new(),
             could_rejoin_since: BTreeMap::new(),
@@ -268,6 +273,28 @@ impl World {
         let mut forgetful = std::mem::take(&mut self.forgetful);
         forgetful.retain(|node| !self.is_settled_everywhere(*node));
         self.forgetful = forgetful;
+        let mut harmed = std::mem::take(&mut self.harmed);
+        harmed.retain(|&(node, shard), life| {
+            let is_named = |it: &Tenant| it.node == node || it.predecessors.contains(&node);
+            let is_over = match self.map.tenants(shard).iter().any(is_named) {
+                true => self.is_settled(node, shard),
+                false => self.map.tenants(shard).iter().all(|it| self.is_settled(it.node, shard)),
+            };
+            self.machine(node).life == *life || !is_over
+        });
+        self.harmed = harmed;
+        for node in self.shape.nodes() {
+            // Rot may lie unread through any number of lives.
+            let machine = self.machine(node);
+            if machine.has_lost_rows && machine.process().is_some_and(|it| !it.store.holes().is_empty()) {
+                self.note_harm(node);
+            }
+        }
+    }
+
+    pub fn note_harm(&mut self, node: NodeId) {
+        let life = self.machine(node).life;
+        self.harmed.extend(self.map.shard_ids().map(|shard| ((node, shard), life)));
     }
 
     fn review_calm(&mut self) {
