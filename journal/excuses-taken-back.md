@@ -9,6 +9,7 @@ A model that had written none of the checks held each against the promises, and 
 | Check | It excused | Now | What then failed |
 |---|---|---|---|
 | Stories with `given-up` | The whole history | The named operations count as never answered. Named edits may vanish, as if a removal of just those were in doubt | Two stories lost a turn of edits without saying so. They now name them |
+| The simulator's word for restarted disks | Any disk that had ever been harmed or cloned | Harm ends when the replica has settled in a later run | Nothing in seeds 0 to 2,999 |
 | An erase, or a checkout whose receipt nobody got | Every edit that was sent before its answer | Not one that was sent after the round was seen to be over. In the simulator, not one that the agreed state lacked | Nothing |
 | Erased outcomes | All but a repeat that came with a list | No lookup or repeat shows one under a token that covers the erase | Nothing |
 | A decrease that a checkout carries | Counting in both rounds, or in neither | The next round gets what the receipt leaves, as far as the receipt tells | The checker's own model of a store, which carried nothing |
@@ -26,4 +27,5 @@ The story that was ignored for its length is told once.
 
 - **`members-22`** demands `sync: all` only after a restart. A disk from before a move that runs behind a cut looks, to the others, like a node that has handed over and takes no edits. Waiting for every past tenant would let no node leave.
 - **From outside,** an erase with `sync: session` may have seen any edit of its round. Only a recorder that sees the agreed states can say otherwise.
+- **The word** is still for all of a node's shards, and nothing bounds how often it is given. Since [one harmed disk can stop a shard](waiting-beside-one-harmed-disk.md), 3,000 seeds give it to about 1,200 nodes.
 - **`tombstones`** still takes the mean of twelve lists. That was not looked at again.

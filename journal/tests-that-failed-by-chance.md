@@ -44,3 +44,14 @@ So a quiet shard elected nobody, and if that was the map's, no node could join. 
 
 Once nodes read cached rows with a raw `preadv2`, no preloaded library saw those reads. `disks-08` noticed that its fault had not struck, 9 times of 10.
 Five other tests went on passing, with less of their fault. `tests/cases/uncached.c` now makes every such read miss.
+
+## On slow disks
+
+Four cases were then repeated with a random delay in every sync, on four busy cores.
+
+| Test | Longest delay | Failed | Cause | Then |
+|---|---|---|---|---|
+| `operators-23:ABSENT=1` | 150 ms | With "nothing is lost" | This fits the guess above. Its 300 edits, each with a sync, outlasted the 25 s by which a checkpoint is put off. It and `operators-22` now send them side by side | 0 of 6 |
+| `disks-12` | 800 ms | 1 of 6 with "no loss is reported" | Probably a checkpoint that came a second after a claim, at a node that had not taken it. The case now waits for the claim. Another run failed since every claim took over 5 s | 0 of 8, at 700 ms |
+| `operators-17` | 150 ms | 1 of 8 | The backup named east too, as above. How east came by an undecided entry was not traced | |
+| `operators-09` | None | 0 of 12 | Not shown. Its earlier failures lost all links at once, which a stall of the one proxy would do. A case that fails now says how long that has stalled | |

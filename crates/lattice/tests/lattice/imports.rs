@@ -243,3 +243,16 @@ fn a_removed_edit_does_not_return_though_both_sides_have_collected_its_id() {
         assert_eq!(live.object.lacked_of(&folder.object, &kinship).edits, u64::from(doubt.is_some()));
     }
 }
+
+#[test]
+fn a_set_in_a_sum_is_not_added_to_a_concurrent_set() {
+    let (mut folder, mut live) = (Replica::list(1), Replica::list(1000));
+    folder.plain(Edit::Set { item: "milk", quantity: 500 });
+    (0..40).for_each(|_| change(&mut folder, "milk", 1));
+    (0..3).for_each(|_| _ = folder.collect(4));
+    let edit = Edit::Set { item: "milk", quantity: 300 }.encode();
+    live.submit(&EditRequest { id: Some(id(2, 1)), edit, ..Default::default() }, &Token::default()).unwrap();
+    let lacked = try_import(&mut live, &folder, None);
+    let is_named = lacked.doubt.is_some() || !lacked.withheld.is_empty();
+    assert_eq!(live.shown().quantity("milk"), if is_named { 300 } else { 540 });
+}

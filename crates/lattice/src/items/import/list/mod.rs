@@ -366,6 +366,13 @@ impl<'a> Item<'a> {
         let Some(first) = parts().next().filter(|_| !self.is_claimed && !self.is_withheld) else {
             return Ok(Vec::new());
         };
+        // The sum comes as an add, so a set in it would count beside a concurrent one, and not in its place.
+        let is_rival =
+            |it: &(Row, Fate)| it.0.kind == Kind::Set && stands(it) && !self.taken.contains(&place(&it.0));
+        let mut others = self.own.iter().chain(self.theirs.iter().filter(|it| !is_of_sum(&it.0)));
+        if parts().any(|row| row.kind == Kind::Set) && others.any(is_rival) {
+            return Err(Doubt::Sum);
+        }
         let subtotals = || parts().filter(|row| sum::is_subtotal(row));
         let amount = subtotals().fold(0i64, |sum, row| sum.saturating_add(row.amount));
         edits.insert(first.dot);
