@@ -9,7 +9,7 @@ A model that had written none of the checks held each against the promises, and 
 | Check | It excused | Now | What then failed |
 |---|---|---|---|
 | Stories with `given-up` | The whole history | The named operations count as never answered. Named edits may vanish, as if a removal of just those were in doubt | Two stories lost a turn of edits without saying so. They now name them |
-| The simulator's word for restarted disks | Any disk that had ever been harmed or cloned | Harm ends when the replica has settled in a later run | Nothing in seeds 0 to 2,999 |
+| The simulator's word for restarted disks | Any disk that had ever been harmed or cloned | Harm ends once the node has restarted, and its shard has settled with nothing wrong | Two stories, while the replica's own settling was enough: an old disk may be found out later |
 | An erase, or a checkout whose receipt nobody got | Every edit that was sent before its answer | Not one that was sent after the round was seen to be over. In the simulator, not one that the agreed state lacked | Nothing |
 | Erased outcomes | All but a repeat that came with a list | No lookup or repeat shows one under a token that covers the erase | Nothing |
 | A decrease that a checkout carries | Counting in both rounds, or in neither | The next round gets what the receipt leaves, as far as the receipt tells | The checker's own model of a store, which carried nothing |

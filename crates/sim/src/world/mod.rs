@@ -31,7 +31,6 @@ use trellis_check::history::{History, Setup};
 use trellis_lattice::AnyObject;
 use trellis_map::{BackupId, ClusterMap};
 use trellis_mesh::NodeId;
-use trellis_replica::Tenant;
 use trellis_replica::store::{Row, Store};
 use trellis_replica::{Host, ShardId};
 pub use troubles::{Ailment, Hazard, Links, Trouble, TroubleId};
@@ -90,7 +89,7 @@ pub struct World {
     /// The nodes with forgetful disks, until they are settled.
     pub forgetful: BTreeSet<NodeId>,
     /// The replicas whose disks were harmed or cloned, and in which life. A running node may not have met the harm yet,
-    /// so each stays until it has settled in a later one.
+    /// so each stays until its whole shard has settled in a later one, with nothing wrong.
     pub harmed: BTreeMap<(NodeId, ShardId), u64>,
     /// The shards in which a majority has been down or rejoining at once, until enough are settled to let the rest rejoin.
     pub outages: BTreeSet<ShardId>,
@@ -275,11 +274,11 @@ impl World {
         self.forgetful = forgetful;
         let mut harmed = std::mem::take(&mut self.harmed);
         harmed.retain(|&(node, shard), life| {
-            let is_named = |it: &Tenant| it.node == node || it.predecessors.contains(&node);
-            let is_over = match self.map.tenants(shard).iter().any(is_named) {
-                true => self.is_settled(node, shard),
-                false => self.map.tenants(shard).iter().all(|it| self.is_settled(it.node, shard)),
-            };
+            // An old disk may settle before it meets the one peer that knows better.
+            let is_over = self.map.tenants(shard).iter().all(|it| self.is_settled(it.node, shard))
+                && self.now() >= self.calm_since + TIME_TO_SPREAD
+                && self.interceptor.is_idle()
+                && !self.map.tenants(shard).iter().any(|it| it.predecessors.contains(&node));
             self.machine(node).life == *life || !is_over
         });
         self.harmed = harmed;
