@@ -14,11 +14,12 @@ It went with the latest token. [Two histories](sealed-edits-in-libraries.md#what
 
 No acknowledgement is right in both, but Unknown is. An edit whose id is older than its resumed session, which has since been shown a list, goes without `only_seen`, and with what the stored token had seen and the session has made.
 So the node takes it if it has the first copy, or if both readings agree. Otherwise it says `stale_token`. A further read makes the next call a new decision, as that error always advised.
+At first a replica that lacked what the session had just read took the edit. It now says `stale_token` too.
 
 ## Test
 
-`libraries-19:READ=id` is the first history, and `libraries-36` the second. The former demanded an answer, and now also allows that Unknown.
+`libraries-19:READ=id` is the first history, and `libraries-36` and `libraries-37` the second. The former demanded an answer, and now also allows that Unknown.
 
 ## Cost
 
-A program of the second history needs one more read and call. If it has moved to a replica that lacks what it has just read, its edit takes only what the stored token had seen.
+A program of the second history needs one more read and call.

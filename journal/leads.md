@@ -83,4 +83,4 @@ Other leads:
 - Importing a parent's and then a sibling cluster's folders miscounted two counters, once. Carried decreases are not imported.
 - One run refused 190 plain edits of a hot item as `list_work`. Four more did not.
 - Seed 789 failed once while format 5 was being built, with two edits under one number, and seed 3210 `--with odd-requests` with a refill that never ended. Later changes shifted both.
-- `disks-12` failed once in its set-up on an overloaded machine, and a conformance test of a rehearsal once in TypeScript.
+- `disks-12` failed once in its set-up on an overloaded machine.

@@ -1,8 +1,10 @@
 """The suite's tests of an address that passes to another cluster: a rehearsal at a dead member's, or a restore at all."""
 
 import json
+import signal
 import socket
 import subprocess
+import threading
 from pathlib import Path
 
 from demo import BUILT, FIRST_PORT, PATIENCE, direct, eventually
@@ -37,6 +39,11 @@ class Machines:
         for process in map(self._processes.pop, names):
             process.kill()
             process.wait()
+
+    def pause(self, seconds, *names):
+        for name in names:
+            self._processes[name].send_signal(signal.SIGSTOP)
+            threading.Timer(seconds, self._processes[name].send_signal, [signal.SIGCONT]).start()
 
     def stop(self):
         self.kill(*self._processes)
@@ -107,9 +114,11 @@ class Rehearsals:
         for _ in range(2):
             self.assertNotIn("answer", running.driver.open(self.name).start(call("add", "jam", 1)).result(PATIENCE))
         self.open_at(machines.nodes).together(call("add", "milk", 1) for _ in range(20))
-        self.open_at(machines.nodes[:2]).add("tea", 1)
+        (ann := self.open_at(machines.nodes[:2])).add("tea", 1)
+        machines.pause(1, "central", "east")
+        ann.driver.open(self.name, nodes=machines.nodes, deadline=PATIENCE).add("tea", 1)
         self.assertEqual(machines.items("west", self.name), {})
-        eventually("our cluster has the adds", lambda: machines.items("east", self.name) == {"milk": 20, "tea": 1})
+        eventually("our cluster has the adds", lambda: machines.items("east", self.name) == {"milk": 20, "tea": 2})
 
     def test_stored_edits_wait_for_their_cluster_while_only_a_rehearsal_answers(self):
         machines = self.machines()

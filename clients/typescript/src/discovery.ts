@@ -5,7 +5,7 @@ import { settlesWithin } from "./waiting.js";
 import type { Endpoint } from "./wire.js";
 
 const POLL_MS = 3000;
-/** How long the other addresses have to outvote the first that answers. */
+/** How long the other addresses have to outvote the first that answers, unless that has only one region, as a rehearsal often has. */
 const VOTE_MS = 700;
 
 /** What a client, or an edit that it has stored, remembers of its cluster. The id is empty before any has answered. */
@@ -77,7 +77,7 @@ export class Discovery {
     const isDecided = () => told.some((id) => 2 * told.filter((other) => other === id).length > this.nodes.length);
     let until = performance.now() + POLL_MS;
     while (asked.size > 0 && !isDecided() && (await settlesWithin(until - performance.now(), Promise.race(asked)))) {
-      if (told.length > 0) until = Math.min(until, performance.now() + VOTE_MS);
+      if (this.nodes.some(({ cluster, regions }) => told.includes(cluster) && regions !== 1)) until = Math.min(until, performance.now() + VOTE_MS);
     }
     stop.abort();
   }

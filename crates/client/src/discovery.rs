@@ -13,6 +13,8 @@ use crate::dial::{Channel, dial};
 const MAP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the other addresses have to outvote the first that answers.
 const VOTE_TIMEOUT: Duration = Duration::from_millis(700);
+/// The same if that has only one region, as a rehearsal often has.
+const LONG_VOTE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a client, or an edit that it has stored, remembers of its cluster. The id is empty before any has answered.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -76,7 +78,8 @@ pub(crate) async fn vote(addresses: &[impl AsRef<str>], access: &Access) -> Resu
 }
 
 async fn most_told(first: Map, mut asked: JoinSet<Result<Map, tonic::Status>>, addresses: usize) -> Vote {
-    let (mut told, until) = (vec![first], tokio::time::Instant::now() + VOTE_TIMEOUT);
+    let timeout = if KnownCluster::of(&first).regions == 1 { LONG_VOTE_TIMEOUT } else { VOTE_TIMEOUT };
+    let (mut told, until) = (vec![first], tokio::time::Instant::now() + timeout);
     loop {
         let votes = |at: usize| {
             told.iter().filter(|it| !it.cluster.is_empty() && it.cluster == told[at].cluster).count()

@@ -10,7 +10,7 @@ from .node import Node
 from .tasks import spawn
 
 POLL_SECONDS = 3.0
-# How long the other addresses have to outvote the first that answers.
+# How long the other addresses have to outvote the first that answers, unless that has only one region, as a rehearsal often has.
 VOTE_SECONDS = 0.7
 
 
@@ -79,7 +79,7 @@ class Discovery:
             while asked and (left := until - time.monotonic()) > 0 and all(2 * told.count(id) <= len(self._nodes) for id in told):
                 done, asked = await asyncio.wait(asked, timeout=left, return_when=asyncio.FIRST_COMPLETED)
                 told += filter(None, (task.result() for task in done))
-                until = min(until, time.monotonic() + VOTE_SECONDS) if told else until
+                until = min(until, time.monotonic() + VOTE_SECONDS) if any(node.cluster in told and node.regions != 1 for node in self._nodes) else until
         finally:
             for task in asked:
                 task.cancel()

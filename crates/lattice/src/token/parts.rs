@@ -3,13 +3,20 @@
 //! Its requests must cover such an answer, but its caller's edits must not take what that showed.
 
 use super::{Extension, ItemFilter, Token};
-use crate::Span;
+use crate::{Dot, Span};
 
 impl Token {
     /// Needs what this does, and has seen nothing.
     pub fn needs_only(self) -> Self {
         let Self { frontier, clock, others, .. } = self;
         Self { frontier, clock, others, extension: Some(Box::default()), ..Self::default() }
+    }
+
+    /// Others' edits that it needs by such a part.
+    pub fn needed_but_unseen(&self) -> impl Iterator<Item = Dot> {
+        self.others
+            .iter()
+            .filter(|&dot| self.is_extended() && !self.has_seen(dot) && self.frontier.seen.has(dot))
     }
 
     /// Has seen what this has, and needs nothing.

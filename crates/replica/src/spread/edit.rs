@@ -196,6 +196,14 @@ impl<O: Object> Visit<'_, O> {
         {
             accepted = accepted.and(Err(Rejected::StaleToken));
         }
+        // It cannot tell whether edits that it lacks would change the result.
+        if !change.is_empty()
+            && request.must_be_fresh()
+            && token.needed_but_unseen().any(|dot| !self.can_show(dot))
+            && self.slot.object.takes_away(&request.edit)
+        {
+            accepted = accepted.and(Err(Rejected::StaleToken));
+        }
         if accepted.is_ok() && change.is_empty() {
             self.cx.counters.repeated_edits += 1;
             self.stand_for_repeat();
