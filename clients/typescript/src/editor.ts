@@ -3,9 +3,9 @@
 import { Failed, Oversize, type Code } from "./errors.js";
 import type { Answered } from "./log.js";
 import type { Answer } from "./wire.js";
-import { editOf, joined, needsNothing, needsOf, seesNothing, sightOf } from "./parts.js";
+import { editOf, joined, needsNothing, needsOf, sightOf } from "./parts.js";
 import { MAX_TOKENS_SENT, NOTHING_SENT, type Carried, type Past } from "./past.js";
-import { ByItem, copyOf, isReplaced, takeIndependent } from "./resending.js";
+import { ByItem, copyOf, isReplaced, takeIndependent, tokenOfCopy } from "./resending.js";
 import type { Call, Cluster, EditCall } from "./retry.js";
 import { MAX_AFTER, isAbout, isSameChange, itemsOf, limitedToSeen, parse, takes, toText, type Sealed } from "./sealed.js";
 import type { Entry } from "./unanswered.js";
@@ -107,7 +107,7 @@ export class Editor {
       const send = async (old: Answered) => ({ old, end: await this.#deliver(stranded.aside(copyOf(old, ids, resent, latest))).catch(asFailure) });
       for (const { old, end } of await Promise.all(together.map(send))) {
         if (!(end instanceof Failed)) {
-          copies.set(old.edit.id, seesNothing(old.token) ? joined([needsOf(end.token), editOf(end.token)]) : end.token);
+          copies.set(old.edit.id, tokenOfCopy(old, end.token));
           resent.add(old);
         } else if (end.code === "id_expired" || end.unixMs) {
           // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
@@ -127,7 +127,7 @@ export class Editor {
     call.own = past.token;
     if (!isSealed) for (const entry of past.log.unanswered.before(call.edit, call.place).slice(0, -MAX_AFTER)) await this.#settle(call, entry);
     if (!isSealed && call.edit.only_seen) this.#seeRepeat(call.edit);
-    const knew = isSealed ? 0 : past.log.answers;
+    let knew = isSealed ? 0 : past.log.answers;
     [call.hasSeen, call.own] = [past.hasSeen && !isSealed, past.token];
     const carried = await this.tokenToSend(call).catch((failure: unknown) => {
       call.handover = isSealed ? toText(this.#withCluster(call.edit)) : "";
@@ -135,6 +135,7 @@ export class Editor {
     });
     call.own = carried.token;
     const seesLess = call.isQueued || (!isSealed && this.#limitToStored(call));
+    if (seesLess) knew = 0;
     if (!isSealed) call.edit = this.#bound(call.edit, call.own, call.place);
     // An answer stands only for the tokens that its request carried.
     const sent = call.edit.token === call.own ? carried.sent : NOTHING_SENT;
@@ -157,7 +158,7 @@ export class Editor {
   #limitToStored(call: EditCall): boolean {
     const stored = call.isGiven && takes(call.edit) !== "nothing" && this.past.replays.storedSight(call.id, this.cluster.clock);
     if (!stored) return false;
-    const own = this.past.log.answersAbout(call.edit).filter((answer) => !seesNothing(answer));
+    const own = this.past.log.answersAbout(call.edit);
     call.own = joined([stored, needsOf(call.own), ...own.slice(-MAX_TOKENS_SENT).map(editOf)]);
     [call.edit, call.hasSeen] = [{ ...call.edit, only_seen: undefined }, false];
     return true;

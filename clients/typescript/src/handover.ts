@@ -5,9 +5,12 @@
 import { editOf, needsOf, sightOf } from "./parts.js";
 import { NOTHING_SENT, type Past } from "./past.js";
 import { Queue, type Entry } from "./queued.js";
+import type { Sealed } from "./sealed.js";
 
 interface Known {
   entry: Entry;
+  /** The last state that had it, and so the entries that it names. */
+  holder: Queue;
   /** By which the session has seen it, once it is answered. It is empty if the session can only name it. */
   token?: string;
 }
@@ -42,17 +45,21 @@ export class Handover {
       this.past.noteList(state.token);
     }
     this.#viewed = state;
-    for (const entry of state.entries) this.noteEntry(entry);
+    for (const entry of state.entries) this.noteEntry(entry, state);
     this.noteState(state);
   }
 
-  noteEntry(entry: Entry): void {
-    if (!this.#known.has(entry.number)) this.#known.set(entry.number, { entry });
+  noteEntry(entry: Entry, holder: Queue): void {
+    if (!this.#known.has(entry.number)) this.#known.set(entry.number, { entry, holder });
   }
 
   noteState(state: Queue): void {
     const ids = new Map([...state.done, ...state.entries.map(({ number, id }) => [number, id] as const)]);
     const pending = new Set(state.pending.map(({ number }) => number));
+    for (const entry of state.entries) {
+      const known = this.#known.get(entry.number);
+      if (known) [known.entry, known.holder] = [entry, state];
+    }
     for (const [number, known] of this.#known) {
       const id = ids.get(number);
       if (id === undefined) {
@@ -60,20 +67,27 @@ export class Handover {
       } else if (known.token === undefined && id) {
         known.entry = { ...known.entry, id };
         this.past.knownQueued.add(id);
-        if (!pending.has(number)) known.token = this.#handOver(known.entry, state);
+        if (!pending.has(number)) known.token = this.#handOver(known, state);
       }
     }
   }
 
-  #handOver(entry: Entry, state: Queue): string {
-    const { log } = this.past;
+  #handOver(known: Known, state: Queue): string {
+    const [{ log }, { entry }] = [this.past, known];
     const stored = new Map(state.answers).get(entry.id);
-    if (stored && !log.answerTo(entry.id)) log.noteAnswer({ edit: state.sealed(this.name, entry), place: 0, knew: 0 }, stored, false);
+    if (stored && !log.answerTo(entry.id)) log.noteAnswer({ edit: this.#sealed(known, state), place: 0, knew: 0 }, stored, false);
     const answer = log.answerTo(entry.id);
+    log.noteSeen(entry.id);
     if (answer) this.past.see(editOf(answer));
     // Another tab had the answer, too long ago.
-    else log.noteUnanswered({ edit: state.sealed(this.name, entry), place: log.unanswered.nextPlace(), knew: 0 });
+    else log.noteUnanswered({ edit: this.#sealed(known, state), place: log.unanswered.nextPlace(), knew: 0 });
     return editOf(answer);
+  }
+
+  #sealed({ entry, holder }: Known, state: Queue): Sealed {
+    const done = new Map(state.done);
+    const replaced = holder.before(entry).flatMap(({ number }) => done.get(number) ?? []);
+    return state.sealed(this.name, { ...entry, after: [...entry.after, ...replaced] });
   }
 
   #drop(number: number): string {

@@ -1,5 +1,6 @@
 // The edits that a session may have to send again by itself.
 
+import { seesNothing } from "./parts.js";
 import { isAbout, itemsOf, type Sealed } from "./sealed.js";
 import { Unanswered, type Entry } from "./unanswered.js";
 
@@ -11,7 +12,8 @@ interface Answer {
   token: string;
 }
 
-export type Answered = Entry & Answer;
+/** From the answer `seenAt` on, the session has seen it. One that it knows only from a list has none: the list's token names that. */
+export type Answered = Entry & Answer & { seenAt?: number };
 
 export class Log {
   answers = 1;
@@ -43,7 +45,10 @@ export class Log {
   /** One that was sent for another's sake had no turn. So an edit whose token is older may have yet to name it. */
   noteAnswer({ edit, place, knew }: Entry, token: string, isAside: boolean): void {
     if (!isAside) knew = Math.max(knew, this.unanswered.pop(edit.id)?.knew ?? 0);
-    if (!this.#answered.has(edit.id)) this.#answered.set(edit.id, { edit, place, knew, number: ++this.answers, token });
+    if (!this.#answered.has(edit.id)) {
+      const number = ++this.answers;
+      this.#answered.set(edit.id, { edit, place, knew, number, token, seenAt: seesNothing(token) ? undefined : number });
+    }
     if (this.#answered.size > MAX_ANSWERED) {
       const oldest = this.#answered.values().next().value!;
       this.#answered.delete(oldest.edit.id);
@@ -81,13 +86,18 @@ export class Log {
     return this.unanswered.get(id) ?? this.#answered.get(id);
   }
 
+  noteSeen(id: string): void {
+    const entry = this.#answered.get(id);
+    if (entry) entry.seenAt ??= ++this.answers;
+  }
+
   answerTo(id: string): string {
     return this.#answered.get(id)?.token ?? "";
   }
 
   answersAbout(edit: Sealed): string[] {
     const items = itemsOf(edit);
-    return [...this.#answered.values()].filter((entry) => isAbout(entry.edit, items)).map(({ token }) => token);
+    return [...this.#answered.values()].filter((entry) => entry.seenAt && isAbout(entry.edit, items)).map(({ token }) => token);
   }
 
   /** The answered edits, each after those that it names, and tokens for all others that the session has made. */

@@ -249,7 +249,7 @@ export class Outbox {
     const isFound = found && found !== this.#state.session;
     if (stored !== this.#stored) {
       [this.#state, this.#stored, this.#isViewCurrent] = [Queue.parse(stored), stored, false];
-      if (viewed) this.#seen.noteQueued(this.#state.entries.at(-1)!, viewed);
+      if (viewed) this.#seen.noteQueued(this.#state, viewed);
       this.#seen.noteState(this.#state);
       this.#announce();
     }

@@ -105,7 +105,10 @@ export class Past {
     this.replays.noteAnswer(token);
     if (edit) this.mayHaveEdited ||= !seesNothing(token);
     if (edit) this.log.noteAnswer(edit, token, isAside);
-    if (edit && this.knownQueued.has(edit.edit.id)) this.see(editOf(token));
+    if (edit && this.knownQueued.has(edit.edit.id)) {
+      this.see(editOf(token));
+      this.log.noteSeen(edit.edit.id);
+    }
   }
 
   /** Takes tokens that only together stand for those up to `sent`. */

@@ -4,7 +4,7 @@
 // session has read, so it stays stranded if it has seen another's edit that is out of reach.
 
 import type { Answered } from "./log.js";
-import { whole } from "./parts.js";
+import { editOf, joined, needsOf, seesNothing, whole } from "./parts.js";
 import { MAX_AFTER, isAbout, itemsOf, partsOf, takes, type Part, type Sealed } from "./sealed.js";
 
 const MAX_TOGETHER = 256;
@@ -35,6 +35,11 @@ export function copyOf(old: Answered, answeredIds: ReadonlySet<string>, resent: 
   return { ...old.edit, after, answered: `${whole(old.token)},${latestToken}` };
 }
 
+/** The session sees as much of it as of the first answer. */
+export function tokenOfCopy(old: Answered, answer: string): string {
+  return seesNothing(old.token) ? joined([needsOf(answer), old.seenAt ? editOf(answer) : ""]) : answer;
+}
+
 /** Whether the session has since taken all of this edit away. A new copy could escape that removal until the heal. */
 export function isReplaced(old: Answered, removals: ByItem): boolean {
   const takesAway = (later: Answered, part: Part) => hasSeen(later, old) && partsOf(later.edit).some((removal) => replaces(removal, part));
@@ -42,7 +47,7 @@ export function isReplaced(old: Answered, removals: ByItem): boolean {
 }
 
 function hasSeen(later: Answered, earlier: Answered): boolean {
-  return earlier.number <= later.knew || (later.edit.after ?? []).includes(earlier.edit.id);
+  return (earlier.seenAt ?? Infinity) <= later.knew || (later.edit.after ?? []).includes(earlier.edit.id);
 }
 
 function replaces(removal: Part, part: Part): boolean {

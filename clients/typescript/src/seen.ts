@@ -25,8 +25,10 @@ export class Seen {
     return viewed.with([...viewed.entries, ...this.#since(viewed)]);
   }
 
-  noteQueued(entry: Entry, viewed: Queue): void {
-    this.handover.noteEntry(entry);
+  /** The last entry is the caller's. */
+  noteQueued(state: Queue, viewed: Queue): void {
+    const entry = state.entries.at(-1)!;
+    this.handover.noteEntry(entry, state);
     // What it spares, the caller has not been shown.
     this.#own = [...this.#since(viewed), { ...entry, spared: [], sparedTexts: [] }];
     if (this.#own.length >= MAX_ENTRIES) this.#viewed = undefined;

@@ -164,11 +164,13 @@ impl Past {
         self.let_watch_show().await;
         let mut log = self.log();
         self.state().take(sent, token, false);
-        if log.known_queued.contains(entry.id()) {
-            self.see(&edit_of(token));
-        }
+        let known = log.known_queued.get(entry.id()).cloned();
         log.may_have_edited |= !sees_nothing(token);
         log.note_answer(entry, token, is_aside);
+        if let Some(id) = known {
+            self.see(&edit_of(token));
+            log.note_seen(&id);
+        }
     }
 
     async fn let_watch_show(&self) {

@@ -7,9 +7,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from .clock import plain_id
 from .errors import Failed, Oversize
 from .forks import PerProcess
-from .parts import edit_of, joined, needs_nothing, needs_of, sees_nothing, sight_of
+from .parts import edit_of, joined, needs_nothing, needs_of, sight_of
 from .past import MAX_TOKENS_SENT, NOTHING_SENT, Past
-from .resending import ByItem, copy_of, is_replaced, take_independent
+from .resending import ByItem, copy_of, is_replaced, take_independent, token_of_copy
 from .retry import Call, Cluster
 from .sealed import (
     MAX_AFTER,
@@ -107,7 +107,7 @@ class Editor:
             sending = (self._deliver(stranded.aside(copy_of(old, ids, resent, latest))) for old in together)
             for old, end in zip(together, await asyncio.gather(*sending, return_exceptions=True), strict=True):
                 if not isinstance(end, BaseException):
-                    copies[old.edit["id"]] = joined([needs_of(end["token"]), edit_of(end["token"])]) if sees_nothing(old.token) else end["token"]
+                    copies[old.edit["id"]] = token_of_copy(old, end["token"])
                     resent.add(old)
                 elif not isinstance(end, Failed):
                     raise end
@@ -133,6 +133,7 @@ class Editor:
             call.own, call.handover = past.token(), to_text(self._with_cluster(call.edit)) if is_sealed else ""
             raise
         sees_less = call.is_queued or (not is_sealed and self._limit_to_stored(past, call))
+        knew = 0 if sees_less else knew
         if not is_sealed:
             call.edit = self._bound(call.edit, call.own, call.place)
         # An answer stands only for the tokens that its request carried.
@@ -163,7 +164,7 @@ class Editor:
         """If the edit may be a replay, a node takes it only where the stored token gives the same result. Says whether it may be."""
         if not (call.is_given and takes(call.edit) != "nothing" and (stored := past.replays.stored_sight(call.id, self._cluster.clock))):
             return False
-        own = [edit_of(answer) for answer in past.log.answers_about(call.edit) if not sees_nothing(answer)]
+        own = [edit_of(answer) for answer in past.log.answers_about(call.edit)]
         call.own = joined([stored, needs_of(call.own), *own[-MAX_TOKENS_SENT:]])
         call.edit, call.has_seen = without(call.edit, ("only_seen",)), False
         return True

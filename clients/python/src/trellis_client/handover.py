@@ -8,12 +8,15 @@ from dataclasses import dataclass, replace
 from .parts import edit_of, needs_of, sight_of
 from .past import NOTHING_SENT, Past
 from .queued import Entry, Queue
+from .sealed import Edit
 from .unanswered import Entry as Unanswered
 
 
 @dataclass
 class Known:
     entry: Entry
+    holder: Queue
+    """The last state that had it, and so the entries that it names."""
     token: str | None = None
     """By which the session has seen it, once it is answered. It is empty if the session can only name it."""
 
@@ -42,33 +45,42 @@ class Handover:
             self._past.note_list(state.token)
         self._viewed = state
         for entry in state.entries:
-            self.note_entry(entry)
+            self.note_entry(entry, state)
         self.note_state(state)
 
-    def note_entry(self, entry: Entry) -> None:
-        self._known.setdefault(entry.number, Known(entry))
+    def note_entry(self, entry: Entry, state: Queue) -> None:
+        self._known.setdefault(entry.number, Known(entry, state))
 
     def note_state(self, state: Queue) -> None:
         ids = dict(state.done) | {entry.number: entry.id for entry in state.entries}
         pending = {entry.number for entry in state.pending()}
+        for entry in state.entries:
+            if held := self._known.get(entry.number):
+                held.entry, held.holder = entry, state
         for number, known in list(self._known.items()):
             if number not in ids:
                 self._drop(number)
             elif known.token is None and ids[number]:
                 known.entry = replace(known.entry, id=ids[number])
                 self._past.known_queued.add(ids[number])
-                known.token = None if number in pending else self._hand_over(known.entry, state)
+                known.token = None if number in pending else self._hand_over(known, state)
 
-    def _hand_over(self, entry: Entry, state: Queue) -> str:
-        log = self._past.log
+    def _hand_over(self, known: Known, state: Queue) -> str:
+        log, entry = self._past.log, known.entry
         if not (answer := log.answer_to(entry.id)) and (answer := dict(state.answers).get(entry.id, "")):
-            log.note_answer(state.sealed(self._name, entry), 0, answer)
+            log.note_answer(self._sealed(known, state), 0, answer)
         if answer:
             self._past.see(edit_of(answer))
+            log.note_seen(entry.id)
         else:
             # Another process had the answer, too long ago.
-            log.note_unanswered(Unanswered(state.sealed(self._name, entry), log.unanswered.next_place()))
+            log.note_unanswered(Unanswered(self._sealed(known, state), log.unanswered.next_place()))
         return edit_of(answer)
+
+    def _sealed(self, known: Known, state: Queue) -> Edit:
+        done = dict(state.done)
+        replaced = [done[it.number] for it in known.holder.before(known.entry) if it.number in done]
+        return state.sealed(self._name, replace(known.entry, after=known.entry.after + replaced))
 
     def _drop(self, number: int) -> str:
         known = self._known.pop(number)

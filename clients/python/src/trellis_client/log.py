@@ -1,7 +1,9 @@
 """The edits that a session may have to send again by itself."""
 
 from collections import OrderedDict
+from dataclasses import replace
 
+from .parts import sees_nothing
 from .sealed import Edit, items_of
 from .unanswered import Entry, Unanswered
 
@@ -46,12 +48,18 @@ class Log:
             knew = max(knew, known.knew)
         if edit["id"] not in self._answered:
             self._answers += 1
-            self._answered[edit["id"]] = Entry(edit, knew=knew, number=self._answers, token=token)
+            seen_at = None if sees_nothing(token) else self._answers
+            self._answered[edit["id"]] = Entry(edit, knew=knew, number=self._answers, token=token, seen_at=seen_at)
         if len(self._answered) > MAX_ANSWERED:
             oldest = self._answered.pop(next(iter(self._answered)))
             self._kept = {**self._kept_since(oldest.knew), oldest.number: oldest.token}
         if len(self._kept) > MAX_KEPT_TOKENS:
             self._kept, self._unknown_until = {}, self._answers
+
+    def note_seen(self, id: str) -> None:
+        if (entry := self._answered.get(id)) and entry.seen_at is None:
+            self._answers += 1
+            self._answered[id] = replace(entry, seen_at=self._answers)
 
     def to_resend(self) -> tuple[list[Entry], list[str]]:
         """The answered edits, each after those that it names, and tokens for all others that the session has made."""
@@ -93,7 +101,7 @@ class Log:
 
     def answers_about(self, edit: Edit) -> list[str]:
         items = items_of(edit)
-        return [entry.token for entry in self._answered.values() if items & items_of(entry.edit)]
+        return [entry.token for entry in self._answered.values() if entry.seen_at and items & items_of(entry.edit)]
 
     def note_agreed(self, answers: int) -> None:
         """An ordered operation has seen the answers up to this number, so a majority has those edits and all they name."""

@@ -299,7 +299,7 @@ class AsyncOutbox:
             if is_news := text != self._text:
                 self._state, self._text = Queue.parse(text), text
                 if viewed:
-                    self._seen.note_queued(self._state.entries[-1], viewed)
+                    self._seen.note_queued(self._state, viewed)
                 self._seen.note_state(self._state)
             if is_found:
                 self._handover.note_found(found, edits)

@@ -110,6 +110,7 @@ class Past:
         self._take(sent, token, shows_list=False)
         if edit["id"] in self.known_queued:
             self.see(edit_of(token))
+            self.log.note_seen(edit["id"])
 
     def knows_of(self, call: Call) -> bool:
         return not call.is_queued or call.id in self.known_queued

@@ -7,7 +7,7 @@ session has read, so it stays stranded if it has seen another's edit that is out
 from collections import defaultdict
 from collections.abc import Iterable
 
-from .parts import whole
+from .parts import edit_of, joined, needs_of, sees_nothing, whole
 from .sealed import MAX_AFTER, Edit, items_of, parts_of, takes
 from .unanswered import Entry
 from .wire import Json
@@ -38,6 +38,11 @@ def copy_of(old: Entry, answered_ids: set[str], resent: ByItem, latest_token: st
     return {**old.edit, "answered": f"{whole(old.token)},{latest_token}", **({"after": after} if items_of(old.edit) else {})}
 
 
+def token_of_copy(old: Entry, answer: str) -> str:
+    """The session sees as much of it as of the first answer."""
+    return joined([needs_of(answer), edit_of(answer) if old.seen_at else ""]) if sees_nothing(old.token) else answer
+
+
 def take_independent(entries: list[Entry]) -> list[Entry]:
     """Takes those that need not wait for an earlier one of them, and so can share a round trip."""
     edited: set[str] = set()
@@ -62,7 +67,7 @@ def is_replaced(old: Entry, removals: ByItem) -> bool:
 
 
 def _has_seen(later: Entry, earlier: Entry) -> bool:
-    return earlier.number <= later.knew or earlier.edit["id"] in later.edit.get("after", [])
+    return (earlier.seen_at is not None and earlier.seen_at <= later.knew) or earlier.edit["id"] in later.edit.get("after", [])
 
 
 def _replaces(removal: Json, part: Json) -> bool:

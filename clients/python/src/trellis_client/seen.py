@@ -25,8 +25,9 @@ class Seen:
         """The caller also knows the edits that it has queued since."""
         return replace(viewed, entries=viewed.entries + self._since(viewed))
 
-    def note_queued(self, entry: Entry, viewed: Queue) -> None:
-        self._handover.note_entry(entry)
+    def note_queued(self, state: Queue, viewed: Queue) -> None:
+        """The last entry is the caller's."""
+        self._handover.note_entry(entry := state.entries[-1], state)
         # What it spares, the caller has not been shown.
         self._own = [*self._since(viewed), replace(entry, spared={}, spared_texts=[])]
         if len(self._own) >= MAX_ENTRIES:

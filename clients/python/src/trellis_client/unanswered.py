@@ -22,6 +22,8 @@ class Entry:
     """Of its answer."""
     token: str = ""
     """Of its answer."""
+    seen_at: int | None = None
+    """From this answer on the session has seen it. One that it knows only from a list has none: the list's token names that."""
 
 
 class Unanswered:

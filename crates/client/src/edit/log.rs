@@ -7,6 +7,7 @@ use trellis_api::request::Call;
 
 use super::unanswered::{Unanswered, UnansweredEdits};
 use super::under_way::UnderWay;
+use crate::parts::sees_nothing;
 use crate::terms::Generation;
 use crate::{CallExt, call};
 
@@ -47,6 +48,8 @@ pub(crate) struct Answered {
     pub entry: Entry,
     pub number: u64,
     pub token: String,
+    /// From this answer on the session has seen it. One that it knows only from a list has none: the list's token names that.
+    pub seen_at: Option<u64>,
 }
 
 impl Entry {
@@ -79,7 +82,8 @@ impl Log {
         if !self.numbers.contains_key(entry.id()) {
             self.answers += 1;
             self.numbers.insert(entry.id().into(), self.answers);
-            self.answered.push_back(Answered { entry, number: self.answers, token: token.into() });
+            let seen_at = (!sees_nothing(token)).then_some(self.answers);
+            self.answered.push_back(Answered { entry, number: self.answers, token: token.into(), seen_at });
         }
         if self.answered.len() > MAX_ANSWERED
             && let Some(oldest) = self.answered.pop_front()
@@ -127,13 +131,28 @@ impl Log {
     }
 
     fn answered(&self, id: &str) -> Option<&Answered> {
-        self.answered.get(self.answered.binary_search_by_key(self.numbers.get(id)?, |it| it.number).ok()?)
+        self.answered.get(self.index_of(id)?)
+    }
+
+    fn index_of(&self, id: &str) -> Option<usize> {
+        self.answered.binary_search_by_key(self.numbers.get(id)?, |it| it.number).ok()
+    }
+
+    pub fn note_seen(&mut self, id: &str) {
+        if let Some(at) = self.index_of(id) {
+            self.answers += 1;
+            self.answered[at].seen_at.get_or_insert(self.answers);
+        }
     }
 
     /// The latest first.
     pub fn answers_about(&self, edit: &Call) -> impl Iterator<Item = &str> {
         let items = super::items(edit);
-        self.answered.iter().rev().filter(move |it| it.entry.is_about(&items)).map(|it| &*it.token)
+        self.answered
+            .iter()
+            .rev()
+            .filter(move |it| it.seen_at.is_some() && it.entry.is_about(&items))
+            .map(|it| &*it.token)
     }
 
     pub fn is_of_caller(&self, call: &UnderWay) -> bool {

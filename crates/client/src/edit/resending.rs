@@ -52,6 +52,7 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
             match ended.result {
                 Ok(answer) => {
                     let token = match call::token_of(&answer) {
+                        token if old.seen_at.is_none() => needs_of(token),
                         token if sees_nothing(&old.token) => joined([needs_of(token), edit_of(token)]),
                         token => token.into(),
                     };
@@ -129,7 +130,7 @@ fn copy_of(old: &Answered, answered_ids: &HashSet<&str>, resent: &ByItem, latest
 }
 
 fn has_seen(later: &Answered, earlier: &Answered) -> bool {
-    earlier.number <= later.entry.knew
+    earlier.seen_at.is_some_and(|it| it <= later.entry.knew)
         || call::after(&later.entry.edit).iter().any(|id| id == earlier.entry.id())
 }
 

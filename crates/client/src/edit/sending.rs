@@ -16,7 +16,7 @@ use super::under_way::UnderWay;
 use super::validity::is_valid;
 use crate::call::{self, Takes};
 use crate::client::{Ended, stopped};
-use crate::parts::{edit_of, joined, needs_of, sees_nothing};
+use crate::parts::{edit_of, joined, needs_of};
 use crate::past::MAX_TOKENS_SENT;
 use crate::terms::Terms;
 use crate::{CallExt, Error, Sent, Session};
@@ -157,7 +157,7 @@ fn stored_token(session: &Session, edit: &Call, latest: &str) -> Option<String> 
     let id = edit.id().filter(|_| call::takes(edit) != Takes::Nothing)?;
     let stored = session.past.replays(|it| it.stored_sight(id, &session.client.clock))?;
     let log = session.past.log();
-    let own = log.answers_about(edit).filter(|it| !sees_nothing(it)).take(MAX_TOKENS_SENT).map(edit_of);
+    let own = log.answers_about(edit).take(MAX_TOKENS_SENT).map(edit_of);
     Some(joined([stored, needs_of(latest)].into_iter().chain(own)))
 }
 
@@ -291,6 +291,7 @@ async fn send(
         Err(error) => return Err(error),
     };
     terms.has_seen = has_seen;
+    let knew = if sees_less { 0 } else { knew };
     // An answer stands only for the tokens that its request carried.
     let sent = if edit.token() == own { sent } else { Sent::default() };
     let Ended { call: mut edit, result, trail } = deliver(session, edit, terms).await;

@@ -14,6 +14,8 @@ use crate::parts::{edit_of, needs_of, sight_of};
 
 struct Known {
     entry: Entry,
+    /// The last state that had it, and so the entries that it names.
+    holder: Arc<Queue>,
     /// By which the session has seen it, once it is answered. It is empty if the session can only name it.
     token: Option<String>,
 }
@@ -55,15 +57,24 @@ impl Handover {
             past.drop_sights(&covered);
         }
         self.viewed = queue.clone();
-        queue.entries.iter().for_each(|entry| self.note_entry(entry));
+        queue.entries.iter().for_each(|entry| self.note_entry(entry, queue));
         self.note_state(queue);
     }
 
-    pub fn note_entry(&mut self, entry: &Entry) {
-        self.known.entry(entry.number).or_insert_with(|| Known { entry: entry.clone(), token: None });
+    pub fn note_entry(&mut self, entry: &Entry, queue: &Arc<Queue>) {
+        self.known.entry(entry.number).or_insert_with(|| Known {
+            entry: entry.clone(),
+            holder: queue.clone(),
+            token: None,
+        });
     }
 
-    pub fn note_state(&mut self, queue: &Queue) {
+    pub fn note_state(&mut self, queue: &Arc<Queue>) {
+        for entry in &queue.entries {
+            if let Some(known) = self.known.get_mut(&entry.number) {
+                (known.entry, known.holder) = (entry.clone(), queue.clone());
+            }
+        }
         let ids = HashMap::<u64, &str>::from_iter(queue.ids());
         let pending = HashSet::<u64>::from_iter(queue.pending().map(|it| it.number));
         self.drop_unless(|number| ids.contains_key(number));
@@ -72,14 +83,14 @@ impl Handover {
         {
             known.entry.id = ids[number].into();
             self.session.past.log().known_queued.insert(known.entry.id.clone());
-            known.token = (!pending.contains(number)).then(|| hand_over(&self.session, &known.entry, queue));
+            known.token = (!pending.contains(number)).then(|| hand_over(&self.session, known, queue));
         }
     }
 
     /// Gives their tokens.
     fn drop_unless(&mut self, stays: impl Fn(&u64) -> bool) -> HashSet<String> {
         let mut log = self.session.past.log();
-        let forget = |(_, Known { entry, token })| {
+        let forget = |(_, Known { entry, token, .. })| {
             log.known_queued.remove(&entry.id);
             token.inspect(|_| _ = log.unanswered.remove(&entry.id))
         };
@@ -87,9 +98,9 @@ impl Handover {
     }
 }
 
-fn hand_over(session: &Session, entry: &Entry, queue: &Queue) -> String {
+fn hand_over(session: &Session, Known { entry, holder, .. }: &Known, queue: &Queue) -> String {
     let mut log = session.past.log();
-    let sealed = || log::Entry { edit: queue.sealed(&session.list, entry).into(), knew: 0 };
+    let sealed = || log::Entry { edit: queue.sealed_from(&session.list, entry, holder).into(), knew: 0 };
     if let Some(stored) =
         queue.answers.get(&entry.id).filter(|it| !it.is_empty() && log.answer_to(&entry.id).is_none())
     {
@@ -97,6 +108,7 @@ fn hand_over(session: &Session, entry: &Entry, queue: &Queue) -> String {
     }
     if let Some(token) = log.answer_to(&entry.id).map(edit_of) {
         session.past.see(&token);
+        log.note_seen(&entry.id);
         return token;
     }
     // Another process had the answer, too long ago.

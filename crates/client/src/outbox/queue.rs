@@ -321,6 +321,14 @@ impl Queue {
         needed
     }
 
+    /// For an entry of an earlier state, which may name others that a list has since replaced.
+    pub fn sealed_from(&self, list: &str, entry: &Entry, holder: &Queue) -> Call {
+        let named = BTreeSet::from_iter(holder.before(entry).map(|it| it.number));
+        let mut entry = entry.clone();
+        entry.after.extend(self.done.iter().filter(|it| named.contains(&it.number)).map(|it| it.id.clone()));
+        self.sealed(list, &entry)
+    }
+
     /// The entries that it names.
     fn before<'a>(&'a self, entry: &Entry) -> impl Iterator<Item = &'a Entry> {
         let is_seen =

@@ -35,10 +35,10 @@ impl Seen {
     }
 
     /// The last entry of `queue` is the caller's.
-    pub fn note_queued(&mut self, queue: &Queue, viewed: &Queue) {
+    pub fn note_queued(&mut self, queue: &Arc<Queue>, viewed: &Queue) {
         self.own.retain(|entry| entry.number > viewed.queued);
         if let Some(mut entry) = queue.entries.last().cloned() {
-            self.handover.note_entry(&entry);
+            self.handover.note_entry(&entry, queue);
             // What it spares, the caller has not been shown.
             (entry.spared, entry.spared_texts) = Default::default();
             self.own.push(entry);
