@@ -12,7 +12,8 @@ It [named that call](bug-prepared-edit-missed-a-call-under-way.md), whose body o
 
 ## Fix
 
-The text carries the plain calls that it names, with its own writer. They are sent if a node lacks them.
+The text carries the plain calls that it names. They are sent if a node lacks them.
+At first they took the text's writer, and so counted twice at a node of format 4. `afterfix-50` shows that.
 
 ## Test
 

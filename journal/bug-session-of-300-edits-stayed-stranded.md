@@ -13,6 +13,7 @@ The log kept 256, and planning a rescue took the square of their number.
 ## Fix
 
 The log keeps 10,000, a rescue indexes them by item, and 256 go at a time.
+At first a rescue then never got past 1,500 old edits that every replica had, as `afterfix-52` showed. So the first rescue leaves out those over a minute old, but for the last 256, and expired ones count as progress.
 A session that has read another's edit behind the cut stays stranded. Its claim must see that edit, and no node in reach nor the library has it. `forget` is the way on.
 
 ## Test

@@ -78,15 +78,15 @@ export class Clock {
 
   /** Whether an id that we made then would now be given quite another time. */
   hasMovedSince(id: string, made: Moment): boolean {
-    return Math.abs(this.#ageOf(id) - made.ageMs) > TOLERANCE_MS;
+    return Math.abs(this.ageOf(id) - made.ageMs) > TOLERANCE_MS;
   }
 
   /** Both an id's time and this device's are cut down to the millisecond. */
   predates(id: string, moment: Moment): boolean {
-    return this.#ageOf(id) - 1 > moment.ageMs;
+    return this.ageOf(id) - 1 > moment.ageMs;
   }
 
-  #ageOf(id: string): number {
+  ageOf(id: string): number {
     return this.now() - unixMsOf(id);
   }
 

@@ -5,7 +5,7 @@ import type { Answered } from "./log.js";
 import type { Answer } from "./wire.js";
 import { editOf, joined, needsNothing, needsOf, sightOf } from "./parts.js";
 import { MAX_TOKENS_SENT, NOTHING_SENT, type Carried, type Past } from "./past.js";
-import { ByItem, copyOf, isReplaced, takeIndependent, tokenOfCopy } from "./resending.js";
+import { ByItem, MAX_TOGETHER, copyOf, isReplaced, takeIndependent, tokenOfCopy } from "./resending.js";
 import type { Call, Cluster, EditCall } from "./retry.js";
 import { MAX_AFTER, isAbout, isSameChange, itemsOf, limitedToSeen, parse, takes, toText, type Sealed } from "./sealed.js";
 import type { Entry } from "./unanswered.js";
@@ -14,6 +14,7 @@ import { isValid } from "./validity.js";
 /** An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them. */
 const MAX_ROUNDS = 3;
 const MAX_CARRIED = 64;
+const SPREAD_MS = 60_000;
 
 /** After these an edit would fail in the same way for ever, so the next call under its id starts afresh. */
 const startsAfresh = (code: Code): boolean => code === "stale_token" || code === "session_lost";
@@ -101,7 +102,10 @@ export class Editor {
     const [copies, ids] = [this.past.log.copiesUnder(latest), new Set(answered.map(({ edit }) => edit.id))];
     const removals = new ByItem(answered.filter(({ edit }) => takes(edit) === "all").reverse());
     const resent = new ByItem(answered.filter(({ edit }) => copies.has(edit.id)));
-    const left = answered.filter((entry) => !copies.has(entry.edit.id) && !isReplaced(entry, removals));
+    // A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
+    const spread = new Set(answered.slice(0, -MAX_TOGETHER).filter(({ edit }) => !this.past.log.wasResent && this.cluster.clock.ageOf(edit.id) > SPREAD_MS));
+    for (const { token } of spread) tokens.push(token);
+    const left = answered.filter((entry) => !spread.has(entry) && !copies.has(entry.edit.id) && !isReplaced(entry, removals));
     while (left.length > 0) {
       const together = takeIndependent(left);
       const send = async (old: Answered) => ({ old, end: await this.#deliver(stranded.aside(copyOf(old, ids, resent, latest))).catch(asFailure) });
@@ -111,7 +115,7 @@ export class Editor {
           resent.add(old);
         } else if (end.code === "id_expired" || end.unixMs) {
           // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-          tokens.push(old.token);
+          copies.set(old.edit.id, old.token);
         } else {
           return "";
         }
@@ -119,6 +123,7 @@ export class Editor {
     }
     const all = copies.size > 0 ? [...tokens, ...copies.values(), ...sightOf(latest).split(",").filter(needsNothing)] : [];
     copies.clear();
+    this.past.log.wasResent = true;
     return joined(all);
   }
 
@@ -185,11 +190,11 @@ export class Editor {
   }
 
   /** The texts of the plain calls that a prepared edit names. After a crash, nobody else could send those. */
-  #unstored({ after = [], writer }: Sealed, calls: readonly EditCall[]): string[] {
+  #unstored({ after = [] }: Sealed, calls: readonly EditCall[]): string[] {
     const { unanswered } = this.past.log;
     const failed = after.filter((id) => unanswered.unstored.has(id)).map((id) => this.#withCluster(unanswered.get(id)!.edit));
     const plain = calls.filter(({ isSealed }) => !isSealed).slice(-MAX_CARRIED);
-    return [...failed, ...plain.map((call) => this.#sealedNow(call))].slice(-MAX_CARRIED).map((edit) => toText({ ...edit, writer }));
+    return [...failed, ...plain.map((call) => this.#sealedNow(call))].slice(-MAX_CARRIED).map(toText);
   }
 
   #unpack({ earlier, ...edit }: Sealed): Sealed {

@@ -17,6 +17,7 @@ export type Answered = Entry & Answer & { seenAt?: number };
 
 export class Log {
   answers = 1;
+  wasResent = false;
   readonly unanswered = new Unanswered();
   /** In the order of their answers, until a majority is known to have them. */
   readonly #answered = new Map<string, Answered>();
@@ -109,7 +110,7 @@ export class Log {
 
   /** An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name. */
   noteAgreed(answers: number): void {
-    this.#kept = this.#keptSince(answers);
+    [this.#kept, this.wasResent] = [this.#keptSince(answers), false];
     if (this.#unknownUntil <= answers) this.#unknownUntil = 0;
     for (const [id, { number, edit }] of this.#answered) {
       if (number > answers) break;

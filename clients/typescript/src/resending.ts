@@ -7,7 +7,7 @@ import type { Answered } from "./log.js";
 import { editOf, joined, needsOf, seesNothing, whole } from "./parts.js";
 import { MAX_AFTER, isAbout, itemsOf, partsOf, takes, type Part, type Sealed } from "./sealed.js";
 
-const MAX_TOGETHER = 256;
+export const MAX_TOGETHER = 256;
 
 export class ByItem {
   readonly #entries = new Map<string, Answered[]>();

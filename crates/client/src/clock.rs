@@ -99,7 +99,7 @@ impl Clock {
         parse_id(id).is_some_and(|id| self.age_millis(id) - 1 > moment.age().as_millis() as i64)
     }
 
-    fn age_millis(&self, id: Uuid) -> i64 {
+    pub fn age_millis(&self, id: Uuid) -> i64 {
         self.now_millis() - (id.as_u128() >> 80) as i64
     }
 

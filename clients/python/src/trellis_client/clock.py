@@ -87,13 +87,13 @@ class Clock:
 
     def has_moved_since(self, id: str, made: Moment) -> bool:
         """Whether an id that we made then would now be given quite another time."""
-        return abs(self._age_of(id) - made.age()) > TOLERANCE_SECONDS
+        return abs(self.age_of(id) - made.age()) > TOLERANCE_SECONDS
 
     def predates(self, id: str, moment: Moment) -> bool:
         """An id's time is cut down to the millisecond."""
-        return self._age_of(id) - 0.001 > moment.age()
+        return self.age_of(id) - 0.001 > moment.age()
 
-    def _age_of(self, id: str) -> float:
+    def age_of(self, id: str) -> float:
         return self._now() - millis_of(id) / 1000
 
     def _now(self) -> float:

@@ -9,7 +9,7 @@ from .errors import Failed, Oversize
 from .forks import PerProcess
 from .parts import edit_of, joined, needs_nothing, needs_of, sight_of
 from .past import MAX_TOKENS_SENT, NOTHING_SENT, Past
-from .resending import ByItem, copy_of, is_replaced, take_independent, token_of_copy
+from .resending import MAX_TOGETHER, ByItem, copy_of, is_replaced, take_independent, token_of_copy
 from .retry import Call, Cluster
 from .sealed import (
     MAX_AFTER,
@@ -29,6 +29,7 @@ from .wire import Json
 # An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them.
 MAX_ROUNDS = 3
 MAX_CARRIED = 64
+SPREAD_SECONDS = 60
 # After these an edit would fail in the same way for ever, so the next call under its id starts afresh.
 STARTS_AFRESH = frozenset(["stale_token", "session_lost"])
 # No copy of an edit that is refused so can count, and yet a node would wait for it. It does not wait for an expired id.
@@ -103,6 +104,10 @@ class Editor:
         removals = ByItem(entry for entry in answered if takes(entry.edit) == "all")
         resent = ByItem(entry for entry in answered if entry.edit["id"] in copies)
         left = [entry for entry in answered if entry.edit["id"] not in copies and not is_replaced(entry, removals)]
+        if not self._past.get().log.was_resent:
+            # A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
+            spread = {it.number: it.token for it in answered[:-MAX_TOGETHER] if self._cluster.clock.age_of(it.edit["id"]) > SPREAD_SECONDS}
+            left, tokens = [it for it in left if it.number not in spread], [*tokens, *spread.values()]
         while together := take_independent(left):
             sending = (self._deliver(stranded.aside(copy_of(old, ids, resent, latest))) for old in together)
             for old, end in zip(together, await asyncio.gather(*sending, return_exceptions=True), strict=True):
@@ -113,11 +118,12 @@ class Editor:
                     raise end
                 elif end.code == "id_expired" or end.unix_millis:
                     # So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-                    tokens.append(old.token)
+                    copies[old.edit["id"]] = old.token
                 else:
                     return ""
         new = joined([*tokens, *copies.values(), *filter(needs_nothing, sight_of(latest).split(","))]) if copies else ""
         copies.clear()
+        self._past.get().log.was_resent = True
         return new
 
     async def _send(self, past: Past, call: Call, is_sealed: bool) -> None:
@@ -197,7 +203,7 @@ class Editor:
         failed = [self._with_cluster(it.edit) for id in edit.get("after", []) if id in unanswered.unstored and (it := unanswered.get(id))]
         plain = [call for call in calls if not call.is_sealed]
         earlier = failed + [self._sealed_now(past, call) for call in plain[-MAX_CARRIED:]]
-        return [to_text({**it, "writer": edit.get("writer")}) for it in earlier[-MAX_CARRIED:]]
+        return [to_text(it) for it in earlier[-MAX_CARRIED:]]
 
     def _unpack(self, prepared: Edit) -> Edit:
         log, (edit, earlier) = self._past.get().log, split_earlier(prepared)

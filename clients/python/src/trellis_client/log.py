@@ -14,6 +14,7 @@ MAX_KEPT_TOKENS = 64
 class Log:
     def __init__(self, resumed: str) -> None:
         self._answers = 1
+        self.was_resent = False
         self.unanswered = Unanswered()
         # In the order of their answers, until a majority is known to have them.
         self._answered: OrderedDict[str, Entry] = OrderedDict()
@@ -105,7 +106,7 @@ class Log:
 
     def note_agreed(self, answers: int) -> None:
         """An ordered operation has seen the answers up to this number, so a majority has those edits and all they name."""
-        self._kept = self._kept_since(answers)
+        self._kept, self.was_resent = self._kept_since(answers), False
         if self._unknown_until <= answers:
             self._unknown_until = 0
         for agreed in [entry.edit for entry in self._answered.values() if entry.number <= answers]:

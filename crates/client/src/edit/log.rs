@@ -23,6 +23,7 @@ pub(crate) struct Log {
     pub known_queued: HashSet<String>,
     /// Besides what an outbox has queued.
     pub may_have_edited: bool,
+    pub was_resent: bool,
     /// In the order of their answers, until a majority is known to have them.
     answered: VecDeque<Answered>,
     /// The numbers of those, by id.
@@ -200,6 +201,7 @@ impl Log {
     /// An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name.
     pub fn note_agreed(&mut self, answers: u64) {
         self.kept.retain(|(number, _)| *number > answers);
+        self.was_resent = false;
         self.unknown_until.take_if(|number| *number <= answers);
         for agreed in self.answered.drain(..self.answered.partition_point(|it| it.number <= answers)) {
             self.numbers.remove(agreed.entry.id());

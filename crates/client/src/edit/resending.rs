@@ -12,11 +12,13 @@ use trellis_api::{BatchEdit, ErrorCode, Op};
 use super::delivery::deliver;
 use super::log::Answered;
 use super::unanswered::MAX_AFTER;
+use crate::clock::parse_id;
 use crate::parts::{edit_of, joined, needs_nothing, needs_of, sees_nothing, sight_of, whole};
 use crate::terms::Terms;
 use crate::{Session, call};
 
 const MAX_ROUNDS: usize = 3;
+const SPREAD_MILLIS: i64 = 60_000;
 const MAX_TOGETHER: usize = 256;
 
 /// Says whether the session has a new token. `terms` are those of the call that got `session_unreachable`.
@@ -43,6 +45,16 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
     let (resent, mut left): (Vec<_>, Vec<_>) =
         answered.iter().partition(|old| copies.contains_key(old.entry.id()));
     left.retain(|old| !is_replaced(old, &removals));
+    if !session.past.log().was_resent {
+        // A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
+        let is_old = |it: &&Answered| {
+            parse_id(it.entry.id()).is_some_and(|id| session.client.clock.age_millis(id) > SPREAD_MILLIS)
+        };
+        let earlier = answered[..answered.len().saturating_sub(MAX_TOGETHER)].iter();
+        let spread = BTreeMap::from_iter(earlier.filter(is_old).map(|it| (it.number, it.token.clone())));
+        left.retain(|it| !spread.contains_key(&it.number));
+        tokens.extend(spread.into_values());
+    }
     let mut resent = ByItem::of(resent);
     while !left.is_empty() {
         let together = take_independent(&mut left);
@@ -61,7 +73,7 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
                 }
                 // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
                 Err(error) if error.code() == ErrorCode::IdExpired || error.last().unix_millis > 0 => {
-                    tokens.push(old.token.clone());
+                    copies.insert(old.entry.id().into(), old.token.clone());
                 }
                 Err(_) => {
                     *session.past.log().copies_under(&latest) = copies;
@@ -71,6 +83,7 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
         }
     }
     session.past.log().copies_under(&latest).clear();
+    session.past.log().was_resent = true;
     (!copies.is_empty()).then(|| {
         tokens.extend(copies.into_values());
         tokens.extend(sight_of(&latest).split(',').filter(|it| needs_nothing(it)).map(String::from));

@@ -72,11 +72,7 @@ fn unstored(session: &Session, log: &Log, edit: &Call, cluster: &str) -> Vec<Str
         log.under_way.values().filter(|it| !it.is_sealed).filter_map(|it| sealed_now(session, log, it));
     let earlier = Vec::from_iter(failed.chain(plain.filter(|it| named.iter().any(|id| it.id() == Some(id)))));
     let excess = earlier.len().saturating_sub(MAX_CARRIED);
-    let to_text = |mut it| {
-        call::set_writer(&mut it, call::writer(edit).into());
-        sealed::to_text(&it, cluster)
-    };
-    earlier.into_iter().skip(excess).map(to_text).collect()
+    earlier.into_iter().skip(excess).map(|it| sealed::to_text(&it, cluster)).collect()
 }
 
 /// Keeps the calls that a prepared edit carries, in case a node lacks them.
