@@ -14,6 +14,7 @@ It [named that call](bug-prepared-edit-missed-a-call-under-way.md), whose body o
 
 The text carries the plain calls that it names. They are sent if a node lacks them.
 At first they took the text's writer, and so counted twice at a node of format 4. `afterfix-50` shows that.
+Such a node also waits for one that has expired, so that leaves the `after`, as the last release never named it.
 
 ## Test
 

@@ -262,7 +262,8 @@ export class Editor {
       const aside = call.aside(notAfter(entry.edit, spent), entry.doubt);
       const end = await this.cluster.sendEdit(aside, this.path, "behind").catch(asFailure);
       if (end instanceof Failed) {
-        if (isNeverTaken(end)) spent.add(aside.id);
+        // A node of format 4 waits for a carried call that has expired.
+        if (isNeverTaken(end) || (end.code === "id_expired" && entry.isRefused && !entry.edit.writer)) spent.add(aside.id);
         continue;
       }
       call.node = aside.node;

@@ -19,6 +19,7 @@ export class Handover {
   #viewed = new Queue();
   readonly #known = new Map<number, Known>();
   #kept = "";
+  #timesForgotten = 0;
 
   constructor(
     readonly name: string,
@@ -37,6 +38,10 @@ export class Handover {
   }
 
   noteView(state: Queue): void {
+    if (this.#timesForgotten !== this.past.timesForgotten) {
+      [this.#timesForgotten, this.#viewed] = [this.past.timesForgotten, new Queue()];
+      for (const number of this.#known.keys()) this.#drop(number);
+    }
     if (state === this.#viewed) return;
     if (state.token && state.token !== this.#viewed.token) {
       const present = new Set(state.entries.map(({ number }) => number));

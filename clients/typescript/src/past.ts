@@ -43,6 +43,8 @@ export class Past {
   hasSeen: boolean;
   /** How many lists the caller has got from the session, rather than from an outbox. */
   listsGiven = 0;
+  /** By the caller's wish. */
+  timesForgotten = 0;
   /** In the order of the marks. */
   #marks = new Map<string, number>();
   #mark = NOTHING_SENT;

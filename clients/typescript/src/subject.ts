@@ -94,6 +94,7 @@ export abstract class Subject {
   forget(): void {
     this.#past.lose();
     this.#past.log.clear();
+    this.#past.timesForgotten += 1;
   }
 
   /**

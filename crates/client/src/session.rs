@@ -73,6 +73,7 @@ impl Session {
     /// After `session_lost` it has done so by itself.
     pub fn forget(&self) {
         self.past.forget();
+        self.past.log().times_forgotten += 1;
     }
 
     /// Names the session to the observer. Unique in this process.

@@ -9,7 +9,14 @@ from .errors import Failed, Oversize
 from .forks import PerProcess
 from .parts import edit_of, joined, needs_nothing, needs_of, sight_of
 from .past import MAX_TOKENS_SENT, NOTHING_SENT, Past
-from .resending import MAX_TOGETHER, ByItem, copy_of, is_replaced, take_independent, token_of_copy
+from .resending import (
+    MAX_TOGETHER,
+    ByItem,
+    copy_of,
+    is_replaced,
+    take_independent,
+    token_of_copy,
+)
 from .retry import Call, Cluster
 from .sealed import (
     MAX_AFTER,
@@ -279,7 +286,8 @@ class Editor:
                     token = needs_of(token) if aside.id in past.known_queued else token
                     await past.edit_answered(NOTHING_SENT, token, aside.edit, entry.knew, is_aside=True)
             except Failed as failure:
-                if _is_never_taken(failure):
+                # A node of format 4 waits for a carried call that has expired.
+                if _is_never_taken(failure) or (failure.code == "id_expired" and entry.is_refused and not entry.edit.get("writer")):
                     void.add(aside.id)
         call.edit = _not_after(call.edit, void)
 

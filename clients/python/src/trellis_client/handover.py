@@ -26,7 +26,7 @@ class Handover:
         self._name, self._past = name, past
         self._viewed = Queue()
         self._known: dict[int, Known] = {}
-        self._kept = ""
+        self._kept, self._times_forgotten = "", past.times_forgotten
 
     def note_found(self, session: str, edits: set[str] | None) -> None:
         """Another process has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself."""
@@ -37,6 +37,10 @@ class Handover:
             self._past.resent(NOTHING_SENT, needs)
 
     def note_view(self, state: Queue) -> None:
+        if self._times_forgotten != self._past.times_forgotten:
+            self._times_forgotten, self._viewed = self._past.times_forgotten, Queue()
+            for number in list(self._known):
+                self._drop(number)
         if state is self._viewed:
             return
         if state.token not in ("", self._viewed.token):

@@ -43,6 +43,8 @@ class Past:
         self.replays = Replays(resumed)
         for token in filter(None, resumed.split(",")):
             self._take(NOTHING_SENT, token, shows_list=False)
+        self.times_forgotten = 0
+        """By the caller's wish."""
         self.lists_given = 0
         """How many lists the caller has got from the session, rather than from an outbox."""
         self.log, self.order = Log(resumed), Order()

@@ -52,6 +52,7 @@ class Subject:
         After `session_lost` it has done so by itself.
         """
         self._past.get().forget()
+        self._past.get().times_forgotten += 1
 
     async def send(self, prepared: str) -> Edited:
         """Sends what `prepare` gave, in any process and any library.

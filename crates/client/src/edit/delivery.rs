@@ -51,6 +51,13 @@ async fn deliver_earlier(session: &Session, edit: &mut Call, terms: &mut Terms) 
                 }
             }
             Err(error) if is_never_taken(&ended.call, error.last().code()) => void.push(id),
+            // A node of format 4 waits for a carried call that has expired.
+            Err(error)
+                if error.last().code() == ErrorCode::IdExpired && call::writer(&ended.call).is_empty() =>
+            {
+                let is_carried = session.past.log().unanswered.get(&id).is_some_and(|it| it.is_refused);
+                void.extend(is_carried.then_some(id));
+            }
             Err(_) => {}
         }
     }

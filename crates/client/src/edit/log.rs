@@ -24,6 +24,8 @@ pub(crate) struct Log {
     /// Besides what an outbox has queued.
     pub may_have_edited: bool,
     pub was_resent: bool,
+    /// By the caller's wish.
+    pub times_forgotten: u64,
     /// In the order of their answers, until a majority is known to have them.
     answered: VecDeque<Answered>,
     /// The numbers of those, by id.

@@ -25,11 +25,18 @@ pub(super) struct Handover {
     viewed: Arc<Queue>,
     known: BTreeMap<u64, Known>,
     kept: String,
+    times_forgotten: u64,
 }
 
 impl Handover {
     pub fn new(session: Session) -> Self {
-        Self { session, viewed: Arc::default(), known: BTreeMap::new(), kept: String::new() }
+        Self {
+            session,
+            viewed: Arc::default(),
+            known: BTreeMap::new(),
+            kept: String::new(),
+            times_forgotten: 0,
+        }
     }
 
     /// Another process has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself.
@@ -43,6 +50,11 @@ impl Handover {
     }
 
     pub fn note_view(&mut self, queue: &Arc<Queue>) {
+        let times_forgotten = self.session.past.log().times_forgotten;
+        if std::mem::replace(&mut self.times_forgotten, times_forgotten) != times_forgotten {
+            self.viewed = Arc::default();
+            self.drop_unless(|_| false);
+        }
         if Arc::ptr_eq(queue, &self.viewed) {
             return;
         }

@@ -106,7 +106,7 @@ async fn follow_until_queued(shared: &Arc<Shared>, began: &Queue) -> Result<(), 
     // A cluster with another secret cannot tell the old one's tokens from forged ones.
     let forget_if_foreign = |error: &Error| {
         if is_replaced && error.code() == ErrorCode::Invalid {
-            shared.session.forget();
+            shared.session.past.forget();
         }
     };
     // Also a list that looks the same: an edit under the older token would not take what the view shows.
