@@ -6,6 +6,7 @@ A model testing the operator's tools found it. A repeat of an erased add counted
 
 **Fix.** Masked ids count as forgotten, and are bequeathed. They may be young, so every unknown id is now looked up in the bequests. An erase leaves those rows, which hold no text of a client's.
 Taking them in at the erase would not do: a repeat that one replica had merged before would stand there, and be spent at the others.
+An erased removal that still waits for an add cannot come either, so that list is in doubt.
 
 **Cost.** One more lookup for an edit with a young id.
 

@@ -6,8 +6,8 @@ Its author had listed it as a known issue. An add that was sent to both historie
 
 **Fix.** The two memories are compared with each other (`items/import/repeats.rs`). A writer's id or number in both is one edit. If only 16 bits or a watermark fit, the object is in doubt, and `--count-possible-repeats` overrules that.
 
-Ids that nodes made have one watermark, which any two histories share. They are doubted like the rest only while one side still has the id's time.
+Ids that nodes made have only a watermark. So if both sides have collected some, and the cluster has edits of its own among its collected ones, every old row that only one side has is in doubt.
 
-**Cost.** More doubts where both sides have collected edits of format 4.
+**Cost.** More doubts where both sides have collected edits of format 4, or edits that came without an id.
 
 **Tests.** `imports.rs`, and `import_search.rs`.

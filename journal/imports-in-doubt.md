@@ -52,5 +52,4 @@ It sums after 2 edits in half its runs and uses the restored object freely, and 
 
 ## What is left
 
-- An edit counts twice if a node made its id, a client sent that id to the other history, and both have collected it. [Why](bug-import-counts-a-collected-repeat.md).
 - Whether the cluster's steps are a start of the folder's goes by the ids' intervals. If both served at once, a counter's own take may be missed.

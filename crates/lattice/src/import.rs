@@ -89,7 +89,7 @@ pub enum Doubt {
     Steps,
     #[error("the two sides come from different migrations, and it is not known what those share")]
     Migration,
-    #[error("a checkout on one side has left a decrease waiting for an add")]
+    #[error("a checkout or erase on one side has left an edit waiting for an add that it saw")]
     Carried,
     #[error("a folder that was in doubt may have removed, bought or claimed these edits")]
     Earlier,

@@ -175,6 +175,10 @@ impl Ids {
         EditId(Mark::of(id, 0).0)
     }
 
+    pub fn has_nodes_ids(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.nodes_ids_before > 0)
+    }
+
     /// Whether it knows some ids that clients made by nothing but their times.
     pub fn has_stretches(&self) -> bool {
         self.0.as_ref().is_some_and(|it| !it.stretches.is_empty())

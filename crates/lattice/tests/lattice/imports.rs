@@ -66,9 +66,12 @@ fn an_edit_keeps_its_dot_though_the_shard_has_later_edits_of_its_origin_than_the
 #[test]
 fn a_removal_takes_what_its_own_retirement_stood_for_and_not_the_clusters() {
     let mut folder = Replica::list(1);
-    change(&mut folder, "milk", 5);
+    let add = |list: &mut Replica, serial, by| {
+        list.submit(&sealed(serial, &[Edit::Change { item: "milk", by }]), &Token::default()).unwrap();
+    };
+    add(&mut folder, 1, 5);
     let mut live = fork(&folder);
-    change(&mut live, "milk", 1);
+    add(&mut live, 2, 1);
     restart(&mut live);
     restart(&mut folder);
     folder.plain(Edit::Remove { item: "milk" });
@@ -225,6 +228,7 @@ fn a_removed_edit_does_not_return_though_both_sides_have_collected_its_id() {
         (None, writer, 1, false, None),
         (Some(id(5, 5)), writer, 0, false, None),
         (Some(id(5, 5)), None, 0, false, Some(Doubt::Repeat)),
+        (Some(id(5, 5).made_by_a_node()), None, 0, false, Some(Doubt::Repeat)),
         (Some(id(5, 5)), writer, 0, true, Some(Doubt::Repeat)),
     ] {
         let request = EditRequest { edit: edit.clone(), id, writer, number, ..Default::default() };
@@ -255,4 +259,16 @@ fn a_set_in_a_sum_is_not_added_to_a_concurrent_set() {
     let lacked = try_import(&mut live, &folder, None);
     let is_named = lacked.doubt.is_some() || !lacked.withheld.is_empty();
     assert_eq!(live.shown().quantity("milk"), if is_named { 300 } else { 540 });
+}
+
+#[test]
+fn an_add_that_an_erased_removal_saw_does_not_come_from_another_folder() {
+    let [mut west, mut east, mut live] = [1, 2, 1000].map(Replica::list);
+    let add = sealed(1, &[Edit::Add { item: "milk", quantity: 1 }]);
+    let (accepted, _) = east.submit(&add, &Token::default()).unwrap();
+    let token = east.token_of_edit(Token::default(), &add, accepted);
+    west.submit(&sealed(2, &[Edit::Remove { item: "milk" }]), &token).unwrap();
+    decide(&mut west, Operation::Erase);
+    let doubts = [&west, &east].map(|folder| try_import(&mut live, folder, None).doubt);
+    assert_eq!(doubts, [Some(Doubt::Carried), Some(Doubt::Earlier)]);
 }

@@ -32,6 +32,7 @@ impl Repeats {
         let mut certain = BTreeSet::from_iter(own.shared_numbers(theirs).take(MAX_NUMBERS));
         let is_inexact = |it: &Forgotten| it.has_melted() || it.has_unlisted();
         let is_open = certain.len() == MAX_NUMBERS
+            || own.ids.has_nodes_ids() && theirs.ids.has_nodes_ids()
             || is_inexact(own) && is_inexact(theirs) && (own.has_melted() || theirs.has_melted());
         let mut possible = BTreeSet::new();
         for (one, other) in [(own, theirs), (theirs, own)] {

@@ -69,6 +69,19 @@ impl<'a> Side<'a> {
         self
     }
 
+    /// Whether an erased removal has seen an edit that is elsewhere. Its mask cannot come, so that edit would count.
+    pub fn has_waiting_mask(&self) -> bool {
+        let mut waits = false;
+        self.items.piles.visit(self.items.context(), None, |item, pile| {
+            let is_waiting = |Row { binding, .. }: Row| {
+                binding.awaits().any(|dot| dot.is_edit() && !self.is_certain_of(self.name(dot)))
+                    || binding.names().take(binding.order().awaited).any(|id| !self.items.has_row_with(id))
+            };
+            waits |= is_mask(item) && pile.rows().any(is_waiting);
+        });
+        waits
+    }
+
     /// Whether no collection has dropped any.
     pub fn has_every_row(&self) -> bool {
         self.items.settled().passed.is_empty() && self.items.seen.merged.retirements() == 0

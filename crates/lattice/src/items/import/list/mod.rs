@@ -68,6 +68,9 @@ impl<'a> Pair<'a> {
         has_later_round: bool,
         is_claimed: impl Fn(&[u8]) -> Claimed,
     ) -> Result<(Draft<'a>, Lacked), Doubt> {
+        if !self.kinship.has_their_steps && self.has_later_turns() && self.theirs.has_waiting_mask() {
+            return Err(Doubt::Carried);
+        }
         let mut names = BTreeSet::new();
         for items in [self.own.items, self.theirs.items] {
             items
