@@ -92,3 +92,34 @@ impl Relation {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "passes for one of the folder's")]
+fn known_issue_an_import_overlooks_a_take_from_while_both_histories_served() {
+    let head = |times: &[u64]| {
+        let mut head = Head::default();
+        times
+            .iter()
+            .for_each(|it| head.advance(crate::RequestId((u128::from(*it) << 80).to_be_bytes()), *it));
+        head
+    };
+    let foreign = Foreign {
+        key: Key::new(trellis_lattice::counter::KIND, "points"),
+        object: Vec::new(),
+        logged: None,
+        head: head(&[10, 20, 1000, 2000, 3000]),
+        memory: Memory::default(),
+        won: Vec::new(),
+        last_release: 0,
+    };
+    let relation = Relation {
+        history: 1,
+        is_same_history: false,
+        is_own_have_exact: true,
+        is_their_have_exact: true,
+        migration: Migration::Same,
+        counts_possible_repeats: false,
+    };
+    let kinship = relation.kinship(&head(&[15]), Memory::default(), &foreign, FORMAT_5);
+    assert!(!kinship.they_have_own_steps, "the cluster's own step passes for one of the folder's");
+}
