@@ -1,8 +1,9 @@
 //! Running the `trellis` binary as a user would.
 
-use std::io::Read;
+use std::io::read_to_string;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::thread::spawn;
 
 use serde_json::Value;
 
@@ -27,13 +28,13 @@ impl Run {
         Self(command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
     }
 
-    /// Its output must fit in a pipe.
+    /// Reads its output meanwhile, since `receipts --cursor` waits until that is taken.
     #[track_caller]
     pub fn wait(mut self) -> Ended {
+        let (stdout, stderr) = (self.0.stdout.take().unwrap(), self.0.stderr.take().unwrap());
+        let readers = [spawn(|| read_to_string(stdout)), spawn(|| read_to_string(stderr))];
         let status = eventually("the command ends", || self.0.try_wait().unwrap().ok_or("it is running"));
-        let (mut stdout, mut stderr) = (String::new(), String::new());
-        self.0.stdout.take().unwrap().read_to_string(&mut stdout).unwrap();
-        self.0.stderr.take().unwrap().read_to_string(&mut stderr).unwrap();
+        let [stdout, stderr] = readers.map(|it| it.join().unwrap().unwrap());
         Ended { code: status.code(), stdout, stderr }
     }
 }
