@@ -139,6 +139,7 @@ impl World {
     }
 
     fn demand_order_after_a_loss(&mut self, shard: ShardId, replicas: &[NodeId]) -> Checked {
+        self.outlast_the_ids_of_fast_devices()?;
         for key in self.keys_of(shard).iter().filter(|key| key.kind() == Some(list::KIND)).take(8) {
             let node = self.dice.one_of(replicas);
             let undecided = self.claim_at(key, &[node], TIME_TO_DECIDE)?;

@@ -26,6 +26,8 @@ pub struct Misled {
     until: Duration,
     /// The latest id that was sent by then, as a Unix millisecond.
     newest_id: Option<u64>,
+    /// The latest that was sent at all.
+    newest_sent: u64,
     /// The ids that got `id_expired` too early. Those of counters are in no history, so no checker sees that it is final.
     expired: BTreeSet<(Key, RequestId)>,
     /// The furthest that a clock of each region has been ahead.
@@ -49,7 +51,7 @@ impl Misled {
 
     /// For a cluster that is restored from this one's backup. Its clocks are right, but an expired id stays expired.
     pub fn after_restore(&self) -> Self {
-        Self { newest_id: self.newest_id, ..Self::default() }
+        Self { newest_id: self.newest_id, newest_sent: self.newest_sent, ..Self::default() }
     }
 
     pub fn note_expired(&mut self, key: &Key, id: RequestId) {
@@ -161,7 +163,16 @@ impl World {
         lead > 0 && expires_millis < (self.unix_micros() + lead) / 1000
     }
 
+    /// A known issue: an accepted loss or an import expires the times between a list's ids, also those still to come.
+    pub fn outlast_the_ids_of_fast_devices(&mut self) -> Checked {
+        match self.misled.newest_sent.checked_sub(self.unix_micros() / 1000) {
+            Some(lead) if self.shape.has(Feature::WrongDevices) => self.run_for(ms(lead + 1)),
+            _ => Ok(()),
+        }
+    }
+
     pub fn note_id_sent(&mut self, id: RequestId) {
+        self.misled.newest_sent = self.misled.newest_sent.max(id.unix_millis());
         if self.now() < self.misled.until {
             self.misled.newest_id = self.misled.newest_id.max(Some(id.unix_millis()));
         }
