@@ -13,6 +13,6 @@ The first three count in `entries_refused`, which fails any seed and has an aler
 
 **Tests.** `an_entry_that_cannot_be_read_lets_no_settlement_run_what_it_may_have_withdrawn`, `an_operation_does_not_run_without_edits_that_its_object_has_refused`, and `a_row_that_cannot_be_decoded_counts_as_lost_and_stops_nothing`.
 
-**Left.** An outcome's row, or the few numbers at the front of a list's, still stop the node if a scan cannot decode them. To make a hole of those, the store would have to record one for a single key. The bytes of an undecodable list are overwritten once it is repaired or edited.
+**Left.** The few numbers at the front of a list's row still stop the node if a scan cannot decode them. [An outcome's row no longer does](bug-unreadable-outcome-stopped-the-node.md). The bytes of an undecodable list are overwritten once it is repaired or edited.
 
 **Cost.** None while no error occurs.

@@ -8,6 +8,6 @@ Found by a model that reviewed the code.
 
 **Test.** `a_withdrawal_whose_turn_another_entry_has_taken_cancels_no_claim`.
 
-**Left.** If no entry has taken that turn, the withdrawal is obeyed and the claim runs one turn later. It may then see more edits than its answer did.
+**A second form.** If no entry had taken that turn, the withdrawal was obeyed and the claim ran one turn later, with more edits than its answer had seen. A withdrawal that no log shows to stand now gives its operation the stored outcome, or else leaves it in doubt. The test is `a_withdrawal_that_may_have_been_overwritten_gives_its_claim_no_new_outcome`.
 
 **Cost.** None.

@@ -17,7 +17,7 @@ const GOSSIP_TIMEOUT: Duration = Duration::from_secs(6);
 const WHAT_IT_DOES: &str = "\
 A list whose every copy is damaged answers with an error until this is run. It then goes on from the best that any
 replica still has, which may be an older state or nothing. Items that had been claimed may be won again, and a claim
-that is sent again may run again. If that is worse than going back in time everywhere, restore a backup instead.
+that is sent again gets id_expired. If that is worse than going back in time everywhere, restore a backup instead.
 
 A list that has lost only some edits serves without them, but no backup counts as whole until this is run.
 

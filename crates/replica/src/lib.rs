@@ -40,6 +40,7 @@ mod spread;
 pub mod store;
 mod wire;
 
+pub use crate::repair::lineage::lineage_of;
 pub use disk::backup;
 pub use disk::checkpoint::discard_shard;
 pub use disk::digest::{Digest, InMemory, Unstored, stored_frontier};

@@ -54,6 +54,7 @@
 //! | `lose-spare NODE` | takes the spare copy of its log's end too |
 //! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |
 //! | `checkpoint NODE…`, `rot-rows TEXT NODE…` | they write their stores; crashed nodes lose the blocks of their stores that have that text |
+//! | `garble TEXT NODE…` | running nodes store the outcomes that have that text again, cut short but with good checksums |
 //! | `rot-bases NODE` | a crashed node loses the first shard's record of progress, the older ones too, and no list |
 //! | `backup [falls short]` | takes one, which must have all that was acknowledged, or must say that it has not |
 //! | `election` | lets time pass until the moment at which another node leads |
@@ -377,6 +378,13 @@ impl Teller {
                 for name in nodes {
                     let is_rotten = self.world.rot_text(self.node(name)?, text);
                     demand!(is_rotten, "the story went otherwise", "{name} has not stored {text}");
+                }
+                return Ok(());
+            }
+            ["garble", text, nodes @ ..] => {
+                for name in nodes {
+                    let is_garbled = self.world.garble_outcomes(self.node(name)?, text)?;
+                    demand!(is_garbled, "the story went otherwise", "{name} has not stored {text}");
                 }
                 return Ok(());
             }

@@ -211,6 +211,10 @@ pub fn export<S: Store>(
     if flow.is_continue() {
         store.scan(Table::Outcomes, &first..&end, false, &mut |key, value| {
             let Some(name) = outcome_owner(key) else { return flow };
+            if !super::job::is_readable_outcome_row(key, value) {
+                flow = ControlFlow::Break(());
+                return flow;
+            }
             let (key, kept) = (Key::from_bytes(name).expect(WRITTEN), super::job::decode_outcome(value));
             // A later checkpoint may have added outcomes that the objects above do not have.
             if positions.get(&key).is_some_and(|position| kept.outcome.position <= *position) {

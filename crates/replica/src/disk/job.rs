@@ -7,6 +7,7 @@ use bytes::Bytes;
 use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 
+use super::readable::{ReadError, Readable};
 use crate::erasures::redact_stored;
 use crate::feed::{self, FeedScan};
 use crate::names::NameScan;
@@ -242,6 +243,25 @@ pub fn base_row(shard: ShardId, base: Vec<u8>) -> Row {
     Row { table: Table::Bases, key: object_key(shard, &[]), value: Some(base) }
 }
 
+/// Whether an outcome, or a row of their index, can be decoded. The feed's rows say all in their keys.
+pub fn is_readable_outcome_row(row_key: &[u8], value: &[u8]) -> bool {
+    let body = value.get(size_of::<u64>()..);
+    let is_index =
+        || row_key.iter().nth_back(size_of::<RequestId>()) == Some(&INDEX_MARK) && has_index_length(row_key);
+    match outcome_owner(row_key) {
+        Some(_) => body.is_some_and(|it| wire::decode::<Kept>(it).is_ok()),
+        None => !is_index() || body.is_some_and(|it| wire::decode::<u64>(it).is_ok()),
+    }
+}
+
+fn has_index_length(row_key: &[u8]) -> bool {
+    let named = row_key.get(size_of::<ShardId>()..).and_then(|it| it.split_first_chunk());
+    named.is_some_and(|(length, rest)| {
+        rest.len() == usize::from(u16::from_be_bytes(*length)) + 1 + size_of::<RequestId>()
+    })
+}
+
+/// For a row from a [`Readable`] store.
 pub fn decode_outcome(value: &[u8]) -> Kept {
     wire::decode(&value[size_of::<u64>()..]).expect("the store returns what was written to it")
 }
@@ -265,6 +285,13 @@ impl Job {
     }
 
     pub fn run<S: Store>(self, store: &S) -> Result<Done, S::Error> {
+        self.run_on(&Readable(store)).map_err(|error| match error {
+            ReadError::Store(error) => error,
+            ReadError::Unreadable(_) => unreachable!("no job fails for a hole"),
+        })
+    }
+
+    fn run_on<S: Store>(self, store: &S) -> Result<Done, S::Error> {
         let (shard, mut holes) = (self.shard, Vec::new());
         let result = match self.work {
             Work::Load(keys) => {

@@ -11,6 +11,7 @@ pub mod checkpoint;
 pub mod digest;
 pub mod job;
 pub mod pace;
+pub mod readable;
 pub mod record;
 pub mod recover;
 pub mod salvage;

@@ -9,7 +9,7 @@ use trellis_lattice::{Dot, Key, Object, Point, list};
 
 use super::Host;
 use super::kinship::Memory;
-use crate::disk::job::{decode_outcome, object_key, outcome_key};
+use crate::disk::job::{decode_outcome, is_readable_outcome_row, object_key, outcome_key};
 use crate::object::retired::Unspoken;
 use crate::object::slot::{Head, decode_row, decode_unspoken};
 use crate::object::task::Task;
@@ -202,8 +202,8 @@ impl<O: Object> Reading<O> {
         if key.kind() == Some(list::KIND) && head.position > 0 {
             object.view(Point::Agreed, &mut view);
             let (first, end) = (outcome_key(shard, &key, 0), outcome_key(shard, &key, head.position + 1));
-            store.scan_remains(Table::Outcomes, &first..&end, &mut |_, value| {
-                recent.push(decode_outcome(value).outcome);
+            store.scan_remains(Table::Outcomes, &first..&end, &mut |row, value| {
+                recent.extend(is_readable_outcome_row(row, value).then(|| decode_outcome(value).outcome));
                 ControlFlow::Continue(())
             })?;
             recent.sort_by_key(|it| std::cmp::Reverse(it.position));

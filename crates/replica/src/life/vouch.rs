@@ -82,20 +82,29 @@ impl Replica {
     /// An heir takes one all the same, if it has the promises of a last tenant that was a full member.
     fn vouchable_promises(&self) -> Option<(u64, LogEnd)> {
         let disk = self.standing.disk;
-        let promises =
-            if disk.founded { Some(Default::default()) } else { self.standing.unconfirmed_promises };
+        let promises = if disk.founded || self.has_restarted_unfounded() {
+            Some(Default::default())
+        } else {
+            self.standing.unconfirmed_promises
+        };
         let was_emptied = self.is_refilling() && !self.is_filling_a_new_seat();
         promises.filter(|_| disk.forgot.is_none() && !self.is_outrun() && !was_emptied)
     }
 
-    /// Whether it is refilling only because its seat has just passed to it. Any other refill shows that the disk has lost
+    /// Whether it is refilling only because its seat is new to it. Any other refill shows that the disk has lost
     /// something, and then no word is taken for the node's other shards either.
     pub fn is_filling_a_new_seat(&self) -> bool {
         let Some(me) = self.tenancy.seat else { return false };
         let has_counted = |known: &LastRejoined| known.has_tenancy(me, self.tenancy.since(me));
         let has_counted_on_another_disk = !has_counted(&self.standing.disk.last_rejoined)
             && self.standing.answers.iter().any(|(_, it)| has_counted(&it.last_rejoined));
-        self.is_refilling() && self.tenancy.tenant(me).succession.is_some() && !has_counted_on_another_disk
+        let is_new = self.tenancy.tenant(me).succession.is_some() || self.has_restarted_unfounded();
+        self.is_refilling() && is_new && !has_counted_on_another_disk
+    }
+
+    /// Whether the shard was founded or restored with this disk, which restarted before it had its first entries.
+    fn has_restarted_unfounded(&self) -> bool {
+        self.awaits_restored_copy() && self.tenancy.seat.is_some_and(|me| self.lives.of(me).count > 1)
     }
 
     pub(super) fn lacks_last_tenants_word(&self) -> bool {

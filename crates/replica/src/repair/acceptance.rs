@@ -3,6 +3,8 @@
 //! The repair that it allows may take long, as in a cut. So each checkpoint stores the acceptance with what it covers, for as
 //! long as it is at work. A start resumes it only for those very things: new damage needs a new acceptance.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::FilesId;
@@ -30,11 +32,25 @@ pub struct StoredAcceptance {
     is_suspended: bool,
     /// The last term that had been opened at the checkpoint that this start found.
     era: u64,
+    /// When the operator last spoke. Zero if that was before this start.
+    given_at: Option<Duration>,
+}
+
+impl super::Damage {
+    /// A moment by which all that is being given up had been lost.
+    pub(super) fn lost_by(&self) -> Option<Duration> {
+        self.since.into_iter().chain(self.stored_acceptance.given_at).min()
+    }
 }
 
 impl StoredAcceptance {
     pub fn restored(latest: Option<Accepted>, era: u64) -> Self {
-        Self { is_suspended: latest.is_some(), latest, era }
+        Self {
+            is_suspended: latest.is_some(),
+            given_at: latest.is_some().then_some(Duration::ZERO),
+            latest,
+            era,
+        }
     }
 
     /// For damage to the log after that checkpoint, which nobody has accepted.
@@ -49,6 +65,7 @@ impl Replica {
     ///
     /// If there is anything to accept, it returns the first generation whose checkpoint keeps that.
     pub fn accept_loss(&mut self, cx: &mut Context) -> Option<u64> {
+        self.damage.stored_acceptance.given_at = Some(cx.now());
         self.give_up_lost_entries(cx);
         let has_lost_edits = self.losses.is_unaccepted();
         if has_lost_edits {

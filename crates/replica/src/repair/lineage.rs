@@ -13,11 +13,11 @@ use std::time::Duration;
 use trellis_lattice::{Dot, Malformed, Object, Point, Seen, changes_of_delta};
 
 use super::losses::Span;
-use crate::Frontier;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
 use crate::spread::stream::Change;
+use crate::{Frontier, IdTimes};
 
 /// At 500 turns a second, an object would take 70 years for so many.
 const TURNS_PER_LINEAGE: u64 = 1 << 40;
@@ -47,7 +47,12 @@ impl<O: Object> Visit<'_, O> {
     ///
     /// The row may be from before an earlier loss. What builds on a `named` turn of that loss's lineage must be old too.
     pub(super) fn begin_lineage(&mut self, named: u64) {
+        // Nothing names the ids of the lost turns, so a repeat of any earlier id might run a second time.
+        let lost_ago = self.cx.since(self.replica.damage.lost_by().unwrap_or(self.cx.now()));
+        let lost_by =
+            (self.cx.expiry.stamp(&self.cx.clock) / 1000).saturating_sub(lost_ago.as_millis() as u64);
         let head = &mut self.slot.head;
+        head.expired.join(&IdTimes::of(0..lost_by));
         head.turn = head.turn.max(lineage_of(named) * TURNS_PER_LINEAGE);
         (head.turn, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, head.position);
         self.slot.changed = true;

@@ -44,6 +44,8 @@ pub struct LoggedTurns {
     unsearched: BTreeSet<NodeId>,
     outcomes: BTreeMap<Key, BTreeMap<RequestId, Outcome>>,
     never_committed: BTreeSet<RequestId>,
+    /// The turns of the withdrawals that may have been overwritten. Their operations may then have run a turn earlier.
+    doubtful_withdrawals: BTreeSet<(Key, u64)>,
 }
 
 impl LoggedTurns {
@@ -109,10 +111,18 @@ impl Replica {
         for entry in entries_that_stand(copies.into_values().flat_map(LogCopy::into_links), &committed) {
             objects.entry(entry.key.clone()).or_default().push(entry);
         }
+        for entry in untaken {
+            objects.entry(entry.key.clone()).or_default().push(entry);
+        }
         // A leader that was elected without the lost entries has a log that leads back to none of those behind them.
         // Those come last, since another entry may have overwritten one and taken its turn.
-        for entry in untaken.into_iter().chain(self.fragments.stranded()) {
-            objects.entry(entry.key.clone()).or_default().push(entry);
+        let mut doubtful_withdrawals = BTreeSet::new();
+        for entry in self.fragments.stranded() {
+            let entries = objects.entry(entry.key.clone()).or_default();
+            if entry.withdraws.is_some() && entries.iter().all(|it| it.turn != entry.turn) {
+                doubtful_withdrawals.insert((entry.key.clone(), entry.turn));
+            }
+            entries.push(entry);
         }
         let mut ids = Ids::new();
         for (key, entries) in &objects {
@@ -137,6 +147,7 @@ impl Replica {
             ids,
             unsearched,
             never_committed,
+            doubtful_withdrawals,
             ..LoggedTurns::default()
         };
         // A turn leaves a log once it is in a row, and an earlier answer about that row would lack it too.
@@ -180,7 +191,9 @@ impl<O: Object> Visit<'_, O> {
             // If a turn's first entry is lost, the one that repeats it may have an operation that ran in a later turn.
             let count = entry.operations.len();
             entry.operations.retain(|it| it.step.is_none() || ids.insert(it.id));
-            if is_next && entry.operations.len() == count && restoration.is_none() {
+            let doubtful = &self.replica.damage.logged_turns.doubtful_withdrawals;
+            let is_sure = !doubtful.contains(&(entry.key.clone(), entry.turn));
+            if is_next && is_sure && entry.operations.len() == count && restoration.is_none() {
                 self.take_entry(&entry);
                 continue;
             }
@@ -293,4 +306,28 @@ fn a_withdrawal_whose_turn_another_entry_has_taken_cancels_no_claim() {
     rig.replica().damage.logged_turns.objects = Some([(key(), entries)].into());
     rig.visit().take_logged_turns();
     assert_eq!((rig.slot.head.turn, rig.slot.head.position), (2, 1));
+}
+
+#[test]
+fn a_withdrawal_that_may_have_been_overwritten_gives_its_claim_no_new_outcome() {
+    use trellis_lattice::list::Operation::Claim;
+
+    use crate::claims::samples::entry;
+    use crate::rig::{ME, Rig, key};
+
+    for is_doubtful in [false, true] {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        let mut claim = Entry { awaits: Seats::first(1), delta: rig.visit().unagreed().0, ..entry(1) };
+        claim.operations[0].step = Some(Claim { item: "milk", shopper: "ann", for_s: None }.encode().into());
+        let (id, withdrawal) = (
+            claim.operations[0].id,
+            Entry { turn: 2, awaits: Seats::NONE, withdraws: Some(1), ..claim.clone() },
+        );
+        let logged = &mut rig.replica().damage.logged_turns;
+        logged.objects = Some([(key(), vec![claim, withdrawal])].into());
+        logged.doubtful_withdrawals.extend(is_doubtful.then(|| (key(), 2)));
+        rig.visit().take_logged_turns();
+        let has_verdict = rig.slot.history.recent.iter().any(|it| !it.outcome.bytes.is_empty());
+        assert_eq!((has_verdict, rig.slot.head.is_too_old(id)), (!is_doubtful, is_doubtful));
+    }
 }

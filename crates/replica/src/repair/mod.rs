@@ -57,6 +57,7 @@ use self::object::{Provisional, Testimony};
 use self::outcomes::{OutcomeSearch, Positions, Supplied};
 use self::remains::Remains;
 use crate::disk::job::{Job, Work, object_key};
+use crate::disk::readable::is_unreadable_row;
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
@@ -793,7 +794,10 @@ impl<O: Object> Shard<O> {
             return;
         }
         match result {
-            RepairResult::Scrubbed { scrubbed: Scrubbed { next: None, holes, .. }, began, .. } => {
+            RepairResult::Scrubbed { scrubbed: Scrubbed { next: None, mut holes, .. }, began, .. } => {
+                // A scrub goes by checksums, and so does not see these.
+                let known = self.replica.damage.holes_of(Table::Outcomes);
+                holes.extend(known.filter(|hole| is_unreadable_row(hole.id)).cloned());
                 self.set_holes(cx, holes, began);
                 self.replica.begin_comparison(cx);
             }

@@ -7,7 +7,7 @@ use trellis_check::history::{self, Attempt};
 use trellis_lattice::{Key, list};
 use trellis_mesh::NodeId;
 use trellis_replica::store::{Store, Table};
-use trellis_replica::{Action, Answer, Frontier, ShardId, View};
+use trellis_replica::{Action, Answer, Frontier, RequestId, ShardId, View, lineage_of};
 
 use super::TIME_TO_RECOVER;
 use super::{LOOK_EVERY, TIME_TO_DECIDE, TIME_TO_NOTICE};
@@ -26,6 +26,12 @@ impl World {
         self.shape.has(Feature::Holes)
             && reported.peek().is_some()
             && reported.all(|shard| self.keys_of(shard).iter().any(|key| self.has_no_whole_copy(key)))
+    }
+
+    /// Whether the object has given up turns, and the id is from before that. No replica can know what became of it.
+    pub fn may_be_of_a_lost_turn(&self, key: &Key, id: RequestId) -> bool {
+        let has_new_lineage = |node| self.copy_at(node, key).is_some_and(|it| lineage_of(it.turn) > 0);
+        id.unix_millis() <= self.accepted_millis && self.replicas_of(key).into_iter().any(has_new_lineage)
     }
 
     /// As a person may, who goes by `trellis status` alone. It must cost nothing that still has a copy.

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 use trellis_replica::backup::{Item, export};
-use trellis_replica::store::{Store, Table};
+use trellis_replica::store::{Row, Store, Table};
 use trellis_replica::{Outcome, RequestId, Seats, ShardId};
 use trellis_storage::StoreError;
 
@@ -70,6 +70,23 @@ impl World {
             self.trace.counts.add("demand: outcomes equal", stores[0].outcomes.len() as u64);
         }
         Ok(())
+    }
+
+    /// Says whether the first shard had an outcome with this text.
+    pub fn garble_outcomes(&mut self, node: NodeId, text: &str) -> Checked<bool> {
+        let Some(store) = self.machine(node).process().map(|it| &it.store) else { return Ok(false) };
+        let mut rows = Vec::new();
+        let mut garble = |key: &[u8], value: &[u8]| {
+            let at = value.windows(text.len()).position(|it| it == text.as_bytes());
+            let row =
+                |at| Row { table: Table::Outcomes, key: key.to_vec(), value: Some(value[..at].to_vec()) };
+            rows.extend(at.map(row));
+            ControlFlow::Continue(())
+        };
+        let (first, end) = (0u32.to_be_bytes(), 1u32.to_be_bytes());
+        store.scan(Table::Outcomes, &first..&end, false, &mut garble).map_err(store_failed)?;
+        let is_any = !rows.is_empty();
+        store.write(rows).map(|()| is_any).map_err(store_failed)
     }
 
     /// Has the node write the shard to its store, as a backup does. Says whether it did so in time.

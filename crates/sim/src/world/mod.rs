@@ -91,6 +91,8 @@ pub struct World {
     /// The replicas whose disks were harmed or cloned, and in which life. A running node may not have met the harm yet,
     /// so each stays until its whole shard has settled in a later one, with nothing wrong.
     pub harmed: BTreeMap<(NodeId, ShardId), u64>,
+    /// The Unix millisecond at which the operator last accepted a loss.
+    pub accepted_millis: u64,
     /// The shards in which a majority has been down or rejoining at once, until enough are settled to let the rest rejoin.
     pub outages: BTreeSet<ShardId>,
     /// The replicas that have been seen to count, each with its machine's life and the `since` of its tenancy.
@@ -173,6 +175,7 @@ impl World {
             map_delay: ms(100),
             forgetful: BTreeSet::new(),
             harmed: BTreeMap::new(),
+            accepted_millis: 0,
             outages: BTreeSet::new(),
             have_counted: BTreeSet::new(),
             could_rejoin_since: BTreeMap::new(),

@@ -1376,3 +1376,47 @@ fn a_checkout_does_not_run_again_once_its_outcome_is_given_up() {
         ));
     }
 }
+
+fn with_an_outcome_that_cannot_be_decoded(nodes: &str, then: &str) {
+    tell(&format!(
+        "
+        with no cache
+        with checkpoints every 150
+        annie@west add milk 1  -> ok
+        annie@west checkout 0  -> won, milk 1
+        wait 3000
+        garble annie {nodes}
+        crash {nodes}
+        heal
+        wait 5000
+        {then}
+    "
+    ));
+}
+
+#[test]
+fn an_outcome_that_cannot_be_decoded_is_repaired_from_a_peer() {
+    let then = "
+        feed south ends-or-fails
+        wait 5000
+        annie@south again      -> won, milk 1
+        feed south ends
+        backup
+    ";
+    with_an_outcome_that_cannot_be_decoded("south", then);
+}
+
+#[test]
+fn one_that_no_replica_can_decode_is_given_up_only_on_a_word_and_does_not_run_again() {
+    let repeats = ["west", "central", "north", "south", "east"]
+        .map(|node| format!("annie@{node} again -> behind | overloaded | unknown\n"));
+    let then = "
+        wait 20000
+        expect south damaged
+        accept-loss west central north south east
+        wait 30000
+        annie@south again      -> id_expired
+        given-up annie
+    ";
+    with_an_outcome_that_cannot_be_decoded("west central north south east", &(repeats.concat() + then));
+}

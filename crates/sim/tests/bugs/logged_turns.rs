@@ -745,3 +745,65 @@ fn no_replica_runs_a_claim_that_a_new_lineage_has_taken_as_withdrawn() {
         again.join("\n")
     ));
 }
+
+/// Nothing is left of bobby's claim. If it ran again, he would be told of another quantity than he was.
+#[test]
+fn a_claim_whose_turn_is_given_up_does_not_run_again() {
+    tell(&format!(
+        "
+        with log holes
+        bobby@west add eggs 1    -> ok
+        annie@west add milk 1    -> ok
+        wait 1000
+        checkpoint west central north south east
+        bobby@west claim eggs    -> won 1
+        wait 1500
+        annie@west claim milk    -> won 1
+        wait 1500
+        crash west central north south east
+        erase bobby west central north south east
+        heal
+        wait 20000
+        {ACCEPT}
+        cat@west add eggs 2      -> ok
+        cat@east outcome bobby   -> id_expired
+        bobby@west again         -> id_expired
+        given-up annie bobby
+    "
+    ));
+}
+
+/// Only north has taken annie's checkout, and the outcome rots there. No other log says whether it was withdrawn.
+#[test]
+#[should_panic(expected = "but it was: id_expired")]
+fn known_issue_an_outcome_is_made_again_from_its_entry_though_no_log_has_its_confirmation() {
+    tell(&format!(
+        "
+        with log holes
+        with 2 lists
+        annie@west add milk 1   -> ok
+        wait 1000
+        checkpoint west central north south east
+        drop Confirmed Undecided
+        annie@north checkout 0  -> won, milk 1
+        eve@west:1 add eggs 1   -> ok
+        wait 100
+        drop Raft.Append
+        checkpoint north
+        cathy@west:1 claim tea session
+        wait 20
+        danny@west:1 claim rice session
+        wait 300
+        crash west central north south east
+        erase cathy west
+        erase eggs west central south east
+        rot-rows annie north
+        heal
+        drop Raft.RequestPreVote Raft.RequestVote from north
+        wait 8000
+        {ACCEPT}
+        {ACCEPT}
+        annie@south again       -> won, milk 1
+    "
+    ));
+}

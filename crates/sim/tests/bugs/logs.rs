@@ -1847,3 +1847,37 @@ fn peers_whose_logs_have_lost_a_commit_verify_no_read() {
     ",
     );
 }
+
+/// Central is cut off from the founding on, and restarts before it has an entry.
+fn with_a_founder_that_has_no_entry(harm: &str, word: &str) {
+    tell(&format!(
+        "
+        with log holes
+        with 3 regions
+        with no head start
+        drop Raft Fetched Listed Rejoined to central
+        await west leads
+        bob@west add milk 1            -> ok
+        annie@west claim milk session  -> won 1
+        crash central north
+        {harm}
+        heal
+        wait 15000
+        eve@west claim milk            -> no_majority
+        {word}
+        wait 15000
+        fay@west claim milk            -> lost to annie
+    "
+    ));
+}
+
+#[test]
+fn a_founder_takes_a_word_before_it_has_its_first_entry() {
+    with_a_founder_that_has_no_entry("wipe north", "vouch central");
+}
+
+/// Seeds 8454538 and 8635960 in journal/fifty-thousand-seeds.md. Central's hole may have held a claim that it decided with north.
+#[test]
+fn limit_a_founder_with_a_hole_cannot_tell_that_it_never_had_an_entry() {
+    with_a_founder_that_has_no_entry("erase * central \n wipe north", "accept-loss west central north");
+}
