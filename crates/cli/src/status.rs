@@ -172,10 +172,14 @@ pub fn advice_on_imports(name: &str, status: &NodeStatus) -> Vec<String> {
 
 /// Only an operator can end this, if the regions that are missing stay away or cannot write.
 fn advice_on_rejoining(asked: &[Asked]) -> Vec<String> {
+    let mut statuses = asked.iter().filter_map(|it| it.status.as_ref().ok());
+    let is_any_harmed = statuses.any(|it| it.forgetful > 0 && !it.takes_claims);
     let is_stuck = |status: &NodeStatus| {
         status.awaiting_word > 0
             && status.obstacle_to_vouching().is_none()
-            && (status.uptime_s >= TIME_TO_REJOIN_S || status.peers.iter().any(|peer| peer.health == "down"))
+            && (is_any_harmed
+                || status.uptime_s >= TIME_TO_REJOIN_S
+                || status.peers.iter().any(|peer| peer.health == "down"))
     };
     let line = |Asked { member, .. }: &Asked| {
         format!(
@@ -275,4 +279,15 @@ fn vouching_is_advised_for_a_node_that_waits_and_never_for_a_disk_that_lacks_som
         |it| it.damaged = 1,
     ];
     assert_eq!(changes.map(is_advised), [false; 5]);
+}
+
+#[test]
+fn vouching_is_advised_at_once_beside_a_harmed_disk() {
+    let asked = |status| Asked { member: Member::default(), in_map: None, status: Ok(status) };
+    for forgetful in [0, 1] {
+        let restarted = asked(NodeStatus { awaiting_word: 1, ..NodeStatus::default() });
+        let advice =
+            advice_on_rejoining(&[restarted, asked(NodeStatus { forgetful, ..NodeStatus::default() })]);
+        assert_eq!(advice.concat().contains("`trellis vouch`"), forgetful > 0);
+    }
 }

@@ -86,6 +86,7 @@ impl Cluster {
             let status: serde_json::Value = serde_json::from_str(&reply.text).unwrap_or_default();
             when(status[name].as_u64(), |count| count.is_some_and(test))
         };
+        self.wait_until_takes_edits(node).unwrap();
         eventually("it asks for a word", || {
             has(get(&self.url(node, "/v1/status")), "awaiting_word", |it| it > 0)
         });
