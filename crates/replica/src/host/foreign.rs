@@ -17,7 +17,7 @@ use crate::order::entry::{Command, Entry};
 use crate::order::raft_log::RaftLog;
 use crate::shard::Shard;
 use crate::store::{Store, Table};
-use crate::{Fingerprint, Frontier, Outcome, ShardId};
+use crate::{Fingerprint, Frontier, IdTimes, Outcome, ShardId};
 
 const WRITTEN: &str = "the store returns what was written to it";
 
@@ -35,6 +35,8 @@ pub struct Foreign {
     pub(super) won: Vec<(Vec<u8>, i64)>,
     /// The position of its last step that may have released a claim, or 0.
     pub(super) last_release: u64,
+    /// Of the ids that may have run. Beyond its last step it has no others, since new ids come from there.
+    pub(super) id_times: IdTimes,
 }
 
 impl Foreign {
@@ -199,8 +201,7 @@ impl<O: Object> Reading<O> {
         let (mut bytes, mut view, mut won) = (Vec::new(), Vec::new(), Vec::new());
         object.encode(&mut bytes);
         let mut last_release = 0;
-        if key.kind() == Some(list::KIND) && head.position > 0 {
-            object.view(Point::Agreed, &mut view);
+        if head.position > 0 {
             let (first, end) = (outcome_key(shard, &key, 0), outcome_key(shard, &key, head.position + 1));
             store.scan_remains(Table::Outcomes, &first..&end, &mut |row, value| {
                 recent.extend(is_readable_outcome_row(row, value).then(|| decode_outcome(value).outcome));
@@ -208,9 +209,15 @@ impl<O: Object> Reading<O> {
             })?;
             recent.sort_by_key(|it| std::cmp::Reverse(it.position));
             recent.dedup_by_key(|it| it.position);
+        }
+        if key.kind() == Some(list::KIND) && head.position > 0 {
+            object.view(Point::Agreed, &mut view);
             won = quantities_won(&list::View::decode(&view).expect("it is a list's view"), &recent);
             last_release = last_possible_release(head.position, &recent);
         }
+        let past = head.used_ids.times().before(head.stamp / 1000 + 1);
+        let recorded = recent.iter().filter(|it| head.may_have_run(it.id)).map(|it| it.id.unix_millis());
+        let id_times = past.intervals().chain(recorded.map(|millis| millis..millis + 1)).collect();
         let has_retired = object.seen(Point::Merged).retirements() > 0;
         Ok(Foreign {
             key,
@@ -220,6 +227,7 @@ impl<O: Object> Reading<O> {
             memory: if has_retired { memory } else { Memory::default() },
             won,
             last_release,
+            id_times,
         })
     }
 }

@@ -163,7 +163,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let may_run =
             |it: &Range<u64>| it.end > self.cx.expiry.expired_before() && !self.slot.head.expired.covers(it);
-        let Some(times) = foreign.head.used_ids.times().intervals().find(may_run) else { return true };
+        let Some(times) = foreign.id_times.intervals().find(may_run) else { return true };
         if !self.is_asking_for(Ticket::UNAWAITED) {
             let caller = Caller {
                 ticket: Ticket::UNAWAITED,

@@ -111,6 +111,7 @@ fn known_issue_an_import_overlooks_a_take_from_while_both_histories_served() {
         memory: Memory::default(),
         won: Vec::new(),
         last_release: 0,
+        id_times: Default::default(),
     };
     let relation = Relation {
         history: 1,
