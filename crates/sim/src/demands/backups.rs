@@ -197,7 +197,6 @@ impl World {
             demand!(is_right, "a restore changed an object", "{key:?}: {view:?}\n{shown:?}");
         }
         heir.demand_an_import_of(self, id.format, backup.began)?;
-        heir.outlast_the_ids_of_fast_devices()?;
         let key = heir.clients.keys[0].clone();
         let undecided = heir.claim_at(&key, &heir.replicas_of(&key), TIME_TO_DECIDE)?;
         demand!(undecided.is_empty(), "a restored cluster did not order", "{}", heir.describe_nodes());

@@ -51,7 +51,7 @@ impl Misled {
 
     /// For a cluster that is restored from this one's backup. Its clocks are right, but an expired id stays expired.
     pub fn after_restore(&self) -> Self {
-        Self { newest_id: self.newest_id, newest_sent: self.newest_sent, ..Self::default() }
+        Self { newest_id: self.newest_id, ..Self::default() }
     }
 
     pub fn note_expired(&mut self, key: &Key, id: RequestId) {
@@ -163,7 +163,7 @@ impl World {
         lead > 0 && expires_millis < (self.unix_micros() + lead) / 1000
     }
 
-    /// A known issue: an accepted loss or an import expires the times between a list's ids, also those still to come.
+    /// A known issue: an accepted loss expires the times between a list's ids, also those still to come.
     pub fn outlast_the_ids_of_fast_devices(&mut self) -> Checked {
         match self.misled.newest_sent.checked_sub(self.unix_micros() / 1000) {
             Some(lead) if self.shape.has(Feature::WrongDevices) => self.run_for(ms(lead + 1)),
