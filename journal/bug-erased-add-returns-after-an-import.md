@@ -8,6 +8,6 @@ A model testing the operator's tools found it. A repeat of an erased add counted
 Taking them in at the erase would not do: a repeat that one replica had merged before would stand there, and be spent at the others.
 An erased removal that still waits for an add cannot come either, so that list is in doubt.
 
-**Cost.** One more lookup for an edit with a young id.
+**Cost.** One more lookup for an edit with a young id. Decoding every bequest for that took 6 ms after an import of 200,000 ids, so each now begins with its latest time.
 
 **Tests.** `upkeep-01` and `upkeep-02`, and erases in `import_search.rs`.

@@ -148,6 +148,12 @@ impl Forgotten {
         })
     }
 
+    /// It stands in for no id from this Unix millisecond on.
+    pub fn end(&self) -> u64 {
+        let shared = self.ids.end().max(self.ids_before).max(self.writers_ids_before);
+        self.writers.values().map(|it| it.ids_before).fold(shared, u64::max)
+    }
+
     /// Whether it has given up some listed ids or numbers, and kept only bounds.
     pub fn has_melted(&self) -> bool {
         self.ids.has_stretches() || self.writers.values().any(|it| it.numbers_from > 0)

@@ -175,6 +175,11 @@ impl Ids {
         EditId(Mark::of(id, 0).0)
     }
 
+    /// It stands in for no id from this Unix millisecond on.
+    pub fn end(&self) -> u64 {
+        self.0.as_ref().map_or(0, |it| it.latest().map_or(0, |last| last + 1).max(it.nodes_ids_before))
+    }
+
     pub fn has_nodes_ids(&self) -> bool {
         self.0.as_ref().is_some_and(|it| it.nodes_ids_before > 0)
     }

@@ -14,6 +14,8 @@ use crate::{EditId, Seen};
 
 /// In hexadecimal, a row has room for so many writers with all their runs.
 const WRITERS_A_ROW: usize = 4;
+/// A text begins with its [end](Forgotten::end), so that a new id is judged without decoding it.
+const END_DIGITS: usize = 16;
 
 impl Items {
     /// What the rows that are `chosen` bequeath, in an order that is the same at every replica.
@@ -26,7 +28,9 @@ impl Items {
 
     /// [`Forgotten::recall`], with the bequests that no collection has taken in.
     pub(in crate::items) fn recall_with_bequests(&self, id: EditId, age: Age) -> Memory {
-        let (own, bequests) = (&self.settled().forgotten, self.bequests(|_| true));
+        let may_have =
+            |row: &Row| age.millis().zip(split(row.text)).is_none_or(|(millis, (end, _))| millis < end);
+        let (own, bequests) = (&self.settled().forgotten, self.bequests(may_have));
         let mut memories = [own].into_iter().chain(&bequests).map(|it| it.recall(id, age));
         memories.find(|it| *it != Memory::New).unwrap_or(Memory::New)
     }
@@ -65,12 +69,23 @@ impl<'a> Draft<'a> {
 fn encode(forgotten: &Forgotten) -> Vec<u8> {
     let mut bytes = Vec::new();
     forgotten.write(&mut bytes);
-    debug_assert!(2 * bytes.len() <= MAX_TEXT);
-    bytes.iter().flat_map(|byte| format!("{byte:02x}").into_bytes()).collect()
+    debug_assert!(END_DIGITS + 2 * bytes.len() <= MAX_TEXT);
+    forgotten
+        .end()
+        .to_be_bytes()
+        .iter()
+        .chain(&bytes)
+        .flat_map(|byte| format!("{byte:02x}").into_bytes())
+        .collect()
+}
+
+fn split(text: &[u8]) -> Option<(u64, &[u8])> {
+    let (end, rest) = text.split_at_checked(END_DIGITS)?;
+    Some((u64::from_str_radix(str::from_utf8(end).ok()?, 16).ok()?, rest))
 }
 
 fn decode(text: &[u8]) -> Option<Forgotten> {
     let byte = |digits| u8::from_str_radix(str::from_utf8(digits).ok()?, 16).ok();
-    let bytes = text.chunks(2).map(byte).collect::<Option<Vec<_>>>()?;
+    let bytes = split(text)?.1.chunks(2).map(byte).collect::<Option<Vec<_>>>()?;
     [true, false].into_iter().find_map(|has_ids| Forgotten::read(&mut Reader(&bytes), has_ids).ok())
 }
