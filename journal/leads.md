@@ -68,7 +68,6 @@ From a review of the changes up to `1e422c1`.
 
 - The lattice's `promises.rs` is silent beyond 300 states or 64 edits, and nothing demands that it ever ran.
 - No test names the refusal for a full link. No audit profile caps a link, or watches many lists.
-- `tombstones` no longer counts the bytes of claims just after a heal.
 - By reading, a Raft index might go back after `accept-loss`, and the feed could then skip receipts.
 
 ## From the first fixes of format 5

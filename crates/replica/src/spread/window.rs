@@ -267,3 +267,21 @@ fn it_yields_only_to_a_delay_that_it_adds_to() {
     }
     assert!(fetched_in_a_minute(0, 5000, false).1 < 32.0);
 }
+
+#[test]
+#[should_panic(expected = "it stays narrow")]
+fn known_issue_a_delay_that_swings_keeps_the_window_narrow() {
+    let (mut window, mut now, mut fetched) = (Window::new((256, 4096)), Duration::ZERO, 0);
+    while now < Duration::from_secs(120) {
+        let delay = Duration::from_millis(if window.standing_delay.is_being_measured() { 150 } else { 450 });
+        let in_flight = window.open_size();
+        (now, fetched) = (now + Duration::from_millis(100) + delay, fetched + in_flight);
+        window.by_source.insert(NodeId(1), (in_flight, 0));
+        (0..in_flight)
+            .for_each(|_| window.answered(NodeId(1), Delays { own: delay, others: delay }, false, now));
+    }
+    assert!(
+        fetched > 20_000,
+        "it stays narrow if it is measured in a lull: {fetched} objects in two minutes"
+    );
+}
