@@ -117,6 +117,10 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [pgo](pgo.md) | A profile-guided build, what it gains, and what fat LTO and newer instructions do not |
 | [three-commits](three-commits.md) | The present design in turn with 0.1.0 and the baseline, and two rows of bad links again |
 | [comparing](comparing.md) | Measuring against Redis and etcd on equal terms |
+| [excuses-taken-back](excuses-taken-back.md) | Excuses that the checks have lost |
+| [flooded-node-left-calls-unanswered](flooded-node-left-calls-unanswered.md) | A flooded node left calls unanswered: the audit had stopped one of its threads |
+| [limits-tried-again](limits-tried-again.md) | Trying to refute the limits again |
+| [parts-of-a-token](parts-of-a-token.md) | A library sends parts of tokens |
 
 ## Designs that are gone
 
@@ -165,6 +169,15 @@ Each says what is left, and whether a fix for that has been tried.
 - [A sound founder or heir counted as harmed, and a minority's faults stopped a shard](bug-sound-newcomers-counted-as-harmed.md)
 - [Queues of changes were bounded by a count, and a change can be a megabyte](bug-queues-counted-long-changes-as-one.md)
 - [Unread pipelines stopped other households on a gateway's connection](bug-unread-pipelines-stopped-a-gateway.md)
+- [A catch-up yielded to a slow machine for as long as the load lasted](bug-catch-up-yielded-for-ever.md)
+- [A doubt behind a gap never ended](bug-doubt-behind-a-gap-never-ended.md)
+- [The repeat of a claim whose turn was given up ran again](bug-lost-claim-ran-again.md)
+- [A prepared edit waited for a call that had died with its process](bug-prepared-edit-waited-for-a-dead-call.md)
+- [A replica that restarts behind a cut refuses old ids](bug-restarted-replica-refuses-old-ids.md)
+- [Several tabs, or six watches of one list, blocked a browser's calls](bug-tabs-used-up-the-connections.md)
+- [A few hundred unread puts took a list's memory](bug-unread-puts-filled-a-list.md)
+- [An outcome that could not be decoded stopped the node](bug-unreadable-outcome-stopped-the-node.md)
+- [A writer's edit expired within minutes on a busy list](bug-writers-edit-expired-on-a-busy-list.md)
 
 ### What is left is a limit
 
@@ -495,3 +508,46 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [`too_large` where there was room](bug-too-large-too-early.md)
 - [Unread watches stalled a Rust client's calls](bug-unread-watches-stalled-rust-calls.md)
 - [A waiting `remove` took an add that was prepared after it](bug-waiting-remove-took-a-later-add.md)
+- [An id from far ahead ran if it came during an election](bug-candidate-took-an-id-from-ahead.md)
+- [A checkout carried the wrong decrease](bug-checkout-carried-the-wrong-decrease.md)
+- [A dead address kept an outbox from sending what a node lacked](bug-dead-address-hid-behind.md)
+- [Edits that were queued during a rehearsal went only there](bug-edits-queued-at-a-rehearsal-were-lost.md)
+- [An erased add returned after an import](bug-erased-add-returns-after-an-import.md)
+- [Erased text came back to the disks after a long cut](bug-erased-text-returned-after-a-long-cut.md)
+- [With a slow clock, a cut-off page said "You have it" for too long](bug-example-slow-clock.md)
+- [An expired token was not renewed while the provider was away](bug-expired-token-was-not-renewed.md)
+- [With many nodes in a region, the feed always said that there was more](bug-feed-of-many-nodes-never-ended.md)
+- [A claim ran without an edit of its session that had turned up elsewhere](bug-found-edit-passed-for-retired.md)
+- [An idle second tab kept a session stranded](bug-idle-tab-kept-a-session-stranded.md)
+- [An import counted an edit again whose id both sides had collected](bug-import-counts-a-collected-repeat.md)
+- [An import guessed what a claim had won, and deleted an item that it did not import](bug-import-guesses-what-a-claim-won.md)
+- [An import left claims and receipts that the folder had ended or erased](bug-import-leaves-ended-claims.md)
+- [An import never met its list in a full cache](bug-import-never-met-its-list.md)
+- [An imported take or checkout ran again under its id](bug-imported-step-runs-again.md)
+- [An imported sum added two concurrent sets](bug-imported-sum-added-two-sets.md)
+- [Two nodes kept to a way round that lost most frames](bug-kept-to-a-lossy-way-round.md)
+- [A replica that lagged its session refused a claim that it could have ordered](bug-lagging-replica-refused-a-claim.md)
+- [An attempt just before the deadline turned a refusal into Unknown](bug-last-attempt-turned-a-refusal-into-doubt.md)
+- [A list that came during a rescue stranded the session again](bug-list-during-a-rescue-stranded-again.md)
+- [Past `remember_mib`, a removed add was bought through its other copy](bug-long-cut-ended-every-doubt.md)
+- [Long edits took a node to 2.6 times its memory](bug-long-edits-passed-the-budget.md)
+- [In Rust a long request never got over a slow link](bug-long-rust-request-had-six-seconds.md)
+- [An older folder brought back what a folder in doubt had bought](bug-older-folder-undoes-a-doubt.md)
+- [An older store passed for whole beneath an emptied log](bug-older-store-beneath-an-emptied-log.md)
+- [A prepared `remove` took adds that only the session's outbox had got](bug-outbox-saw-for-its-session.md)
+- [An outbox waited for an edit whose body it had dropped](bug-outbox-waited-for-a-dropped-edit.md)
+- [A removal that was queued twice took a note that no view had shown](bug-queued-removal-hid-an-unseen-note.md)
+- [A repeated offer gave a first answer a later list](bug-repeated-offer-gave-a-later-list.md)
+- [A `remove` that was replayed after a read took later adds](bug-replay-after-a-read-took-later-adds.md)
+- [A rescue let a `remove` take another tab's add](bug-rescue-named-an-unseen-queued-add.md)
+- [After a rescue, a checkout bought what the session's own decrease had taken](bug-rescue-reordered-a-decrease.md)
+- [A rescue lost the order of edits that another tab had sent](bug-rescue-unordered-what-another-tab-sent.md)
+- [The resend of a retried edit got `unknown` until the heal](bug-resend-of-a-retry-stayed-unknown.md)
+- [A resend meant whatever its token had seen](bug-resend-was-bound-to-its-token.md)
+- [A stranded session's resends got `token_too_old`](bug-resend-was-too-old.md)
+- [A `remove` left what the answer to a retried claim had shown](bug-retried-claim-showed-the-unseen.md)
+- [A second queued edit took what the first had spared](bug-second-queued-edit-took-the-spared.md)
+- [A stranded session of over 256 edits was never rescued](bug-session-of-300-edits-stayed-stranded.md)
+- [A claim of one item widened a remove of another](bug-short-hash-widened-a-remove.md)
+- [A new client took a lone rehearsal if its own cluster was slow for a second](bug-slow-cluster-lost-the-vote.md)
+- [After `forget`, a session did not see its outbox's view](bug-view-after-forget-was-not-seen.md)

@@ -83,3 +83,17 @@ Other leads:
 - One run refused 190 plain edits of a hot item as `list_work`. Four more did not.
 - Seed 789 failed once while format 5 was being built, with two edits under one number, and seed 3210 `--with odd-requests` with a refill that never ended. Later changes shifted both.
 - `disks-12` failed once in its set-up on an overloaded machine.
+
+## From the second search of format 5
+
+Models that tested the real system or fixed it left these. None has a test.
+
+- Seeds 500040 and 500093 `--with backups,wrong-devices` fail on `bf78845d`: a doubt that never ends, and `id_expired` for a fresh claim after a restore and an import.
+- A list's head that cannot be decoded stops a node in a scan.
+- An unread put still takes memory for each run of its session's edits that the replica lacks.
+- A resent remove may miss a copy with a higher place. Doubts ignore erased removals. A full filter of ids may let a resend take another's add. A carried decrease's repeat may get `id_reused`.
+- Of 900 histories with carried decreases, 35 differed from a twin with no checkout. Those that were read had concurrent adds.
+- `prepare` with an old id has no guard against replays. A `brief` repeat that a lookup answers gives its session no sight of the list. Sending another's prepared text lets the sender see the preparer's view.
+- Entries' numbers may collide between tabs after storage is cleared. 500 idle outboxes on SQLite take 0.68 of a core, where they took 0.13.
+- 48 households that sent long edits together took a node of 256 MiB to 462, where `0a842926` took 875.
+- `operators-17` failed one run of eight on slow disks.
