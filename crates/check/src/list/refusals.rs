@@ -119,7 +119,11 @@ impl<'a> Causes<'a> {
             let count = covered().count();
             count > MIN_NAMED
                 && covered().any(|&(_, earlier)| {
-                    let is_copy = |it: &&Attempt| !std::ptr::eq(*it, earlier) && !it.answer.is_refusal();
+                    let is_copy = |it: &&Attempt| {
+                        !std::ptr::eq(*it, earlier)
+                            && !it.answer.is_refusal()
+                            && (is_apart(earlier, it) || is_apart(it, earlier))
+                    };
                     let is_of_item = || earlier.call.parts().iter().any(|part| items.contains(&part.item()));
                     is_apart(earlier, later)
                         && is_apart(earlier, asker)
