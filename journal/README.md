@@ -121,6 +121,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [flooded-node-left-calls-unanswered](flooded-node-left-calls-unanswered.md) | A flooded node left calls unanswered: the audit had stopped one of its threads |
 | [limits-tried-again](limits-tried-again.md) | Trying to refute the limits again |
 | [parts-of-a-token](parts-of-a-token.md) | A library sends parts of tokens |
+| [looser-checks](looser-checks.md) | Checks that are looser than on 757f6c95 |
 
 ## Designs that are gone
 

@@ -18,3 +18,6 @@ To wake readers only when there is a receipt would be better, but shards at othe
 The tests of admission had tried each source of load alone and directly. A unit test now floods through a gateway's account.
 
 A body that took over 10 s to arrive got the final `invalid`, though the node's own pace could be the cause. It gets `overloaded`.
+
+`guards-02` later failed once on a busy machine, with a call of 5.1 s. The debt was bounded, but a household's sockets race for each turn, and one can lose every time.
+A connection with no call open is now read at least once a second. In eight runs each, side by side, the longest call went from 3.5 s to 1.4.

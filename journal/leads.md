@@ -72,17 +72,10 @@ From a review of the changes up to `1e422c1`.
 
 ## From the first fixes of format 5
 
-A model that had written none of them read the changes to the checks. Some that it found too wide were then narrowed. These were not, or not wholly:
-
-
-Other leads:
-
 - A config that is cut off before `[[members]]` founds a lone cluster. A backup just after `node remove` can exit with 3.
-- An ordered id from far ahead may reach a candidate during an election.
-- Importing a parent's and then a sibling cluster's folders miscounted two counters, once. Carried decreases are not imported.
+- Importing a parent's and then a sibling cluster's folders miscounted two counters, once.
 - One run refused 190 plain edits of a hot item as `list_work`. Four more did not.
 - Seed 789 failed once while format 5 was being built, with two edits under one number, and seed 3210 `--with odd-requests` with a refill that never ended. Later changes shifted both.
-- `disks-12` failed once in its set-up on an overloaded machine.
 
 ## From the second search of format 5
 

@@ -26,6 +26,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const GOODBYE_TIMEOUT: Duration = Duration::from_secs(5);
 /// For answers of which nothing is taken, while their household is over its share.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a household's connection with no call open. Its next request may be another household's, if it is in a gateway's
+/// pool, and the household's other sockets may win every turn.
+const MAX_PAUSE_BETWEEN_CALLS: Duration = Duration::from_secs(1);
 
 /// Why the node ended a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +71,7 @@ struct State {
     is_gateway: bool,
     /// All that has been read from its socket.
     input: usize,
+    last_read: Duration,
     open_calls: usize,
     max_open_calls: usize,
     idle_since: Duration,
@@ -95,6 +99,7 @@ impl Connection {
                 stranger: Some(Stranger { ticket, pace: admission.crowd.join(), input: 0 }),
                 is_gateway: false,
                 input: 0,
+                last_read: now,
                 open_calls: 0,
                 max_open_calls: 0,
                 idle_since: now,
@@ -124,13 +129,17 @@ impl Connection {
 
     /// For how long its socket must not be read.
     pub fn pause(&self, now: Duration) -> Duration {
-        self.lock().pause(now)
+        let state = self.lock();
+        if state.stranger.is_some() || state.open_calls > 0 {
+            return state.pause(now);
+        }
+        state.pause(now).min((state.last_read + MAX_PAUSE_BETWEEN_CALLS).saturating_sub(now))
     }
 
     pub fn note_read(&self, bytes: usize, now: Duration) {
         let mut state = self.lock();
         state.charge_intake(cost::of_socket_read(bytes), now);
-        state.input = state.input.wrapping_add(bytes);
+        (state.input, state.last_read) = (state.input.wrapping_add(bytes), now);
         let Some(stranger) = &mut state.stranger else { return };
         stranger.input += bytes;
         let input = stranger.input;
@@ -399,6 +408,20 @@ mod tests {
         assert_eq!(loud.fate(START), Fate::Drains(Closure::Talkative));
         loud.note_read(MAX_STRANGER_INPUT, START);
         assert_eq!((loud.fate(START), quiet.fate(START)), (Fate::Ends(Closure::Talkative), Fate::Stays));
+    }
+
+    #[test]
+    fn a_connection_between_calls_is_read_within_a_second_whatever_its_household_owes() {
+        let admission = admission();
+        let [pooled, busy] = [(); 2].map(|()| connect(&admission));
+        [&pooled, &busy].into_iter().for_each(|it| drop(show(it, "smiths").unwrap()));
+        let _call = busy.open_call(0, START).unwrap();
+        while busy.pause(START) < 3 * SECOND {
+            busy.note_read(1 << 20, START);
+        }
+        assert_eq!([START, START + SECOND].map(|now| pooled.pause(now)), [SECOND, Duration::ZERO]);
+        pooled.note_read(100, START + SECOND);
+        assert_eq!(pooled.pause(START + SECOND), SECOND);
     }
 
     #[test]
