@@ -552,3 +552,4 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [A claim of one item widened a remove of another](bug-short-hash-widened-a-remove.md)
 - [A new client took a lone rehearsal if its own cluster was slow for a second](bug-slow-cluster-lost-the-vote.md)
 - [After `forget`, a session did not see its outbox's view](bug-view-after-forget-was-not-seen.md)
+- [A port that had just been found free was in use](bug-probed-port-stayed-in-use.md)

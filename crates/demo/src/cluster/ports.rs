@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
+use tokio::net::TcpSocket;
 
 const RANGE: Range<u16> = 12_000..32_000;
 const BLOCK: u16 = 32;
@@ -23,7 +24,7 @@ impl Ports {
         let ports: Vec<u16> = (first..=u16::MAX).take(count).collect();
         ensure!(first > 0 && ports.len() == count, "there are not {count} ports from {first} up");
         for &port in &ports {
-            listen(port).with_context(|| {
+            probe(port).with_context(|| {
                 let last = ports[count - 1];
                 format!(
                     "the cluster needs ports {first} to {last}; choose others with --port, or free {port}"
@@ -41,7 +42,7 @@ impl Ports {
             let first = candidates.pop().with_context(|| format!("cannot find {count} free ports"))?;
             if let Ok(block) = listen(first) {
                 blocks.push(block);
-                ports.extend((first + 1..first + BLOCK).filter(|&port| listen(port).is_ok()));
+                ports.extend((first + 1..first + BLOCK).filter(|&port| probe(port).is_ok()));
             }
         }
         Ok(Self { ports, _blocks: blocks })
@@ -52,6 +53,32 @@ impl Ports {
     }
 }
 
+/// It must not listen. A child that another thread is starting shares the socket until it runs its program, and the
+/// port would be in use for that long.
+fn probe(port: u16) -> std::io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())
+}
+
 fn listen(port: u16) -> std::io::Result<TcpListener> {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_free_port_can_be_used_at_once_while_other_threads_start_programs() {
+        let start_programs = || (0..300).for_each(|_| _ = Command::new("true").status().unwrap());
+        let others = [(); 4].map(|()| thread::spawn(start_programs));
+        while !others.iter().all(|it| it.is_finished()) {
+            let ports = Ports::free(1).unwrap();
+            listen(*ports.ports.last().unwrap()).unwrap();
+        }
+    }
 }
