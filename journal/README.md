@@ -122,6 +122,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [limits-tried-again](limits-tried-again.md) | Trying to refute the limits again |
 | [parts-of-a-token](parts-of-a-token.md) | A library sends parts of tokens |
 | [looser-checks](looser-checks.md) | Checks that are looser than on 757f6c95 |
+| [cost-of-format-5](cost-of-format-5.md) | What the fixes of format 5 cost |
 
 ## Designs that are gone
 
