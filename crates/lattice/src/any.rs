@@ -133,6 +133,18 @@ impl Object for AnyObject {
         dispatch!(self, object => object.is_in_doubt(everywhere, operation), Self::Unknown(_) => false)
     }
 
+    fn is_agreed_in_doubt(&self, everywhere: &Seen) -> bool {
+        dispatch!(self, object => object.is_agreed_in_doubt(everywhere), Self::Unknown(_) => false)
+    }
+
+    fn lacked_copies(&self) -> Seen {
+        dispatch!(self, object => object.lacked_copies(), Self::Unknown(_) => Seen::NONE)
+    }
+
+    fn give_up_copies(&mut self, lost: &Seen) {
+        dispatch!(self, object => object.give_up_copies(lost), Self::Unknown(_) => ())
+    }
+
     fn unreplicated_edits(&mut self, everywhere: &Seen) -> RecentEdits {
         dispatch!(self, object => object.unreplicated_edits(everywhere), Self::Unknown(_) => RecentEdits::new())
     }

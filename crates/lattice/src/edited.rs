@@ -128,6 +128,18 @@ impl<T: Ordered> Object for Edited<T> {
         self.items.is_in_doubt(everywhere, |item| operation.is_none_or(|it| T::depends_on(it, item)))
     }
 
+    fn is_agreed_in_doubt(&self, everywhere: &Seen) -> bool {
+        self.items.is_agreed_in_doubt(everywhere)
+    }
+
+    fn lacked_copies(&self) -> Seen {
+        self.items.lacked_copies()
+    }
+
+    fn give_up_copies(&mut self, lost: &Seen) {
+        self.items.give_up_copies(lost);
+    }
+
     fn unreplicated_edits(&mut self, everywhere: &Seen) -> RecentEdits {
         self.items.unreplicated_edits(everywhere)
     }

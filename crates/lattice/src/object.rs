@@ -60,7 +60,7 @@ pub trait Object: Clone + Send + 'static {
         false
     }
 
-    /// Whether some edit was made under a token that covered more than it named, and `merged` still lacks that.
+    /// Whether some edit was made under a token that covered more than it named, and `agreed` still lacks that.
     /// Costs the same however large the object is. Otherwise nothing [is in doubt](Self::is_in_doubt).
     fn may_be_in_doubt(&self) -> bool {
         false
@@ -70,6 +70,19 @@ pub trait Object: Clone + Send + 'static {
     fn is_in_doubt(&mut self, _everywhere: &Seen, _operation: Option<&[u8]>) -> bool {
         false
     }
+
+    /// The same of all that `agreed` shows.
+    fn is_agreed_in_doubt(&self, _everywhere: &Seen) -> bool {
+        false
+    }
+
+    /// Covers the edits that would end its doubts.
+    fn lacked_copies(&self) -> Seen {
+        Seen::NONE
+    }
+
+    /// No replica has those of these edits that it lacks, so they keep nothing in doubt. Only caches change here.
+    fn give_up_copies(&mut self, _lost: &Seen) {}
 
     /// Each origin's newest edits that `everywhere` does not cover, for a [`Token`]. Only caches change here.
     fn unreplicated_edits(&mut self, _everywhere: &Seen) -> RecentEdits {

@@ -62,7 +62,12 @@ impl Attempt {
             ApiCall::Receipt(ask) => (&ask.list, "", &ask.token, Call::GetReceipt { round: ask.round }),
             other => panic!("a history is of lists, and {other:?} is not about one"),
         };
-        Self { id: text(id), token: text(token), ..Self::new(route, sent_us, text(list), call) }
+        let brief = matches!(
+            request,
+            ApiCall::Claim(api::ClaimRequest { brief: true, .. })
+                | ApiCall::Release(api::ReleaseRequest { brief: true, .. })
+        );
+        Self { id: text(id), token: text(token), brief, ..Self::new(route, sent_us, text(list), call) }
     }
 
     #[must_use]

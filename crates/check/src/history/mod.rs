@@ -191,6 +191,9 @@ pub struct Attempt {
     pub numbered: Option<Numbered>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub only_seen: bool,
+    /// Of a claim or a release.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub brief: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub after: Vec<Text>,
     /// The request's `answered`.
@@ -220,6 +223,7 @@ impl Attempt {
             call,
             numbered: None,
             only_seen: false,
+            brief: false,
             after: Vec::new(),
             answered_token: Text::default(),
             answer: Answer::None,

@@ -16,12 +16,19 @@ use super::binding::{NewBinding, Order};
 use super::pile::Pile;
 use super::row::{Age, Kind, MAX_PLACE, Row, unpack};
 use super::work::ROW_READ;
-use super::{Items, Part, order};
+use super::{Items, Part, doubt, order};
 use crate::token::{ItemFilter, Name, OwnEdits};
 use crate::{Accepted, Dot, EditId, Point, Rejected, RequestId, Seen, Submission};
 
 /// An edit goes this much higher for each earlier one whose place nobody here knows. That one then seldom has to move.
 const ROOM_FOR_UNKNOWN_EDIT: u64 = 1 << 24;
+
+/// That one's replica may have made such room too. So the edit goes no lower than this, which is above the room that
+/// earlier ids have made. A wrong clock only takes that help away.
+fn place_of_time(age: Age) -> u64 {
+    const PLACES_PER_MILLI: u64 = 1 << 16;
+    age.millis().map_or(0, |millis| millis.saturating_mul(PLACES_PER_MILLI).min(MAX_PLACE / 2))
+}
 
 /// What the rows of one request share.
 pub(super) struct Terms<'a> {
@@ -35,8 +42,7 @@ pub(super) struct Terms<'a> {
     clock: u64,
     /// The session's edits beyond `saw`.
     pub own: Option<&'a OwnEdits>,
-    /// It repeats an edit that had no id, and so does not know what that had seen.
-    is_blind_repeat: bool,
+
     /// Those in its `after` that only this replica would refuse.
     pub unverified: Vec<EditId>,
 }
@@ -82,13 +88,14 @@ impl Items {
         let is_blind_repeat = !request.is_first_copy
             && request.answered.is_none()
             && request.id.is_some_and(RequestId::is_made_by_a_node);
-        let later_add = is_blind_repeat.then(|| self.lowest_add_since(age, parts)).flatten();
+        let later_add = is_blind_repeat.then(|| self.lowest_add_after(id, age, parts)).flatten();
         // A decrease that went above that could take from it.
         let goes_higher = is_blind_repeat && later_add.is_none();
         clock = clock.max(later_add.unwrap_or(0).saturating_sub(1));
         if let unknown @ 1.. = request.after.iter().filter(is_unknown).count() as u64 + u64::from(goes_higher)
         {
-            base = base.saturating_add(unknown * ROOM_FOR_UNKNOWN_EDIT).min(MAX_PLACE);
+            let floor = if token.is_extended() { place_of_time(age) } else { 0 };
+            base = base.saturating_add(unknown * ROOM_FOR_UNKNOWN_EDIT).clamp(floor, MAX_PLACE);
             clock = base;
         }
         let mut own = token.own();
@@ -124,31 +131,23 @@ impl Items {
             is_resent,
             is_repeat: false,
         };
-        let mut terms = Terms {
-            submission,
-            id,
-            age,
-            batch,
-            accepted,
-            saw,
-            clock,
-            own,
-            is_blind_repeat,
-            unverified: Vec::new(),
-        };
+        let mut terms =
+            Terms { submission, id, age, batch, accepted, saw, clock, own, unverified: Vec::new() };
         terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
         Ok(terms)
     }
 
-    /// Of the items that these parts decrease, the lowest increase whose id may have been drawn after one of this age.
-    ///
-    /// One that has seen the decrease holds it down in any case. So a wrong clock here only orders concurrent edits.
-    fn lowest_add_since(&self, age: Age, parts: &[Part]) -> Option<u64> {
+    /// Of the items that these parts decrease, the lowest increase that has seen their first copy and does not name it.
+    /// That copy is below it. In format 4, any increase with a later id may have.
+    fn lowest_add_after(&self, id: EditId, age: Age, parts: &[Part]) -> Option<u64> {
         let items = BTreeSet::from_iter(parts.iter().filter(|it| it.amount < 0).map(|it| it.item));
         let piles = Vec::from_iter(items.into_iter().map(|item| self.piles.get(self.context(), item)));
         let young = piles.iter().flat_map(|pile| unpack(pile.beyond(&self.settled().passed)));
         let rows = young.inspect(|_| self.work.add(ROW_READ));
-        let is_later = |row: &Row| row.age.millis().is_none() || row.age.millis() >= age.millis();
+        let is_later = |row: &Row| match row.is_listed {
+            true => doubt::has_seen_unnamed(row, id, age),
+            false => row.age.millis().is_none() || row.age.millis() >= age.millis(),
+        };
         rows.filter(|row| row.kind.is_increase() && is_later(row)).map(|row| row.place).min()
     }
 
@@ -222,14 +221,6 @@ impl Items {
                 (of_takers.iter().map(|it| it.0).chain(own), ahead.iter().filter(Dot::is_edit));
             NewBinding::with_spans(saw.iter(), names, awaits, order, spans.iter().copied(), &unnamed)
         };
-        // A decrease that has seen no increase takes nothing by itself, wherever it goes.
-        if takes && terms.is_blind_repeat && terms.batch == 0 && ahead.is_empty() && request.after.is_empty()
-        {
-            let seen = binding(None);
-            if !pile.rows().any(|row| row.kind.is_increase() && pile.cx.covers(seen.get(), &row)) {
-                clock = clock.max(terms.accepted.base.saturating_add(ROOM_FOR_UNKNOWN_EDIT));
-            }
-        }
         Bound {
             of_adds: NewBinding::with_spans(
                 [].into_iter(),

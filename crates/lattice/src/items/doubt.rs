@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::Items;
 use super::bind::Terms;
 use super::count::Fate;
-use super::pile::{Counted, Pile};
+use super::pile::Counted;
 use super::row::{Age, Kind, Row, unpack};
 use crate::token::{IdBound, Unnamed};
 use crate::wire::{Origins, Reader};
@@ -21,7 +21,10 @@ pub(super) struct Doubts(BTreeMap<Vec<u8>, Suspects>);
 
 #[derive(Clone, Debug, Default)]
 struct Suspects {
+    /// The unnamed edits that `agreed` lacks.
     lacking: Seen,
+    /// Those that no replica has.
+    lost: Seen,
     /// The last of each origin, and what `merged` was when they were looked for.
     found: Option<(Seen, Seen)>,
 }
@@ -29,6 +32,11 @@ struct Suspects {
 fn read(row: &Row) -> Option<(Unnamed, IdBound)> {
     let mut reader = Reader(Some(row.binding.unnamed()).filter(|it| !it.is_empty())?);
     Some((Unnamed::read(&mut reader, Origins::default()).ok()?, IdBound::read(&mut reader).ok()?))
+}
+
+/// Whether the row has seen that edit, though it does not name it. If that cannot be told, a doubt must do.
+pub(super) fn has_seen_unnamed(row: &Row, id: EditId, age: Age) -> bool {
+    read(row).is_some_and(|(unnamed, ids)| ids.covers(age.bound()) && unnamed.ids.has(id))
 }
 
 impl Doubts {
@@ -71,13 +79,14 @@ impl Items {
         let Some(mut doubts) = self.doubts.take() else { return false };
         let mut is_in_doubt = false;
         doubts.0.retain(|item, suspects| {
-            suspects.lacking.retain(|dot| self.lacks_edit(dot));
-            if suspects.lacking.is_empty() || is_in_doubt || !matters(item) {
+            suspects.lacking.retain(|dot| !self.seen.agreed.has(dot));
+            if self.seen.merged.covers(&suspects.lacking) || is_in_doubt || !matters(item) {
                 return !suspects.lacking.is_empty();
             }
             if suspects.found.as_ref().is_none_or(|(_, merged)| *merged != self.seen.merged) {
-                let rows = self.rows_in_doubt(self.piles.get(self.context(), item));
-                suspects.found = rows.map(|rows| (rows, self.seen.merged.clone()));
+                let rows = self.rows_in_doubt(item, Point::Merged, &suspects.lost);
+                suspects.found =
+                    rows.map(|rows| (rows.iter().map(|it| it.dot).collect(), self.seen.merged.clone()));
             }
             is_in_doubt = suspects.found.as_ref().is_some_and(|(rows, _)| !everywhere.covers(rows));
             suspects.found.is_some()
@@ -86,24 +95,53 @@ impl Items {
         is_in_doubt
     }
 
+    /// The copy that ends a doubt reaches `agreed` only with the next entry.
+    pub fn is_agreed_in_doubt(&self, everywhere: &Seen) -> bool {
+        let mut items =
+            self.doubts.iter().flat_map(|it| &it.0).filter(|it| !self.seen.agreed.covers(&it.1.lacking));
+        items.any(|(item, suspects)| {
+            let pile = self.piles.get(self.context(), item);
+            let may_have_more_copies = |row: &Row| {
+                !everywhere.has(row.dot) || pile.rows_with(row.id).any(|it| !self.seen.agreed.has(it.dot))
+            };
+            self.rows_in_doubt(item, Point::Agreed, &suspects.lost).iter().flatten().any(may_have_more_copies)
+        })
+    }
+
+    pub fn lacked_copies(&self) -> Seen {
+        let suspects = self.doubts.iter().flat_map(|it| it.0.values());
+        suspects.flat_map(|it| it.lacking.iter()).filter(|dot| self.lacks_edit(*dot)).collect()
+    }
+
+    pub fn give_up_copies(&mut self, lost: &Seen) {
+        self.doubts.iter_mut().flat_map(|it| it.0.values_mut()).for_each(|it| _ = it.lost.join(lost));
+        self.doubt_anew();
+    }
+
     /// After a step or a collection, which spends or drops rows without a new dot.
     pub(super) fn doubt_anew(&mut self) {
         self.doubts.iter_mut().flat_map(|it| it.0.values_mut()).for_each(|it| it.found = None);
     }
 
-    /// None if no row lacks unnamed edits any more.
-    fn rows_in_doubt(&self, pile: Pile) -> Option<Seen> {
-        let (counted, everywhere) = (pile.count(Point::Merged), self.settled().everywhere());
+    /// None if no row has unnamed edits any more that `agreed` lacks.
+    fn rows_in_doubt(&self, item: &[u8], point: Point, lost: &Seen) -> Option<Vec<Row<'_>>> {
+        let (pile, seen) = (self.piles.get(self.context(), item), self.seen.at(point));
+        let (counted, everywhere) = (pile.count(point), self.settled().everywhere());
         // Otherwise every replica has had what it lacked.
         let is_young = |row: &Row| row.age != Age::Old || !everywhere.has(row.dot);
-        let lacks = |it: &(Row, Unnamed, IdBound)| it.1.dots.iter().any(|dot| self.lacks_edit(dot));
+        let lacks = |it: &(Row, Unnamed, IdBound)| !self.seen.agreed.covers(&it.1.dots);
+        // The search for a lost edit has brought all its origin's earlier ones that are left.
+        let is_lost = |dot: Dot| lost.has(dot) && seen.get(dot.origin) == self.seen.merged.get(dot.origin);
         let later = pile
             .rows()
             .filter(is_young)
             .filter_map(|row| read(&row).map(|(unnamed, ids)| (row, unnamed, ids)))
             .filter(lacks);
-        let later = Vec::from_iter(later);
-        let mut all = later.first().map(|it| (it.1.clone(), it.2))?;
+        let mut later = Some(Vec::from_iter(later)).filter(|it| !it.is_empty())?;
+        later.retain(|(by, unnamed, _)| {
+            seen.has(by.dot) && unnamed.dots.iter().any(|dot| !seen.has(dot) && !is_lost(dot))
+        });
+        let mut all = <(Unnamed, IdBound)>::default();
         for (_, unnamed, ids) in &later {
             all.0.join(unnamed);
             all.1.join(*ids);
@@ -113,6 +151,7 @@ impl Items {
         };
         let is_in_doubt = |row: &Row| {
             row.id > EditId::SUM
+                && seen.has(row.dot)
                 && fits(row, &all.0, all.1)
                 && counted.fate(row) != Fate::Spent
                 && later.iter().any(|(by, unnamed, ids)| {
@@ -122,7 +161,7 @@ impl Items {
                         && would_change(&counted, by, row)
                 })
         };
-        Some(unpack(pile.beyond(everywhere)).filter(is_in_doubt).map(|row| row.dot).collect())
+        Some(unpack(pile.beyond(everywhere)).filter(is_in_doubt).collect())
     }
 }
 

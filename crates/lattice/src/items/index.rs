@@ -48,7 +48,7 @@ impl Index {
             self.newest.push((row.dot.origin, VecDeque::new()));
             self.newest.len() - 1
         });
-        self.new_ids.join(row.age.bound());
+        self.new_ids.join(row.id_bound());
         let newest = &mut self.newest[at].1;
         if newest.len() == MAX_RECENT && row.dot < newest[0].dot {
             return;

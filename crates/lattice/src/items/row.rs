@@ -95,7 +95,8 @@ impl Age {
 
     /// The least that covers it.
     pub fn bound(self) -> IdBound {
-        IdBound { last_millis: self.millis().unwrap_or(0), has_numbers: matches!(self, Self::Numbered(..)) }
+        let millis = self.millis().unwrap_or(0);
+        IdBound { first_millis: millis, last_millis: millis, has_numbers: matches!(self, Self::Numbered(..)) }
     }
 
     pub fn millis(self) -> Option<u64> {
@@ -187,10 +188,14 @@ impl<'a> Row<'a> {
             name: self.name(item),
             item: ItemKey::of(item),
             place: leaves_something.then_some(self.place),
-            // An old row has lost its id's time. It is recent only while a replica is left out.
-            ids: if self.age == Age::Old { IdBound::ANY } else { self.age.bound() },
+            ids: self.id_bound(),
             follows_unlisted: false,
         }
+    }
+
+    /// An old row has lost its id's time. It is recent only while a replica is left out.
+    pub fn id_bound(&self) -> IdBound {
+        if self.age == Age::Old { IdBound::ANY } else { self.age.bound() }
     }
 
     /// What a standing put counts for in its list's size.

@@ -67,10 +67,19 @@ impl IdFilter {
         Self::bits(id).into_iter().all(|(word, bit)| self.0[word] & bit != 0)
     }
 
+    /// Whether it has that id, and so few that it errs no more often than a hash of 16 bits.
+    pub fn has(&self, id: EditId) -> bool {
+        self.may_have(id) && self.set_bits().pow(3) << 16 <= Self::BITS.pow(3)
+    }
+
+    fn set_bits(&self) -> u64 {
+        self.0.iter().map(|it| u64::from(it.count_ones())).sum()
+    }
+
     /// A count, and then as many steps from one bit to the next: of the set bits, or of the others if those are fewer.
     /// If neither are few, all the words follow.
     fn write(&self, out: &mut impl Put) {
-        let set = self.0.iter().map(|it| u64::from(it.count_ones())).sum::<u64>();
+        let set = self.set_bits();
         let (count, is_inverted) = (set.min(Self::BITS - set), set > Self::BITS / 2);
         out.put_byte(count.min(Self::MANY) as u8 | u8::from(is_inverted) << 7);
         if count >= Self::MANY {
@@ -103,33 +112,41 @@ impl IdFilter {
     }
 }
 
-/// A bound on some edits' ids. One that is drawn later is none of them.
+/// Bounds on some edits' ids. One that is drawn earlier or later is none of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct IdBound {
+    /// Both are 0 if no id has a time.
+    pub first_millis: u64,
     pub last_millis: u64,
     /// Some have no id, but a writer and a number.
     pub has_numbers: bool,
 }
 
 impl IdBound {
-    pub const ANY: Self = Self { last_millis: (1 << 48) - 1, has_numbers: true };
+    pub const ANY: Self = Self { first_millis: 0, last_millis: (1 << 48) - 1, has_numbers: true };
 
     pub fn join(&mut self, other: Self) {
+        let dated = [*self, other].into_iter().filter(|it| it.last_millis > 0);
         *self = Self {
+            first_millis: dated.map(|it| it.first_millis).min().unwrap_or(0),
             last_millis: self.last_millis.max(other.last_millis),
             has_numbers: self.has_numbers | other.has_numbers,
         };
     }
 
     pub fn covers(self, other: Self) -> bool {
-        self.last_millis >= other.last_millis && self.has_numbers >= other.has_numbers
+        let mut both = self;
+        both.join(other);
+        both == self
     }
 
     pub fn write(self, out: &mut impl Put) {
         out.put_number(self.last_millis << 1 | u64::from(self.has_numbers));
+        out.put_number(self.last_millis - self.first_millis);
     }
 
     pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
-        reader.number().map(|it| Self { last_millis: it >> 1, has_numbers: it & 1 == 1 })
+        let (last_millis, has_numbers) = reader.number().map(|it| (it >> 1, it & 1 == 1))?;
+        Ok(Self { first_millis: last_millis - reader.number_up_to(last_millis)?, last_millis, has_numbers })
     }
 }

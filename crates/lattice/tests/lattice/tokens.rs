@@ -318,10 +318,91 @@ fn a_collection_that_leaves_a_replica_out_ends_no_doubt_and_drops_no_name() {
     }
 }
 
-/// Bob's add might as well be another copy of one of Ann's, whose names her token has dropped.
+/// West's add is Bob's in one history, and a copy of one of Ann's in the other. Her token has no room to say which.
 #[test]
-#[should_panic(expected = "in doubt for nothing")]
-fn known_issue_a_session_that_changes_sides_brings_no_doubt() {
+fn limit_an_add_from_the_time_of_a_sessions_unnamed_edits_looks_like_a_copy_of_one() {
+    let [bobs, anns] = [false, true].map(|is_anns| {
+        let ([mut west, mut east], mut token) = ([1, 2].map(Replica::list), Token::default());
+        let stray = EditRequest { id: Some(id(1000, 0)), ..sealed(0, &[add("milk", 1)]) };
+        west.submit(&stray, &token).unwrap();
+        for serial in 1..3000 {
+            let request =
+                if is_anns && serial == 1000 { stray.clone() } else { sealed(serial, &[add("milk", 1)]) };
+            let (accepted, _) = east.submit(&request, &token).unwrap();
+            token = east.token_of_edit(token, &request, accepted);
+        }
+        west.submit(&sealed(3000, &[REMOVE]), &token).unwrap();
+        assert!(west.object.is_in_doubt(&Default::default(), None));
+        let before_the_heal = (token, west.bytes());
+        west.merge(&east);
+        (before_the_heal, west.shown().quantity("milk"))
+    });
+    assert_eq!((bobs.0, bobs.1, anns.1), (anns.0, 1, 0));
+}
+
+#[test]
+fn a_doubt_stays_in_agreed_until_the_copy_is_agreed() {
+    let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list), Session::default());
+    ann.clone().edit(&mut west, add("milk", 1)).unwrap();
+    ann.edit(&mut east, add("milk", 1)).unwrap();
+    (0..9).for_each(|_| ann.edit(&mut east, add("eggs", 1)).unwrap());
+    ann.edit(&mut west, REMOVE).unwrap();
+    let agree = |west: &mut Replica| west.take(&Entry { delta: west.delta(), ..Entry::default() });
+    let doubts = |it: &mut Replica| {
+        (it.object.is_in_doubt(&it.everywhere, None), it.object.is_agreed_in_doubt(&it.everywhere))
+    };
+    assert_eq!(doubts(&mut west), (true, false));
+    agree(&mut west);
+    assert_eq!(doubts(&mut west), (true, true));
+    west.merge(&east);
+    west.everywhere = west.have.clone();
+    assert_eq!(doubts(&mut west), (false, true));
+    agree(&mut west);
+    assert_eq!(doubts(&mut west), (false, false));
+}
+
+/// East has made room for the first copy of another repeat, a second earlier.
+#[test]
+fn the_repeat_of_a_decrease_that_had_no_id_goes_above_the_room_that_other_repeats_have_made() {
+    let [mut west, mut east] = [1, 2].map(Replica::list);
+    let repeat = |second: u64, edit| EditRequest {
+        id: Some(id(1_800_000_000_000 + 1000 * second, 0).made_by_a_node()),
+        ..sealed(0, &[edit])
+    };
+    let (token, again) = (Token::default(), repeat(1, Edit::Change { item: "milk", by: -3 }));
+    east.submit(&repeat(0, add("eggs", 1)), &token).unwrap();
+    east.plain(add("milk", 5));
+    east.submit(&EditRequest { is_first_copy: true, only_seen: false, ..again.clone() }, &token).unwrap();
+    west.submit(&again, &token).unwrap();
+    west.merge(&east);
+    assert_eq!(west.shown().quantity("milk"), 2);
+}
+
+#[test]
+fn the_repeat_of_a_decrease_that_had_no_id_is_never_shown_to_take_its_sessions_later_add() {
+    for between in [0, 9, 30, 2000] {
+        let [mut west, mut east] = [1, 2].map(Replica::list);
+        west.apply(&east.plain(add("milk", 1)));
+        let read = east.read(Token::default()).unwrap();
+        let again = EditRequest {
+            id: Some(id(1, 1).made_by_a_node()),
+            ..sealed(0, &[Edit::Change { item: "milk", by: -3 }])
+        };
+        let first = EditRequest { is_first_copy: true, only_seen: false, ..again.clone() };
+        let (accepted, _) = east.submit(&first, &read).unwrap();
+        let mut ann = Session { token: east.token_of_edit(read.clone(), &first, accepted), edits: 0 };
+        (0..between).for_each(|_| ann.edit(&mut east, add("eggs", 1)).unwrap());
+        ann.edit(&mut west, add("milk", 2)).unwrap();
+        west.submit(&again, &read).unwrap();
+        let is_in_doubt = west.object.is_in_doubt(&Default::default(), None);
+        assert_eq!((!is_in_doubt).then(|| west.shown().quantity("milk")), (between < 30).then_some(2));
+        west.merge(&east);
+        assert_eq!(west.shown().quantity("milk"), 2);
+    }
+}
+
+#[test]
+fn a_session_that_changes_sides_brings_no_doubt_on_an_earlier_add() {
     let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list), Session::default());
     west.submit(&sealed(1, &[add("milk", 1)]), &Token::default()).unwrap();
     (0..2000).for_each(|_| ann.edit(&mut east, add("milk", 1)).unwrap());
@@ -346,8 +427,7 @@ fn known_issue_a_young_resend_is_taken_under_a_fast_clock() {
 }
 
 #[test]
-#[should_panic(expected = "it takes less")]
-fn known_issue_the_repeat_of_a_decrease_that_had_no_id_takes_no_less_beside_a_later_add() {
+fn the_repeat_of_a_decrease_that_had_no_id_takes_no_less_beside_a_later_add() {
     let [mut west, mut east] = [1, 2].map(Replica::list);
     west.apply(&east.plain(add("milk", 1)));
     let token = east.read(Token::default()).unwrap();

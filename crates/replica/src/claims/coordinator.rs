@@ -442,7 +442,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     fn view_of_ask(&mut self, ask: &Ask) -> Option<View> {
-        if ask.brief { None } else { self.view_for(ask.caller.view_bytes, Point::Agreed) }
+        if ask.brief { None } else { self.agreed_view(ask.caller.view_bytes) }
     }
 
     fn take_ask(&mut self, wanted: impl Fn(&Ask) -> bool) -> Option<Ask> {
@@ -456,7 +456,7 @@ fn answer(ask: &Ask, outcome: Option<Outcome>, unheard: Seats, view: Option<View
         (Some(step), Some(outcome), _) if !outcome.fingerprint.matches(step) => {
             Answer::Refused(Refusal::IdReused)
         }
-        // There was no room for the list. A repeat gets room, and the recorded outcome.
+        // There was no room for the list, or it was in doubt. A repeat gets the recorded outcome.
         (Some(_), Some(_), None) if !ask.brief => Answer::Unknown,
         (None, None, None) => Answer::Refused(Refusal::Overloaded),
         (Some(_), Some(outcome), view) => {

@@ -207,7 +207,12 @@ impl<O: Object> Visit<'_, O> {
             let Some(operation) = self.with_start_time(&offer.operation) else { return true };
             // Its coordinator refuses it, once that has the same edits.
             let is_unmerged = state.foreign > turn && self.slot.object.may_be_in_doubt();
-            if is_unmerged || self.depends_on_a_doubt(offer.operation.step.as_deref(), offer.operation.brief)
+            if is_unmerged
+                || self.depends_on_a_doubt(
+                    offer.operation.step.as_deref(),
+                    offer.operation.brief,
+                    tally.since,
+                )
             {
                 return true;
             }

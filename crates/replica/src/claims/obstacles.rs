@@ -43,7 +43,17 @@ impl<O: Object> Visit<'_, O> {
         }
         let mut is_ahead = false;
         if let Some(step) = &ask.step {
-            match self.judge_id(ask.id, &ask.caller.token) {
+            let judgement = match self.judge_id(ask.id, &ask.caller.token) {
+                // The barrier's entry agrees on the copies that end the doubt, if they have come.
+                Judgement::Recorded(Recorded::Yes(outcome)) if !ask.brief && self.is_agreed_in_doubt() => {
+                    if self.is_in_doubt(None, ask.caller.arrived) {
+                        return self.seek_copies(&ask.caller).map_or(Some(Next::Wait), refuse);
+                    }
+                    Judgement::MayBeWithheld(outcome)
+                }
+                judgement => judgement,
+            };
+            match judgement {
                 Judgement::Recorded(Recorded::Yes(outcome)) => {
                     return Some(Next::Answer(self.repeat(ask, outcome)));
                 }
@@ -120,7 +130,9 @@ impl<O: Object> Visit<'_, O> {
         if ask.offers == 0 && ask.step.as_ref().is_some_and(|step| !self.slot.object.has_room_for(step)) {
             return refuse(Refusal::TooLarge);
         }
-        if ask.barrier.is_none() && self.depends_on_a_doubt(ask.step.as_deref(), ask.brief) {
+        if ask.barrier.is_none()
+            && self.depends_on_a_doubt(ask.step.as_deref(), ask.brief, ask.caller.arrived)
+        {
             return self.seek_copies(&ask.caller).map_or(Some(Next::Wait), refuse);
         }
         if ask.sync == SyncLevel::All && ask.offers == 0 {
@@ -150,9 +162,16 @@ impl<O: Object> Visit<'_, O> {
         }
     }
 
-    /// Whether its outcome, or what an ordered read shows, could be wrong for an edit whose copies have yet to meet.
-    pub(super) fn depends_on_a_doubt(&mut self, step: Option<&[u8]>, is_brief: bool) -> bool {
-        (step.is_some() || !is_brief) && self.is_in_doubt(step)
+    /// Whether its outcome, or the list in its answer, could be wrong for an edit whose copies have yet to meet.
+    pub(super) fn depends_on_a_doubt(
+        &mut self,
+        step: Option<&[u8]>,
+        is_brief: bool,
+        arrived: Duration,
+    ) -> bool {
+        let shows_items =
+            !is_brief && !step.is_some_and(|it| trellis_lattice::is_erasure(&self.slot.key, it));
+        (shows_items || step.is_some()) && self.is_in_doubt(step.filter(|_| !shows_items), arrived)
     }
 
     /// Here, or at one of these seats, which have just answered a fetch.

@@ -20,6 +20,7 @@ use crate::host::long_objects::{LONG_OBJECT_BYTES, Size};
 use crate::object::task::Caller;
 use crate::order::entry::EarlyEntries;
 use crate::spread::backlog::BacklogJobs;
+use crate::spread::doubt::SoughtCopies;
 use crate::spread::edit::Edit;
 use crate::spread::fetch::Fetching;
 use crate::spread::history::HistoryJobs;
@@ -182,6 +183,7 @@ pub struct Busy {
     pub fetching: Fetching,
     pub backlog: BacklogJobs,
     pub survey: Survey,
+    pub sought_copies: SoughtCopies,
     pub history_jobs: HistoryJobs,
     pub lookups: Lookups,
     pub kept_until: Option<Duration>,

@@ -429,7 +429,7 @@ impl<O: Object> Visit<'_, O> {
             outcome,
             unheard: operation.unheard,
             // The asker's room is no room here. Without a view, it waits until it has the step itself.
-            view: if operation.brief { None } else { self.view_for(0, Point::Agreed) },
+            view: if operation.brief { None } else { self.agreed_view(0) },
             exact: exact.then_some(operation.attempt),
             agreed: self.slot.frontier(Point::Agreed),
             clock: self.slot.object.clock(),

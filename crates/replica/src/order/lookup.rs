@@ -215,7 +215,7 @@ impl<O: Object> Visit<'_, O> {
             }
             Some(repeat) => {
                 self.cx.counters.ordered_repeated += 1;
-                match (!repeat.brief).then(|| self.view_for(caller.view_bytes, Point::Agreed)) {
+                match (!repeat.brief).then(|| self.agreed_view(caller.view_bytes)) {
                     Some(None) => Answer::Unknown,
                     view => {
                         let shown = view.is_some().then(|| self.token_that_has_seen(caller, &agreed, 0));

@@ -89,13 +89,7 @@ impl<O: Object> Visit<'_, O> {
         if !self.when_all_are_heard(caller, in_reach, heard)?.covers(self.replica.tenancy.others()) {
             return Some(out_of_reach);
         }
-        // The edit's last copy may wait behind a hole in any seat's log, not only in that of the node which took it.
-        let may_be_salvaged =
-            self.awaits_salvage() || self.slot.busy().fetching.has_heard_of_salvage(caller.arrived);
-        let may_be_pending =
-            self.may_have_edits_in_a_job() || !self.slot.busy().fetching.with_pending.is_empty();
-        if may_be_salvaged
-            || may_be_pending
+        if self.may_any_seat_hold_edits_back(caller.arrived)
             || self.may_yet_take(caller.token.frontier.turn)
             || self.replica.have_all_forgotten(self.cx)
         {
@@ -162,7 +156,16 @@ impl<O: Object> Visit<'_, O> {
         None
     }
 
-    fn may_wait_somewhere(&mut self, origin: Origin) -> bool {
+    /// Of this seat, and those that have answered since then. An edit's last copy may wait behind a hole in any seat's log,
+    /// not only in that of the node which took it.
+    pub(super) fn may_any_seat_hold_edits_back(&mut self, since: Duration) -> bool {
+        self.awaits_salvage()
+            || self.slot.busy().fetching.has_heard_of_salvage(since)
+            || self.may_have_edits_in_a_job()
+            || !self.slot.busy().fetching.with_pending.is_empty()
+    }
+
+    pub(super) fn may_wait_somewhere(&mut self, origin: Origin) -> bool {
         self.slot.busy().fetching.waiting_origins.iter().any(|(_, waiting)| *waiting == origin)
             || self.waiting_origins().contains(&origin)
     }

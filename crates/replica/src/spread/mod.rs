@@ -11,6 +11,7 @@
 pub mod backlog;
 pub mod baseline;
 pub mod catch_up;
+pub mod doubt;
 pub mod early;
 pub mod edit;
 pub mod fetch;

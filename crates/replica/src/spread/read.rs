@@ -94,7 +94,7 @@ impl<O: Object> Visit<'_, O> {
         if unverified && self.slot.object.may_show_what_was_taken() {
             return Some(Answer::Refused(Refusal::Behind));
         }
-        if self.is_in_doubt(None) {
+        if self.is_in_doubt(None, caller.arrived) {
             return self.seek_copies(caller).map(Answer::Refused);
         }
         // The object would lack an edit that was acknowledged here.
@@ -102,16 +102,6 @@ impl<O: Object> Visit<'_, O> {
             return self.has_waited_for_peers(caller).then_some(Answer::Refused(Refusal::Behind));
         }
         self.show(caller, unverified)
-    }
-
-    /// See [`Object::is_in_doubt`].
-    pub fn is_in_doubt(&mut self, operation: Option<&[u8]>) -> bool {
-        self.slot.object.is_in_doubt(self.replica.stability.everywhere(), operation)
-    }
-
-    /// For an object in doubt: asks the peers in reach for the copies that would settle it. Gives up once all have answered.
-    pub fn seek_copies(&mut self, caller: &Caller) -> Option<Refusal> {
-        self.hear_all_in_reach(caller).map(|_| Refusal::CopiesApart)
     }
 
     /// None if the read must wait for the next turn of grown views.

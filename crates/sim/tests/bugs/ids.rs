@@ -768,8 +768,7 @@ fn a_doubt_ends_once_every_replica_has_its_row() {
 
 /// The row lies behind a gap in south's edits, so no replica's progress ever covers it.
 #[test]
-#[should_panic(expected = "but it was: behind")]
-fn known_issue_a_doubt_ends_though_a_hole_has_taken_an_edit_before_its_row() {
+fn a_doubt_ends_though_a_hole_has_taken_an_edit_before_its_row() {
     a_doubt_ends("erase yak south", "accept-loss west central north south east");
 }
 
