@@ -1,6 +1,6 @@
 # A full token let a removed add be bought through its other copy
 
-Status: fixed from format 5 on, but for the `list` in the answer to an operation on another item, which may still show the other copy.
+Status: fixed from format 5 on.
 
 ## Who found it
 
@@ -38,10 +38,13 @@ The test world demands of every history that a removal leaves nothing standing w
 ## Cost
 
 Availability: behind such a cut the list cannot be read or checked out, at the majority too.
-At first every answer with the list was refused, and so every claim that was not `brief`. Two of 600 seeds, and a story with a choked leader, then found a connected majority that decided no claim of an unrelated item. So those claims go on.
-A second try refused only claims and releases that are not `brief`. Of 700 seeds, one then had a majority that decided nothing, and three had errors that the checker does not allow. It was taken back, and `tests/cases/edits-36` is expected to fail.
-What is left to try is to decide the claim and leave out its `list`. That changes an answer's shape for every caller.
+At first every answer with the list was refused, and so every claim that was not `brief`. Two of 600 seeds, and a story with a choked leader, then found a connected majority that decided no claim of an unrelated item. So those claims went on, and their `list` could show the removed add (`tests/cases/edits-36`).
+
+Now a claim or release that is not `brief` is refused before it is ordered, like a read. To decide it and leave out the `list` would break a program after it had won.
+The simulator demands that the same claim is then decided as a `brief` one, and the checker allows the refusal only where it allows a read's.
+A repeat shows `agreed`, which gets the missing copy only with the next entry. So the repeat orders one, and no answer has a view of `agreed` while that is in doubt (`no_answer_to_a_claim_shows_an_item_that_is_in_doubt`).
 
 A doubt for nothing cannot be avoided with a bounded token. In one history the majority's add is a copy of one of the session's thousands, and must not show. In the other it is another shopper's, and must.
+`limit_an_add_from_the_time_of_a_sessions_unnamed_edits` shows that the token and the replica have the same bytes in both. The ids' times are now bounded from below too, which spares every earlier add.
 A token is up to about 90 bytes longer while it has unnamed edits, and 7 for the bound.
 A large list keeps each origin's newest 64 edits at hand, where it kept 24. Speed was not measured.

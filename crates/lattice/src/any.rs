@@ -55,6 +55,16 @@ pub fn items_told_by(key: &Key, operation: &[u8], outcome: &[u8]) -> Option<Vec<
     (!is_of_all).then(|| claimed.filter(is_told).map(|item| ItemKey::of(item.as_bytes())).collect())
 }
 
+/// Those of which an outcome has shown edits that outlive its step. A checkout leaves only the list's own fields.
+pub fn items_left_by(key: &Key, operation: &[u8], outcome: &[u8]) -> Vec<ItemKey> {
+    items_told_by(key, operation, outcome).unwrap_or_else(|| {
+        let field = list::Outcome::decode(outcome).ok().and_then(|it| it.receipt?.fields().next());
+        Vec::from_iter(
+            field.filter(|(item, ..)| item.is_none()).map(|_| ItemKey::of(crate::items::OWN_FIELDS)),
+        )
+    })
+}
+
 macro_rules! dispatch {
     ($self:ident, $object:ident => $known:expr, $unknown:pat => $refusal:expr) => {
         match $self {
@@ -254,6 +264,10 @@ impl Object for AnyObject {
 
     fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
         dispatch!(self, object => object.step(operation, outcome), Self::Unknown(_) => Err(Malformed))
+    }
+
+    fn is_up_to_date(&self, operation: &[u8], outcome: &[u8]) -> bool {
+        dispatch!(self, object => object.is_up_to_date(operation, outcome), Self::Unknown(_) => true)
     }
 
     fn is_futile(&self, operation: &[u8]) -> bool {

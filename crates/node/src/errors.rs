@@ -184,7 +184,7 @@ pub fn refused(refusal: Refusal) -> Error {
         Refusal::CopiesApart => (
             ErrorCode::Behind,
             "an item may show an edit that was also sent to a region out of reach, and has since been taken away; \
-             try again later, or remove or set that item; edits still work",
+             try again later, or remove or set that item; edits still work, and so do `brief` claims of other items",
         ),
         Refusal::Damaged => (
             ErrorCode::Behind,

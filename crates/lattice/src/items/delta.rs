@@ -80,8 +80,11 @@ impl Items {
     #[inline]
     fn insert<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = (Row<'a>, &'a [u8])>) {
         if self.is_erasing() {
+            let mut doubts = self.doubts.take();
             let masks = Masks::of(&self.piles, self.context(), item);
+            masks.rows().for_each(|mask| Doubts::note(&mut doubts, item, &mask));
             let rows = Vec::from_iter(rows.map(|(row, content)| (row, content, masks.kill(&row))));
+            self.doubts = doubts;
             self.store_rows(item, rows.into_iter());
         } else {
             self.store_rows(item, rows.map(|(row, content)| (row, content, false)));

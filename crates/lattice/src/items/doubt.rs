@@ -4,11 +4,12 @@
 //! token, at a replica that lacks the [unnamed](Unnamed) edits, carries what is known of them. Until they come, a standing row
 //! that fits them may have escaped a removal, or be out of its order. Edits go on, but the item is neither shown nor claimed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Items;
 use super::bind::Terms;
 use super::count::Fate;
+use super::erased::Masks;
 use super::pile::Counted;
 use super::row::{Age, Kind, Row, unpack};
 use crate::token::{IdBound, Unnamed};
@@ -114,8 +115,11 @@ impl Items {
     }
 
     pub fn give_up_copies(&mut self, lost: &Seen) {
-        self.doubts.iter_mut().flat_map(|it| it.0.values_mut()).for_each(|it| _ = it.lost.join(lost));
-        self.doubt_anew();
+        for suspects in self.doubts.iter_mut().flat_map(|it| it.0.values_mut()) {
+            if suspects.lost.join(lost) {
+                suspects.found = None;
+            }
+        }
     }
 
     /// After a step or a collection, which spends or drops rows without a new dot.
@@ -132,8 +136,11 @@ impl Items {
         let lacks = |it: &(Row, Unnamed, IdBound)| !self.seen.agreed.covers(&it.1.dots);
         // The search for a lost edit has brought all its origin's earlier ones that are left.
         let is_lost = |dot: Dot| lost.has(dot) && seen.get(dot.origin) == self.seen.merged.get(dot.origin);
+        let masks = Masks::of(&self.piles, self.context(), item);
+        let masked = BTreeSet::from_iter(masks.rows().map(|it| (it.dot, it.part)));
         let later = pile
             .rows()
+            .chain(masks.rows())
             .filter(is_young)
             .filter_map(|row| read(&row).map(|(unnamed, ids)| (row, unnamed, ids)))
             .filter(lacks);
@@ -158,7 +165,10 @@ impl Items {
                     by.id != row.id
                         && fits(row, unnamed, *ids)
                         && !pile.cx.covers(by.binding, row)
-                        && would_change(&counted, by, row)
+                        && match masked.contains(&(by.dot, by.part)) {
+                            true => Masks::reaches(by, row),
+                            false => would_change(&counted, by, row),
+                        }
                 })
         };
         Some(unpack(pile.beyond(everywhere)).filter(is_in_doubt).collect())

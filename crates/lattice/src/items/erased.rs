@@ -63,6 +63,15 @@ impl<'a> Masks<'a> {
         self.pile.rows_with(id).map(|it| it.dot)
     }
 
+    pub fn rows(&self) -> impl Iterator<Item = Row<'a>> {
+        self.pile.rows()
+    }
+
+    /// Whether that mask would take the row, if it covered it.
+    pub fn reaches(mask: &Row, row: &Row) -> bool {
+        mask.kind.reaches(mask.field, &mask_field(row))
+    }
+
     pub fn kill(&self, row: &Row) -> bool {
         let field = mask_field(row);
         let masked = Row { binding: Binding::default(), is_spent: false, ..mask(self.item, row, &field) };

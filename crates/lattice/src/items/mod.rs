@@ -148,7 +148,9 @@ impl Items {
         if has_unnamed {
             let mut doubts = None;
             items.piles.visit(items.context(), None, |item, pile| {
+                let masks = erased::Masks::of(&items.piles, items.context(), item);
                 pile.rows()
+                    .chain(masks.rows())
                     .filter(|_| !erased::is_mask(item))
                     .for_each(|row| Doubts::note(&mut doubts, item, &row));
             });

@@ -64,7 +64,8 @@ impl Items {
             let span = Span { origin, after: saw.get(origin), last };
             span.after < last && (self.lacks(terms, span) || pile.within(span).any(is_in_doubt))
         };
-        match own.blurred.iter().any(has_doubt) {
+        let retired = self.retired.stood_for(own.blurred.retirements());
+        match own.blurred.iter().chain(retired).any(has_doubt) {
             true if terms.must_be_fresh() || terms.accepted.saw_all => Err(Rejected::StaleToken),
             true => Err(Rejected::TokenTooOld),
             false => Ok(()),

@@ -2,8 +2,8 @@
 //!
 //! Its requests must cover such an answer, but its caller's edits must not take what that showed.
 
-use super::{Extension, ItemFilter, Token};
-use crate::{Dot, Span};
+use super::{Extension, ItemFilter, ItemKey, Token};
+use crate::{Dot, Seen, Span};
 
 impl Token {
     /// Needs what this does, and has seen nothing.
@@ -36,6 +36,16 @@ impl Token {
         }
         let names = named.into_iter().copied().collect();
         Self { clock: self.clock, names, extension: Some(extension), ..Self::default() }
+    }
+
+    /// Has seen some of these items' edits that the vector covers, and cannot tell which.
+    pub fn blurred(items: &[ItemKey], seen: &Seen) -> Self {
+        let mut extension = Box::<Extension>::default();
+        for item in items {
+            extension.own.blurred.join(seen);
+            extension.own.items.join(ItemFilter::of(item.in_a_name()));
+        }
+        Self { extension: Some(extension), ..Self::default() }
     }
 
     /// For the answer to a repeated ordered operation. Only its caller knows whether it is replaying old calls.

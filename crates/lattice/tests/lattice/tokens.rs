@@ -442,3 +442,13 @@ fn the_repeat_of_a_decrease_that_had_no_id_takes_no_less_beside_a_later_add() {
     west.merge(&east);
     assert_eq!(west.shown().quantity("milk"), 13, "it takes less");
 }
+
+#[test]
+fn a_session_that_keeps_editing_an_item_has_not_seen_its_retired_edits() {
+    let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list), Session::default());
+    west.apply(&east.plain(add("milk", 100)));
+    west.take(&Entry { delta: west.delta(), retired: Some(east.have.clone()), ..Entry::default() });
+    west.plain(add("eggs", 1));
+    (0..3).for_each(|_| ann.edit(&mut west, add("milk", 1)).unwrap());
+    assert_eq!((ann.edit(&mut west, REMOVE), west.shown().quantity("milk")), (Ok(()), 100));
+}

@@ -197,7 +197,18 @@ impl<O: Object> Visit<'_, O> {
         let view = self.view_of_ask(ask);
         let unheard = outcome.unheard;
         let agreed = self.slot.frontier(Point::Agreed);
-        let shown = self.token_of_first_answer(ask, Some(&outcome), &agreed, 0);
+        // The session may be beyond `agreed` by now, and has not been shown all that it needs.
+        let shown = match ask
+            .step
+            .as_ref()
+            .filter(|it| ask.brief && !self.slot.object.is_up_to_date(it, &outcome.bytes))
+        {
+            Some(step) => Token::blurred(
+                &trellis_lattice::items_left_by(&self.slot.key, step, &outcome.bytes),
+                &agreed.seen,
+            ),
+            None => self.show_answer_to(Token::default(), ask, Some(&outcome), &agreed, 0),
+        };
         let token = self.token_of_repeat(&ask.caller, &agreed, 0, Some(shown));
         answer(ask, Some(outcome), unheard, view, token)
     }
@@ -355,7 +366,7 @@ impl<O: Object> Visit<'_, O> {
             }
             let view = self.view_of_ask(&ask);
             let agreed = self.slot.frontier(Point::Agreed);
-            let token = self.token_of_first_answer(&ask, outcome.as_ref(), &agreed, 0);
+            let token = self.show_answer_to(ask.caller.token.clone(), &ask, outcome.as_ref(), &agreed, 0);
             self.conclude(
                 ask,
                 outcome.clone(),
@@ -379,9 +390,11 @@ impl<O: Object> Visit<'_, O> {
         while let Some(ask) = self.take_ask(|ask| ask.id == verdict.id && usable(ask)) {
             let view = verdict.view.clone().filter(|_| !ask.brief);
             let may_be_own = verdict.outcome.as_ref().is_some_and(|it| ask.may_have_caused(it));
+            let is_first = verdict.exact.is_some() || verdict.outcome.is_none() || may_be_own;
+            let token = if is_first { ask.caller.token.clone() } else { Token::default() };
             let shown =
-                self.token_of_first_answer(&ask, verdict.outcome.as_ref(), &verdict.agreed, verdict.clock);
-            let token = match verdict.exact.is_some() || verdict.outcome.is_none() || may_be_own {
+                self.show_answer_to(token, &ask, verdict.outcome.as_ref(), &verdict.agreed, verdict.clock);
+            let token = match is_first {
                 true => shown,
                 false => self.token_of_repeat(&ask.caller, &verdict.agreed, verdict.clock, Some(shown)),
             };
@@ -397,8 +410,9 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// It has seen what the answer shows, and no more.
-    fn token_of_first_answer(
+    fn show_answer_to(
         &mut self,
+        token: Token,
         ask: &Ask,
         outcome: Option<&Outcome>,
         agreed: &Frontier,
@@ -408,8 +422,8 @@ impl<O: Object> Visit<'_, O> {
         match brief
             .and_then(|(step, outcome)| trellis_lattice::items_told_by(&self.slot.key, step, &outcome.bytes))
         {
-            Some(items) => self.token_that_has_seen_items(&ask.caller, &items, agreed, clock),
-            None => self.token_that_has_seen(&ask.caller, agreed, clock),
+            Some(items) => self.show_items_to(token, &items, agreed, clock),
+            None => self.show_to(token, agreed, clock),
         }
     }
 

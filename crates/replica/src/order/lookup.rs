@@ -218,7 +218,7 @@ impl<O: Object> Visit<'_, O> {
                 match (!repeat.brief).then(|| self.agreed_view(caller.view_bytes)) {
                     Some(None) => Answer::Unknown,
                     view => {
-                        let shown = view.is_some().then(|| self.token_that_has_seen(caller, &agreed, 0));
+                        let shown = view.is_some().then(|| self.show_to(Token::default(), &agreed, 0));
                         let token = self.token_of_repeat(caller, &agreed, 0, shown);
                         Answer::Decided { token, outcome, view: view.flatten() }
                     }

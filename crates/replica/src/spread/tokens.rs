@@ -9,27 +9,22 @@ use crate::{EditRequest, Frontier, Token};
 
 /// A frontier that comes from a peer comes with that peer's `clock`, since this replica may lack some of its edits.
 impl<O: Object> Visit<'_, O> {
-    /// For an answer that shows the object at this frontier, or that was decided by it.
-    pub fn token_that_has_seen(&mut self, caller: &Caller, frontier: &Frontier, clock: u64) -> Token {
-        self.show_to(caller.token.clone(), frontier, clock)
-    }
-
     /// For a brief answer, whose outcome tells only of these items.
-    pub fn token_that_has_seen_items(
+    pub fn show_items_to(
         &mut self,
-        caller: &Caller,
+        mut token: Token,
         items: &[ItemKey],
         frontier: &Frontier,
         clock: u64,
     ) -> Token {
-        let mut token = caller.token.clone();
         self.shorten(&mut token.frontier);
         self.extend_token(&mut token);
         token.show_items(items, frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
         token
     }
 
-    pub(super) fn show_to(&mut self, mut token: Token, frontier: &Frontier, clock: u64) -> Token {
+    /// For an answer that shows the object at this frontier, which covers the token.
+    pub fn show_to(&mut self, mut token: Token, frontier: &Frontier, clock: u64) -> Token {
         // The object may have been retired while the request waited.
         self.shorten(&mut token.frontier);
         self.extend_token(&mut token);
@@ -39,7 +34,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// For a recorded outcome. A process that replays its calls must not widen the removals that follow this one, so
     /// the edits that were agreed since do not count as seen, even if the answer shows them.
-    /// It encloses `shown`, which has seen them, for a caller who knows that this is no replay.
+    /// It encloses one with what was `shown` too, for a caller who knows that this is no replay.
     pub fn token_of_repeat(
         &self,
         caller: &Caller,
@@ -49,7 +44,11 @@ impl<O: Object> Visit<'_, O> {
     ) -> Token {
         let mut token = caller.token.clone();
         token.cover(agreed, clock.max(self.slot.object.clock()));
-        shown.into_iter().filter(Token::is_extended).for_each(|it| token.enclose(it));
+        if let Some(shown) = shown.filter(Token::is_extended) {
+            let mut both = token.clone();
+            both.join(&shown);
+            token.enclose(both);
+        }
         token
     }
 

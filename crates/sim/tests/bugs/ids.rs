@@ -795,3 +795,30 @@ fn known_issue_a_fresh_id_runs_though_ids_from_ahead_were_given_up() {
     "
     ));
 }
+
+/// Ann's removal at west covers east's copy of her add, and has no room to name it.
+#[test]
+fn no_answer_to_a_claim_shows_an_item_that_is_in_doubt() {
+    let fillers = "ann@east add jam 1 own -> ok\n".repeat(9);
+    tell(&format!(
+        "
+        cut east
+        wait 3000
+        bob@west claim tea              -> absent
+        ann@west add milk 1 own
+        wait 100
+        ann@east again                  -> ok
+        {fillers}
+        ann@west remove milk own        -> ok
+        wait 500
+        cat@north claim tea             -> behind
+        cat@north claim tea brief       -> absent
+        wait 500
+        bob@west again                  -> behind
+        heal
+        wait 5000
+        bob@west again                  -> absent
+        bob@west read                   -> jam 9
+    "
+    ));
+}
