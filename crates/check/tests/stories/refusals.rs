@@ -117,7 +117,11 @@ fn an_item_is_in_doubt_only_if_a_full_token_covers_a_copy_that_the_replica_may_l
     let refused = |call| (call, Some(ErrorsJustified));
     judge(
         &beginning("1", "ann"),
-        &[("bob west claim milk -> behind", None), refused("bob west claim eggs -> behind")],
+        &[
+            ("bob west claim milk -> behind", None),
+            ("bob west claim eggs -> behind", None),
+            refused("bob west claim eggs brief -> behind"),
+        ],
     );
     judge(&beginning("2", "ann"), &[refused("bob west claim milk -> behind")]);
     judge(&beginning("1", "cat"), &[refused("bob west claim milk -> behind")]);

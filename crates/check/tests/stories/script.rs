@@ -1,6 +1,6 @@
 //! Histories written as scripts, one attempt to a line, each sent after the one before was answered:
 //!
-//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [after=ID] [answered[=first]] [token=shown|none] [sync=LEVEL] -> ANSWER… [@POSITION]
+//!     SESSION REGION CALL… [#ID] [n=NUMBER] [only_seen] [brief] [after=ID] [answered[=first]] [token=shown|none] [sync=LEVEL] -> ANSWER… [@POSITION]
 //!
 //! A session sends its latest token, or that of its last read, or none. An edit has no id unless one is given. With a
 //! number, which may be 0, the session is the writer. `and` joins the edits of a batch, and `-` is the item of the
@@ -49,6 +49,7 @@ impl Script {
         let given_id = option(&mut words, "#");
         let id: Text = given_id.map_or(made_id, String::from).into();
         let (after, answered) = (option(&mut words, "after="), option(&mut words, "answered"));
+        let brief = option(&mut words, "brief").is_some();
         let (only_seen, which_token) =
             (option(&mut words, "only_seen").is_some(), option(&mut words, "token="));
         let list = option(&mut words, "list=").unwrap_or("home").into();
@@ -118,6 +119,7 @@ impl Script {
             numbered,
             id_was_made: given_id.is_none() && number.is_none(),
             only_seen,
+            brief,
             after: after.into_iter().map(Text::from).collect(),
             answered_token,
             fresh_token: fresh_token.unwrap_or_default(),
