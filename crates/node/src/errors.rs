@@ -145,7 +145,7 @@ pub fn refused(refusal: Refusal) -> Error {
         ),
         Refusal::TokenTooOld => (
             ErrorCode::TokenTooOld,
-            "the item's older edits have been summed, and the token covers only some of them; \
+            "the token covers only some of the item's summed edits, or cannot tell which edits it has seen; \
              read the list, and decide again",
         ),
         Refusal::TooLarge => {

@@ -802,17 +802,18 @@ fn no_answer_to_a_claim_shows_an_item_that_is_in_doubt() {
     let fillers = "ann@east add jam 1 own -> ok\n".repeat(9);
     tell(&format!(
         "
+        bob@west claim tea              -> absent
         cut east
         wait 3000
-        bob@west claim tea              -> absent
         ann@west add milk 1 own
         wait 100
         ann@east again                  -> ok
         {fillers}
-        ann@west remove milk own        -> ok
+        ann@west remove milk own        -> stale_token
+        ann@west again                  -> ok
         wait 500
         cat@north claim tea             -> behind
-        cat@north claim tea brief       -> absent
+        cat@north claim tea brief       -> absent, without the list, unheard east
         wait 500
         bob@west again                  -> behind
         heal
