@@ -188,6 +188,15 @@ class Timeline:
         words = [word for word in self.between(state.start, time, "vouch") if word["done"] + REJOINED_WITHIN_S < time and not word["answer"]]
         return self.rejoining[state.start] - {node for word in words for node in word["nodes"]}
 
+    def is_outage_beside_harm(self, uncounted, time):
+        """Whether these nodes, which do not count, are of three regions and have a harmed disk among them. Claims may then wait for a word."""
+        return len(set(map(region, uncounted))) >= 3 and bool(uncounted & self.touched_since_rest(time, "disk"))
+
+    def may_need_words(self, time):
+        """Whether that has been so at any one moment since the last rest."""
+        states = self.states_in(self.last_rest(time)["done"], time) if self.rests else []
+        return any(self.is_outage_beside_harm(self.rejoining[state.start] | state.members - state.running, state.start) for state in states)
+
     def were_all_ahead(self, time):
         """Whether every node's clock has been ahead at once, by then. If all clocks are wrong alike, that is the time."""
         wrong_s = {}
