@@ -14,6 +14,8 @@ pub enum Mistake {
     /// Such a disk passes for sound once it has rejoined, though no log meets its bar.
     TrustAnUnmetBar,
     TrustAnUnmetBarUnlessEmpty,
+    /// A hole needs an operator though a note behind it tells how far the log had come.
+    WaitBesideAnyHole,
 
     /// A founder or an heir that has yet to be a full member counts as harmed, though it has lost nothing.
     CountNewcomersAsHarmed,
@@ -48,7 +50,7 @@ impl Mistake {
         let (faults, moves) = match self {
             TakeNoLateWordForALastTenant => (2, 1),
             CreditNoBarredLog => (0, 1),
-            CountNewcomersAsHarmed | LowerNoBarOnAWord => (2, 0),
+            CountNewcomersAsHarmed | LowerNoBarOnAWord | WaitBesideAnyHole => (2, 0),
             InheritFromARestartedTenant | OneWordForTwoDisks => (1, 1),
             OverlookOutrunNewcomers
             | ForgetThatANewcomerIsOutrun

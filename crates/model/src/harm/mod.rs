@@ -5,8 +5,8 @@
 //! It is held to two opposite promises:
 //!
 //! - What was decided is never passed over, even if all its disks lose it, as long as they [leave a sign](State::leaves_a_sign).
-//! - With all five connected, it takes both a harmed disk and a majority's outage to stop the shard. Beside two harmed
-//!   disks, true words for the others are enough.
+//! - With all five connected, it takes both a harm that may hide an entry and a majority's outage to stop the shard. Beside
+//!   two harmed disks, true words for the others are enough.
 
 mod mistake;
 mod rules;
@@ -170,9 +170,17 @@ impl Harm {
         }
         let take_words = state.seats.iter().all(|it| !it.takes_no_word);
         let is_outage = state.seats_where(|it| !it.counts || it.is_barred).len() >= MAJORITY;
+        // The documented causes: a disk that cannot tell how far it had come, or a hole that names an entry which no log has.
+        let may_hide_an_entry = state.seats.iter().any(|it| {
+            matches!(it.disk, Disk::Empty | Disk::Outrun | Disk::OpenEnded)
+                || it.names && !state.is_anywhere()
+        });
         match state.faults {
             0 if !self.orders_once_healed(state.clone()) => Err("sound disks stop the shard"),
             _ if !is_outage && !self.orders_once_healed(state.clone()) => Err("a minority stops the shard"),
+            _ if !may_hide_an_entry && !self.orders_once_healed(state.clone()) => {
+                Err("harm that hides no entry stops the shard")
+            }
             1 | 2 if take_words && !self.orders_once_healed(vouched.clone()) => {
                 Err("no true word ends the wait after a minority's faults")
             }

@@ -54,9 +54,10 @@ impl Harm {
     }
 
     fn awaits_an_operator(&self, state: &State) -> bool {
-        let unproven = self.unproven(state).and(state.seats_where(|it| it.disk != Disk::Holed));
+        let is_noted = |it: &Seat| it.disk == Disk::Holed && !self.errs(Mistake::WaitBesideAnyHole);
+        let unproven = self.unproven(state).and(state.seats_where(|it| !is_noted(it)));
         let cannot_tell = unproven.and(state.seats_where(|it| {
-            matches!(it.disk, Disk::Empty | Disk::OpenEnded)
+            matches!(it.disk, Disk::Empty | Disk::OpenEnded | Disk::Holed)
                 || self.is_outrun(it)
                 || it.is_new && self.errs(Mistake::CountNewcomersAsHarmed)
         }));
