@@ -140,7 +140,7 @@ fn piece(kind: u8, bytes: &[u8]) -> Vec<u8> {
 
 fn disk(alone: &Cluster) {
     let Machine { store, log, .. } = &alone.machines[0];
-    let Ok(_) = alone.hosts[0].visit_objects(SHARD, store, |foreign| {
+    let Ok(_) = alone.hosts[0].visit_objects(SHARD, store, u64::MAX, |foreign| {
         for flags in [0u8, 7] {
             keep("imported_object", postcard::to_stdvec(&(flags, &foreign)).unwrap());
         }

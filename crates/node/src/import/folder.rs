@@ -4,7 +4,7 @@
 
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
@@ -87,7 +87,8 @@ impl StoppedFolder {
     /// Shows `take` each list and counter of the shard, with the epoch of the shard's last accepted loss.
     pub fn read(&mut self, shard: ShardId, mut take: impl FnMut(Foreign, u64) -> Result<()>) -> Result<()> {
         let mut result = Ok(());
-        self.is_damaged |= self.host.visit_objects(shard, &self.store, |foreign| {
+        let present_millis = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        self.is_damaged |= self.host.visit_objects(shard, &self.store, present_millis, |foreign| {
             if foreign.key.kind() != Some(register::KIND) {
                 result = take(foreign, self.map.last_loss_of(shard));
             }

@@ -35,7 +35,7 @@ pub struct Foreign {
     pub(super) won: Vec<(Vec<u8>, i64)>,
     /// The position of its last step that may have released a claim, or 0.
     pub(super) last_release: u64,
-    /// Of the ids that may have run. Beyond its last step it has no others, since new ids come from there.
+    /// Of the ids that may have run. Beyond its last step or the present it has no others, since new ids come from there.
     pub(super) id_times: IdTimes,
 }
 
@@ -86,11 +86,12 @@ impl<O: Object> Host<O> {
     }
 
     /// Shows `take` each object of the shard, until it breaks. Beneath a hole that is an older version, if any.
-    /// Says whether the objects have a hole.
+    /// Says whether the objects have a hole. `present_millis` is the Unix time, from which new ids come.
     pub fn visit_objects<S: Store>(
         &self,
         id: ShardId,
         store: &S,
+        present_millis: u64,
         mut take: impl FnMut(Foreign) -> ControlFlow<()>,
     ) -> Result<bool, S::Error> {
         let Some(Shard { replica, cache, .. }) = self.shard(id) else { return Ok(false) };
@@ -113,8 +114,12 @@ impl<O: Object> Host<O> {
                 (Memory::of(replica, &key, unspoken), recent.map(|it| it.outcome.clone()).collect());
             memory.has_lost_edits |= has_lost_edits;
             let copy = Reading { key, head, memory, object, recent };
-            let logged = copy.after(&entries).map(|it| it.into_foreign(id, store)).transpose()?;
-            Ok(take(Foreign { logged: logged.map(Box::new), ..copy.into_foreign(id, store)? }))
+            let logged =
+                copy.after(&entries).map(|it| it.into_foreign(id, store, present_millis)).transpose()?;
+            Ok(take(Foreign {
+                logged: logged.map(Box::new),
+                ..copy.into_foreign(id, store, present_millis)?
+            }))
         };
         let goes_on =
             |flow: &Result<ControlFlow<()>, S::Error>| flow.as_ref().is_ok_and(|it| it.is_continue());
@@ -196,7 +201,12 @@ impl<O: Object> Reading<O> {
         (copy.head.position > self.head.position).then_some(copy)
     }
 
-    fn into_foreign<S: Store>(self, shard: ShardId, store: &S) -> Result<Foreign, S::Error> {
+    fn into_foreign<S: Store>(
+        self,
+        shard: ShardId,
+        store: &S,
+        present_millis: u64,
+    ) -> Result<Foreign, S::Error> {
         let Self { key, head, memory, object, mut recent } = self;
         let (mut bytes, mut view, mut won) = (Vec::new(), Vec::new(), Vec::new());
         object.encode(&mut bytes);
@@ -215,7 +225,10 @@ impl<O: Object> Reading<O> {
             won = quantities_won(&list::View::decode(&view).expect("it is a list's view"), &recent);
             last_release = last_possible_release(head.position, &recent);
         }
-        let past = head.used_ids.times().before(head.stamp / 1000 + 1);
+        // A stamp stays ahead once all clocks have been.
+        let last_millis =
+            (head.stamp / 1000).min(present_millis).max(last_unrecorded_stamp(&head, &recent) / 1000);
+        let past = head.used_ids.times().before(last_millis + 1);
         let recorded = recent.iter().filter(|it| head.may_have_run(it.id)).map(|it| it.id.unix_millis());
         let id_times = past.intervals().chain(recorded.map(|millis| millis..millis + 1)).collect();
         let has_retired = object.seen(Point::Merged).retirements() > 0;
@@ -230,6 +243,12 @@ impl<O: Object> Reading<O> {
             id_times,
         })
     }
+}
+
+/// No step whose outcome is gone has a later one. `outcomes` has the newest first.
+fn last_unrecorded_stamp(head: &Head, outcomes: &[Outcome]) -> u64 {
+    let unbroken = outcomes.iter().zip((1..=head.position).rev()).take_while(|(it, at)| it.position == *at);
+    unbroken.last().map_or(head.stamp, |(oldest, at)| if at == 1 { 0 } else { oldest.stamp })
 }
 
 /// A step whose outcome is gone may have been one. `outcomes` has the newest first.

@@ -36,11 +36,11 @@ impl World {
         for shard in old.map.shard_ids() {
             for tenant in self.dice.shuffled(old.map.tenants(shard).iter()).into_iter().take(2) {
                 let Some(process) = old.machine(tenant.node).process() else { continue };
-                let visited =
-                    process.hosts[shard.host(old.shape.hosts)].visit_objects(shard, &process.store, |it| {
-                        copies.extend(self.clients.keys.contains(&it.key).then_some(it));
-                        ControlFlow::Continue(())
-                    });
+                let host = &process.hosts[shard.host(old.shape.hosts)];
+                let visited = host.visit_objects(shard, &process.store, old.unix_micros() / 1000, |it| {
+                    copies.extend(self.clients.keys.contains(&it.key).then_some(it));
+                    ControlFlow::Continue(())
+                });
                 if visited.map_err(store_failed)? {
                     return Ok(());
                 }
