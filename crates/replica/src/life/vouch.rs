@@ -98,7 +98,12 @@ impl Replica {
         let has_counted = |known: &LastRejoined| known.has_tenancy(me, self.tenancy.since(me));
         let has_counted_on_another_disk = !has_counted(&self.standing.disk.last_rejoined)
             && self.standing.answers.iter().any(|(_, it)| has_counted(&it.last_rejoined));
-        let is_new = self.tenancy.tenant(me).succession.is_some() || self.has_restarted_unfounded();
+        let is_founders_disk = self.standing.disk.founded
+            && self.tenancy.since(me) == 0
+            && self.standing.first_disk_of == Some(0);
+        let is_new = self.tenancy.tenant(me).succession.is_some()
+            || self.has_restarted_unfounded()
+            || is_founders_disk;
         self.is_refilling() && is_new && !has_counted_on_another_disk
     }
 

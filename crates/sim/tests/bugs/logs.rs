@@ -1881,3 +1881,29 @@ fn a_founder_takes_a_word_before_it_has_its_first_entry() {
 fn limit_a_founder_with_a_hole_cannot_tell_that_it_never_had_an_entry() {
     with_a_founder_that_has_no_entry("erase * central \n wipe north", "accept-loss west central north");
 }
+
+/// Central is a full member, and restarts before it has ever had all edits. That is no sign of an emptied disk.
+#[test]
+fn a_founder_takes_a_word_before_it_is_filled() {
+    tell(
+        "
+        with 3 regions
+        with no head start
+        drop Change Fetched Listed Rejoined to central
+        bob@west add milk 1            -> ok
+        await west leads
+        pass Rejoined to central
+        annie@west claim milk session  -> won 1
+        wait 2000
+        expect central not settled
+        crash central north
+        wipe north
+        start central north
+        await central vouchable
+        vouch central
+        heal
+        wait 5000
+        fay@west claim milk            -> lost to annie
+    ",
+    );
+}
