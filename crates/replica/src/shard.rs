@@ -470,6 +470,8 @@ impl<O: Object> Shard<O> {
                 || replica.awaits_acceptance(cx)
                 || replica.casts_doubt_on_restarted_disks(cx),
             has_lost_entries: replica.fragments.end() > replica.group.log().end(),
+            log_end: replica.group.log().end(),
+            log_lost_through: replica.log_lost_through(cx).max(replica.fragments.end()),
             awaits_acceptance: replica.awaits_acceptance(cx),
             is_in_doubt: replica.standing.disk.provenance.is_in_doubt(cx.settings.files),
             awaits_word: replica.awaits_word() && !(replica.is_rejoined() && replica.can_order(cx))

@@ -46,6 +46,7 @@
 //! | `wait MILLISECONDS`, `settle`, `rest` | lets time pass; until every replica is settled; until nothing is pending |
 //! | `sleep DAYS` | every node is down for so long, and all troubles then end |
 //! | `fail-sync NODE` | one of its next syncs fails, which stops it for a moment. What it had written stays readable until the power goes |
+//! | `clone NODE` | a copy of its folder runs on another machine, out of everybody's reach until `heal` |
 //! | `black-out NODE` | a crashed node loses power, if it had not |
 //! | `ruin NODE`, `refusing NODE` | spoils all of a running node's store; a claim there must be refused within a second |
 //! | `rot NODE` | spoils what a crashed node has written to its store since `copy`, which leaves the older rows beneath a hole |
@@ -55,8 +56,9 @@
 //! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |
 //! | `checkpoint NODE…`, `rot-rows TEXT NODE…` | they write their stores; crashed nodes lose the blocks of their stores that have that text |
 //! | `garble TEXT NODE…` | running nodes store the outcomes that have that text again, cut short but with good checksums |
-//! | `rot-bases NODE` | a crashed node loses the first shard's record of progress, the older ones too, and no list |
+//! | `rot-bases\|rot-second-bases NODE` | a crashed node loses the first or second shard's record of progress, the older ones too, and no list |
 //! | `backup [falls short]` | takes one, which must have all that was acknowledged, or must say that it has not |
+//! | `restore` | another cluster is founded from that backup, imports this one's replicas, and must show their lists and take claims |
 //! | `election` | lets time pass until the moment at which another node leads |
 //! | `flawless` | from here on, no request may fail or leave a region unheard |
 //! | `with N sessions` | opens a story in which they shop in the background |
@@ -86,6 +88,7 @@ use trellis_mesh::{Lane, NodeId};
 use trellis_replica::{Seat, ShardId, Ticket};
 
 use crate::clients::api_answer;
+use crate::demands::Backup;
 use crate::dice::{Dice, ms};
 use crate::failure::{Checked, Failure, demand};
 use crate::feature::Feature;
@@ -157,6 +160,7 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
         unanswered: BTreeMap::new(),
         stamps: Vec::new(),
         waits: waits::Waits::default(),
+        backup: None,
         end: World::demand_a_good_end,
     };
     skews.into_iter().try_for_each(|line| teller.act(line))?;
@@ -187,6 +191,7 @@ struct Teller {
     /// Of the outcomes, in the order in which they were told.
     stamps: Vec<String>,
     waits: waits::Waits,
+    backup: Option<Backup>,
     end: fn(&mut World) -> Checked,
 }
 
@@ -348,12 +353,13 @@ impl Teller {
                 return self.await_leader(|node| Some(node) != old, ms(10_000));
             }
             ["backup"] => {
-                demand!(
-                    self.world.back_up()?.is_some(),
-                    "the story went otherwise",
-                    "the backup is not whole"
-                );
+                self.backup = self.world.back_up()?;
+                demand!(self.backup.is_some(), "the story went otherwise", "the backup is not whole");
                 return Ok(());
+            }
+            ["restore"] => {
+                let backup = self.backup.take().ok_or_else(|| nonsense("restore"))?;
+                return self.world.demand_a_restore(backup);
             }
             ["backup", "falls", "short"] => {
                 demand!(
@@ -546,6 +552,10 @@ impl Teller {
             "overwork" => drop(world.begin(Trouble::Node(node, Ailment::Overworked))?),
             "fill" => drop(world.begin(Trouble::Node(node, Ailment::FullDisk))?),
             "fail-sync" => drop(world.begin(Trouble::Node(node, Ailment::FailingSync))?),
+            "clone" => {
+                let twin = world.clone_folder(node)?.ok_or_else(|| nonsense(verb))?;
+                world.begin(Trouble::Node(twin, Ailment::Twin(node)))?;
+            }
             "black-out" => world.machine_mut(node).lose_power(),
             what @ ("mend" | "start") => {
                 let ends = |ailment| what == "mend" || ailment == Ailment::Down;
@@ -571,8 +581,9 @@ impl Teller {
             "lose-spare" => drop(trellis_storage::Disk::remove(world.machine_mut(node).disk(), "last")),
             "rot" => world.rot_since_copy(node),
             "ruin" => world.ruin_store(node),
-            "rot-bases" => {
-                demand!(world.rot_bases(node), "the story went otherwise", "no base is stored");
+            "rot-bases" | "rot-second-bases" => {
+                let shard = u8::from(verb == "rot-second-bases");
+                demand!(world.rot_bases(node, shard), "the story went otherwise", "no base is stored");
             }
             "refusing" => world.demand_refusal(node, &world.clients.keys[0].clone())?,
             "flip" => world.forget(node, Forgetting::FlipBit),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::order::raft_log::LogEnd;
 use crate::{DamageStatus, Seat, Seats, ShardId};
 
 macro_rules! counters {
@@ -231,6 +232,9 @@ pub struct ShardStatus {
     pub has_forgotten: bool,
     /// Its Raft log once went further than it does now.
     pub has_lost_entries: bool,
+    /// Where its Raft log ends, and how far one that its seat has lost may have gone.
+    pub log_end: LogEnd,
+    pub log_lost_through: LogEnd,
     /// A majority's disks may have lost what they decided. On an operator's word the shard uses those terms and turns again.
     pub awaits_acceptance: bool,
     /// Its disk is a copy, or its node has run on another since.

@@ -28,10 +28,30 @@ impl World {
             && reported.all(|shard| self.keys_of(shard).iter().any(|key| self.has_no_whole_copy(key)))
     }
 
-    /// Whether the object has given up turns, and the id is from before that. No replica can know what became of it.
+    /// Whether the object has given up turns, the id is from before that, and no replica has stored its outcome.
+    /// None can then know what became of it.
     pub fn may_be_of_a_lost_turn(&self, key: &Key, id: RequestId) -> bool {
-        let has_new_lineage = |node| self.copy_at(node, key).is_some_and(|it| lineage_of(it.turn) > 0);
-        id.unix_millis() <= self.accepted_millis && self.replicas_of(key).into_iter().any(has_new_lineage)
+        let (lineage, name) = (self.lineage_of(key), (key.clone(), id));
+        let accepted = self.accepted_millis_of.get(&(key.clone(), lineage)).unwrap_or(&self.accepted_millis);
+        let has_outcome = |node| {
+            self.is_running(node)
+                && self.read_store(node, self.shard_of(key)).is_ok_and(|it| it.outcomes.contains_key(&name))
+        };
+        lineage > 0 && id.unix_millis() <= *accepted && !self.replicas_of(key).into_iter().any(has_outcome)
+    }
+
+    fn lineage_of(&self, key: &Key) -> u64 {
+        let copies = self.replicas_of(key).into_iter().filter_map(|node| self.copy_at(node, key));
+        copies.map(|it| lineage_of(it.turn)).max().unwrap_or(0)
+    }
+
+    /// A later word excuses no more ids of an object for which it gives up nothing.
+    pub fn note_acceptance(&mut self, unix_millis: u64) {
+        for key in self.clients.keys.clone() {
+            let lineage = self.lineage_of(&key);
+            self.accepted_millis_of.entry((key, lineage)).or_insert(self.accepted_millis);
+        }
+        self.accepted_millis = unix_millis;
     }
 
     /// As a person may, who goes by `trellis status` alone. It must cost nothing that still has a copy.

@@ -87,7 +87,7 @@ impl World {
     }
 
     /// What a tenant says, if it runs and knows that it has its seat. Its map may be behind on the other seats.
-    fn status_in_seat(&self, tenant: &Tenant, shard: ShardId) -> Option<ShardStatus> {
+    pub(super) fn status_in_seat(&self, tenant: &Tenant, shard: ShardId) -> Option<ShardStatus> {
         let machine = self.machine(tenant.node);
         let mut believed = machine.process()?.map.tenants(shard).iter();
         let is_seated = believed.any(|it| (it.node, it.since) == (tenant.node, tenant.since));
@@ -126,7 +126,7 @@ impl World {
     }
 
     /// Whether a tenant is gone, or the last tenant of a moving seat is, and has not been declared destroyed.
-    fn lacks_an_answer_for_good(&self, shard: ShardId) -> bool {
+    pub(super) fn lacks_an_answer_for_good(&self, shard: ShardId) -> bool {
         let is_undeclared =
             |node: &NodeId| self.machine(*node).is_vacant && !self.map.destroyed.contains(node);
         self.map.tenants(shard).iter().any(|tenant| {

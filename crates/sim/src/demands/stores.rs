@@ -123,8 +123,8 @@ impl World {
         }
     }
 
-    fn read_store(&self, node: NodeId, shard: ShardId) -> Result<Stored, StoreError> {
-        let process = self.machine(node).process().expect("it has just made a checkpoint");
+    pub(super) fn read_store(&self, node: NodeId, shard: ShardId) -> Result<Stored, StoreError> {
+        let process = self.machine(node).process().expect("the caller has seen it run");
         let mut stored = Stored::default();
         let exported = export(&process.store, shard, self.map.format.required, |item| {
             match item {

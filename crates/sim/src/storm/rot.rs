@@ -116,10 +116,10 @@ impl World {
         self.rot_where(node, |bytes| bytes.starts_with(text.as_bytes()))
     }
 
-    /// The same for every base that the first shard has had. Its row begins with the key's length, two bytes for the
+    /// The same for every base that one shard has had. Its row begins with the key's length, two bytes for the
     /// value's length, the shard's number as the key and again in the value, and the generation.
-    pub fn rot_bases(&mut self, node: NodeId) -> bool {
-        self.rot_where(node, |bytes| matches!(bytes, [4, 128..=255, 1..128, 0, 0, 0, 0, 0, 1..=255, ..]))
+    pub fn rot_bases(&mut self, node: NodeId, shard: u8) -> bool {
+        self.rot_where(node, |bytes| matches!(*bytes, [4, 128..=255, 1..128, 0, 0, 0, key, own, 1..=255, ..] if [key, own] == [shard; 2]))
     }
 
     fn rot_where(&mut self, node: NodeId, begins: impl Fn(&[u8]) -> bool) -> bool {

@@ -72,6 +72,8 @@ pub enum Event {
     Storm(storm::Event),
 }
 
+pub type SeatLives = Vec<(u64, u64)>;
+
 pub struct World {
     pub shape: Shape,
     pub dice: Dice,
@@ -93,6 +95,10 @@ pub struct World {
     pub harmed: BTreeMap<(NodeId, ShardId), u64>,
     /// The Unix millisecond at which the operator last accepted a loss.
     pub accepted_millis: u64,
+    /// The same for each lineage that an object had before that: when the loss which began it was accepted.
+    pub accepted_millis_of: BTreeMap<(trellis_lattice::Key, u64), u64>,
+    /// The replicas that have had a word beside a harmed disk, each with the `since` and the life of every seat then.
+    pub words: BTreeSet<(ShardId, NodeId, SeatLives)>,
     /// The shards in which a majority has been down or rejoining at once, until enough are settled to let the rest rejoin.
     pub outages: BTreeSet<ShardId>,
     /// The replicas that have been seen to count, each with its machine's life and the `since` of its tenancy.
@@ -176,6 +182,8 @@ impl World {
             forgetful: BTreeSet::new(),
             harmed: BTreeMap::new(),
             accepted_millis: 0,
+            accepted_millis_of: BTreeMap::new(),
+            words: BTreeSet::new(),
             outages: BTreeSet::new(),
             have_counted: BTreeSet::new(),
             could_rejoin_since: BTreeMap::new(),

@@ -46,7 +46,7 @@ impl World {
 
     pub fn plan(&mut self, node: NodeId, wait: Duration, step: Step) {
         if matches!(step, Step::Input(Input::AcceptLoss)) {
-            self.accepted_millis = self.unix_micros() / 1000 + wait.as_millis() as u64;
+            self.note_acceptance(self.unix_micros() / 1000 + wait.as_millis() as u64);
         }
         self.agenda.after(wait, Event::Step { node, life: self.machine(node).life, step });
     }

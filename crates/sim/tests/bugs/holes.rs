@@ -1420,3 +1420,38 @@ fn one_that_no_replica_can_decode_is_given_up_only_on_a_word_and_does_not_run_ag
     ";
     with_an_outcome_that_cannot_be_decoded("west central north south east", &(repeats.concat() + then));
 }
+
+/// Seed 91030698 in journal/seeds-that-did-not-settle.md. Each shard has two sound disks of three, but damage in one
+/// shard refuses a word for all of a node's.
+fn two_nodes_restart_with_damage_in_different_shards(word: &str) {
+    tell(&format!(
+        "
+        with 3 regions
+        with 2 shards
+        with checkpoints every 500
+        ann@west add milk 1   -> ok
+        ann@west claim milk   -> won 1
+        wait 5000
+        crash west central north
+        rot-bases west
+        rot-second-bases central
+        heal
+        wait 15000
+        vouch-truly
+        {word}
+        wait 15000
+        bob@north claim milk  -> lost to ann
+    "
+    ));
+}
+
+#[test]
+#[should_panic(expected = "but it was: no_majority")]
+fn known_issue_words_are_enough_beside_damage_in_different_shards() {
+    two_nodes_restart_with_damage_in_different_shards("vouch-truly");
+}
+
+#[test]
+fn an_accepted_loss_ends_that_wait_and_costs_no_claim() {
+    two_nodes_restart_with_damage_in_different_shards("accept-loss west central north");
+}

@@ -823,3 +823,45 @@ fn no_answer_to_a_claim_shows_an_item_that_is_in_doubt() {
     "
     ));
 }
+
+/// The folder's stamp lies beyond all its ids, and the times between those are still to come for the importing cluster.
+#[test]
+fn an_import_expires_no_id_to_come_though_the_folders_clocks_were_ahead() {
+    let rounds = [-20, 90, 300, 600, 900, 1200].into_iter().enumerate();
+    let checkouts = String::from_iter(
+        rounds.map(|(round, lead)| format!("ann@west checkout {round} aged {} -> won\n", -lead)),
+    );
+    tell(&format!(
+        "
+        backup
+        skew 2000 west central north south east
+        wait 5000
+        {checkouts}
+        heal
+        wait 3000
+        restore
+    "
+    ));
+}
+
+/// The import brings the row in doubt, and no replica's progress ever covers an imported row.
+#[test]
+fn a_doubt_ends_though_an_import_has_brought_its_row() {
+    let fillers = String::from_iter((0..9).map(|n| format!("ann@east add item-{n} 1 own -> ok\n")));
+    tell(&format!(
+        "
+        cut east
+        ann@east add milk 1 numbered 1   -> ok
+        {fillers}
+        ann@west remove milk own         -> ok
+        crash east
+        wipe east
+        heal
+        settle
+        backup
+        ann@south add milk 1 numbered 1  -> ok
+        wait 15000
+        restore
+    "
+    ));
+}

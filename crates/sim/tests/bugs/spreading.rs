@@ -229,3 +229,40 @@ fn an_edit_spreads_by_way_of_a_third_replica() {
 fn an_edit_spreads_by_way_of_a_node_that_has_only_other_shards() {
     an_edit_whose_only_way_is_through_central("crash central-2");
 }
+
+/// Seed 8635506 in journal/seeds-that-did-not-settle.md. The list has standing edits of so many lives, and goes on being edited.
+fn a_refill_over_a_narrow_link_ends(lives: usize) {
+    let nodes = ["west", "central", "north", "south", "east"].into_iter().cycle();
+    let life = |(n, node)| {
+        format!("crash {node} \n start {node} \n wait 30 \n ann{n}@{node} add milk 1 -> ok \n wait 200 \n")
+    };
+    let restarts = String::from_iter((0..lives).zip(nodes).map(life));
+    let edits = "bob@south add milk 1 -> ok \n wait 700 \n".repeat(110);
+    tell(&format!(
+        "
+        with tiny limits
+        with ids for 2000
+        {restarts}
+        settle
+        wait 5000
+        crash central
+        wipe central
+        narrow 1700 central
+        start central
+        {edits}
+        expect central settled
+    "
+    ));
+}
+
+#[test]
+fn a_refill_over_a_narrow_link_ends_after_a_few_restarts() {
+    a_refill_over_a_narrow_link_ends(5);
+}
+
+/// No origin is retired during a refill, so every entry names them all, and the entries alone are more than the link carries.
+#[test]
+#[should_panic(expected = "central settled: false")]
+fn known_issue_a_refill_over_a_narrow_link_ends_after_hundreds_of_restarts() {
+    a_refill_over_a_narrow_link_ends(250);
+}

@@ -422,7 +422,8 @@ fn a_word_for_an_heir_is_none_for_the_old_disk_of_the_last_tenant() {
 }
 
 /// Two seats have heirs that are not yet full members, and nobody counts. Each heir has all that its last tenant had to give,
-/// so neither need wait for the other.
+/// so neither need wait for the other. South's disk is destroyed, so it takes an operator. A word would let them rejoin without
+/// the heirs' answers, and an accepted loss does not.
 #[test]
 fn all_five_rejoin_though_two_seats_are_changing_hands() {
     tell(
@@ -448,7 +449,8 @@ fn all_five_rejoin_though_two_seats_are_changing_hands() {
         pass Any
         mend west-1 central-1 east-1 north-1 south-2
         wait 15000
-        vouch-truly
+        accept-loss west-1 central-1 east-1
+        wait 1000
         expect west rejoined
     ",
     );
