@@ -1,0 +1,45 @@
+# Seeds in which a healthy cluster did not settle
+
+The simulator found them. None loses data or answers wrongly. Each has a story in `crates/sim/tests/bugs`.
+
+## 92000661 on `93e9cec9`: the simulator's fault
+
+The only node that had learnt the latest map was put back to a snapshot, and a power cut then stopped the map's own shard until `vouch`.
+The simulator's operator looked only at nodes with the latest map, and so never spoke. It now looks at any node that knows of its own seat, as `trellis status` does.
+
+`words_end_the_wait_though_the_latest_map_is_only_in_its_register`
+
+## 92003583 on `93e9cec9`: open
+
+A seat passed from A to B while A was down. B died before it had A's log, and the seat passed back to A. Two other regions restarted meanwhile.
+A's log is then of an earlier tenancy, and B's never was the seat's. So the seat counts as an empty disk, and the shard [waits for a word](waiting-beside-one-harmed-disk.md), though no disk is harmed.
+The `harm` model counts such a move as a fault. The simulator does not, so about one seed in 5,000 fails.
+
+Two fixes were weighed, and neither was built:
+
+- Believe A's log if no replica knows that B ever counted. That is unsafe. B may have counted by A's promises alone, decided a claim with two disks that were then put back, and been emptied.
+- Have B say that it still has the files on which it was given the seat, and take A's promises too. That looks sound. But B may never have learnt of its seat, so the map must keep a chain of successions, and both disks must store more when they leave.
+
+`known_issue_sound_disks_order_though_a_seat_has_passed_twice_beside_two_restarts`, and `words_end_the_wait_beside_a_seat_that_has_passed_twice` for the way out.
+
+## 91012942 on `0a842926`: a majority in doubt
+
+Of three regions, one had an empty disk. In another, a copy of an heir's folder ran before the heir had counted, and both began a life under one number. The heir then cannot tell what the copy has promised.
+Two disks of three show that they may have forgotten, so the shard waits for `accept-loss`, as it still does.
+
+`limit_it_takes_an_accepted_loss_if_a_copy_of_that_heirs_folder_has_run_too`. Its control needs only words.
+
+## 91030698 on `0a842926`: open
+
+Three nodes of five had damage, but only two in each shard. Damage in one shard refuses a word for all of a node's, so each shard waited for the other. `accept-loss` ends that, and costs no claim.
+A fix would let a node take a word for its sound shards if all that it shows is rot, which is no sign of an old disk. It was not tried.
+
+`known_issue_words_are_enough_beside_damage_in_different_shards`
+
+## 8635506 on `0a842926`: open
+
+A list had edits of some 250 lives when a replica was emptied, so its version vector took 2.5 KB. The lives were not retired during the refill, and every entry of the list carried that vector.
+Under the simulator's tiny limits that was an entry every 1.4 s, or 1,840 bytes a second, on a lane of 1,679. The entries queued up, and the refill never reached the log's end.
+Real limits make far fewer entries. A fix would abridge the vector in entries, which changes their format. It was not tried.
+
+`known_issue_a_refill_over_a_narrow_link_ends_after_hundreds_of_restarts`. Its control has five.
