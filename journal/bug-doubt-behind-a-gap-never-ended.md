@@ -16,3 +16,5 @@ That is noted only in memory, so a restart asks again. The leader asks for itsel
 **Test.** `a_doubt_ends_though_a_hole_has_taken_an_edit_before_its_row`.
 
 **Cost.** One round trip for the first request at each replica.
+
+No progress covers an imported row either. Seed 500040 `--with backups,wrong-devices` on `93e9cec9` ended so, and `a_doubt_ends_though_an_import_has_brought_its_row` has that story.

@@ -81,7 +81,6 @@ From a review of the changes up to `1e422c1`.
 
 Models that tested the real system or fixed it left these. None has a test.
 
-- Seeds 500040 and 500093 `--with backups,wrong-devices` fail on `bf78845d`: a doubt that never ends, and `id_expired` for a fresh claim after a restore and an import.
 - A list's head that cannot be decoded stops a node in a scan.
 - An unread put still takes memory for each run of its session's edits that the replica lacks.
 - A resent remove may miss a copy with a higher place. Doubts ignore erased removals. A full filter of ids may let a resend take another's add. A carried decrease's repeat may get `id_reused`.

@@ -1,23 +1,23 @@
 # Checks that are looser than on 757f6c95
 
-Found by a model that wrote none of the changes. Nothing was run. It goes as far as df9ded79, and the worst come first.
+Found by a model that wrote none of the changes. It ran nothing, and went as far as df9ded79. Whoever has narrowed a check since has rewritten its entry.
 
 - **Seeds wait out a known bug** (`crates/sim/src/storm/clocks.rs`, `outlast_the_ids_of_fast_devices`). After an accepted loss, a seed with wrong devices now waits until every id that was sent lies in the past, and only then demands a claim. That changes a failing test's timing, and the store is not fixed. It hides the `id_expired` of fresh ids, and any other stall that ends within that wait. **Not justified,** though `known_issue_a_fresh_id_runs` shows the bug.
 - **`behind` after a plain retry** (`crates/check/src/list/refusals.rs`, `is_copy`). Any second attempt under an id now counts as a second copy, even at the same node with a sound disk. Before, it had to be at another node, or passed on. It could hide a needless doubt, which blocks reads and claims, on a list with 10 to 64 edits. **Not justified:** one sound replica makes one copy. It has since been narrowed again.
-- **The simulator accepts a loss beside one harmed disk** (`crates/sim/src/demands.rs`, `doubts_despite_words` in `demands/doubts.rs`). The store's own status decides who "could take a word". If sound nodes wrongly ask for none, or report damage that they lack, every node gets `accept-loss` for all its shards, and the seed passes. That can also end a stuck repair in another shard. Nothing bounds how often. The history is still checked. **Not justified as it stands:** for a minority's harm, the guarantees name only `vouch`.
+- **The simulator accepts a loss if words are not enough** (`doubts_despite_words` in `crates/sim/src/demands/doubts.rs`). That took only one harmed disk, and [hid a bug](bug-unfilled-founder-refused-a-word.md). It now takes harm that the world has done to a majority of the shard's nodes, and no other shard may be stuck without a cause. **Justified,** but harm is known by node and not by shard, so it passes over [a known issue](seeds-that-did-not-settle.md#91030698-on-0a842926-open).
 - **Stored sizes in `tombstones`** (`crates/bench/src/cast/tombstones.rs`, `crates/cli/tests/scenarios.rs`). Both limits were raised after the test had failed. Those on a claim's bytes are as they were.
   - A changed quantity may add 52,480 bytes and 9,000 for ids, where it could add 16,384. About 25 KB beyond the ids were measured, and their cause was only read. It could hide a doubling of what is never summed. **Not justified:** no promise needs these bytes, so it is a known issue.
   - `stored_vs_fresh` first takes off 18,000 bytes for ids, so a list of 12 times a fresh one's size reads as 1.00. **Justified** by the 30 days of an id, but the figure no longer means what its name says. `MAX_IDS` is 16,384 while the store keeps 1,048,576, so the scenario at its full size will probably miss its target.
   - The lists that were churned during the cut now get a claim after the heal, before they are weighed. That could hide a list which is collected only once it is used again.
 - **The cap of 64 KiB on forgotten ids is gone** (`crates/lattice/tests/lattice/writers.rs`). 50,000 ids may take 200 KB, and that test does not hold the new cap of 4 MiB. It could hide growth without bound, in memory that counts towards no list's share. **Justified in part:** a writer's 30 days need the ids, but `memory_mib` needs a tested cap.
-- **`afterfix-21` accepts a lasting `unknown`** (`tests/cases`), and has left the expected failures. It does so for any verb, though only the remove has a reason, and then skips the remaining resends. A node that took no resend at all before finalising would pass. The count after the heal is still exact. **Justified in part:** the wrong answer is gone, but the session is no longer rescued.
+- **`afterfix-21` accepts a lasting `unknown` for its remove** (`tests/cases`), and has left the expected failures. Every add must now be taken, and the count after the heal is exact. **Justified:** a token of format 4 cannot tell what the remove had seen.
 - **`libraries-19:READ=id` accepts `stale_token`** (`tests/cases`), and has left the expected failures. The first copy alone then gives the due count. The table of `clients/conformance/suite.py` now draws its given ids after the session opens, and so avoids that path. Both could hide an edit that is refused for good, and `afterfix-56` shows one that the last release took. **Justified in part:** a refusal is better than taking an unseen add, and `libraries-36` demands a way on, but `afterfix-56` is a regression.
-- **Words beside one harmed disk** (`crates/sim/src/demands/doubts.rs`, `crates/model/src/harm`, about twenty stories, `order-06`, `order-07`, `field-17`, `operators-21`, and `backups.rs` and `identity.rs` in `crates/cli/tests/end_to_end`). None demands any more that such a shard goes on by itself. **Justified:** the wait prevents a second winner, and the guarantees now say so. But the simulator and the model excuse more than the store's rule: any harm that shows, beside a majority's outage. So a return to the wider wait, which was dropped for its cost, would pass them. The word is for all of a node's shards, and unbounded.
-  - `operators-21` vouches whenever the shard has not ordered within 5 s, whatever the cause.
-  - `all_five_rejoin_though_two_seats_are_changing_hands` and `an_heir_counts_by_the_log_of_a_tenant_that_has_left_and_then_restarted` can now pass by the word alone, without the rejoining that they are named for.
+- **Words beside one harmed disk** (`crates/sim/src/demands/doubts.rs`, `crates/model/src/harm`, about twenty stories, `order-06`, `order-07`, `field-17`, and `backups.rs` and `identity.rs` in `crates/cli/tests/end_to_end`). None demands any more that such a shard goes on by itself. **Justified:** the wait prevents a second winner, and the guarantees now say so. The simulator and the model now excuse only harm that may hide an entry, and the model catches the wider wait as `wait-beside-any-hole`. The simulator still takes a replica's own account of how far its lost log may have gone. It gives one word for each outage, and none that would rescue another shard.
+  - `operators-21` now puts a note behind its hole, and gives no word.
+  - `an_heir_counts_by_the_log_of_a_tenant_that_has_left_and_then_restarted` now has no harm and no word. `all_five_rejoin_though_two_seats_are_changing_hands` needs a destroyed disk, so it accepts that loss. It fails again if its fix is taken out.
 - **The benchmark's operator** (`crates/bench/src/faults/vouching.rs`) vouches for every node that is rejoining, once a spoiled node has been forgetful for 2 to 4 s. It does not ask whether a majority was down, or whether a shard has stopped. It could hide a sound node that fails to rejoin. **Wider than the guarantees.**
-- **The audit's operator** (`tests/audit/cluster.py`) vouches after 15 s if harm and starts have touched three regions since the last rest, even one after another. It could hide the same. **Justified only if they overlapped.** `majority_orders` in `rules_of_service.py` still demands order from five connected regions, so it can fail during those 15 s.
-- **`id_expired` after a lost turn** (`crates/sim/src/demands/losses.rs`, `may_be_of_a_lost_turn`). Once any replica of a list has a new lineage, every id from before the last `accept-loss` may get it, also one whose outcome is whole. A later `accept-loss` for another shard moves that time on. It could hide a refusal of more ids than the loss calls for. **Justified** for the ids of a lost turn, which must not run again, but wider than that.
+- **The audit's operator** (`tests/audit/cluster.py`) vouches after 15 s if a harmed disk was among three regions that were down or may have been rejoining at once. Each sound disk gets one word. `majority_orders` allows that wait: without that, one run of `power_disks` had 1,014 false alarms. **Justified,** but from outside it cannot tell which harm may hide an entry.
+- **`id_expired` after a lost turn** (`crates/sim/src/demands/losses.rs`, `may_be_of_a_lost_turn`). An id may get it if it is from before the `accept-loss` that began its list's lineage, and no replica has stored its outcome. **Justified:** such an id must not run again.
 - **The 3,000 fixed seeds** (`crates/sim/src/feature.rs`). About a quarter now draw `overload`, `upgrade` or `apps`, under which shedding is allowed or less is checked. Those ran only besides before. **Justified** by the new mixtures, but it is a trade. About 950 more seeds would make up for it.
 - **`import_search.rs`** (`crates/lattice/tests/lattice`). An item that was once withheld has no upper bound for the rest of its seed, a needless doubt passes after it, and a second run behind a doubt need only leave quantities alone. It could hide a later import that counts such an item twice, or one that withholds too much. **Justified in part:** an import may name what it cannot bring, but may count nothing twice.
 - **The audit's `overload`** (`tests/audit/stories.py`, `rival.py`) starves by a rival in place of signals. Share, period and rules are the same. No profile now has a flood under rapid stops, which gave late answers. **Justified** by the recorded profile, in which the signals kept one thread from ever running. A real CPU quota was not tried.

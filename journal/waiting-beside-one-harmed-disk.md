@@ -43,4 +43,4 @@ The `harm` model now demands safety whenever one disk that had the entry shows a
 
 ## Left
 
-A word is for all of a node's shards, and damage in one refuses it for all. So holes in different shards of three nodes need `accept-loss`, though each shard has three sound disks. Seed 91030698 on `0a842926` ended so. It has no story.
+A word is for all of a node's shards, and damage in one refuses it for all. So holes in different shards of three nodes need `accept-loss`, though each shard has three sound disks. [Seed 91030698](seeds-that-did-not-settle.md) ended so.
