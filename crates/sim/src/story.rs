@@ -669,6 +669,7 @@ fn retell(answer: Answer) -> (String, Option<String>) {
             let verdict = outcome.verdict().as_str_name().trim_start_matches("VERDICT_").to_lowercase();
             let mut parts = vec![match (outcome.quantity, outcome.holder) {
                 (Some(quantity), _) => format!("{verdict} {quantity}"),
+                (None, Some(holder)) if holder.is_empty() => format!("{verdict} to somebody"),
                 (None, Some(holder)) => format!("{verdict} to {holder}"),
                 (None, None) => verdict,
             }];

@@ -116,6 +116,9 @@ fn write_outcome(out: &mut impl Write, verb: &Verb, outcome: &Outcome, served: &
         }
         (Verdict::Won, Some(holder)) => (GOOD, format!("{holder} holds {item} ({})", outcome.quantity())),
         (Verdict::Won, None) => (GOOD, format!("round {round} is bought")),
+        (Verdict::Lost, Some(holder)) if holder.is_empty() => {
+            (BEWARE, format!("an accepted loss has left it unknown who holds {item}; anybody may release it"))
+        }
         (Verdict::Lost, Some(holder)) => (BEWARE, format!("{holder} already holds {item}")),
         (Verdict::Lost, None) => (BEWARE, format!("the list is in round {round}")),
         (Verdict::Absent, _) => (BEWARE, format!("{item} is not on the list")),
@@ -145,7 +148,8 @@ fn write_table(
     }
     let mut rows: BTreeMap<&str, (String, String)> = BTreeMap::new();
     for claim in claims {
-        rows.insert(&claim.item, ("-".to_owned(), format!("  claimed by {}", printable(&claim.shopper))));
+        let holder = if claim.shopper.is_empty() { "somebody unknown" } else { &claim.shopper };
+        rows.insert(&claim.item, ("-".to_owned(), format!("  claimed by {}", printable(holder))));
     }
     for item in items {
         rows.entry(&item.name).or_default().0 = item.quantity.to_string();

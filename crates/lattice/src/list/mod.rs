@@ -36,6 +36,8 @@ pub const MAX_CLAIM_BYTES: usize = 4 << 20;
 pub const MAX_CLAIMED: usize = 100;
 /// The longest `for_s` of a claim: a week.
 pub const MAX_CLAIM_SECONDS: u32 = 7 * 24 * 3600;
+/// Holds an item that may have been won in turns which an operator has given up. No shopper has this name.
+pub const UNKNOWN_HOLDER: &str = "";
 /// About what a claim's deadline takes in memory, beside two copies of its item's name.
 const DEADLINE_BYTES: usize = 128;
 
@@ -111,8 +113,12 @@ impl Round {
         }
     }
 
+    fn may_release(&self, item: &[u8], shopper: &[u8]) -> bool {
+        self.claims.get(item).is_some_and(|holder| holder == shopper || holder == UNKNOWN_HOLDER.as_bytes())
+    }
+
     fn release(&mut self, item: &[u8], shopper: &[u8], outcome: &mut Vec<u8>) {
-        if self.claims.get(item) != Some(shopper) {
+        if !self.may_release(item, shopper) {
             return self.start_outcome(tag::NOT_HELD, outcome);
         }
         self.set_holder(item, None);

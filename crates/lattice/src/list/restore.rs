@@ -4,13 +4,13 @@
 //! shopper was told `won`. So a known outcome overrules the list.
 //!
 //! A claim without one is *in doubt*, unless an outcome since the last lost turn shows that another shopper held one of its
-//! items. A lost turn may have freed any other item, so none of them may be won again while that claim might stand. It holds
-//! those that are free, and the others' holders keep theirs for at least as long as it asked. A later outcome can change
-//! that, so all that such claims hold is taken back before each step, and granted afresh after it.
+//! items. A lost turn may have freed any other item, so none of them may be won again while that claim might stand. Those that
+//! are free go to the [`UNKNOWN_HOLDER`], since a lost claim may have come first, and the others' holders keep theirs for at least as long
+//! as it asked. A later outcome can change that, so all that such claims hold is taken back before each step, and granted afresh after it.
 
 use std::collections::BTreeSet;
 
-use super::{Operation, Outcome, Round, Verdict};
+use super::{Operation, Outcome, Round, UNKNOWN_HOLDER, Verdict};
 use crate::Malformed;
 use crate::items::Items;
 
@@ -20,9 +20,15 @@ pub struct InDoubt {
     claims: Vec<Claim>,
     /// The items whose holders an outcome has shown since the last lost turn.
     shown: BTreeSet<String>,
+    names_claimants: bool,
 }
 
 impl InDoubt {
+    /// Nothing there can release the [`UNKNOWN_HOLDER`]'s items, so they go to the claim's own shopper.
+    pub fn of_format_4() -> Self {
+        Self { names_claimants: true, ..Self::default() }
+    }
+
     pub fn note_lost_turn(&mut self) {
         self.shown.clear();
         self.claims.iter_mut().for_each(|claim| claim.precedes_a_lost_turn = true);
@@ -108,7 +114,7 @@ impl Round {
                 }
                 let own = in_doubt.claims.iter_mut().filter(|it| it.shopper == shopper);
                 own.for_each(|claim| claim.items.retain(|it| it != item));
-                if self.claims.get(item.as_bytes()) == Some(shopper.as_bytes()) {
+                if self.may_release(item.as_bytes(), shopper.as_bytes()) {
                     self.set_holder(item.as_bytes(), None);
                 }
             }
@@ -133,7 +139,7 @@ impl Round {
                 self.erase(items);
             }
         }
-        in_doubt.claims.iter_mut().for_each(|claim| self.reserve(claim));
+        in_doubt.claims.iter_mut().for_each(|claim| self.reserve(claim, in_doubt.names_claimants));
         Ok(())
     }
 
@@ -142,7 +148,7 @@ impl Round {
         &mut self,
         item: &str,
         holder: Option<&str>,
-        InDoubt { claims: in_doubt, shown }: &mut InDoubt,
+        InDoubt { claims: in_doubt, shown, .. }: &mut InDoubt,
     ) {
         shown.insert(item.into());
         for claim in in_doubt.iter_mut().filter(|it| it.names(item) && Some(&*it.shopper) != holder) {
@@ -164,7 +170,8 @@ impl Round {
             && self.deadlines.get(item.as_bytes()).is_none_or(|it| it > self.unix_micros)
     }
 
-    fn reserve(&mut self, claim: &mut Claim) {
+    fn reserve(&mut self, claim: &mut Claim, names_claimant: bool) {
+        let taker = if names_claimant { &claim.shopper } else { UNKNOWN_HOLDER };
         for item in &claim.items {
             let (holder, deadline) =
                 (self.claims.get(item.as_bytes()).map(Vec::from), self.deadlines.get(item.as_bytes()));
@@ -172,7 +179,7 @@ impl Round {
                 Some(holder) => {
                     self.hold(item, Some(holder), claim.deadline.zip(deadline).map(|(new, old)| new.max(old)))
                 }
-                None => self.hold(item, Some(claim.shopper.as_bytes()), claim.deadline),
+                None => self.hold(item, Some(taker.as_bytes()), claim.deadline),
             }
             claim.replaced.push(Hold { holder, deadline });
         }
@@ -278,6 +285,13 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
                 let restored = list.ordered.claims.get(b"milk");
                 assert!(restored == holder || restored.is_some() && !is_known(at), "{case}");
             }
+            if known == 0 {
+                let named = list.ordered.claims.get(b"milk").filter(|it| *it != UNKNOWN_HOLDER.as_bytes());
+                assert!(
+                    named.is_none() || named == steps[gap].0.ordered.claims.get(b"milk"),
+                    "a guess in {case}"
+                );
+            }
         }
     }
 }
@@ -313,7 +327,8 @@ mod tests {
         /// The holders of the milk and the tea, each with the second at which that ends.
         fn holders(&self) -> [String; 2] {
             [&b"milk"[..], b"tea"].map(|item| {
-                let holder = String::from_utf8_lossy(self.0.claims.get(item).unwrap_or_default());
+                let holder = self.0.claims.get(item).map(|it| if it.is_empty() { b"?" } else { it });
+                let holder = String::from_utf8_lossy(holder.unwrap_or_default());
                 let end = self.0.deadlines.get(item).map(|it| format!(" {}", it / SECOND));
                 format!("{holder}{}", end.unwrap_or_default())
             })
@@ -327,33 +342,46 @@ mod tests {
     #[test]
     fn a_claim_in_doubt_holds_all_its_items_for_its_own_time_or_none() {
         let both = |list: Restored, shopper| list.claim(shopper, &["milk", "tea"], 3, None);
-        assert_eq!(both(Restored::default(), "bob").holders(), ["bob 3", "bob 3"]);
+        assert_eq!(both(Restored::default(), "bob").holders(), ["? 3", "? 3"]);
         assert_eq!(both(after_anns_tea(), "bob").holders(), ["", "ann 5"]);
-        assert_eq!(both(after_anns_tea(), "ann").holders(), ["ann 3", "ann 5"]);
+        assert_eq!(both(after_anns_tea(), "ann").holders(), ["? 3", "ann 5"]);
         let mut overdue = after_anns_tea();
         overdue.0.set_time(5 * SECOND);
-        assert_eq!(both(overdue, "bob").holders(), ["bob 8", "bob 8"]);
+        assert_eq!(both(overdue, "bob").holders(), ["? 8", "? 8"]);
     }
 
     #[test]
-    fn a_later_outcome_refutes_or_confirms_a_claim_in_doubt_as_a_whole() {
+    fn a_later_outcome_refutes_a_claim_in_doubt_as_a_whole_and_names_one_items_holder() {
         let both = |shopper| Restored::default().claim(shopper, &["milk", "tea"], 3, None);
         assert_eq!(both("bob").claim("ann", &["tea"], 0, WON_BY_ANN).holders(), ["", "ann"]);
         assert_eq!(both("bob").claim("cy", &["tea"], 0, LOST_TO_ANN).holders(), ["", "ann"]);
-        assert_eq!(both("ann").claim("cy", &["tea"], 0, LOST_TO_ANN).holders(), ["ann 3", "ann 3"]);
+        assert_eq!(both("ann").claim("cy", &["tea"], 0, LOST_TO_ANN).holders(), ["? 3", "ann 3"]);
         let release = Operation::Release { item: "tea", shopper: "bob" };
-        assert_eq!(both("bob").step(release, None).holders(), ["bob 3", ""]);
+        assert_eq!(both("bob").step(release, None).holders(), ["? 3", ""]);
     }
 
     #[test]
     fn no_item_of_a_claim_that_may_have_followed_a_lost_release_is_free_while_it_might_stand() {
         let past_a_lost_turn = |mut list: Restored| (list.1.note_lost_turn(), list).1;
         let both = |list: Restored, for_s| list.claim("bob", &["milk", "tea"], for_s, None);
-        assert_eq!(both(past_a_lost_turn(after_anns_tea()), 9).holders(), ["bob 9", "ann 9"]);
-        assert_eq!(both(past_a_lost_turn(after_anns_tea()), 0).holders(), ["bob", "ann"]);
+        assert_eq!(both(past_a_lost_turn(after_anns_tea()), 9).holders(), ["? 9", "ann 9"]);
+        assert_eq!(both(past_a_lost_turn(after_anns_tea()), 0).holders(), ["?", "ann"]);
         let released_tea =
             past_a_lost_turn(both(Restored::default(), 0)).claim("ann", &["tea"], 0, WON_BY_ANN);
-        assert_eq!(released_tea.holders(), ["bob", "ann"]);
+        assert_eq!(released_tea.holders(), ["?", "ann"]);
+    }
+
+    #[test]
+    fn anybody_releases_an_item_whose_holder_is_unknown_and_format_4_has_none() {
+        let mut list = Restored::default().claim("bob", &["milk"], 0, None);
+        let mut stored = Vec::new();
+        list.0.write(&mut stored);
+        list.0 = Round::read(&mut crate::wire::Reader(&stored)).unwrap();
+        assert_eq!(list.holders(), ["?", ""]);
+        list.0.release(b"milk", b"cy", &mut Vec::new());
+        assert_eq!(list.holders(), ["", ""]);
+        let old = Restored(Round::default(), InDoubt::of_format_4());
+        assert_eq!(old.claim("bob", &["milk"], 0, None).holders(), ["bob", ""]);
     }
 
     #[test]
@@ -367,7 +395,7 @@ mod tests {
     fn a_claim_in_doubt_that_has_expired_is_not_granted_again() {
         let mut list = Restored::default().claim("bob", &["milk"], 3, None);
         list.0.expire(3 * SECOND);
-        assert_eq!(list.claim("cy", &["tea"], 0, None).holders(), ["", "cy"]);
+        assert_eq!(list.claim("cy", &["tea"], 0, None).holders(), ["", "?"]);
     }
 
     /// A list with a deadline of no claim cannot be decoded.

@@ -17,6 +17,7 @@ use crate::object::visit::Visit;
 use crate::order::entry::{Command, Entry};
 use crate::repair::lineage::lineage_of;
 use crate::replica::Replica;
+use crate::spread::history::Unsendable;
 
 #[derive(Default)]
 pub struct Leadership {
@@ -188,7 +189,7 @@ impl<O: Object> Visit<'_, O> {
         let entries = self.replica.undecided.tentative().map(|(_, entry, _)| entry).chain(stranded);
         let mut turns = BTreeSet::from_iter(entries.filter(is_in_doubt).map(|it| it.turn));
         let taken = self.slot.head.turn;
-        if turns.last() > Some(&taken) && !self.has_heard_every_row() {
+        if turns.last() > Some(&taken) && !self.has_heard_every_row(stranded) {
             return None;
         }
         turns.retain(|&turn| turn <= taken && lineage_of(turn) == lineage_of(taken));
@@ -200,9 +201,28 @@ impl<O: Object> Visit<'_, O> {
 
     /// An acceptance needs every seat anyway. So one that is silent is waited for, however long that takes.
     /// A peer that has lost the row need only show what is left of it, since its repair may need the term to open.
-    fn has_heard_every_row(&mut self) -> bool {
+    fn has_heard_every_row(&mut self, stranded: &[Entry]) -> bool {
         let (others, since) = (self.replica.tenancy.others(), self.replica.leadership.recovery_began);
-        self.hear_from(others, since).or(self.slot.busy().fetching.not_ahead_since(since)).covers(others)
+        let heard = self.hear_from(others, since).or(self.slot.busy().fetching.not_ahead_since(since));
+        let unsendable = self.slot.busy().fetching.unsendable.clone();
+        others.minus(heard).iter().all(|seat| {
+            unsendable.get(&seat).is_some_and(|row| row.echo.sent >= since && self.leads_up_to(row, stranded))
+        })
+    }
+
+    /// Whether the entries here bring the object to that row's position at its turn, if they all run. No withdrawal of them is lost
+    /// then. So they need not be fetched, and they make the outcomes again that the peer has lost.
+    fn leads_up_to(&self, row: &Unsendable, stranded: &[Entry]) -> bool {
+        let head = &self.slot.head;
+        let entries = Vec::from_iter(self.replica.undecided.of(&self.slot.key).chain(stranded));
+        let most_steps = |turn: u64| {
+            let entry = entries.iter().find(|it| it.turn == turn).filter(|it| !it.is_placeholder())?;
+            let runs = !entries.iter().any(|by| by.withdraws(entry));
+            let steps = entry.operations.iter().filter(|it| runs && it.step.is_some()).count();
+            Some(steps as u64 + u64::from(entry.expires_at.is_some()))
+        };
+        let steps: Option<u64> = (head.turn + 1..=row.turn).map(most_steps).sum();
+        steps.is_some_and(|steps| head.position + steps == row.position)
     }
 
     fn has_outcome(&mut self, id: RequestId) -> Option<bool> {
@@ -211,4 +231,16 @@ impl<O: Object> Visit<'_, O> {
             recorded => Some(matches!(recorded, Recorded::Yes(_))),
         }
     }
+}
+
+#[test]
+fn a_row_that_cannot_be_sent_settles_its_turns_only_if_every_one_of_them_ran() {
+    use crate::spread::fetch::Echo;
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    let mut stranded =
+        [1, 2].map(|turn| Entry { awaits: crate::Seats::first(1), ..super::samples::entry(turn) });
+    stranded.iter_mut().for_each(|it| it.operations[0].step = Some(Default::default()));
+    let echo = Echo { asker: rig.replica().origin, sent: Duration::ZERO, bulk: false };
+    let settles = |(turn, position)| rig.visit().leads_up_to(&Unsendable { echo, turn, position }, &stranded);
+    assert_eq!([(1, 1), (2, 2), (2, 1), (3, 2)].map(settles), [true, true, false, false]);
 }

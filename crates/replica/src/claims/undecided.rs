@@ -97,6 +97,10 @@ impl Undecided {
         self.0.iter().filter(move |it| it.entry.key != *key).map(|it| it.index)
     }
 
+    pub fn of<'a>(&'a self, key: &'a Key) -> impl Iterator<Item = &'a Entry> {
+        self.0.iter().map(|it| &*it.entry).filter(move |it| it.key == *key)
+    }
+
     /// The tentative entries, each with its index and the time at which it was committed here.
     pub fn tentative(&self) -> impl Iterator<Item = (u64, &Entry, Duration)> {
         self.0.iter().filter(|it| it.entry.is_tentative()).map(|it| (it.index, &*it.entry, it.since))

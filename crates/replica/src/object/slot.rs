@@ -61,7 +61,7 @@ impl Head {
     pub fn advance(&mut self, id: RequestId, time: u64) {
         self.position += 1;
         self.stamp = time.max(self.stamp.saturating_add(1));
-        self.used_ids.note(id);
+        self.used_ids.note(id, self.stamp);
     }
 
     /// Otherwise the id is new, whatever has been forgotten.

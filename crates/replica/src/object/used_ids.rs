@@ -3,6 +3,9 @@
 //! Outcomes that were dropped by clocks that were all ahead have ids from the future. When that time really comes, a new
 //! id looks like the repeat of one of those. It may run only if its object can tell that it has not run before. So each
 //! object keeps a few intervals that cover every id that has.
+//!
+//! The same holds for ids from fast devices whose outcomes an operator has given up. New ids are sure to fall between those, so
+//! they stay apart until their time is past, as far as an [`IdTimes`] has room. Replicas need not agree on which gaps are filled.
 
 use std::ops::Range;
 
@@ -13,6 +16,8 @@ use crate::{IdTimes, RequestId};
 
 /// Every stored object that has taken so many operations pays for them.
 const MAX_INTERVALS: usize = 4;
+/// Most devices are a little ahead, and no loss is accepted as soon as this.
+const ORDINARY_LEAD_MILLIS: u64 = 1000;
 
 /// It holds each id's [`rank`] less one. So the highest rank, which is all that earlier versions stored here, is read as
 /// every id up to that.
@@ -56,16 +61,18 @@ impl UsedIds {
     }
 
     /// Where there is no room, it fills the gap that is narrowest for its distance from this id. The gaps that it keeps
-    /// are those in which the next ids are likely to fall, also if the clocks leap back.
-    pub fn note(&mut self, id: RequestId) {
+    /// are those in which the next ids are likely to fall, also if the clocks leap back. Those beyond the step's `stamp` need no room.
+    pub fn note(&mut self, id: RequestId, stamp: u64) {
         let at = place(id);
+        let is_past = |gap: &Range<u64>| gap.end >> 16 <= stamp / 1000 + ORDINARY_LEAD_MILLIS;
         self.0.add(at..at + 1);
         let worth = |gap: &Range<u64>| {
             let distance = at.abs_diff(gap.start).max(at.abs_diff(gap.end));
             (u128::from(gap.end - gap.start) << 64) / u128::from(distance)
         };
-        if self.0.intervals().count() > MAX_INTERVALS {
-            let gap = self.0.gaps().min_by_key(worth).expect("there are several intervals");
+        while self.0.gaps().take_while(is_past).count() >= MAX_INTERVALS {
+            let gap =
+                self.0.gaps().take_while(is_past).min_by_key(worth).expect("there are several intervals");
             self.0.add(gap);
         }
     }
@@ -98,7 +105,7 @@ mod tests {
                 );
                 if !has_run {
                     let mut next = used.clone();
-                    next.note(id(time));
+                    next.note(id(time), u64::MAX);
                     search(&next, &[ran, &[time]].concat());
                 }
             }
@@ -121,8 +128,18 @@ mod tests {
         for start in (0..100).map(day).chain([wrong]).chain((101..=130).map(day)) {
             for time in (0..10).map(|claim| start + claim * MINUTE) {
                 assert!(!used.may_include(id(time)));
-                used.note(id(time));
+                used.note(id(time), u64::MAX);
             }
         }
+    }
+
+    #[test]
+    fn ids_from_ahead_stay_apart_until_their_time_is_past() {
+        let mut used = UsedIds::default();
+        (1..=50).for_each(|minute| used.note(id(minute * 60_000), 0));
+        assert!((1..=50).all(|minute| !used.may_include(id(minute * 60_000 - 1))));
+        used.note(id(3_600_000), 3_600_000_000);
+        assert_eq!(used.0.intervals().count(), MAX_INTERVALS);
+        assert!((1..=50).all(|minute| used.may_include(id(minute * 60_000))));
     }
 }

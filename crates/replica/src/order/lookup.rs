@@ -141,7 +141,7 @@ impl<O: Object> Visit<'_, O> {
         let age = Duration::from_millis(self.latest_unix_millis().saturating_sub(millis));
         let may_be_withheld = is_old || self.cx.clock.unpassed_micros == 0 || age > expiry.life();
         match self.recorded(id) {
-            Recorded::No if is_old => Judgement::TooOld,
+            Recorded::No if is_old || self.may_be_of_a_lost_turn(id) => Judgement::TooOld,
             Recorded::Yes(outcome) if self.has_lapsed(&outcome) => Judgement::TooOld,
             Recorded::Yes(outcome) if may_be_withheld => Judgement::MayBeWithheld(outcome),
             recorded => Judgement::Recorded(recorded),

@@ -17,10 +17,12 @@ use crate::object::slot::Head;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
 use crate::spread::stream::Change;
-use crate::{Frontier, IdTimes};
+use crate::{Frontier, IdTimes, RequestId};
 
 /// At 500 turns a second, an object would take 70 years for so many.
 const TURNS_PER_LINEAGE: u64 = 1 << 40;
+/// A new id from a right clock is within this of the present.
+const PUNCTUAL_MILLIS: u64 = 10_000;
 
 /// How often the object had lost turns by this one. Only within a lineage does each turn follow from the last.
 pub fn lineage_of(turn: u64) -> u64 {
@@ -59,6 +61,17 @@ impl<O: Object> Visit<'_, O> {
         let (first_turn, at) = (head.turn, self.cx.now());
         let begun = Begun { first_turn, at, stored_by: self.replica.want_checkpoint(self.cx) };
         self.replica.damage.lineages_begun.insert(self.slot.key.clone(), begun);
+    }
+
+    /// Whether an id that has no outcome may have run in a lost turn, from a fast device, though it is dated after the loss.
+    ///
+    /// One of the present time may have too. But so looks every new id, and the object would take no step for as long as ids may be ahead.
+    pub fn may_be_of_a_lost_turn(&self, id: RequestId) -> bool {
+        let (head, millis) = (&self.slot.head, id.unix_millis());
+        lineage_of(head.turn) > 0
+            && Duration::from_millis(millis.saturating_sub(head.expired.first_gap()))
+                <= self.cx.settings.limits.max_id_lead
+            && millis.abs_diff(self.cx.expiry.stamp(&self.cx.clock) / 1000) > PUNCTUAL_MILLIS
     }
 
     /// Whether the object's lineage began here, and is not on disk yet. No answer or turn may build on it until it is, here or at a peer.
@@ -121,7 +134,7 @@ mod tests {
     use crate::object::task::Task;
     use crate::rig::{ME, Rig, edits, key};
     use crate::spread::fetch::{Body, Caveats, Echo, Fetched};
-    use crate::{Action, Answer, RequestId, Tenant, Ticket, wire};
+    use crate::{Action, Answer, Tenant, Ticket, wire};
 
     fn add(rig: &mut Rig, item: &str) {
         let edit = Edit::Add { item, quantity: 1 }.encode();

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use trellis_format::{FORMAT_5, Format};
 use trellis_lattice::list::InDoubt;
 use trellis_lattice::{Key, Object};
 use trellis_mesh::{Lane, NodeId};
@@ -165,6 +166,13 @@ struct Restoration {
     never_committed: Vec<Entry>,
 }
 
+impl Restoration {
+    fn in_format(format: Format) -> Self {
+        let in_doubt = if format < FORMAT_5 { InDoubt::of_format_4() } else { InDoubt::default() };
+        Self { in_doubt, ..Self::default() }
+    }
+}
+
 impl<O: Object> Visit<'_, O> {
     /// Only just before a new lineage. Some of them may never be committed, so no copy that follows Raft may have them.
     pub(super) fn take_logged_turns(&mut self) {
@@ -203,7 +211,7 @@ impl<O: Object> Visit<'_, O> {
             if let Some(unix_micros) = entry.expires_at {
                 self.expire(unix_micros);
             }
-            let restoration = restoration.get_or_insert_default();
+            let restoration = restoration.get_or_insert_with(|| Restoration::in_format(self.cx.format()));
             if !is_next {
                 restoration.in_doubt.note_lost_turn();
             }
@@ -270,7 +278,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let stamp = outcome.map_or(operation.time, |it| it.stamp);
         slot.head.stamp = stamp.max(slot.head.stamp.saturating_add(1));
-        slot.head.used_ids.note(operation.id);
+        slot.head.used_ids.note(operation.id, slot.head.stamp);
         self.cx.expiry.note_outcome(millis);
         // An object has an outcome for each position, so none can be kept beyond one that is lost.
         match outcome.filter(|it| it.position == slot.head.position + 1) {

@@ -65,6 +65,7 @@ use crate::object::task::Task;
 use crate::order::entry::Entry;
 use crate::replica::Replica;
 use crate::shard::Shard;
+use crate::spread::history::Unsendable;
 use crate::spread::listing::Mark;
 use crate::spread::progress::Progress;
 use crate::spread::stream::Change;
@@ -121,6 +122,8 @@ pub enum RepairMessage {
     Log(Case, LogCopy),
     LoggedOutcomesWanted(Case, Ids),
     LoggedOutcomes(Case, Vec<(Key, Outcome)>),
+    /// From format 5 on, it answers a fetch that a lost outcome holds up.
+    Unsendable(Key, Unsendable),
 }
 
 impl RepairMessage {
@@ -784,6 +787,9 @@ impl<O: Object> Shard<O> {
                 self.replica.run_repair(cx, RepairWork::FindLogged(FindLogged { to: from, case, ids }))
             }
             RepairMessage::LoggedOutcomes(case, found) => self.replica.on_logged_outcomes(from, case, found),
+            RepairMessage::Unsendable(key, row) => {
+                _ = self.visit(cx, &key, |visit| visit.on_unsendable(from, row))
+            }
             RepairMessage::Compare(page) => self.replica.on_compare(cx, from, page),
             RepairMessage::OutcomesDiffer(positions) => self.replica.damage.outcome_search.doubt(positions),
         }

@@ -4,6 +4,7 @@
 //! or, if the peer is turns ahead, the object with the outcomes in between. That too leaves out what the asker has,
 //! unless the object has been collected since the asker's turn.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use trellis_mesh::{Lane, NodeId};
 
 use super::backlog::{Answer, MergedCopy};
 use super::baseline::BaselineId;
-use super::history::Run;
+use super::history::{Run, Unsendable};
 use super::lost::SuccessorAnswers;
 use crate::disk::record::Record;
 use crate::host::paging::Topic;
@@ -143,6 +144,7 @@ pub struct Fetching {
     answered: [Option<Duration>; Seat::MOST],
     /// The last answers that do not count as `answered` because of damage, but showed no turn that is lacking here.
     not_ahead: Vec<(Seat, Duration)>,
+    pub unsendable: BTreeMap<Seat, Unsendable>,
     /// Those whose last answers came from disks that are being refilled.
     pub refilling: Seats,
     /// The life that gave the last answer, if it spoke for its whole disk.

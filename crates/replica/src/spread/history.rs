@@ -12,14 +12,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_format::FORMAT_5;
 use trellis_lattice::{Key, Object, Origin};
 use trellis_mesh::{Lane, NodeId};
 
-use super::fetch::{Body, Fetch, Fetched};
+use super::fetch::{Body, Echo, Fetch, Fetched};
 use crate::disk::job::{Job, Work};
 use crate::disk::record::Record;
 use crate::object::history::Kept;
 use crate::object::visit::Visit;
+use crate::repair::RepairMessage;
 use crate::{IdTimes, Limits, wire};
 
 /// By then the object has come some other way, or nobody wants it.
@@ -31,6 +33,14 @@ pub struct Run {
     pub after: u64,
     pub through: u64,
     pub outcomes: Vec<Kept>,
+}
+
+/// How far an object has come that cannot be sent, since one of its outcomes may be lost.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unsendable {
+    pub echo: Echo,
+    pub turn: u64,
+    pub position: u64,
 }
 
 /// How far outcomes have been stored ahead of their objects, and when. It is kept by the shard, so that a long
@@ -192,7 +202,22 @@ impl<O: Object> Visit<'_, O> {
             // An empty run means that the first outcome may be lost. The peer must wait, or ask another.
             if run.through > run.after {
                 self.serve(to, fetch, Some(run));
+            } else if self.cx.format() >= FORMAT_5 {
+                let row = Unsendable {
+                    echo: fetch.echo,
+                    turn: self.slot.head.turn,
+                    position: self.slot.head.position,
+                };
+                self.replica.send_repair(self.cx, to, fetch.lane, RepairMessage::Unsendable(fetch.key, row));
             }
+        }
+    }
+
+    pub fn on_unsendable(&mut self, from: NodeId, row: Unsendable) {
+        if let (Some(seat), Some(busy)) = (self.replica.tenancy.seat_of(from), &mut self.slot.busy)
+            && row.echo.asker == self.replica.origin
+        {
+            busy.fetching.unsendable.insert(seat, row);
         }
     }
 

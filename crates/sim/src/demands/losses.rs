@@ -54,6 +54,27 @@ impl World {
         self.accepted_millis = unix_millis;
     }
 
+    /// A claim without an outcome that lay behind a lost turn reserves its items under no name. So the history goes on as if
+    /// the unknown holder had sent each such claim too, and had got no answer.
+    pub(super) fn allow_unknown_holders(&mut self) {
+        let reservation = |attempt: &Attempt| {
+            let mut call = attempt.call.clone();
+            let (history::Call::Claim { shopper, .. } | history::Call::ClaimAll { shopper, .. }) = &mut call
+            else {
+                return None;
+            };
+            *shopper = list::UNKNOWN_HOLDER.into();
+            let (key, id) = (Key::new(list::KIND, &attempt.list), uuid::Uuid::parse_str(&attempt.id).ok()?);
+            let own = RequestId(id.into_bytes());
+            let is_in_doubt =
+                self.may_be_of_a_lost_turn(&key, own) && !self.clients.decided.contains(&(key, own));
+            let id = uuid::Uuid::from_u128(id.as_u128() ^ 1).to_string().as_str().into();
+            is_in_doubt.then(|| Attempt { id, call, ..attempt.clone() })
+        };
+        let reservations = Vec::from_iter(self.history.attempts.iter().filter_map(reservation));
+        self.history.attempts.extend(reservations);
+    }
+
     /// As a person may, who goes by `trellis status` alone. It must cost nothing that still has a copy.
     pub fn accept_what_is_reported(&mut self) {
         let shards = self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards);
@@ -165,7 +186,6 @@ impl World {
     }
 
     fn demand_order_after_a_loss(&mut self, shard: ShardId, replicas: &[NodeId]) -> Checked {
-        self.outlast_the_ids_of_fast_devices()?;
         for key in self.keys_of(shard).iter().filter(|key| key.kind() == Some(list::KIND)).take(8) {
             let node = self.dice.one_of(replicas);
             let undecided = self.claim_at(key, &[node], TIME_TO_DECIDE)?;

@@ -27,7 +27,7 @@ pub struct Misled {
     /// The latest id that was sent by then, as a Unix millisecond.
     newest_id: Option<u64>,
     /// The latest that was sent at all.
-    newest_sent: u64,
+    pub newest_sent: u64,
     /// The ids that got `id_expired` too early. Those of counters are in no history, so no checker sees that it is final.
     expired: BTreeSet<(Key, RequestId)>,
     /// The furthest that a clock of each region has been ahead.
@@ -161,14 +161,6 @@ impl World {
         let lead = own.max(leads[leads.len() - self.shape.majority()] + leapt);
         let expires_millis = edit.unix_millis() + self.shape.limits().unverified_id_life().as_millis() as u64;
         lead > 0 && expires_millis < (self.unix_micros() + lead) / 1000
-    }
-
-    /// A known issue: an accepted loss expires the times between a list's ids, also those still to come.
-    pub fn outlast_the_ids_of_fast_devices(&mut self) -> Checked {
-        match self.misled.newest_sent.checked_sub(self.unix_micros() / 1000) {
-            Some(lead) if self.shape.has(Feature::WrongDevices) => self.run_for(ms(lead + 1)),
-            _ => Ok(()),
-        }
     }
 
     pub fn note_id_sent(&mut self, id: RequestId) {

@@ -772,14 +772,14 @@ fn a_doubt_ends_though_a_hole_has_taken_an_edit_before_its_row() {
     a_doubt_ends("erase yak south", "accept-loss west central north south east");
 }
 
-/// The list keeps four intervals of its ids' times, and bob's fresh id falls between two that it has run.
+/// Bob's fresh id falls between two that the list has run.
 #[test]
-#[should_panic(expected = "but it was: id_expired")]
-fn known_issue_a_fresh_id_runs_though_ids_from_ahead_were_given_up() {
+fn a_fresh_id_runs_though_ids_from_ahead_were_given_up() {
     let rounds = [20, 90, 300, 600, 900, 1200].into_iter().enumerate();
     let checkouts = String::from_iter(
-        rounds.map(|(round, lead)| format!("annie@west checkout {round} aged -{lead} -> won\n")),
+        rounds.map(|(round, lead)| format!("annie{round}@west checkout {round} aged -{lead} -> won\n")),
     );
+    let names = String::from_iter((0..6).map(|round| format!("annie{round} ")));
     tell(&format!(
         "
         with checkpoints every 150
@@ -792,6 +792,8 @@ fn known_issue_a_fresh_id_runs_though_ids_from_ahead_were_given_up() {
         accept-loss west central north south east
         wait 10000
         bob@east claim tea     -> absent
+        annie3@east again      -> id_expired
+        given-up {names}
     "
     ));
 }

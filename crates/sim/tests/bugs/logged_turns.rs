@@ -159,17 +159,17 @@ fn a_claim_behind_a_lost_entry_of_its_own_list_is_kept() {
         heal
         wait 20000
         {ACCEPT}
-        eve@west claim milk      -> lost to annie
-        fay@south claim milk     -> lost to annie
+        eve@west claim milk      -> lost to somebody
+        fay@south claim milk     -> lost to somebody
         annie@east again         -> id_expired
         given-up annie bobby
     "
     ));
 }
 
-/// The twin of the story above: the logs are alike, but the lost claim was of the same item. See docs/faults.md.
+/// The twin of the story above: the logs are alike, but the lost claim was of the same item.
 #[test]
-fn limit_a_claim_that_had_lost_holds_its_item_behind_a_lost_entry() {
+fn a_claim_that_had_lost_is_not_named_as_the_holder_behind_a_lost_entry() {
     tell(&format!(
         "
         with log holes
@@ -185,7 +185,7 @@ fn limit_a_claim_that_had_lost_holds_its_item_behind_a_lost_entry() {
         heal
         wait 20000
         {ACCEPT}
-        eve@west claim milk      -> lost to annie
+        eve@west claim milk      -> lost to somebody
         annie@east again         -> id_expired
         given-up annie bobby
     "
@@ -257,7 +257,7 @@ fn a_timed_claim_behind_a_lost_turn_lasts_as_long_as_it_was_to() {
 #[test]
 fn a_claim_behind_a_lost_turn_is_held_and_never_runs_again_though_its_outcome_is_lost() {
     let after = format!(
-        "{ACCEPT}\n annie@south again -> id_expired\n eve@east claim milk -> lost to annie\n given-up annie bobby"
+        "{ACCEPT}\n annie@south again -> id_expired\n eve@east claim milk -> lost to somebody\n given-up annie bobby"
     );
     behind_a_lost_turn(BOBBYS_CLAIM, "rot-rows annie west central north", &after);
 }
@@ -299,7 +299,7 @@ fn a_claim_that_waits_for_a_row_which_rotted_everywhere_outlasts_the_raft_log() 
             wait 10000
             {restart}
             {ACCEPT}
-            eve@east claim eggs    -> lost to bobby
+            eve@east claim eggs    -> lost to somebody
             given-up annie bobby
         "
         ));
@@ -433,7 +433,7 @@ fn a_stranded_claim_gets_no_second_outcome_if_emptied_disks_may_have_committed_i
             wait 20000
             {restart}
             {ACCEPT}
-            eve@west claim milk            -> lost to annie
+            eve@west claim milk            -> lost to somebody
             annie@east again               -> id_expired
             given-up annie bobby
         "
@@ -747,8 +747,7 @@ fn no_replica_runs_a_claim_that_a_new_lineage_has_taken_as_withdrawn() {
 }
 
 /// Nothing is left of bobby's claim. If it ran again, he would be told of another quantity than he was.
-#[test]
-fn a_claim_whose_turn_is_given_up_does_not_run_again() {
+fn a_given_up_claim_is_repeated(lead_s: u32, pause: u32) {
     tell(&format!(
         "
         with log holes
@@ -756,7 +755,7 @@ fn a_claim_whose_turn_is_given_up_does_not_run_again() {
         annie@west add milk 1    -> ok
         wait 1000
         checkpoint west central north south east
-        bobby@west claim eggs    -> won 1
+        bobby@west claim eggs aged -{lead_s}  -> won 1
         wait 1500
         annie@west claim milk    -> won 1
         wait 1500
@@ -766,17 +765,35 @@ fn a_claim_whose_turn_is_given_up_does_not_run_again() {
         wait 20000
         {ACCEPT}
         cat@west add eggs 2      -> ok
-        cat@east outcome bobby   -> id_expired
+        wait {pause}
         bobby@west again         -> id_expired
+        cat@east outcome bobby   -> id_expired
+        dan@south claim tea      -> absent
         given-up annie bobby
     "
     ));
 }
 
+#[test]
+fn a_claim_whose_turn_is_given_up_does_not_run_again() {
+    a_given_up_claim_is_repeated(0, 0);
+}
+
+#[test]
+fn a_given_up_claim_of_a_fast_device_runs_again_neither_before_nor_after_its_time() {
+    a_given_up_claim_is_repeated(600, 0);
+    a_given_up_claim_is_repeated(50, 20_000);
+}
+
+#[test]
+#[should_panic(expected = "but it was: won 3")]
+fn known_issue_a_given_up_claim_does_not_run_again_at_the_very_time_in_its_id() {
+    a_given_up_claim_is_repeated(50, 0);
+}
+
 /// Only north has taken annie's checkout, and the outcome rots there. No other log says whether it was withdrawn.
 #[test]
-#[should_panic(expected = "but it was: id_expired")]
-fn known_issue_an_outcome_is_made_again_from_its_entry_though_no_log_has_its_confirmation() {
+fn an_outcome_is_made_again_from_its_entry_though_no_log_has_its_confirmation() {
     tell(&format!(
         "
         with log holes
