@@ -233,6 +233,7 @@ async fn face_clients(
     mut stop: watch::Receiver<()>,
 ) -> Result<()> {
     tokio::spawn(observe::log_notices(node.clone()));
+    tokio::spawn(crate::disk::damaged_files::delete_when_repaired(node.clone()));
     membership::await_news(&node, waited).await;
     let threads = door_threads::start(&node)?;
     let closer = Closer::default();

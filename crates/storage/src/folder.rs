@@ -4,7 +4,7 @@
 //! identity         format, cluster and node, in text; `identity.copy` stands in if it is damaged
 //! log/             the shared log
 //! store/           the object store, and an empty `owner-SALT` that ties it to this folder
-//! */*.damaged      what is left of files that lost data; only an operator deletes them
+//! */*.damaged      what is left of files that lost data; nothing reads them
 //! given-up-N/      a data folder with shards that were dropped from this one; only an operator deletes it
 //! NAME.state       the node's small files
 //! reserve          room that the node keeps back for a full disk; its contents mean nothing
@@ -340,6 +340,13 @@ impl DataFolder {
         }
         kept.sort();
         Ok(kept)
+    }
+
+    pub fn damaged_files(&self) -> io::Result<Vec<PathBuf>> {
+        let entries = fs::read_dir(self.path.join(LOG))?.chain(fs::read_dir(self.path.join(STORE))?);
+        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|it| it == "damaged"));
+        Ok(paths)
     }
 
     /// A number that stays the same until the folder is copied, or a copy is put back over it. `chown` changes it too.

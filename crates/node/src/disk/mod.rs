@@ -1,5 +1,6 @@
 //! The node's disk at work: the log, the object store, and what happens when either fails.
 
+pub mod damaged_files;
 mod jobs;
 mod recovery;
 mod spare_copies;
@@ -26,6 +27,7 @@ pub struct Disk {
     pub log: LogWriter,
     pub store: Arc<ObjectStore>,
     pub jobs: JobThreads,
+    folder: Arc<DataFolder>,
     news: Arc<LogNews>,
 }
 
@@ -76,7 +78,7 @@ impl Disk {
                 std::thread::sleep(rest.map_or(TIDY_EVERY, |rest| rest.min(LONGEST_REST)));
             }
         })?;
-        Ok(Self { log, store, jobs, news })
+        Ok(Self { log, store, jobs, folder, news })
     }
 
     pub fn is_full(&self) -> bool {

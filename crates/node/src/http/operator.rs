@@ -133,6 +133,7 @@ async fn accept_loss(State(node): Shared, body: Bytes) -> Result<Json<NodeStatus
     }
     let before = summary(&node).await?.status.clone();
     tracing::warn!(shards = before.damaged, lists = ?before.damaged_names, "an operator accepts what is lost");
+    crate::disk::damaged_files::keep_for_good(&node).await;
     let mut unstored = Vec::new();
     for worker in 0..node.inboxes.all().len() {
         let voided = voided.clone();

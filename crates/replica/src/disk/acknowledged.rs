@@ -124,6 +124,7 @@ impl Replica {
                 self.checkpoints.salvage.gaps.push(dot);
             }
         }
+        self.look_for_forgotten_names(cx, &self.checkpoints.salvage.gaps.clone());
         let me = cx.settings.node;
         let took_edits = tenants.iter().any(|it| it.node == me || it.predecessors.contains(&me));
         if let Some(latest) = notes.ahead_of_store.filter(|_| self.checkpoints.chain != Chain::Whole) {

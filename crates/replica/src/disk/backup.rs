@@ -179,7 +179,7 @@ pub fn export<S: Store>(
     let (mut positions, mut flow) = (HashMap::new(), ControlFlow::Continue(()));
     let (mut have, mut retired) = (None, Seen::default());
     let mut take_object = |state: Option<&State>, key: Key, row: &[u8]| {
-        let ((head, seen), object) = decode_row(row).expect(WRITTEN);
+        let Ok(((head, seen), object)) = decode_row(row) else { return ControlFlow::Break(()) };
         if format >= FORMAT_5 && have.is_none() {
             take(Item::Have(have.insert(state.map(have_to_restore).unwrap_or_default()).clone()))?;
         }

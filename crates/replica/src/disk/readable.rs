@@ -1,7 +1,7 @@
-//! A store in which an outcome that cannot be decoded is a hole.
+//! A store in which an outcome or an object's head that cannot be decoded is a hole.
 //!
-//! Only a defect, or rot in memory before the write, gives such a row a good checksum. To take it for absent would let its id
-//! run again, and to stop would repeat at every start. As a hole it is refused, repaired or given up like any lost row.
+//! Only a defect, or rot in memory before the write, gives such a row a good checksum. To take it for absent would let an id
+//! run again or show a list as empty, and to stop would repeat at every start. As a hole it is refused, repaired or given up like any lost row.
 //!
 //! The store knows nothing of these holes. The row itself is their record, so each read finds one again until it is replaced.
 
@@ -11,7 +11,8 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::job::{is_readable_outcome_row, object_key, shard_end};
-use crate::store::{Hole, Row, ScrubCursor, Scrubbed, Store, Table, Visitor};
+use crate::object::slot::decode_row;
+use crate::store::{Hole, Row, ScrubCursor, Scrubbed, Store, Table, Visitor, fingerprint};
 use crate::{IdTimes, ShardId};
 
 /// The top bits of the ids of these holes.
@@ -29,11 +30,17 @@ pub fn is_unreadable_row(hole_id: u64) -> bool {
 }
 
 fn hole_at(table: Table, key: &[u8], value: &[u8]) -> Option<Hole> {
-    (table == Table::Outcomes && !is_readable_outcome_row(key, value)).then(|| Hole {
+    let is_readable = match table {
+        Table::Objects => decode_row(value).is_ok(),
+        Table::Outcomes => is_readable_outcome_row(key, value),
+        Table::Bases => true,
+    };
+    (!is_readable).then(|| Hole {
         id: xxh3_64(key) | MARK,
         table,
         keys: key.to_vec()..[key, &[0]].concat(),
-        fingerprints: None,
+        // It shows that there was such an object, even if no peer has heard of it.
+        fingerprints: (table == Table::Objects).then(|| vec![fingerprint(key)]),
     })
 }
 
@@ -123,7 +130,9 @@ impl<S: Store> Store for Readable<'_, S> {
         let mut left = Vec::new();
         if is_unreadable_row(id) {
             let (first, end) = (object_key(ShardId(shard), &[]), shard_end(ShardId(shard)));
-            left = self.scan_remains(Table::Outcomes, &first..&end, &mut |_, _| ControlFlow::Continue(()))?;
+            for table in [Table::Objects, Table::Outcomes] {
+                left.extend(self.scan_remains(table, &first..&end, &mut |_, _| ControlFlow::Continue(()))?);
+            }
             left.retain(|hole| is_unreadable_row(hole.id));
             let closed = left.extract_if(.., |hole| hole.id == id);
             self.write(closed.map(|it| Row { table: it.table, key: it.keys.start, value: None }).collect())?;

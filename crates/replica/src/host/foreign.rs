@@ -11,7 +11,7 @@ use super::Host;
 use super::kinship::Memory;
 use crate::disk::job::{decode_outcome, is_readable_outcome_row, object_key, outcome_key};
 use crate::object::retired::Unspoken;
-use crate::object::slot::{Head, decode_row, decode_unspoken};
+use crate::object::slot::{Head, Slot};
 use crate::object::task::Task;
 use crate::order::entry::{Command, Entry};
 use crate::order::raft_log::RaftLog;
@@ -97,7 +97,7 @@ impl<O: Object> Host<O> {
         let Some(Shard { replica, cache, .. }) = self.shard(id) else { return Ok(false) };
         let (first, end) = (object_key(id, &[]), object_key(ShardId(id.0 + 1), &[]));
         // Only reading finds a hole. The shard's `have` does not hold for what is beneath one, so this must be known first.
-        let has_hole = !store
+        let mut has_hole = !store
             .scan_remains(Table::Objects, &first..&end, &mut |_, _| ControlFlow::Continue(()))?
             .is_empty();
         let has_lost_edits = has_hole || self.has_known_gap(id);
@@ -137,10 +137,10 @@ impl<O: Object> Host<O> {
         store.scan_remains(Table::Objects, &first..&end, &mut |key, row| {
             let key = Key::from_bytes(&key[first.len()..]).expect(WRITTEN);
             if goes_on(&flow) && !cached.contains_key(&key) {
-                let (((head, _), object), unspoken) =
-                    (decode_row(row).expect(WRITTEN), decode_unspoken(row).expect(WRITTEN));
-                let object = O::decode(&key, object).expect(WRITTEN);
-                flow = show(key, head, unspoken.as_deref(), object, true);
+                match Slot::<O>::new(key, Some(row)) {
+                    Ok(it) => flow = show(it.key, it.head, it.unspoken.as_deref(), it.object, true),
+                    Err(_) => has_hole = true,
+                }
             }
             if goes_on(&flow) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;

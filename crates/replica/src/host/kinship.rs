@@ -100,7 +100,7 @@ fn known_issue_an_import_overlooks_a_take_from_while_both_histories_served() {
         let mut head = Head::default();
         times
             .iter()
-            .for_each(|it| head.advance(crate::RequestId((u128::from(*it) << 80).to_be_bytes()), *it));
+            .for_each(|it| head.advance(crate::RequestId((u128::from(*it) << 80).to_be_bytes()), *it * 1000));
         head
     };
     let foreign = Foreign {

@@ -29,6 +29,7 @@ mod logged_turns;
 pub mod losses;
 pub mod names;
 pub mod object;
+mod old_edits;
 pub mod outcomes;
 mod remains;
 pub mod scrub;
@@ -802,7 +803,7 @@ impl<O: Object> Shard<O> {
         match result {
             RepairResult::Scrubbed { scrubbed: Scrubbed { next: None, mut holes, .. }, began, .. } => {
                 // A scrub goes by checksums, and so does not see these.
-                let known = self.replica.damage.holes_of(Table::Outcomes);
+                let known = self.replica.damage.holes.values().flatten();
                 holes.extend(known.filter(|hole| is_unreadable_row(hole.id)).cloned());
                 self.set_holes(cx, holes, began);
                 self.replica.begin_comparison(cx);

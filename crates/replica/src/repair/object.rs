@@ -56,6 +56,12 @@ impl Testimony {
     fn is_sound(&self) -> bool {
         self.short.is_some()
     }
+
+    #[cfg(test)]
+    pub(super) fn from_behind(head: &Head, object: &impl Object) -> Self {
+        let (digest, older_row) = (Digest::of(head, object), Seen::default());
+        Self { digest, index: 0, coverage: Coverage::Behind, short: None, older_row, lineage_age: None }
+    }
 }
 
 enum Finding {
@@ -80,6 +86,8 @@ pub struct Provisional {
     /// A copy that has not come to this turn is behind, whatever entries its replica has.
     stranded_turn: u64,
     testimonies: [Option<Box<Testimony>>; Seat::MOST],
+    /// Those whose copies it has not taken, since they cannot judge its [old edits](super::old_edits).
+    unfit_sources: Seats,
     retry: Retry,
     /// The edits in the row that it started from, as opposed to those that it has taken since.
     older_row: Seen,
@@ -125,8 +133,12 @@ impl Provisional {
         self.testimonies.iter().any(Option::is_some)
     }
 
+    pub(super) fn peers_copies(&self) -> impl Iterator<Item = &Seen> {
+        self.testimonies.iter().flatten().map(|it| &it.digest.frontier.seen)
+    }
+
     pub(super) fn forget_answers(&mut self) {
-        (self.testimonies, self.retry) = Default::default();
+        (self.testimonies, self.unfit_sources, self.retry) = Default::default();
     }
 }
 
@@ -350,7 +362,12 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Takes a peer's answer. One that brings nothing must not be asked for again at once, or answers would multiply.
-    fn on_fetched_while_provisional(&mut self, from: NodeId, fetched: Box<Fetched>, caveats: Caveats) {
+    fn on_fetched_while_provisional(&mut self, from: NodeId, mut fetched: Box<Fetched>, caveats: Caveats) {
+        if !self.settle_old_edits(&mut fetched) {
+            let unfit =
+                self.provisional().unfit_sources.or(self.replica.tenancy.seat_of(from).into_iter().collect());
+            return self.provisional().unfit_sources = unfit;
+        }
         let now = self.cx.now();
         let before = (self.slot.frontier(Point::Merged), self.is_storing_history());
         self.on_fetched(from, fetched, caveats, None);
@@ -441,7 +458,8 @@ impl<O: Object> Visit<'_, O> {
         let needs_all = own.is_disputed || is_accepted || lacks_stored_edit;
         let is_whole = has_turns && (heard.covers(others) || best == Coverage::Everything && !needs_all);
         own.is_usable |= has_turns && heard.covers(well);
-        own.is_lost = has_heard_enough && !own.is_usable && best == Coverage::Behind;
+        let has_tried_all = heard.or(outdated).or(own.unfit_sources).covers(others);
+        own.is_lost = has_tried_all && !own.is_usable && best == Coverage::Behind;
         match () {
             _ if is_whole => Finding::Whole,
             _ if !(has_heard_enough && is_accepted) => Finding::Pending,

@@ -2,8 +2,8 @@
 //!
 //! Peers name the objects that a hole hid, but not one that never left this node. If rot took its name with its row,
 //! it would read as empty. So until a peer has its first edit, its name is kept in the log as well, and written again
-//! after each checkpoint. Only a replica that is cut off has many. If it has too many to name, any empty object within a
-//! hole may be one of them.
+//! after each checkpoint. Only a replica that is cut off has many. If it has too many to name, or its log has lost
+//! their names, any empty object within a hole may be one of them.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +25,8 @@ pub struct Unspread {
     names: BTreeMap<Key, Dot>,
     /// Covers the first edits of those for whose names there was no room.
     unnamed: Seen,
+    /// This node's stored edits of whose objects the log said nothing at the start. Each start finds them again.
+    forgotten: Seen,
     /// The log has been found damaged since there were last none. A record after each checkpoint would keep it from
     /// ever being empty, and the damaged file from being deleted.
     pub is_log_damaged: bool,
@@ -72,7 +74,7 @@ impl Unspread {
     }
 
     pub fn forget_unnamed(&mut self) {
-        self.unnamed = Seen::default();
+        (self.unnamed, self.forgotten) = Default::default();
     }
 
     pub fn forget(&mut self, key: &Key) {
@@ -93,10 +95,27 @@ impl Replica {
         }
     }
 
+    /// Start-up, once the log is read. Without a base, any edit that the log has `lost` may have been stored.
+    pub fn look_for_forgotten_names(&mut self, cx: &Context, lost: &[Dot]) {
+        // A lost base puts all objects beneath one such hole, and that alone hides no name.
+        let nameless = [Table::Objects, Table::Outcomes].into_iter().flat_map(|it| self.damage.holes_of(it));
+        let has_lost_more = nameless.filter(|hole| hole.fingerprints.is_none()).count() > 1;
+        let lost = lost.iter().copied().filter(|_| self.checkpoints.was_base_lost && has_lost_more);
+        let is_forgotten = |dot: &Dot| {
+            node_of(dot.origin) == cx.settings.node
+                && !dot.origin.is_shadow()
+                && !self.unspread_edits.has_any_of(dot.origin)
+                && !self.damage.logged_edits.contains(dot)
+        };
+        self.unspread.forgotten =
+            self.unspread_edits.stored.iter().chain(lost).filter(is_forgotten).collect();
+    }
+
     /// Before holes are closed. One that has lost its fingerprints too may hide objects that nobody can name.
     pub(super) fn note_unnamed_orphans(&mut self, cx: &Context) {
         self.forget_spread_names();
-        if !self.unspread.unnamed.is_empty() && !self.damage.is_accepted {
+        let has_every_name = self.unspread.unnamed.is_empty() && self.unspread.forgotten.is_empty();
+        if !has_every_name && !self.damage.is_accepted {
             for hole in self.damage.holes_of(Table::Objects).filter(|hole| hole.fingerprints.is_none()) {
                 self.losses.note_orphans(cx.clock.wall_micros / 1000, hole.clone(), Vec::new());
             }
@@ -110,6 +129,7 @@ impl Replica {
         let has_peers = self.tenancy.seats().len() > 1;
         self.unspread.names.retain(|_, dot| has_peers && !has_spread(*dot));
         self.unspread.unnamed.retain(|dot| has_peers && !has_spread(dot));
+        self.unspread.forgotten.retain(|dot| has_peers && !has_spread(dot));
         self.unspread.is_log_damaged &=
             !self.unspread.names.is_empty() || self.unshared_edits().next().is_some();
     }

@@ -381,11 +381,13 @@ impl<O: Object> Visit<'_, O> {
         if echo.asker != self.replica.origin {
             return;
         }
-        // It could bring back dots that are retired here, and a provisional object would not know them.
+        // It could bring back dots that are retired here, and a provisional object would not know them. Nor would a replica
+        // that has lost its base, and a peer's lost object may be from before those dots were agreed.
+        let has_lost_count = self.replica.checkpoints.was_base_lost && self.replica.is_refilling();
         let is_older = fetched.seen.retirements() < self.slot.seen().retirements();
         let is_unusable = is_older
             && !matches!(fetched.body, Body::Nothing)
-            && self.replica.damage.is_provisional(&self.slot.key);
+            && (self.replica.damage.is_provisional(&self.slot.key) || has_lost_count && fetched.is_partial);
         if (is_unusable || fetched.is_partial)
             && fetched.turn <= self.slot.head.turn
             && let (Some(seat), Some(busy)) = (self.replica.tenancy.seat_of(from), &mut self.slot.busy)
@@ -571,35 +573,4 @@ fn a_source_fetches_an_object_whose_retirement_its_refilling_peer_has_first() {
         assert_eq!(source.slot.busy().fetching.is_about_to_ask(), has_retired);
         asker.slot.object.retire(&Seen::default());
     }
-}
-
-/// Seed 8620736 in journal/two-seeds-of-counting.md. The source has lost its base, and with it which dots it has retired.
-#[test]
-#[should_panic(expected = "a retired edit is merged again")]
-fn known_issue_an_old_row_brings_back_no_edit_that_a_source_without_its_base_has_retired() {
-    use crate::rig::{ME, Rig, edits, key};
-    let mut rig = Rig::new(crate::Tenant::founder(ME));
-    rig.slot.object.apply(edits(NodeId(1), 1).iter().next().unwrap(), &Seen::default(), &[]).unwrap();
-    let (old, mut theirs, mut object) = (rig.slot.seen().clone(), rig.slot.object.clone(), Vec::new());
-    theirs.agree(&rig.visit().unagreed().0).unwrap();
-    theirs.retire(&old);
-    theirs.encode(&mut object);
-    rig.replica().note_lost_object(&key());
-    let head = Head { turn: 2, ..Head::default() };
-    let fetched = Fetched {
-        key: key(),
-        echo: Echo { asker: rig.replica().origin, sent: Duration::ZERO, bulk: false },
-        server: Origin(1),
-        seen: theirs.seen(Point::Merged).clone(),
-        is_abridged: false,
-        baselines: SmallVec::new(),
-        turn: head.turn,
-        index: 2,
-        forgotten: IdTimes::default(),
-        is_partial: false,
-        is_refilling: true,
-        body: Body::Whole { head, object: object.into(), beyond: None, after: 0, outcomes: Vec::new() },
-    };
-    rig.visit().merge_fetched(&fetched, None).unwrap();
-    assert!(!(rig.slot.has_retired() && rig.slot.seen().covers(&old)), "a retired edit is merged again");
 }

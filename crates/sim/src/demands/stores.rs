@@ -73,18 +73,17 @@ impl World {
     }
 
     /// Says whether the first shard had an outcome with this text.
-    pub fn garble_outcomes(&mut self, node: NodeId, text: &str) -> Checked<bool> {
+    pub fn garble_rows(&mut self, node: NodeId, table: Table, text: &str) -> Checked<bool> {
         let Some(store) = self.machine(node).process().map(|it| &it.store) else { return Ok(false) };
         let mut rows = Vec::new();
         let mut garble = |key: &[u8], value: &[u8]| {
             let at = value.windows(text.len()).position(|it| it == text.as_bytes());
-            let row =
-                |at| Row { table: Table::Outcomes, key: key.to_vec(), value: Some(value[..at].to_vec()) };
-            rows.extend(at.map(row));
+            let length = at.map(|at| if table == Table::Objects { 1 } else { at });
+            rows.extend(length.map(|it| Row { table, key: key.to_vec(), value: Some(value[..it].to_vec()) }));
             ControlFlow::Continue(())
         };
         let (first, end) = (0u32.to_be_bytes(), 1u32.to_be_bytes());
-        store.scan(Table::Outcomes, &first..&end, false, &mut garble).map_err(store_failed)?;
+        store.scan(table, &first..&end, false, &mut garble).map_err(store_failed)?;
         let is_any = !rows.is_empty();
         store.write(rows).map(|()| is_any).map_err(store_failed)
     }

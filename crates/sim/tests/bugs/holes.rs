@@ -434,14 +434,16 @@ const ORDERS_AFTER_THE_WORD: &str = "
     bob@north claim tea  -> absent
 ";
 
-/// Nobody can tell whether ann was answered, so her claim holds either way, though its outcome is lost.
+/// Nobody can tell whether ann was answered, so her claim blocks the milk either way. Only a stored outcome names her.
 #[test]
 fn a_shard_orders_again_once_the_loss_of_a_list_with_an_undecided_claim_is_accepted() {
-    for claim in ["ann@east claim milk -> won 1", "drop Acked\nann@east claim milk"] {
+    for (claim, holder) in
+        [("ann@east claim milk -> won 1", "ann"), ("drop Acked\nann@east claim milk", "somebody")]
+    {
         let then = format!(
             "{ORDERS_AFTER_THE_WORD}
             bob@north add milk 1  -> ok
-            bob@north claim milk  -> lost to ann
+            bob@north claim milk  -> lost to {holder}
             given-up ann"
         );
         with_an_undecided_claim_on_a_lost_list("ann@west read ordered -> eggs 1, milk 1", claim, &then);
@@ -1454,4 +1456,61 @@ fn known_issue_words_are_enough_beside_damage_in_different_shards() {
 #[test]
 fn an_accepted_loss_ends_that_wait_and_costs_no_claim() {
     two_nodes_restart_with_damage_in_different_shards("accept-loss west central north");
+}
+
+#[test]
+fn a_list_that_never_left_its_node_does_not_read_as_empty_though_the_log_has_lost_its_name_too() {
+    tell(
+        "
+        with log holes
+        with 2 lists
+        with no cache
+        with checkpoints every 150
+        ann@west:1 add tea 1    -> ok
+        wait 1000
+        cut south
+        wait 3000
+        bob@south add milk 1    -> ok
+        wait 3000
+        sync-spare south
+        crash south
+        ruin south
+        erase * south
+        heal
+        wait 20000
+        dan@south read          -> behind
+        dan@west read           -> behind
+        eve@south:1 read        -> tea 1
+        accept-loss south
+        wait 3000
+        dan@west read           -> empty
+        given-up +milk
+    ",
+    );
+}
+
+/// East's refill scans the others' stores before anything reads that list.
+#[test]
+fn a_head_that_cannot_be_decoded_stops_no_scan_and_is_repaired() {
+    tell(
+        "
+        ann@west add milk 1     -> ok
+        ann@west claim milk     -> won 1
+        wait 3000
+        checkpoint west central north south east
+        garble-heads milk west central south
+        crash west central
+        heal
+        settle
+        crash south
+        heal
+        settle
+        crash east
+        wipe east
+        heal
+        wait 20000
+        bob@east read           -> milk 1, ann has milk
+        cat@south read          -> milk 1, ann has milk
+    ",
+    );
 }

@@ -1,0 +1,21 @@
+# A fast device's lost claim ran again
+
+Left open by [an earlier fix](bug-lost-claim-ran-again.md), which bars only the ids from before the damage was found.
+
+**How it showed.** Bobby won one egg under an id ten minutes ahead. Holes took that entry from every log. After `accept-loss` his repeat won three.
+
+**Fix, in part.** Ids may be 90 minutes ahead. So on an object that has lost turns, an id without an outcome from the 90 minutes after the loss is expired, unless it is within 10 s of the present. A barrier makes that final, as for any old id, so no replica decides differently.
+
+**What is left.** Take an id of time T that arrives at T, after the word. In one history a right clock has just made it. In the other a fast clock made it earlier, and it ran in the lost turn. No disk differs.
+
+| Tried on paper | |
+|---|---|
+| Refuse all ids of those 90 minutes | Safe in both. But the list would take no claim for so long, and `accept-loss` exists to end that |
+| Note the times of ids from ahead elsewhere | The same damage can take the note. And a busy shard always has some id far ahead |
+| Go by the token | A repeat may carry a newer one |
+
+It stays a known issue. While the clocks are in doubt an id may be a day ahead, and that is not covered either.
+
+**Tests.** `a_given_up_claim_of_a_fast_device_runs_again_neither_before_nor_after_its_time`, and `known_issue_a_given_up_claim_does_not_run_again_at_the_very_time_in_its_id`.
+
+**Cost.** For 90 minutes such a list says `id_expired` to callers whose ids are over 10 s off, and to a claim that took as long to get through. The simulator allows that answer for ids that were sent before the word, where it went by their dates.

@@ -1,0 +1,15 @@
+# A list that rot took with its name read as empty
+
+Written down in the fault model, and called a bug by a model that listed the promises.
+
+**How it showed.** A list was made behind a cut. Rot took that node's store and its log. After the heal the list read as empty everywhere.
+
+**Cause.** A hole without fingerprints was closed once the peers and the log had given their names. Nothing asked whether the log still had all of its own.
+
+**Fix.** A start notes the node's stored edits of which the log says nothing, by the base or else by the log's spare note. If no peer has them when such a hole is closed, every empty list in its range answers `behind` until `accept-loss`, as when there are too many names.
+
+**Left.** If the spare note is gone too, nothing says that any edit was made. That disk is like an emptied one, but for the report that edits may be lost. To refuse every empty list then would let one dead disk, with nothing lost, stop new lists' reads in all regions.
+
+**Test.** `a_list_that_never_left_its_node_does_not_read_as_empty_though_the_log_has_lost_its_name_too`.
+
+**Cost.** After such a loss, lists that really are empty are refused too.
