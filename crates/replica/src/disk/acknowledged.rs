@@ -119,12 +119,9 @@ impl Replica {
     pub fn look_for_lost_last_edits(&mut self, cx: &Context, tenants: &[Tenant], may_be_all_hole: bool) {
         self.weigh_hole(None);
         let notes = std::mem::take(&mut self.checkpoints.salvage.notes);
-        for dot in notes.last_edits.iter() {
-            if !self.has_own_edit(dot) {
-                self.checkpoints.salvage.gaps.push(dot);
-            }
-        }
-        self.look_for_forgotten_names(cx, &self.checkpoints.salvage.gaps.clone());
+        let lost = Vec::from_iter(notes.last_edits.iter().filter(|dot| !self.has_own_edit(*dot)));
+        self.checkpoints.salvage.gaps.extend(&lost);
+        self.look_for_forgotten_names(cx, &lost);
         let me = cx.settings.node;
         let took_edits = tenants.iter().any(|it| it.node == me || it.predecessors.contains(&me));
         if let Some(latest) = notes.ahead_of_store.filter(|_| self.checkpoints.chain != Chain::Whole) {

@@ -100,15 +100,16 @@ impl Replica {
         // A lost base puts all objects beneath one such hole, and that alone hides no name.
         let nameless = [Table::Objects, Table::Outcomes].into_iter().flat_map(|it| self.damage.holes_of(it));
         let has_lost_more = nameless.filter(|hole| hole.fingerprints.is_none()).count() > 1;
-        let lost = lost.iter().copied().filter(|_| self.checkpoints.was_base_lost && has_lost_more);
         let is_forgotten = |dot: &Dot| {
             node_of(dot.origin) == cx.settings.node
                 && !dot.origin.is_shadow()
                 && !self.unspread_edits.has_any_of(dot.origin)
                 && !self.damage.logged_edits.contains(dot)
         };
-        self.unspread.forgotten =
-            self.unspread_edits.stored.iter().chain(lost).filter(is_forgotten).collect();
+        self.unspread.forgotten = self.unspread_edits.stored.iter().filter(is_forgotten).collect();
+        if self.checkpoints.was_base_lost && has_lost_more {
+            self.unspread.unnamed.join(&lost.iter().copied().filter(is_forgotten).collect());
+        }
     }
 
     /// Before holes are closed. One that has lost its fingerprints too may hide objects that nobody can name.
