@@ -7,6 +7,8 @@ Written down in the fault model, and called a bug by a model that listed the pro
 **Cause.** A hole without fingerprints was closed once the peers and the log had given their names. Nothing asked whether the log still had all of its own.
 
 **Fix.** A start notes the node's stored edits of which the log says nothing, by the base or else by the log's spare note. If no peer has them when such a hole is closed, every empty list in its range answers `behind` until `accept-loss`, as when there are too many names.
+An edit that only the note tells of counts once its gap is weighed. A first form did not wait for that, and 4 of 200 seeds `--with holes,log-holes` reported a loss of what lay behind a hole in a peer's log, or of nothing.
+A lost base alone does not count either, since it hides no name.
 
 **Left.** If the spare note is gone too, nothing says that any edit was made. That disk is like an emptied one, but for the report that edits may be lost. To refuse every empty list then would let one dead disk, with nothing lost, stop new lists' reads in all regions.
 

@@ -124,6 +124,10 @@ impl Salvage {
         !self.gaps.is_empty()
     }
 
+    pub fn is_gap(&self, last: Dot) -> bool {
+        self.gaps.contains(&last)
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.objects.keys()
     }
@@ -410,6 +414,7 @@ impl Replica {
             // Without a seat, it is the peers that keep the record. A full disk gets room only by leaving.
             && (cx.can_write() || self.tenancy.seat.is_none())
         {
+            self.note_orphans_in_gaps(cx);
             self.losses.note_missing(None, std::mem::take(&mut self.checkpoints.salvage.gaps));
             self.checkpoints.note_write(BatchId(0));
         }

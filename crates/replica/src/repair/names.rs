@@ -354,7 +354,7 @@ impl<O: Object> Shard<O> {
                     .all(|hole| rests.iter().any(|(id, (rest, _))| *id == hole.id && rest.is_empty()))
                 {
                     // Their loss is noted, and the others are about to spread.
-                    self.replica.unspread.forget_unnamed();
+                    self.replica.forget_unnamed();
                 }
                 // Only the store's narrowed hole may be called orphaned, which the next round will do.
                 search.ended = Some((Retry::default(), false));

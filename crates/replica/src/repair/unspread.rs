@@ -10,11 +10,12 @@ use std::collections::BTreeMap;
 use trellis_lattice::{Dot, Key, Seen};
 
 use crate::Frontier;
+use crate::disk::job::{object_key, shard_end};
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::replica::{Replica, node_of};
 use crate::spread::stream::Change;
-use crate::store::Table;
+use crate::store::{Hole, Table};
 
 /// For each shard. Later ones have only the hash that the store keeps.
 const MAX_NAMES: usize = 1024;
@@ -23,7 +24,7 @@ const MAX_NAMES: usize = 1024;
 pub struct Unspread {
     /// Each object with its first edit.
     names: BTreeMap<Key, Dot>,
-    /// Covers the first edits of those for whose names there was no room.
+    /// Covers the first edits of those for whose names there was no room, or whose names may be lost with a gap in the log.
     unnamed: Seen,
     /// This node's stored edits of whose objects the log said nothing at the start. Each start finds them again.
     forgotten: Seen,
@@ -73,10 +74,6 @@ impl Unspread {
         }
     }
 
-    pub fn forget_unnamed(&mut self) {
-        (self.unnamed, self.forgotten) = Default::default();
-    }
-
     pub fn forget(&mut self, key: &Key) {
         self.names.remove(key);
     }
@@ -115,12 +112,32 @@ impl Replica {
     /// Before holes are closed. One that has lost its fingerprints too may hide objects that nobody can name.
     pub(super) fn note_unnamed_orphans(&mut self, cx: &Context) {
         self.forget_spread_names();
-        let has_every_name = self.unspread.unnamed.is_empty() && self.unspread.forgotten.is_empty();
+        // An edit in a gap may yet turn up behind a hole in a peer's log.
+        let has_every_name = self.unspread.forgotten.is_empty()
+            && self.unspread.unnamed.iter().all(|dot| self.checkpoints.salvage.is_gap(dot));
         if !has_every_name && !self.damage.is_accepted {
             for hole in self.damage.holes_of(Table::Objects).filter(|hole| hole.fingerprints.is_none()) {
                 self.losses.note_orphans(cx.clock.wall_micros / 1000, hole.clone(), Vec::new());
             }
             self.sources.speak_soon();
+        }
+    }
+
+    /// The holes are closed. What is left waits for its gap to be weighed.
+    pub(super) fn forget_unnamed(&mut self) {
+        self.unspread.unnamed.retain(|dot| self.checkpoints.salvage.is_gap(dot));
+        self.unspread.forgotten = Seen::default();
+    }
+
+    /// No peer can fill the gaps that are left. The store that had such an edit was lost as a whole, so it may have been of any object.
+    pub fn note_orphans_in_gaps(&mut self, cx: &Context) {
+        let salvage = &self.checkpoints.salvage;
+        if self.unspread.unnamed.iter().any(|dot| salvage.is_gap(dot)) {
+            self.unspread.unnamed.retain(|dot| !salvage.is_gap(dot));
+            let keys = object_key(self.id, &[])..shard_end(self.id).to_vec();
+            // The id keeps an earlier acceptance from covering it.
+            let hole = Hole { id: self.origin.0, table: Table::Objects, keys, fingerprints: None };
+            self.losses.note_orphans(cx.clock.wall_micros / 1000, hole, Vec::new());
         }
     }
 
