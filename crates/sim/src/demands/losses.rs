@@ -37,7 +37,8 @@ impl World {
             self.is_running(node)
                 && self.read_store(node, self.shard_of(key)).is_ok_and(|it| it.outcomes.contains_key(&name))
         };
-        lineage > 0 && id.unix_millis() <= *accepted && !self.replicas_of(key).into_iter().any(has_outcome)
+        let made = self.misled.sent_early.get(&id).copied().unwrap_or(id.unix_millis());
+        lineage > 0 && made <= *accepted && !self.replicas_of(key).into_iter().any(has_outcome)
     }
 
     fn lineage_of(&self, key: &Key) -> u64 {

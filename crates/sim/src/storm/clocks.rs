@@ -1,6 +1,6 @@
 //! Clocks that go wrong: any number of wall clocks at once, and the monotonic clock of any node.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -26,8 +26,8 @@ pub struct Misled {
     until: Duration,
     /// The latest id that was sent by then, as a Unix millisecond.
     newest_id: Option<u64>,
-    /// The latest that was sent at all.
-    pub newest_sent: u64,
+    /// When each id that was dated ahead was first sent.
+    pub sent_early: BTreeMap<RequestId, u64>,
     /// The ids that got `id_expired` too early. Those of counters are in no history, so no checker sees that it is final.
     expired: BTreeSet<(Key, RequestId)>,
     /// The furthest that a clock of each region has been ahead.
@@ -164,7 +164,10 @@ impl World {
     }
 
     pub fn note_id_sent(&mut self, id: RequestId) {
-        self.misled.newest_sent = self.misled.newest_sent.max(id.unix_millis());
+        let millis = self.unix_micros() / 1000;
+        if millis < id.unix_millis() {
+            self.misled.sent_early.entry(id).or_insert(millis);
+        }
         if self.now() < self.misled.until {
             self.misled.newest_id = self.misled.newest_id.max(Some(id.unix_millis()));
         }
