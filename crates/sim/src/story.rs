@@ -27,6 +27,7 @@
 //! | `lag MILLISECONDS NODE…` | delays all that they send and receive |
 //! | `flap MILLISECONDS NODE…` | they receive nothing for so long, then all for as long, and so on |
 //! | `drop order\|live\|bulk NODE…` | the frames that they send in that lane are lost, while heartbeats pass |
+//! | `leak PERCENT NODE…` | the same for that share of the order lane |
 //! | `choke BYTES NODE…` | every lane to and from them carries so much a second, while heartbeats pass |
 //! | `crawl MILLISECONDS NODE…` | each job of their stores takes up to so long |
 //! | `skew SECONDS NODE…` | their clocks are so far ahead, until `mend` |
@@ -473,7 +474,7 @@ impl Teller {
             ["flawless"] => self.world.clients.expect_perfection = true,
             _ => {}
         }
-        let mut sides = words[if ["lag", "flap", "drop", "crawl", "skew", "scans", "narrow", "choke"]
+        let mut sides = words[if ["lag", "flap", "drop", "crawl", "skew", "scans", "narrow", "choke", "leak"]
             .contains(&words[0])
         {
             2
@@ -522,6 +523,10 @@ impl Teller {
             "choke" => {
                 let narrow = Hazard::Narrow(None, number(words[1])?);
                 self.world.begin(Trouble::Network(Links::between(&nodes, &others), narrow)).map(drop)
+            }
+            "leak" => {
+                let loss = Hazard::Unseen(Some(Lane::Order), number::<f64>(words[1])? / 100.0, None);
+                self.world.begin(Trouble::Network(Links::from_to(&nodes, &others), loss)).map(drop)
             }
             "drop" => {
                 let lane = match words[1] {

@@ -1,6 +1,6 @@
 //! Exchanges that a full queue or a slow link defeated in the same way at every try.
 
-use trellis_sim::tell;
+use trellis_sim::{tell, tell_times};
 
 /// The first shards never hear an answer, so they ask for ever. Their questions, and the answers to them, fill a queue.
 #[test]
@@ -98,4 +98,30 @@ fn a_restarted_replica_goes_round_the_ways_that_carry_no_answers() {
         ann@east claim milk  -> won 1
     ",
     );
+}
+
+/// See journal/bug-leader-that-loses-most-frames-stays.md.
+fn claims_beside_a_leader_that_loses_frames(percent: u32) {
+    let claims =
+        "ann@east claim yak session -> absent \n bob@south claim yak session -> absent \n".repeat(20);
+    let story = format!(
+        "
+        with 3 sessions
+        leak {percent} west
+        wait 15000
+        {claims}
+    "
+    );
+    tell_times(&story, 4);
+}
+
+#[test]
+fn a_leader_that_loses_all_frames_is_replaced() {
+    claims_beside_a_leader_that_loses_frames(100);
+}
+
+#[test]
+#[should_panic(expected = "but it was: unknown")]
+fn known_issue_a_leader_that_loses_most_frames_is_replaced() {
+    claims_beside_a_leader_that_loses_frames(70);
 }
