@@ -1,6 +1,6 @@
 # Seeds in which a healthy cluster did not settle
 
-The simulator found them. None loses data or answers wrongly. Each has a story in `crates/sim/tests/bugs`.
+The simulator found them. None loses data or answers wrongly. The stories are in `crates/sim/tests/bugs`.
 
 ## 92000661 on `93e9cec9`: the simulator's fault
 
@@ -43,3 +43,8 @@ Under the simulator's tiny limits that was an entry every 1.4 s, or 1,840 bytes 
 Real limits make far fewer entries. A fix would abridge the vector in entries, which changes their format. It was not tried.
 
 `known_issue_a_refill_over_a_narrow_link_ends_after_hundreds_of_restarts`. Its control has five.
+
+## 95100040 `--with overload,datagrams` on `48923164`: the simulator's fault
+
+A replaced node and its replacement swapped machines, and the replacement lost its folder. It asked for its name from an address which that name had left, and was told that an operator must allow that.
+The simulator's operator heeded a refusal only at a machine's first try, which had met an older map. It now does as the refusal says. This one has no story.

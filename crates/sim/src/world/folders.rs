@@ -8,7 +8,7 @@ use std::rc::Rc;
 use trellis_format::Formats;
 use trellis_map::{
     Change, ClusterId, ClusterMap, DiskId, Entry, Folder, History, Intent, Introduction, Member, Place,
-    Unfit, Way,
+    Refusal, Unfit, Way,
 };
 use trellis_mesh::NodeId;
 
@@ -196,6 +196,12 @@ impl World {
             let namesake = self.map.node_named(&intent.me.name).zip(self.map_controller());
             if namesake.is_some_and(|(namesake, controller)| self.answers(namesake, controller)) {
                 continue;
+            }
+            // The operator does as that refusal says, since the name's last machine is silent.
+            if let Err(Unfit::Refused(Refusal::LeftBehind { .. })) = folder.enter(&intent, &self.map)
+                && let Some((namesake, _)) = namesake
+            {
+                self.change_map(&Change::ForgetAddresses(namesake)).expect("the map has that node");
             }
             if let Ok(Entry::Ask(change)) = folder.enter(&intent, &self.map) {
                 self.trace.counts.add(
