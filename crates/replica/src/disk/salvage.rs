@@ -414,7 +414,7 @@ impl Replica {
             // Without a seat, it is the peers that keep the record. A full disk gets room only by leaving.
             && (cx.can_write() || self.tenancy.seat.is_none())
         {
-            self.note_orphans_in_gaps(cx);
+            self.note_unfilled_gaps();
             self.losses.note_missing(None, std::mem::take(&mut self.checkpoints.salvage.gaps));
             self.checkpoints.note_write(BatchId(0));
         }
@@ -475,6 +475,7 @@ impl Replica {
         if self.checkpoints.salvage.has_gaps() {
             self.weigh_gaps(cx);
         }
+        self.note_orphans_in_gaps(cx);
         if self.checkpoints.salvage.unbegun.is_empty() || !self.has_caught_up_for_salvage() || !cx.can_write()
         {
             return;

@@ -148,6 +148,9 @@ impl<O: Object> Visit<'_, O> {
 
     /// Keeps the cache's books after a visit.
     pub fn finish(mut self, lists: &mut Lists) {
+        if self.slot.changed {
+            self.replica.unspread.note_found(self.slot.seen(), &self.replica.checkpoints.salvage);
+        }
         if self.slot.changed && !self.replica.losses.is_empty() {
             self.look_for_lost_edits();
         }

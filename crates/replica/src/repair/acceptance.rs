@@ -67,6 +67,7 @@ impl Replica {
     pub fn accept_loss(&mut self, cx: &mut Context) -> Option<u64> {
         self.damage.stored_acceptance.given_at = Some(cx.now());
         self.give_up_lost_entries(cx);
+        self.give_up_names_in_gaps();
         let has_lost_edits = self.losses.is_unaccepted();
         if has_lost_edits {
             self.losses.accept();

@@ -9,13 +9,15 @@ use std::collections::BTreeMap;
 
 use trellis_lattice::{Dot, Key, Seen};
 
-use crate::Frontier;
 use crate::disk::job::{object_key, shard_end};
 use crate::disk::record::Record;
+use crate::disk::salvage::Salvage;
 use crate::host::context::Context;
 use crate::replica::{Replica, node_of};
+use crate::spread::progress::Progress;
 use crate::spread::stream::Change;
 use crate::store::{Hole, Table};
+use crate::{BatchId, Frontier};
 
 /// For each shard. Later ones have only the hash that the store keeps.
 const MAX_NAMES: usize = 1024;
@@ -28,6 +30,8 @@ pub struct Unspread {
     unnamed: Seen,
     /// This node's stored edits of whose objects the log said nothing at the start. Each start finds them again.
     forgotten: Seen,
+    /// The unnamed edits whose gaps no peer had filled when they were weighed.
+    unfilled: Seen,
     /// The log has been found damaged since there were last none. A record after each checkpoint would keep it from
     /// ever being empty, and the damaged file from being deleted.
     pub is_log_damaged: bool,
@@ -71,6 +75,14 @@ impl Unspread {
             self.names.entry(key.clone()).or_insert(dot);
         } else if !self.names.contains_key(key) {
             self.unnamed.add(dot);
+        }
+    }
+
+    /// An object has these edits, so their name is not lost.
+    pub fn note_found(&mut self, seen: &Seen, salvage: &Salvage) {
+        if salvage.has_gaps() || !self.unfilled.is_empty() {
+            self.unnamed.retain(|dot| !(seen.has(dot) && salvage.is_gap(dot)));
+            self.unfilled.retain(|dot| !seen.has(dot));
         }
     }
 
@@ -129,11 +141,34 @@ impl Replica {
         self.unspread.forgotten = Seen::default();
     }
 
-    /// No peer can fill the gaps that are left. The store that had such an edit was lost as a whole, so it may have been of any object.
+    /// The gaps that are left are about to count as lost edits.
+    pub fn note_unfilled_gaps(&mut self) {
+        let (salvage, Unspread { unnamed, unfilled, .. }) = (&self.checkpoints.salvage, &mut self.unspread);
+        unfilled.join(&unnamed.iter().filter(|dot| salvage.is_gap(*dot)).collect());
+        unnamed.retain(|dot| !salvage.is_gap(dot));
+    }
+
+    /// The operator's word covers whatever the gaps turn out to have taken.
+    pub(super) fn give_up_names_in_gaps(&mut self) {
+        self.note_unfilled_gaps();
+        self.unspread.unfilled = Seen::default();
+    }
+
+    /// Such an edit may still come out of a peer's repair, in a row or an entry that no `have` counts. Once all those have ended, it is lost.
+    /// So was the whole store that had it, and it may have been of any object.
     pub fn note_orphans_in_gaps(&mut self, cx: &Context) {
-        let salvage = &self.checkpoints.salvage;
-        if self.unspread.unnamed.iter().any(|dot| salvage.is_gap(dot)) {
-            self.unspread.unnamed.retain(|dot| !salvage.is_gap(dot));
+        let is_whole = |it: &Progress| it.accounted_for && !(it.damaged || it.refilling || it.has_fragments);
+        let has_ended =
+            |seat| self.sources.get(self.tenancy.node(seat)).is_some_and(|it| is_whole(&it.progress));
+        let is_sure = !self.unspread.unfilled.is_empty()
+            && self.is_settled()
+            && !self.damage.exists()
+            && !self.is_catching_up()
+            && self.edits_behind(cx) == 0
+            && self.tenancy.others().iter().all(has_ended);
+        if is_sure && !std::mem::take(&mut self.unspread.unfilled).is_empty() && self.losses.lacks_edits() {
+            self.checkpoints.note_write(BatchId(0));
+            self.sources.speak_soon();
             let keys = object_key(self.id, &[])..shard_end(self.id).to_vec();
             // The id keeps an earlier acceptance from covering it.
             let hole = Hole { id: self.origin.0, table: Table::Objects, keys, fingerprints: None };
@@ -148,6 +183,7 @@ impl Replica {
         self.unspread.names.retain(|_, dot| has_peers && !has_spread(*dot));
         self.unspread.unnamed.retain(|dot| has_peers && !has_spread(dot));
         self.unspread.forgotten.retain(|dot| has_peers && !has_spread(dot));
+        self.unspread.unfilled.retain(|dot| !has_spread(dot));
         self.unspread.is_log_damaged &=
             !self.unspread.names.is_empty() || self.unshared_edits().next().is_some();
     }
