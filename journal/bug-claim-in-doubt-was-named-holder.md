@@ -15,7 +15,7 @@ An item that was held before the lost turn stays with that holder: its release i
 | A name such as `?` | A shopper may have it, and old and new builds would then release differently |
 | **The empty name** | Chosen. It needs no new field, and every encoding has room for it |
 
-**Tests.** `a_claim_that_had_lost_is_not_named_as_the_holder`, and the search of all five-step histories in `restore.rs`, which now forbids a guessed name.
+**Tests.** `disks-20`, `a_claim_that_had_lost_is_not_named_as_the_holder`, and the search of all five-step histories in `restore.rs`, which now forbids a guessed name.
 Five stories demanded the claimant's name where the twin history has another, and now demand none. The simulator tells the checker that the empty name may have sent each claim in doubt.
 
 **Cost.** A shopper who did win no longer shows as the holder, and a stranger's release frees her item.

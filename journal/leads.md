@@ -81,7 +81,6 @@ From a review of the changes up to `1e422c1`.
 
 Models that tested the real system or fixed it left these. None has a test.
 
-- A list's head that cannot be decoded stops a node in a scan.
 - An unread put still takes memory for each run of its session's edits that the replica lacks.
 - A resent remove may miss a copy with a higher place. Doubts ignore erased removals. A full filter of ids may let a resend take another's add. A carried decrease's repeat may get `id_reused`.
 - Of 900 histories with carried decreases, 35 differed from a twin with no checkout. Those that were read had concurrent adds.

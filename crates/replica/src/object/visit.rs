@@ -149,7 +149,7 @@ impl<O: Object> Visit<'_, O> {
     /// Keeps the cache's books after a visit.
     pub fn finish(mut self, lists: &mut Lists) {
         if self.slot.changed {
-            self.replica.unspread.note_found(self.slot.seen(), &self.replica.checkpoints.salvage);
+            self.replica.note_named_edits(self.slot.seen());
         }
         if self.slot.changed && !self.replica.losses.is_empty() {
             self.look_for_lost_edits();

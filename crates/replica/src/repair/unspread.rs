@@ -11,7 +11,6 @@ use trellis_lattice::{Dot, Key, Seen};
 
 use crate::disk::job::{object_key, shard_end};
 use crate::disk::record::Record;
-use crate::disk::salvage::Salvage;
 use crate::host::context::Context;
 use crate::replica::{Replica, node_of};
 use crate::spread::progress::Progress;
@@ -30,7 +29,7 @@ pub struct Unspread {
     unnamed: Seen,
     /// This node's stored edits of whose objects the log said nothing at the start. Each start finds them again.
     forgotten: Seen,
-    /// The unnamed edits whose gaps no peer had filled when they were weighed.
+    /// Those of both kinds that no peer had when their gaps were weighed, or their holes were closed.
     unfilled: Seen,
     /// The log has been found damaged since there were last none. A record after each checkpoint would keep it from
     /// ever being empty, and the damaged file from being deleted.
@@ -78,14 +77,6 @@ impl Unspread {
         }
     }
 
-    /// An object has these edits, so their name is not lost.
-    pub fn note_found(&mut self, seen: &Seen, salvage: &Salvage) {
-        if salvage.has_gaps() || !self.unfilled.is_empty() {
-            self.unnamed.retain(|dot| !(seen.has(dot) && salvage.is_gap(dot)));
-            self.unfilled.retain(|dot| !seen.has(dot));
-        }
-    }
-
     pub fn forget(&mut self, key: &Key) {
         self.names.remove(key);
     }
@@ -124,9 +115,13 @@ impl Replica {
     /// Before holes are closed. One that has lost its fingerprints too may hide objects that nobody can name.
     pub(super) fn note_unnamed_orphans(&mut self, cx: &Context) {
         self.forget_spread_names();
-        // An edit in a gap may yet turn up behind a hole in a peer's log.
-        let has_every_name = self.unspread.forgotten.is_empty()
-            && self.unspread.unnamed.iter().all(|dot| self.checkpoints.salvage.is_gap(dot));
+        // Such an edit, or one in a gap, may yet turn up behind a hole in a peer's log.
+        if !self.damage.is_accepted
+            && self.damage.holes_of(Table::Objects).any(|hole| hole.fingerprints.is_none())
+        {
+            self.unspread.unfilled.join(&self.unspread.forgotten);
+        }
+        let has_every_name = self.unspread.unnamed.iter().all(|dot| self.checkpoints.salvage.is_gap(dot));
         if !has_every_name && !self.damage.is_accepted {
             for hole in self.damage.holes_of(Table::Objects).filter(|hole| hole.fingerprints.is_none()) {
                 self.losses.note_orphans(cx.clock.wall_micros / 1000, hole.clone(), Vec::new());
@@ -139,6 +134,16 @@ impl Replica {
     pub(super) fn forget_unnamed(&mut self) {
         self.unspread.unnamed.retain(|dot| self.checkpoints.salvage.is_gap(dot));
         self.unspread.forgotten = Seen::default();
+    }
+
+    /// An object has these edits, so their name is not lost.
+    pub fn note_named_edits(&mut self, seen: &Seen) {
+        let (salvage, Unspread { unnamed, forgotten, unfilled, .. }) =
+            (&self.checkpoints.salvage, &mut self.unspread);
+        if self.damage.exists() || salvage.has_gaps() || !unfilled.is_empty() {
+            unnamed.retain(|dot| !(seen.has(dot) && salvage.is_gap(dot)));
+            [forgotten, unfilled].into_iter().for_each(|dots| dots.retain(|dot| !seen.has(dot)));
+        }
     }
 
     /// The gaps that are left are about to count as lost edits.
@@ -183,7 +188,6 @@ impl Replica {
         self.unspread.names.retain(|_, dot| has_peers && !has_spread(*dot));
         self.unspread.unnamed.retain(|dot| has_peers && !has_spread(dot));
         self.unspread.forgotten.retain(|dot| has_peers && !has_spread(dot));
-        self.unspread.unfilled.retain(|dot| !has_spread(dot));
         self.unspread.is_log_damaged &=
             !self.unspread.names.is_empty() || self.unshared_edits().next().is_some();
     }

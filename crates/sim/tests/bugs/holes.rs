@@ -1458,9 +1458,8 @@ fn an_accepted_loss_ends_that_wait_and_costs_no_claim() {
     two_nodes_restart_with_damage_in_different_shards("accept-loss west central north");
 }
 
-#[test]
-fn a_list_that_never_left_its_node_does_not_read_as_empty_though_the_log_has_lost_its_name_too() {
-    tell(
+fn rot_takes_a_list_with_its_logged_name(spare: &str) {
+    tell(&format!(
         "
         with log holes
         with 2 lists
@@ -1476,6 +1475,7 @@ fn a_list_that_never_left_its_node_does_not_read_as_empty_though_the_log_has_los
         crash south
         ruin south
         erase * south
+        {spare}
         heal
         wait 20000
         dan@south read          -> behind
@@ -1485,8 +1485,19 @@ fn a_list_that_never_left_its_node_does_not_read_as_empty_though_the_log_has_los
         wait 3000
         dan@west read           -> empty
         given-up +milk
-    ",
-    );
+    "
+    ));
+}
+
+#[test]
+fn a_list_that_never_left_its_node_does_not_read_as_empty_though_the_log_has_lost_its_name_too() {
+    rot_takes_a_list_with_its_logged_name("");
+}
+
+#[test]
+#[should_panic(expected = "but it was: empty")]
+fn known_issue_a_list_does_not_read_as_empty_though_rot_takes_every_trace_of_it() {
+    rot_takes_a_list_with_its_logged_name("lose-spare south");
 }
 
 /// East's refill scans the others' stores before anything reads that list.
