@@ -1,6 +1,6 @@
 # A replica that restarts behind a cut refuses old ids
 
-Status: open.
+Status: fixed from format 5 on, for a list's edit with a writer.
 
 ## Who found it
 
@@ -16,16 +16,16 @@ In one history the disk is sound, and the edit never counted. In the other the d
 
 ## Fix
 
-None. Taking the edit is right in both only if the others recognise the late copy when it merges. They do so for numbers, which are taken, and for ids that were first sent with a writer.
-But a request with a writer may repeat one that had none, or one of format 4. The first leaves 16 bits, by which a merge could drop another edit, and the second only a watermark.
-So taking writers' ids would trade this refusal for a wrong count. It needs every id kept whole, and a record of when the cluster left format 4.
+Taking the edit is right in both if the others recognise the late copy when it merges. They do so for numbers, and for ids that were first sent with a writer. So a writer's id of up to 30 days ago is now taken.
+Such a request may repeat one that had no writer, or one of format 4. The others then [dispute the item](bug-returning-disk-miscounted.md), and count nothing twice.
+An id without a writer is promised only for a minute, and would always end in a dispute on an old disk. It is still refused, and so is a counter's.
 
 Under a new secret a replica refuses all edits until it has met a peer, since its folder may be [another cluster's](bug-foreign-folder-took-edits.md).
 
 ## Test
 
-`tests/cases/edits-35` is expected to fail.
+`tests/cases/edits-35`, and `an_unverified_disk_takes_a_writers_old_id_which_counts_once`.
 
 ## Cost
 
-Availability, as above.
+Until the heal, an old disk may show an edit that the others have long removed. Its reads say `unverified`.

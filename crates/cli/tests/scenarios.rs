@@ -109,8 +109,7 @@ fn a_long_past_adds_nothing_to_a_claim_or_to_the_disk() {
     // This one includes whatever else the heal brings.
     expect(&report, "healed_claim_bytes_in_a_shard", 1.0..16_384.0);
     expect(&report, "stored_vs_fresh", ..2.0);
-    // Each of 256 unsummed decreases names up to 47 increases of its session.
-    expect(&report, "stored_bytes_of_changes", ..=16_384.0 + 256.0 * 47.0 * 3.0);
+    expect(&report, "stored_bytes_of_changes", ..=16_384.0);
 }
 
 #[test]

@@ -147,6 +147,10 @@ impl Object for AnyObject {
         dispatch!(self, object => object.is_agreed_in_doubt(everywhere), Self::Unknown(_) => false)
     }
 
+    fn disputed_item(&mut self) -> Option<Vec<u8>> {
+        dispatch!(self, object => object.disputed_item(), Self::Unknown(_) => None)
+    }
+
     fn lacked_copies(&self) -> Seen {
         dispatch!(self, object => object.lacked_copies(), Self::Unknown(_) => Seen::NONE)
     }

@@ -136,6 +136,10 @@ impl<T: Ordered> Object for Edited<T> {
         self.items.is_agreed_in_doubt(everywhere)
     }
 
+    fn disputed_item(&mut self) -> Option<Vec<u8>> {
+        self.items.disputed_item()
+    }
+
     fn lacked_copies(&self) -> Seen {
         self.items.lacked_copies()
     }

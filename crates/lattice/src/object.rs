@@ -76,7 +76,12 @@ pub trait Object: Clone + Send + 'static {
         false
     }
 
-    /// Covers the edits that would end its doubts.
+    /// An item whose doubt only a set or a removal can end. It is empty for the object's own fields.
+    fn disputed_item(&mut self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Covers the edits that would end its other doubts.
     fn lacked_copies(&self) -> Seen {
         Seen::NONE
     }
@@ -275,6 +280,8 @@ pub struct Accepted {
     pub(crate) base: u64,
     /// The token had seen all that the object had.
     pub(crate) was_current: bool,
+    /// The object had all that the token had seen.
+    pub(crate) had_all: bool,
     /// The edit has seen all that the object had, whatever the token had.
     pub(crate) saw_all: bool,
     pub(crate) is_resent: bool,

@@ -186,6 +186,16 @@ pub fn refused(refusal: Refusal) -> Error {
             "an item may show an edit that was also sent to a region out of reach, and has since been taken away; \
              try again later, or remove or set that item; edits still work, and so do `brief` claims of other items",
         ),
+        Refusal::Disputed { item } => {
+            let (what, cure) = match String::from_utf8_lossy(&item).trim_end_matches('\0') {
+                "" => ("a field of this list".into(), "put or unset its fields"),
+                name => (format!("the item whose name begins with {name:?}"), "set or remove that item"),
+            };
+            let message = format!(
+                "an edit of {what} has come from an old disk, too late to tell how it counts; {cure}; edits still work, and so do `brief` claims of other items"
+            );
+            return Error::new(ErrorCode::Behind, message);
+        }
         Refusal::Damaged => (
             ErrorCode::Behind,
             "this node's copy of the list is damaged, and no replica in reach has made up for it; try another \

@@ -200,6 +200,10 @@ pub enum Refusal {
     CursorExpired,
     /// An edit here may be another copy of one that a later edit has seen, and the copy that would tell is out of reach.
     CopiesApart,
+    /// Nobody can count this item until it is set or removed. These are the first bytes of its name, and then zeros.
+    Disputed {
+        item: [u8; 32],
+    },
 }
 
 impl Refusal {
@@ -221,6 +225,7 @@ impl Refusal {
                 | Self::SessionUnreachable
                 | Self::Behind
                 | Self::CopiesApart
+                | Self::Disputed { .. }
                 | Self::UnverifiedId { .. }
                 | Self::LacksEarlierEdit
                 | Self::DiskFull

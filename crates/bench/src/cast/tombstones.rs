@@ -25,12 +25,9 @@ const CLAIMS_PER_SECOND: f64 = 20.0;
 const COLLECTED: f64 = 2.0;
 /// An item keeps up to 512 of its standing edits unsummed, for the tokens that lack them.
 const UNSUMMED_BYTES: f64 = 512.0 * 32.0;
-/// Half of those are decreases. One of a session that never reads names each of that session's increases, in 3 bytes.
-const SPAN_BYTES: f64 = 256.0 * 3.0;
-const MAX_SPANS: u32 = 256;
 /// For a month, a list keeps so much of each of its last so many forgotten edits, if they came within an eighth of a second of each other.
 const ID_BYTES: f64 = 3.0;
-const MAX_IDS: u32 = 16_384;
+const MAX_IDS: u32 = 1 << 20;
 /// An edit may be sent again for a minute, and its name must be kept that long. Collecting it may take 20 s more.
 const COLLECTION_PATIENCE: Duration = Duration::from_secs(60 + 20);
 const OLD_DISK: &str = "before-the-heal";
@@ -286,11 +283,7 @@ impl<'a> Lists<'a> {
     async fn weigh(&self, set: &str, findings: &mut Findings) -> Result<()> {
         let deadline = Instant::now() + COLLECTION_PATIENCE;
         let (fresh, _) = self.size(&self.names(set, Past::Fresh)[0]).await?;
-        let spans = SPAN_BYTES * f64::from((self.spec.churn / 2).div_ceil(self.churners).min(MAX_SPANS));
-        findings.worst("stored_bytes_allowed_for_spans", spans);
-        for (past, most) in
-            [(Past::Removed, COLLECTED * fresh), (Past::Changed, fresh + UNSUMMED_BYTES + spans)]
-        {
+        for (past, most) in [(Past::Removed, COLLECTED * fresh), (Past::Changed, fresh + UNSUMMED_BYTES)] {
             let edits = if past == Past::Removed { 2 * self.spec.churn } else { self.spec.churn };
             let ids = ID_BYTES * f64::from(edits.min(MAX_IDS));
             findings.worst("stored_bytes_allowed_for_ids", ids);

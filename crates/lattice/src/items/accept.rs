@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use smallvec::SmallVec;
 
 use super::bind::Terms;
-use super::binding::NewBinding;
+use super::binding::{NewBinding, Notes};
 use super::count::Fate;
 use super::delta::{put_part, read_change};
 use super::erased::Masks;
@@ -13,7 +13,7 @@ use super::forgotten::Memory;
 use super::pile::Pile;
 use super::row::{Age, Kind, Row};
 use super::work::{NAME_FOLLOWED, NAME_TAKEN};
-use super::{ITEM_OVERHEAD, Items, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS, sealed};
+use super::{ITEM_OVERHEAD, Items, MAX_ITEM_BYTES, MAX_ITEMS, MAX_NAME, MAX_WRITERS, dispute, sealed};
 use crate::{Accepted, Dot, EditId, EditRequest, Origin, Point, Rejected, RequestId, Submission};
 
 /// A resend that names other edits each time makes no more copies than this. Each further one would have to read them all.
@@ -44,8 +44,20 @@ impl Part<'_> {
 }
 
 impl Submission<'_> {
-    fn is_old(&self, age: Age) -> bool {
+    pub(super) fn is_old(&self, age: Age) -> bool {
         age.millis().is_some_and(|it| it < self.old_ids_before)
+    }
+}
+
+impl Terms<'_> {
+    /// If a writer's edit has counted, the other replicas spend its new copy. Should they have kept less than its whole id,
+    /// they [dispute] its item, which they cannot do for a counter.
+    fn would_be_known_elsewhere(&self, parts: &[Part]) -> bool {
+        const WRITERS_MILLIS: u64 = 30 * 86_400_000;
+        let Submission { token, old_ids_before, .. } = self.submission;
+        token.is_extended()
+            && parts[0].kind != Kind::Count
+            && matches!(self.age, Age::DatedBy(_, millis) if millis + WRITERS_MILLIS >= *old_ids_before)
     }
 }
 
@@ -73,7 +85,7 @@ impl Items {
             return Err(Rejected::TooLarge);
         }
         let start = change.len();
-        self.write_change(&terms, parts, change).inspect_err(|_| change.truncate(start))?;
+        self.write_change(&terms, parts, terms.notes(), change).inspect_err(|_| change.truncate(start))?;
         Ok(Accepted { seen_whole: self.seen_whole(&terms, parts), ..terms.accepted })
     }
 
@@ -92,6 +104,7 @@ impl Items {
         if request.answered.is_none() || !self.has_row_with(terms.id) {
             return Ok(());
         }
+        let notes = terms.notes() | Notes::FOLLOWS_A_COPY.when(terms.submission.token.is_extended());
         let (mut new, origins) = (Vec::new(), self.seen(Point::Merged).origins::<Vec<Origin>>());
         let (after, mut copies_here) =
             (BTreeSet::from_iter(request.after.iter().map(|id| EditId::from(*id))), 0);
@@ -110,12 +123,17 @@ impl Items {
             }
             may_lack_any && !unnamed.is_empty()
         };
-        if self.write_change(terms, parts, &mut new).is_ok()
+        if self.write_change(terms, parts, notes, &mut new).is_ok()
             && read_change(Row::NEXT_DOT, &origins, &new).is_ok_and(|rows| rows.iter().any(names_more))
         {
-            // A collection that is under way may drop the copy that is here, and would not wait for the new one.
+            // A collection that is under way may drop the copy that is here, and would not wait for the new one. That is then
+            // spent by the mark that the id leaves, if it leaves one.
             if terms.submission.is_old(terms.age) {
-                return Err(Rejected::IdExpired(terms.submission.old_ids_before));
+                if !terms.submission.token.is_extended() {
+                    return Err(Rejected::IdExpired(terms.submission.old_ids_before));
+                } else if let Age::DatedByANode(_) = terms.age {
+                    return terms.submission.ahead.is_empty().then_some(()).ok_or(Rejected::LacksFirstCopy);
+                }
             }
             self.check_order(terms.submission)?;
             if copies_here >= MAX_COPIES {
@@ -153,7 +171,10 @@ impl Items {
         if request.is_first_copy {
             return Ok(None);
         }
-        let judged = self.judge_unknown(terms.submission, terms.id, terms.age);
+        let judged = match self.judge_unknown(terms.submission, terms.id, terms.age) {
+            Err(Rejected::UnverifiedId) if terms.would_be_known_elsewhere(parts) => Ok(false),
+            judged => judged,
+        };
         let named = token.names().find(|it| it.id == terms.id && request.answered.is_none());
         // A decrease would count on the strength of its own batch's later adds, whose first copy the token may cover.
         let may_take_more = || {
@@ -208,7 +229,13 @@ impl Items {
         after.iter().filter(is_lacking).filter_map(judge).collect()
     }
 
-    fn write_change(&self, terms: &Terms, parts: &[Part], change: &mut Vec<u8>) -> Result<(), Rejected> {
+    fn write_change(
+        &self,
+        terms: &Terms,
+        parts: &[Part],
+        notes: Notes,
+        change: &mut Vec<u8>,
+    ) -> Result<(), Rejected> {
         let origins: SmallVec<[Origin; 8]> = self.seen(Point::Merged).origins();
         let (before, mut after) = (self.piles.size(), self.piles.size());
         let most_weight = (terms.submission.request.edit.len() + parts.len() * ITEM_OVERHEAD)
@@ -243,7 +270,15 @@ impl Items {
                     after.replace(item, pile.summary, pile.count_with(Point::Merged, &rows).summary());
                 }
             }
-            rows.iter().for_each(|row| put_part(change, item, row, &origins));
+            for row in &rows {
+                let noted = (!notes.is_empty()).then(|| row.binding.with_notes(row.binding.notes() | notes));
+                put_part(
+                    change,
+                    item,
+                    &Row { binding: noted.as_ref().map_or(row.binding, NewBinding::get), ..*row },
+                    &origins,
+                );
+            }
         }
         let overflows =
             after.shown > before.shown.max(MAX_ITEMS) || after.weight > before.weight.max(MAX_ITEM_BYTES);
@@ -270,6 +305,17 @@ impl Items {
     fn check_token(&self, terms: &Terms, pile: Pile, rows: &[Row]) -> Result<(), Rejected> {
         if !terms.must_be_fresh() {
             return Ok(());
+        }
+        // Its caller cannot read the item, and has no other way to a token that ends the dispute.
+        let is_left = |other: Row| {
+            rows.iter()
+                .any(|it| it.kind.reaches(it.field, other.field) && !pile.cx.covers(it.binding, &other))
+        };
+        if self.doubts.as_ref().is_some_and(|it| !it.disputes.is_empty())
+            && pile.rows().any(is_left)
+            && dispute::is_disputed(pile, Point::Merged)
+        {
+            return Err(Rejected::StaleToken);
         }
         let expected = rows.iter().fold(pile.summary.quantity, |quantity, row| match row.kind {
             Kind::Set | Kind::Remove => row.amount,

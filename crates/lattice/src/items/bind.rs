@@ -127,6 +127,7 @@ impl Items {
             copy: None,
             base,
             was_current,
+            had_all: ahead.is_empty(),
             saw_all,
             is_resent,
             is_repeat: false,

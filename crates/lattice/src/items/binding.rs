@@ -7,7 +7,8 @@ use crate::wire::{Origins, Put, Reader};
 use crate::{Dot, EditId, Malformed, Seen, Span};
 
 /// Sized parts, read only when they are needed: the dots that it saw, the ids that it names, the dots that it awaits,
-/// its [`Order`], and from format 5 on the spans that it saw and the edits that it could not name. Empty parts at the end are left out.
+/// its [`Order`], and from format 5 on the spans that it saw, the edits that it could not name and its [`Notes`].
+/// Empty parts at the end are left out.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Binding<'a> {
     bytes: &'a [u8],
@@ -24,6 +25,33 @@ pub(super) struct Order {
     /// The rest of these go no higher than `clock`.
     pub held: usize,
     pub clock: u64,
+}
+
+bitflags::bitflags! {
+    /// What decides whether a row [disputes](super::dispute) its item.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub(super) struct Notes: u8 {
+        /// It is not the first copy, though a node made its id.
+        const REPEATS_A_NODES_ID = 1;
+        /// Its id was over a minute old, and a verified disk did not know it.
+        const OLD_ID_WAS_NEW = 1 << 1;
+        /// It lacks some [sealed](super::sealed) edits, and its replica has found that to be harmless.
+        const FITS_A_SEAL = 1 << 2;
+        /// An import has judged it.
+        const IMPORTED = 1 << 3;
+        /// Its replica had another copy of it.
+        const FOLLOWS_A_COPY = 1 << 4;
+        const MAY_REPEAT = 1 << 5;
+        const MAY_CUT_INTO_SUM = 1 << 6;
+        /// Every replica comes to these by itself.
+        const SUSPICIONS = Self::MAY_REPEAT.bits() | Self::MAY_CUT_INTO_SUM.bits();
+    }
+}
+
+impl Notes {
+    pub fn when(self, holds: bool) -> Self {
+        if holds { self } else { Self::empty() }
+    }
 }
 
 /// A binding that is in no row yet.
@@ -49,7 +77,7 @@ impl NewBinding {
         unnamed: &[u8],
     ) -> Self {
         let mut bytes = SmallVec::new();
-        write(&mut bytes, Origins::default(), (saw, spans), (names, unnamed), awaits, order);
+        write(&mut bytes, Origins::default(), (saw, spans), (names, unnamed), awaits, order, Notes::empty());
         Self(bytes)
     }
 
@@ -72,7 +100,24 @@ impl<'a> Binding<'a> {
         awaits: impl Iterator<Item = Dot>,
         order: Order,
     ) -> NewBinding {
-        NewBinding::with_spans(saw, names, awaits, order, self.spans(), self.unnamed())
+        self.with_all((saw, self.spans()), names, awaits, order, self.notes())
+    }
+
+    pub fn with_notes(&self, notes: Notes) -> NewBinding {
+        self.with_all((self.saw(), self.spans()), self.names(), self.awaits(), self.order(), notes)
+    }
+
+    pub fn with_all(
+        &self,
+        seen: (impl Iterator<Item = Dot>, impl Iterator<Item = Span>),
+        names: impl Iterator<Item = EditId>,
+        awaits: impl Iterator<Item = Dot>,
+        order: Order,
+        notes: Notes,
+    ) -> NewBinding {
+        let mut bytes = SmallVec::new();
+        write(&mut bytes, Origins::default(), seen, (names, self.unnamed()), awaits, order, notes);
+        NewBinding(bytes)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -93,8 +138,10 @@ impl<'a> Binding<'a> {
         if !reader.0.is_empty() {
             read_spans(reader.sized()?, self.origins).try_for_each(|span| span.map(drop))?;
         }
-        if !reader.0.is_empty() {
-            reader.sized()?;
+        for _ in 0..2 {
+            if !reader.0.is_empty() {
+                reader.sized()?;
+            }
         }
         reader.finish()
     }
@@ -115,6 +162,12 @@ impl<'a> Binding<'a> {
     #[inline]
     pub fn unnamed(&self) -> &'a [u8] {
         if self.is_empty() { &[] } else { self.part(5) }
+    }
+
+    #[inline]
+    pub fn notes(&self) -> Notes {
+        let part = if self.is_empty() { &[] } else { self.part(6) };
+        Notes::from_bits_retain(part.first().copied().unwrap_or(0))
     }
 
     /// The edits that it covers whatever dots their copies have.
@@ -165,6 +218,7 @@ impl<'a> Binding<'a> {
                 (self.names(), self.unnamed()),
                 self.awaits(),
                 self.order(),
+                self.notes(),
             );
         }
     }
@@ -189,6 +243,7 @@ fn write(
     (names, unnamed): (impl Iterator<Item = EditId>, &[u8]),
     awaits: impl Iterator<Item = Dot>,
     Order { awaited, followed, held, clock }: Order,
+    notes: Notes,
 ) {
     let (mut part, mut skipped) = (SmallVec::<[u8; 128]>::new(), 0);
     let mut end = |part: &mut SmallVec<[u8; 128]>| {
@@ -212,5 +267,7 @@ fn write(
     write_spans(&mut part, origins, spans);
     end(&mut part);
     part.put(unnamed);
+    end(&mut part);
+    part.extend((!notes.is_empty()).then_some(notes.bits()));
     end(&mut part);
 }

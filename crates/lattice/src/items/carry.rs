@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::binding::{Binding, NewBinding};
+use super::binding::{Binding, NewBinding, Notes};
 use super::count::{self, Effect, Fate};
 use super::erased::is_mask;
 use super::pile::{Judged, Pile};
@@ -42,9 +42,28 @@ impl Items {
     }
 }
 
-/// Whether it may have seen an increase that is not agreed.
+/// Whether it may have seen an increase that is not agreed. The first copy of an edit that had no id may have seen any.
 fn waits(pile: Pile, row: &Row) -> bool {
-    row.binding.waits_beyond(&pile.cx.seen.agreed)
+    let (agreed, is_repeat) =
+        (&pile.cx.seen.agreed, |it: &Row| it.binding.notes().contains(Notes::REPEATS_A_NODES_ID));
+    row.binding.waits_beyond(agreed)
+        || is_repeat(row) && pile.rows_with(row.id).all(|it| is_repeat(&it) || !agreed.has(it.dot))
+}
+
+/// Another copy of a carried decrease may go lower, or have seen more. So one that the checkout lacks gets a carried row too.
+/// Every replica makes that by itself.
+#[inline]
+pub(super) fn remainder_of<'a, 'b>(
+    item: &[u8],
+    late: &Row<'a>,
+    mut agreed: impl Iterator<Item = Row<'b>>,
+) -> Option<Row<'a>> {
+    let is_remainder = |it: &Row| {
+        (it.id, it.part.checked_sub(FIRST_PART)) == (late.id, Some(late.part))
+            && it.batch == late.body(item).max(1)
+    };
+    let Row { part, amount, batch, .. } = agreed.find(is_remainder)?;
+    Some(Row { part, amount, batch, is_spent: false, ..*late })
 }
 
 /// What a waiting decrease has yet to take.
@@ -117,7 +136,7 @@ impl Expected {
         let (mut spans, own_names) = (self.spans.clone(), BTreeSet::from_iter(own.names()));
         spans.extend(own.spans());
         let names = own.names().chain(self.names.difference(&own_names).copied());
-        NewBinding::with_spans(saw.iter(), names, awaits.iter(), own.order(), spans.iter(), own.unnamed())
+        own.with_all((saw.iter(), spans.iter()), names, awaits.iter(), own.order(), own.notes())
     }
 }
 
@@ -140,7 +159,22 @@ fn rows_after_checkout(item: &[u8], pile: Pile) -> Vec<u8> {
             rows.push(Row { part, amount: -left.amount, batch: row.body(item).max(1), binding, ..row });
         }
     }
-    rows.extend(unpack(pile.beyond(&pile.cx.seen.agreed)));
+    let carried =
+        BTreeMap::from_iter(rows.iter().copied().filter(is_carried).map(|it| ((it.id, it.part), it)));
+    for late in unpack(pile.beyond(&pile.cx.seen.agreed)).filter(|it| !is_carried(it)) {
+        rows.push(late);
+        rows.extend(
+            (late.kind == Kind::Decrease)
+                .then(|| {
+                    remainder_of(
+                        item,
+                        &late,
+                        carried.range((late.id, 0)..=(late.id, u8::MAX)).map(|it| *it.1),
+                    )
+                })
+                .flatten(),
+        );
+    }
     rows.sort_by_key(|row| (row.dot, row.part));
     let mut bytes = Vec::new();
     rows.iter().for_each(|row| row.write(&mut bytes, pile.cx.seen.origins()));

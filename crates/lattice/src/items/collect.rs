@@ -8,16 +8,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
-use super::binding::{Binding, Order};
+use super::binding::{Binding, Notes, Order};
 use super::count::{Context, Fate};
+use super::dispute::{Remains, is_disputed, is_suspect};
 use super::erased::is_mask;
-use super::forgotten::{Forgotten, Memory, Passed, stands_for};
+use super::forgotten::{Forgotten, Memory, Passed};
 use super::pile::{Judged, Pile};
 use super::row::{Age, Edit, Kind, Packed, Row, Rows, edit_of, unpack};
 use super::settled::{Left, Settled};
+use super::sum::Sum;
 use super::{Items, sum};
 use crate::migrated::Past;
-use crate::{Cut, Dot, EditId, Garbage, Malformed, Point, Seen};
+use crate::{Cut, Dot, EditId, Garbage, Malformed, Point, Seen, Span};
 
 /// Up to this many rows are not worth a pass over the whole object.
 const FEW_ROWS: u32 = 32;
@@ -129,6 +131,7 @@ impl Items {
             is_of_format_5,
             left,
             has_seal: false,
+            has_suspects: false,
             young: 0,
             in_use,
             last_young_id: 0,
@@ -138,8 +141,12 @@ impl Items {
             pass.left.young_id.map(|first| pass.last_young_id.min(first.saturating_add(SHARED_PASS_MILLIS)));
         pass.left.idle_origins =
             self.retired.idle_elders(&self.seen.agreed, &pass.in_use).iter().len() as u32;
+        let has_suspects = pass.has_suspects;
         (settled.left, settled.has_seal, self.young) = (pass.left, pass.has_seal, pass.young);
         (self.settled, self.index) = (Some(settled), None);
+        if has_suspects {
+            self.find_doubts();
+        }
         self.doubt_anew();
         if self.is_erasing() {
             self.go_on_erasing();
@@ -189,6 +196,8 @@ struct Pass<'a> {
     is_of_format_5: bool,
     left: Left,
     has_seal: bool,
+    /// Among the rows that are not agreed.
+    has_suspects: bool,
     young: u32,
     /// Has the origins of the agreed rows that stay.
     in_use: Seen,
@@ -205,15 +214,27 @@ impl Pass<'_> {
         }
         let mut rows = Judged::new();
         let idle = self.judge(pile, &mut rows);
-        let summed = sum::step(pile, &mut rows, self.turn, self.cut, self.passed, self.is_of_format_5);
-        let was_taken = |row: &Row| self.forgotten.recall(row.id, row.age) == Memory::Taken;
+        let is_disputed = rows.iter().any(|it| is_suspect(&it.0)) && is_disputed(pile, Point::Agreed);
+        let summed = match is_disputed {
+            true => sum::Summed::default(),
+            false => sum::step(pile, &mut rows, self.turn, self.cut, self.passed, self.is_of_format_5),
+        };
+        let may_have_counted = |row: Row| self.forgotten.recall(row.id, row.age) != Memory::New;
         let has_unagreed = pile.unagreed_rows() > 0;
         let (has_repeats, mut kept) =
-            (has_unagreed && unpack(pile.beyond(agreed)).any(|row| was_taken(&row)), BTreeMap::new());
+            (has_unagreed && unpack(pile.beyond(agreed)).any(may_have_counted), BTreeMap::new());
+        let stands = |it: &&(Row, Fate)| it.0.kind.is_increase() && it.1 != Fate::Spent;
+        let increases = (self.is_of_format_5 && summed.has_increases())
+            .then(|| BTreeSet::from_iter(rows.iter().filter(stands).map(|it| it.0.dot)));
         for &(mut row, fate) in &rows {
             let is_old = is_old(&row, self.passed, self.cut);
             let waits = (row.kind.is_removal() || idle.contains(&edit_of(&row))) && self.waits(pile, &row);
-            if is_old && (waits || self.keeps_masks && self.erased.contains(&row.id)) {
+            let is_evidence = is_disputed && (row.id <= EditId::SUM || is_suspect(&row));
+            let notes = row.binding.notes()
+                & (Notes::MAY_REPEAT
+                    | Notes::MAY_CUT_INTO_SUM.when(is_disputed)
+                    | Notes::REPEATS_A_NODES_ID.when(!is_old));
+            if is_old && (waits || is_evidence || self.keeps_masks && self.erased.contains(&row.id)) {
                 let awaited: Seen = self.awaited(&row, agreed).collect();
                 self.left.awaited.join(&awaited);
             } else if is_old && fate == Fate::Spent {
@@ -222,10 +243,13 @@ impl Pass<'_> {
                 row.binding = Binding::default();
             }
             (row.is_spent, row.age) = (fate == Fate::Spent, if is_old { Age::Old } else { row.age });
-            kept.extend((has_repeats && !row.is_spent).then_some(((row.id, row.part), row)));
+            kept.extend(
+                (has_repeats && !row.is_spent && !notes.contains(Notes::MAY_REPEAT))
+                    .then_some(((row.id, row.part), row)),
+            );
             let order = row.binding.order();
             if order.awaited == 0 && !summed.has_increases() && row.binding.awaits().next().is_none() {
-                row.write(out, origins);
+                row.write_with_notes(notes, out, origins);
                 continue;
             }
             let (came, lacking): (Vec<_>, Vec<_>) =
@@ -234,17 +258,40 @@ impl Pass<'_> {
                 (row.binding.names().skip(order.awaited), Order { awaited: lacking.len(), ..order });
             let names = lacking.into_iter().chain(came).chain(rest).filter(|id| *id != EditId::SUM);
             let names = names.chain(summed.is_named_by(pile.cx, &row).then_some(EditId::SUM));
-            let binding = row.binding.with(row.binding.saw(), names, self.awaited(&row, agreed), order);
+            // The sum's name stands for the increases that are gone.
+            let is_needed = |span: &Span| {
+                let has_any = |dots: &BTreeSet<Dot>| {
+                    span.with_shadows()
+                        .any(|it| dots.range(..=it.last_dot()).next_back().is_some_and(|dot| it.has(*dot)))
+                };
+                row.kind != Kind::Decrease
+                    || !agreed.has(span.last_dot())
+                    || increases.as_ref().is_none_or(has_any)
+            };
+            let seen = (row.binding.saw(), row.binding.spans().filter(is_needed));
+            let binding = row.binding.with_all(seen, names, self.awaited(&row, agreed), order, notes);
             Row { binding: binding.get(), ..row }.write(out, origins);
         }
         summed.merge_into(out, origins);
-        for row in has_unagreed.then(|| unpack(pile.beyond(agreed))).into_iter().flatten() {
-            // As if it had come after this collection.
-            let mut copies = kept.range((row.id, 0)..=(row.id, u8::MAX));
-            let is_spent = was_taken(&row) && !copies.any(|(_, it)| stands_for(it, &row));
-            Row { is_spent, ..row }.write(out, origins);
+        if has_unagreed {
+            let sum = unpack(Rows { bytes: out, origins }).find_map(Sum::sealed_by);
+            let (remains, mut unagreed) =
+                (Remains { cx: pile.cx, forgotten: self.forgotten, sum }, Vec::new());
+            for row in unpack(pile.beyond(agreed)) {
+                // As if it had come after this collection.
+                let (is_spent, notes) =
+                    remains.judge(&row, || kept.range((row.id, 0)..=(row.id, u8::MAX)).map(|it| *it.1));
+                self.has_suspects |= notes.intersects(Notes::SUSPICIONS);
+                Row { is_spent, ..row }.write_with_notes(notes, &mut unagreed, origins);
+            }
+            out.append(&mut unagreed);
         }
+        let sealed_in = self.left.sealed_in;
         self.note_left(Rows { bytes: out, origins }, agreed);
+        if is_disputed {
+            // Its seal would ask for one pass after another.
+            self.left.sealed_in = sealed_in;
+        }
         pile.long.is_some() || out != pile.short.bytes
     }
 

@@ -5,14 +5,16 @@
 
 use smallvec::SmallVec;
 
+use super::binding::Notes;
+use super::dispute::Remains;
 use super::doubt::Doubts;
 use super::erased::Masks;
-use super::forgotten::{Memory, stands_for};
 use super::order::PartOrder;
-use super::row::{Row, Rows, weight_of};
+use super::row::{Kind, Row, Rows, weight_of};
 use super::settled::Settled;
+use super::sum::Sum;
 use super::work::NAME_TAKEN;
-use super::{Context, Items, OWN_FIELDS, check_item};
+use super::{Context, Items, OWN_FIELDS, carry, check_item};
 use crate::points::Points;
 use crate::wire::{Few, Origins, Put, Reader};
 use crate::{Dot, Malformed, Origin, Point, Seen};
@@ -99,15 +101,22 @@ impl Items {
             Context { seen: &self.seen, retired: &self.retired, bought: &settled.bought, work: &self.work };
         self.piles.extend(cx, item, |pile, out| {
             let mut order = PartOrder::default();
-            for (row, content, is_dead) in rows {
+            let sum = settled.has_seal.then(|| Sum::of(pile)).flatten();
+            let remains = Remains { cx, forgotten: &settled.forgotten, sum };
+            let (mut rows, mut remainders) =
+                (rows.filter(|it| !carry::is_carried(&it.0)).peekable(), Vec::new());
+            while let Some((row, content, is_dead)) = rows.next() {
                 // A replica on an old or empty disk cannot refuse the repeat of an edit whose row is long gone.
                 // Nor can one that has been away for long.
-                let is_late = settled.forgotten.recall(row.id, row.age) == Memory::Taken
-                    && !pile.rows_with(row.id).any(|it| stands_for(&it, &row) && cx.seen.agreed.has(it.dot));
+                let agreed_copies = || pile.rows_with(row.id).filter(|it| cx.seen.agreed.has(it.dot));
+                let (is_late, notes) = remains.judge(&row, agreed_copies);
                 let (start, is_spent) = (out.len(), is_late || is_dead);
-                match row.is_spent == is_spent {
+                match (row.is_spent, row.binding.notes()) == (is_spent, notes) {
                     true => row.copy(content, out, cx.seen.origins()),
-                    false => Row { is_spent, ..row }.write(out, cx.seen.origins()),
+                    false => Row { is_spent, ..row }.write_with_notes(notes, out, cx.seen.origins()),
+                }
+                if notes.intersects(Notes::SUSPICIONS) {
+                    self.doubts.get_or_insert_default().disputes.note(item);
                 }
                 let weight = weight_of(out.len() - start, || row.binding.awaits().count());
                 self.young = self.young.saturating_add(weight);
@@ -119,6 +128,14 @@ impl Items {
                 Doubts::note(&mut self.doubts, item, &row);
                 self.index.iter_mut().for_each(|index| index.note(item, &row));
                 self.unreplicated.take_if(|record| !record.note(item, &row));
+                if row.kind == Kind::Decrease && !settled.bought.is_empty() {
+                    remainders.extend(carry::remainder_of(item, &row, agreed_copies()));
+                }
+                // They have the last parts of their dot.
+                if !remainders.is_empty() && rows.peek().is_none_or(|next| next.0.dot != row.dot) {
+                    self.unreplicated = None;
+                    remainders.drain(..).for_each(|it| it.write(out, cx.seen.origins()));
+                }
             }
         });
         self.retired.note_named(retirements, &self.seen);

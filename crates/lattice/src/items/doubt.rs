@@ -6,19 +6,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Items;
 use super::bind::Terms;
 use super::count::Fate;
-use super::erased::Masks;
+use super::dispute::{Disputes, is_suspect};
+use super::erased::{Masks, is_mask};
 use super::pile::Counted;
 use super::row::{Age, Kind, Row, unpack};
+use super::{Items, OWN_FIELDS};
 use crate::token::{IdBound, Unnamed};
 use crate::wire::{Origins, Reader};
 use crate::{Dot, EditId, Point, Seen};
 
-/// Each item with rows that may lack unnamed edits. With it, the rows that were found in doubt, unless it has changed since.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Doubts(BTreeMap<Vec<u8>, Suspects>);
+pub(super) struct Doubts {
+    /// Each item with rows that may lack unnamed edits. With it, the rows that were found in doubt, unless it has changed since.
+    items: BTreeMap<Vec<u8>, Suspects>,
+    pub disputes: Disputes,
+}
 
 #[derive(Clone, Debug, Default)]
 struct Suspects {
@@ -44,8 +48,11 @@ impl Doubts {
     /// For each row that the object gains.
     #[inline]
     pub fn note(doubts: &mut Option<Box<Self>>, item: &[u8], row: &Row) {
+        if is_suspect(row) {
+            doubts.get_or_insert_default().disputes.note(item);
+        }
         if let Some((unnamed, _)) = read(row) {
-            doubts.get_or_insert_default().0.entry(item.into()).or_default().lacking.join(&unnamed.dots);
+            doubts.get_or_insert_default().items.entry(item.into()).or_default().lacking.join(&unnamed.dots);
         }
     }
 }
@@ -78,8 +85,8 @@ impl Items {
     /// Only caches change here.
     pub fn is_in_doubt(&mut self, everywhere: &Seen, matters: impl Fn(&[u8]) -> bool) -> bool {
         let Some(mut doubts) = self.doubts.take() else { return false };
-        let mut is_in_doubt = false;
-        doubts.0.retain(|item, suspects| {
+        let mut is_in_doubt = doubts.disputes.first(self, &matters).is_some();
+        doubts.items.retain(|item, suspects| {
             suspects.lacking.retain(|dot| !self.seen.agreed.has(dot));
             if self.seen.merged.covers(&suspects.lacking) || is_in_doubt || !matters(item) {
                 return !suspects.lacking.is_empty();
@@ -92,30 +99,57 @@ impl Items {
             is_in_doubt = suspects.found.as_ref().is_some_and(|(rows, _)| !everywhere.covers(rows));
             suspects.found.is_some()
         });
-        self.doubts = Some(doubts).filter(|it| !it.0.is_empty());
+        self.doubts = Some(doubts).filter(|it| !it.items.is_empty() || !it.disputes.is_empty());
         is_in_doubt
     }
 
     /// The copy that ends a doubt reaches `agreed` only with the next entry.
     pub fn is_agreed_in_doubt(&self, everywhere: &Seen) -> bool {
         let mut items =
-            self.doubts.iter().flat_map(|it| &it.0).filter(|it| !self.seen.agreed.covers(&it.1.lacking));
-        items.any(|(item, suspects)| {
-            let pile = self.piles.get(self.context(), item);
-            let may_have_more_copies = |row: &Row| {
-                !everywhere.has(row.dot) || pile.rows_with(row.id).any(|it| !self.seen.agreed.has(it.dot))
-            };
-            self.rows_in_doubt(item, Point::Agreed, &suspects.lost).iter().flatten().any(may_have_more_copies)
-        })
+            self.doubts.iter().flat_map(|it| &it.items).filter(|it| !self.seen.agreed.covers(&it.1.lacking));
+        self.doubts.as_ref().is_some_and(|it| it.disputes.is_any_agreed(self))
+            || items.any(|(item, suspects)| {
+                let pile = self.piles.get(self.context(), item);
+                let may_have_more_copies = |row: &Row| {
+                    !everywhere.has(row.dot) || pile.rows_with(row.id).any(|it| !self.seen.agreed.has(it.dot))
+                };
+                self.rows_in_doubt(item, Point::Agreed, &suspects.lost)
+                    .iter()
+                    .flatten()
+                    .any(may_have_more_copies)
+            })
+    }
+
+    pub fn disputed_item(&mut self) -> Option<Vec<u8>> {
+        let mut doubts = self.doubts.take()?;
+        let item = doubts
+            .disputes
+            .first(self, |_| true)
+            .map(|it| if it == OWN_FIELDS { Vec::new() } else { it.into() });
+        self.doubts = Some(doubts);
+        item
+    }
+
+    /// Reads every row.
+    pub(super) fn find_doubts(&mut self) {
+        let mut doubts = self.doubts.take();
+        self.piles.visit(self.context(), None, |item, pile| {
+            let masks = Masks::of(&self.piles, self.context(), item);
+            pile.rows()
+                .chain(masks.rows())
+                .filter(|_| !is_mask(item))
+                .for_each(|row| Doubts::note(&mut doubts, item, &row));
+        });
+        self.doubts = doubts;
     }
 
     pub fn lacked_copies(&self) -> Seen {
-        let suspects = self.doubts.iter().flat_map(|it| it.0.values());
+        let suspects = self.doubts.iter().flat_map(|it| it.items.values());
         suspects.flat_map(|it| it.lacking.iter()).filter(|dot| self.lacks_edit(*dot)).collect()
     }
 
     pub fn give_up_copies(&mut self, lost: &Seen) {
-        for suspects in self.doubts.iter_mut().flat_map(|it| it.0.values_mut()) {
+        for suspects in self.doubts.iter_mut().flat_map(|it| it.items.values_mut()) {
             if suspects.lost.join(lost) {
                 suspects.found = None;
             }
@@ -124,7 +158,8 @@ impl Items {
 
     /// After a step or a collection, which spends or drops rows without a new dot.
     pub(super) fn doubt_anew(&mut self) {
-        self.doubts.iter_mut().flat_map(|it| it.0.values_mut()).for_each(|it| it.found = None);
+        self.doubts.iter_mut().for_each(|it| it.disputes.judge_anew());
+        self.doubts.iter_mut().flat_map(|it| it.items.values_mut()).for_each(|it| it.found = None);
     }
 
     /// None if no row has unnamed edits any more that `agreed` lacks.

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::MAX_WRITERS;
+use super::binding::Notes;
 use super::gaps::Gaps;
 use super::ids::{Ids, Kept};
 use super::row::{Age, Row};
@@ -41,7 +42,14 @@ pub(super) struct Passed {
 }
 
 impl Passed {
-    pub fn of(&Row { age, id, is_listed, .. }: &Row) -> Option<Self> {
+    pub fn of(&Row { age, id, is_listed, binding, .. }: &Row) -> Option<Self> {
+        let age = match age {
+            // Its first copy may yet come from a disk that was given up.
+            Age::DatedByANode(millis) if binding.notes().contains(Notes::REPEATS_A_NODES_ID) => {
+                Age::Dated(millis)
+            }
+            age => age,
+        };
         (age != Age::Old).then_some(Self { age, id, is_listed })
     }
 }
@@ -107,6 +115,11 @@ impl Forgotten {
             None | Some(Memory::New) => self.recall_unlisted(age),
             Some(memory) => memory,
         }
+    }
+
+    /// Whether an edit was taken whose id had this time, and the same 16 bits.
+    pub fn has_mark(&self, id: EditId, age: Age) -> bool {
+        age.millis().is_some_and(|millis| self.ids.has_mark(id, millis))
     }
 
     #[inline]

@@ -95,7 +95,7 @@ impl Ids {
             return Memory::New;
         };
         // Nearly every id is later than all of them.
-        let (mark, is_past) = (Mark::of(id, millis), |last: Option<u64>| last >= Some(millis));
+        let is_past = |last: Option<u64>| last >= Some(millis);
         if is_past(whole.last().map(|it| it.millis))
             && whole.binary_search_by_key(&(millis, id), |it| (it.millis, it.id)).is_ok()
         {
@@ -106,11 +106,15 @@ impl Ids {
             stretches.iter().rev().take_while(|it| it.end > millis).find(|it| it.start <= millis)
         {
             Memory::Expired(stretch.end)
-        } else if is_past(marked.last().map(|it| it.millis())) && marked.binary_search(&mark).is_ok() {
+        } else if is_past(marked.last().map(|it| it.millis())) && self.has_mark(id, millis) {
             Memory::Expired(millis + 1)
         } else {
             Memory::New
         }
+    }
+
+    pub fn has_mark(&self, id: EditId, millis: u64) -> bool {
+        self.0.as_ref().is_some_and(|it| it.marked.binary_search(&Mark::of(id, millis)).is_ok())
     }
 
     /// Each comes with its time. The days are the least and the most that the date can be.
@@ -329,6 +333,25 @@ mod tests {
         let mut bytes = Vec::new();
         ids.write(&mut bytes);
         assert!(bytes.len() < 4 * MAX_MARKED_IDS, "{} bytes", bytes.len());
+    }
+
+    #[test]
+    fn any_number_of_ids_takes_at_most_7_mib_on_disk_and_15_in_memory() {
+        let mut ids = Ids::NONE;
+        for pass in 0..6 {
+            let kept = |nth: u64| {
+                (id(nth), 100 * nth, if nth.is_multiple_of(2) { Kept::Whole } else { Kept::Marked })
+            };
+            ids.note(&Vec::from_iter((pass * 500_000..(pass + 1) * 500_000).map(kept)), (0, 0), false);
+            let mut bytes = Vec::new();
+            ids.write(&mut bytes);
+            assert!(
+                bytes.len() <= 7 << 20 && ids.heap_bytes() <= 15 << 20,
+                "{} and {} bytes",
+                bytes.len(),
+                ids.heap_bytes()
+            );
+        }
     }
 
     proptest! {

@@ -10,7 +10,7 @@
 //! - [`order`] keeps each edit before those that have seen it, and [`mend`] repairs the batches that lack that order;
 //! - [`accept`] takes or refuses a request, with the help of [`index`], [`forgotten`] and [`ids`], and [`bind`] makes its rows;
 //! - [`unread`] binds it to the edits that its session has made since it last read;
-//! - [`doubt`] finds the items that cannot be counted until an edit's copies have met;
+//! - [`doubt`] finds the items that cannot be counted until an edit's copies have met, and [`dispute`] those that never can;
 //! - [`piles`] stores the rows, [`pile`] reads one item's, and [`shown`] spares a read the walk over them;
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
 //! - [`import`] takes rows from another history;
@@ -28,6 +28,7 @@ mod carry;
 mod collect;
 mod count;
 mod delta;
+mod dispute;
 mod doubt;
 mod erased;
 mod forgotten;
@@ -133,28 +134,20 @@ impl Items {
         let settled = Settled::read(&mut reader, seen.origins())?;
         let mut items = Self { seen, clock, retired, settled, ..Self::default() };
         let (mut unagreed, mut young, mut retirements, mut needs_mending) = (0, 0, 0, false);
-        let mut has_unnamed = false;
+        let mut may_have_doubts = false;
         items.piles = Piles::decode(reader, items.context(), |packed, row, is_in_order| {
             needs_mending |= !is_in_order;
             if !items.seen.agreed.has(row.dot) {
                 unagreed += 1;
                 retirements = retirements.max(row.binding.retirements());
             }
-            has_unnamed |= !row.binding.unnamed().is_empty();
+            may_have_doubts |= !row.binding.unnamed().is_empty() || dispute::is_suspect(row);
             young += if items.settled().passed.has(row.dot) { 0 } else { packed.weight() };
         })?;
         (items.unagreed, items.young, items.needs_mending) = (unagreed, young, needs_mending);
         items.retired.note_named(retirements, &items.seen);
-        if has_unnamed {
-            let mut doubts = None;
-            items.piles.visit(items.context(), None, |item, pile| {
-                let masks = erased::Masks::of(&items.piles, items.context(), item);
-                pile.rows()
-                    .chain(masks.rows())
-                    .filter(|_| !erased::is_mask(item))
-                    .for_each(|row| Doubts::note(&mut doubts, item, &row));
-            });
-            items.doubts = doubts;
+        if may_have_doubts {
+            items.find_doubts();
         }
         if items.piles.has_long() {
             items.warm_up();

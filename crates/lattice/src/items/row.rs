@@ -2,7 +2,8 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::binding::Binding;
+use super::binding::{Binding, Notes};
+use super::carry::is_carried;
 use super::collect::MANY_ROWS;
 use super::{ITEM_OVERHEAD, MAX_BATCH, MAX_TEXT, is_name};
 use crate::table::Body;
@@ -211,6 +212,14 @@ impl<'a> Row<'a> {
         self.write_after(head, out, origins);
     }
 
+    #[inline]
+    pub fn write_with_notes(&self, notes: Notes, out: &mut impl Put, origins: Origins) {
+        match notes == self.binding.notes() {
+            true => self.write(out, origins),
+            false => Row { binding: self.binding.with_notes(notes).get(), ..*self }.write(out, origins),
+        }
+    }
+
     /// As [`write`](Self::write), for a row that was read from this `content` and has not changed.
     #[inline]
     pub fn copy(&self, content: &[u8], out: &mut impl Put, origins: Origins) {
@@ -316,11 +325,11 @@ impl<'a> Row<'a> {
         }
     }
 
-    /// The same for a row that travels. Those that a collection has made or marked never do.
+    /// The same for a row that travels. Those that a collection has made or marked never do, and a carried one is dropped on arrival.
     #[inline]
     pub fn check_as_edit(&self) -> Result<(), Malformed> {
         let is_edit = self.kind != Kind::Seal
-            && usize::from(self.part) < MAX_BATCH
+            && (usize::from(self.part) < MAX_BATCH || is_carried(self) && self.kind == Kind::Decrease)
             && self.id > EditId::SUM
             && self.age != Age::Old
             && (-MAX_AMOUNT..=MAX_AMOUNT).contains(&self.amount);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::binding::NewBinding;
+use super::binding::{NewBinding, Notes};
 use super::count::Fate;
 use super::pile::Pile;
 use super::row::{Kind, Row};
@@ -47,8 +47,15 @@ pub(super) fn rebind(pile: Pile, rows: &[Row]) -> Result<Vec<Option<NewBinding>>
     if has_sum && !has_seen_one && pile.count_with(Point::Merged, rows).fate(first) == Fate::Idle {
         return Err(CutsIntoSum);
     }
-    let naming_the_sum = |Row { binding: it, .. }: &Row| {
-        it.with(it.saw(), it.names().chain([EditId::SUM]), it.awaits(), it.order())
+    let fitted = |Row { binding: it, is_listed, .. }: &Row| {
+        let names = it.names().chain(has_seen_one.then_some(EditId::SUM));
+        it.with_all(
+            (it.saw(), it.spans()),
+            names,
+            it.awaits(),
+            it.order(),
+            Notes::FITS_A_SEAL.when(*is_listed),
+        )
     };
-    Ok(rows.iter().map(|row| (has_seen_one && takes(&row)).then(|| naming_the_sum(row))).collect())
+    Ok(rows.iter().map(|row| takes(&row).then(|| fitted(row))).collect())
 }

@@ -5,7 +5,7 @@
 //! every replica has had the seal and all that was accepted before is agreed.
 //!
 //! A sum is made of ordinary rows, so the [rule](super::count) knows nothing of it. Only a disk that was old, empty or given
-//! up can bring an edit that cuts into one. That then takes the subtotals that it covers.
+//! up can bring an edit that cuts into one. That then takes the subtotals that it covers, and may [dispute](super::dispute) the item.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,10 +34,59 @@ enum Role {
     SummedSeal,
 }
 
+/// What is known of the edits in a sum. It is kept in the row that seals it.
+#[derive(Clone, Copy)]
+pub(super) struct Sum<'a>(Row<'a>);
+
+impl<'a> Sum<'a> {
+    pub fn sealed_by(row: Row<'a>) -> Option<Self> {
+        (row.kind == Kind::Seal && row.part == Role::SummedSeal as u8).then_some(Self(row))
+    }
+
+    /// Spent or not. The seal has the dot of the anchor.
+    pub fn of(pile: Pile<'a>) -> Option<Self> {
+        pile.within(Span::of(pile.rows_with(EditId::SUM).next()?.dot)).find_map(Self::sealed_by)
+    }
+
+    pub fn has(self, dot: Dot) -> bool {
+        self.0.binding.saw().any(|last| last.origin == dot.origin && dot <= last)
+    }
+
+    pub fn is_covered_by(self, cx: Context, row: &Row) -> bool {
+        self.0.binding.saw().all(|dot| cx.reach(row.binding, dot.origin) >= dot.number)
+    }
+
+    pub fn is_bought(self, cx: Context) -> bool {
+        cx.bought.has(self.0.dot)
+    }
+
+    /// These have the dots of all its increases. Format 4 has kept only the last ones.
+    pub fn blocks(self) -> impl Iterator<Item = Span> {
+        let is_of_format_4 = self.0.binding.spans().next().is_none();
+        let sealed = self.0.binding.saw().filter(move |_| is_of_format_4);
+        self.0.binding.spans().chain(sealed.map(|dot| Span { after: 0, ..Span::of(dot) }))
+    }
+
+    /// Then each of its blocks has a subtotal of just its own adds.
+    pub fn has_only_adds(self) -> bool {
+        self.0.batch == 1
+    }
+
+    /// Of its increases.
+    pub fn last_place(self) -> u64 {
+        self.0.binding.order().clock
+    }
+
+    /// Whether one of its decreases found too little to take, and may have seen that edit.
+    pub fn awaits(self, dot: Dot) -> bool {
+        self.0.binding.awaits().any(|last| Span { after: 0, ..Span::of(last) }.has(dot))
+    }
+}
+
 /// What a collection adds to a pile.
 #[derive(Default)]
 pub(super) struct Summed {
-    rows: Vec<(Row<'static>, Seen)>,
+    rows: Vec<(Row<'static>, Option<NewBinding>)>,
     /// The copies of the increases that were just summed: each origin's numbers, and their ids.
     increases: Option<(Numbers, BTreeSet<EditId>)>,
 }
@@ -76,8 +125,7 @@ pub(super) fn step(
     });
     if sealed_in > Some(0) {
         let end = line.iter().take_while(|at| sealed.has(rows[**at].0.dot)).count();
-        let max_retired_origins = if is_of_format_5 { unsummed } else { 0 };
-        summed.sum_up(pile.cx, &counted, rows, &line[..end], &sealed, max_retired_origins);
+        summed.sum_up(pile, &counted, rows, &line[..end], &sealed, is_of_format_5.then_some(unsummed));
         line.drain(..end);
     }
     let edits = |line: &[usize]| line.iter().filter(|at| rows[**at].0.part < Role::Subtotal as u8).count();
@@ -87,7 +135,9 @@ pub(super) fn step(
         .count();
     if edits(&line) > 2 * unsummed && edits(&line[..older]) > 0 {
         line[..older].iter().for_each(|at| _ = sealed.add(rows[*at].0.dot));
-        summed.rows.push((made(Role::Seal, rows[line[0]].0.dot, Kind::Seal, turn, 0), sealed));
+        summed
+            .rows
+            .push((made(Role::Seal, rows[line[0]].0.dot, Kind::Seal, turn, 0), Some(sealing(&sealed))));
     }
     summed
 }
@@ -114,23 +164,24 @@ impl Summed {
     }
 
     fn add(&mut self, row: Row<'static>) {
-        self.rows.push((row, Seen::NONE));
+        self.rows.push((row, None));
     }
 
-    /// `start` is the start of the replay.
+    /// `start` is the start of the replay. Format 4 has no `max_retired_origins`.
     fn sum_up(
         &mut self,
-        cx: Context,
+        pile: Pile,
         counted: &Counted,
         rows: &mut [(Row, Fate)],
         start: &[usize],
         sealed: &Seen,
-        max_retired_origins: usize,
+        max_retired_origins: Option<usize>,
     ) {
         let replay = || start.iter().map(|at| &rows[*at].0);
-        if let Some(first) = replay().find(|row| row.kind.is_increase()) {
+        let (cx, first) = (pile.cx, replay().find(|row| row.kind.is_increase()).copied());
+        if let Some(first) = first {
             self.add(Row { id: EditId::SUM, ..made(Role::Anchor, first.dot, Kind::Add, 0, 0) });
-            self.rows.push((made(Role::SummedSeal, first.dot, Kind::Seal, 0, 0), sealed.clone()));
+            self.rows.push((made(Role::SummedSeal, first.dot, Kind::Seal, 0, 0), Some(sealing(sealed))));
         }
         if let Some(set) = replay().filter(|row| row.kind == Kind::Set).max_by_key(|row| row.amount) {
             self.add(made(Role::LargestSet, set.dot, Kind::Set, 0, set.amount));
@@ -148,15 +199,20 @@ impl Summed {
         }
         let retired = shares.split_off(&(true, Origin(0))).into_values();
         // A removal that has seen one origin would take the others' adds with a shared subtotal. So only a crowd shares.
-        let mut totals = match retired.len() > max_retired_origins {
+        let is_crowd = retired.len() > max_retired_origins.unwrap_or(0);
+        let mut totals = match is_crowd {
             true => subtotals(retired.flatten().collect(), MAX_SUBTOTALS),
             false => retired.flat_map(|it| subtotals(it, 1)).collect(),
         };
         totals.extend(shares.into_values().flat_map(|it| subtotals(it, MAX_SUBTOTALS)));
-        for (dot, place, amount) in totals {
+        for &(dot, place, amount) in &totals {
             self.add(made(Role::Subtotal, dot, Kind::Add, place, amount));
         }
 
+        let earlier = rows.iter().filter(|it| it.1 != Fate::Spent).find_map(|it| Sum::sealed_by(it.0));
+        let edits = Vec::from_iter(
+            start.iter().map(|at| rows[*at].0).map(|row| Row { place: counted.place(&row), ..row }),
+        );
         let (mut numbers, mut ids) = (Numbers::new(), BTreeSet::new());
         spend(rows, start, |row| {
             if row.kind.is_increase() {
@@ -165,6 +221,19 @@ impl Summed {
             }
         });
         rows.iter_mut().filter(|(row, _)| row.kind == Kind::Seal).for_each(|(_, fate)| *fate = Fate::Spent);
+        let seal = self.rows.iter_mut().find(|it| it.0.kind == Kind::Seal);
+        if let Some((seal, binding)) = seal.filter(|_| max_retired_origins.is_some()) {
+            let is_whole_add = |row: &Row| {
+                row.kind == Kind::Add && (row.id > EditId::SUM || earlier.is_some_and(Sum::has_only_adds))
+            };
+            let has_no_copies = numbers.values().map(BTreeSet::len).sum::<usize>()
+                == BTreeSet::from_iter(edits.iter().map(|it| it.dot)).len();
+            let has_only_adds = !is_crowd && has_no_copies && edits.iter().all(is_whole_add);
+            let ends = totals.iter().map(|it| it.0).filter(|_| has_only_adds).collect();
+            let blocks = blocks(&edits, &numbers, earlier, &ends);
+            (seal.batch, *binding) =
+                (has_only_adds.into(), Some(describing(cx, sealed, &edits, earlier, blocks)));
+        }
         self.increases = Some((numbers, ids));
     }
 
@@ -191,14 +260,67 @@ impl Summed {
             return;
         }
         let mut all = std::mem::take(bytes);
-        for (row, sealed) in &self.rows {
-            let binding = NewBinding::new(sealed.iter(), [].into_iter(), [].into_iter(), Order::default());
-            Row { binding: binding.get(), ..*row }.write(&mut all, origins);
+        for (row, binding) in &self.rows {
+            Row { binding: binding.as_ref().map(NewBinding::get).unwrap_or_default(), ..*row }
+                .write(&mut all, origins);
         }
         let mut sorted: Vec<Packed> = Rows { bytes: &all, origins }.collect();
         sorted.sort_by_key(|row| row.dot);
         sorted.iter().for_each(|row| bytes.extend_from_slice(row.bytes));
     }
+}
+
+fn sealing(sealed: &Seen) -> NewBinding {
+    NewBinding::new(sealed.iter(), [].into_iter(), [].into_iter(), Order::default())
+}
+
+/// The binding from which a [`Sum`] of these edits is read.
+fn describing(
+    cx: Context,
+    sealed: &Seen,
+    edits: &[Row],
+    earlier: Option<Sum>,
+    blocks: Vec<Span>,
+) -> NewBinding {
+    let found_too_little = count::replay(edits.iter()).take > 0;
+    let waiting = edits
+        .iter()
+        .filter(|it| it.kind == Kind::Decrease && found_too_little)
+        .chain(earlier.as_ref().map(|it| &it.0));
+    let awaits =
+        Seen::from_iter(waiting.flat_map(|it| it.binding.awaits()).filter(|dot| !cx.seen.agreed.has(*dot)));
+    let clock = edits.iter().filter(|it| it.kind.is_increase()).map(|it| it.place).max().unwrap_or(0);
+    // An order is stored only if it holds some name.
+    let order = Order { held: 1, clock, ..Order::default() };
+    NewBinding::with_spans(
+        sealed.iter(),
+        [].into_iter(),
+        awaits.iter(),
+        order,
+        blocks.into_iter().filter(|it| cx.seen.agreed.get(it.origin) > 0),
+        &[],
+    )
+}
+
+/// Spans with the dots of the summed increases: one for each origin, divided at these `ends`.
+fn blocks(edits: &[Row], increases: &Numbers, earlier: Option<Sum>, ends: &BTreeSet<Dot>) -> Vec<Span> {
+    let dots =
+        increases.iter().flat_map(|(&origin, it)| it.iter().map(move |&number| Dot { origin, number }));
+    // A subtotal may have outlived its seal.
+    let unsealed = edits
+        .iter()
+        .filter(|it| is_subtotal(it) && earlier.is_none())
+        .map(|it| Span { after: 0, ..Span::of(it.dot) });
+    let mut blocks =
+        Vec::from_iter(dots.map(Span::of).chain(unsealed).chain(earlier.into_iter().flat_map(Sum::blocks)));
+    blocks.sort_unstable();
+    blocks.dedup_by(|next, kept| {
+        let joins =
+            next.origin == kept.origin && (next.after < kept.last || !ends.contains(&kept.last_dot()));
+        kept.last = if joins { kept.last.max(next.last) } else { kept.last };
+        joins
+    });
+    blocks
 }
 
 /// Spends these rows and their duplicates, and shows `note` each.

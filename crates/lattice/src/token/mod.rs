@@ -189,12 +189,18 @@ impl Token {
         Some(token)
     }
 
-    /// Of a token that stands in for a later one: whether that covers a new copy of an edit which this had no room to name.
-    /// A resent edit keeps its place, so those that came later are above this one's clock.
+    /// Of a token that stands in for a later one: whether that covers another copy of an edit which this had no room to name.
     pub(crate) fn has_resent(&self, id: EditId, dot: Dot, place: u64) -> bool {
-        let is_sent = |it: &Extension| it.sent.as_ref().is_some_and(|sent| sent.has_seen(dot));
-        place <= self.clock
-            && self.extension.as_ref().is_some_and(|it| is_sent(it) && it.unnamed.ids.may_have(id))
+        let Some(Extension { sent: Some(sent), unnamed, .. }) = self.extension.as_deref() else {
+            return false;
+        };
+        let may_be_anothers = self.frontier.seen.has(dot)
+            || sent.own().is_none_or(|own| own.spans.around(dot).is_none())
+                && (sent.others.has(dot)
+                    || sent.extension.as_ref().is_none_or(|it| it.unread_others.has(dot)));
+        // A resent edit keeps its place, so the session's later ones are above this one's clock.
+        let is_earlier_own = !may_be_anothers && place <= self.clock && unnamed.ids.may_have(id);
+        sent.has_seen(dot) && (is_earlier_own || unnamed.ids.has(id))
     }
 
     pub(crate) fn stands_in(&self) -> bool {
@@ -304,6 +310,7 @@ impl Token {
             copy,
             base,
             was_current,
+            had_all,
             saw_all,
             is_resent,
             is_repeat,
@@ -352,7 +359,9 @@ impl Token {
             self.see(&frontier.seen, &recent());
             self.undisturbed = saw_all.into();
         }
+        // A token may have seen more than it needs.
         if self.saw.covers(&self.frontier.seen)
+            && (had_all || !self.is_extended() || self.dots().all(|dot| self.frontier.seen.has(dot)))
             || self.is_too_full_for_format_4()
             || saw_all && !self.is_extended()
         {

@@ -119,3 +119,46 @@ fn a_displaced_decrease_takes_no_add_that_no_decrease_saw() {
     west.merge(&east);
     assert_eq!(west.shown().quantity("milk"), 3);
 }
+
+/// The decrease has no id, and is repeated at west. Bob adds 3 at east after its first copy.
+#[test]
+fn a_checkout_that_has_only_the_repeat_of_a_decrease_leaves_the_rest_to_its_first_copy() {
+    for (stock, unspread, by, due) in
+        [(0, 1, -5, 3), (0, 5, -2, 6), (1, 5, -3, 6), (1, 1, -9, 3), (9, 5, -2, 15)]
+    {
+        for (spent_rows, checkouts, comes_early) in
+            [(0, 1, false), (0, 2, true), (40, 2, false), (40, 1, true)]
+        {
+            let [mut west, mut east] = [1, 2].map(Replica::list);
+            (0..spent_rows).for_each(|_| east.apply(&west.plain(Edit::Remove { item: "milk" })));
+            (stock > 0).then(|| east.apply(&west.plain(Edit::Change { item: "milk", by: stock })));
+            let token = east.read(Token::default()).unwrap();
+            east.plain(Edit::Change { item: "milk", by: unspread });
+            let again = EditRequest { id: Some(crate::replica::id(9, 9).made_by_a_node()), ..change(0, by) };
+            east.submit(&EditRequest { is_first_copy: true, only_seen: false, ..again.clone() }, &token)
+                .unwrap();
+            east.plain(Edit::Change { item: "milk", by: 3 });
+            west.submit(&again, &token).unwrap();
+
+            let (mut north, mut bought) = (west.clone(), 0);
+            comes_early.then(|| north.merge(&east));
+            for round in 0..checkouts {
+                let operation = Some(Operation::Checkout { shopper: "bob", round }.encode());
+                north.take(&Entry {
+                    delta: west.delta(),
+                    operation,
+                    is_of_format_5: true,
+                    ..Entry::default()
+                });
+                bought += check_out(&mut west);
+            }
+            north.merge(&east);
+            west.merge(&north);
+            north.reload();
+            assert_eq!([&west, &north].map(|it| bought + it.shown().quantity("milk")), [due; 2]);
+            west.collect(256);
+            assert_eq!(bought + check_out(&mut west), due);
+            assert_eq!(west.shown().quantity("milk"), 0);
+        }
+    }
+}

@@ -233,10 +233,10 @@ fn limit_the_repeat_of_a_forgotten_add_at_an_unknown_copy_looks_like_an_add_that
         cluster.take(&Entry { delta: cluster.delta(), cut: Some(a_month_later), ..Entry::default() });
         let before_the_heal = (cluster.bytes(), unknown.bytes());
         cluster.merge(&unknown);
-        (before_the_heal, cluster.shown().quantity("milk"))
+        (before_the_heal, cluster.object.disputed_item())
     });
     assert_eq!(repeat, only_copy);
-    assert_eq!(only_copy.1, 1);
+    assert_eq!(only_copy.1, Some("milk".into()));
 }
 
 #[test]

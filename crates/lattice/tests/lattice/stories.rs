@@ -242,14 +242,22 @@ fn the_edits_of_a_disk_that_was_given_up_count_rightly_when_it_returns() {
     ]);
 }
 
-/// These are limits in `docs/faults.md`. With nothing summed or forgotten they would give 100, 62 and 0.
+/// With nothing summed or forgotten they would give 100, 62 and 0.
 #[test]
-fn limit_they_may_miscount_against_a_sum_or_a_forgotten_id() {
-    tell(&[
-        ("short A0+5 * B1x !1 A0+5 A0-5 100#A0+1 ~ ^", 105),
-        ("short B0+1 * a0r a1+10 a0-9 !1 60#B0+1 ~ ^", 70),
-        ("a0+5 @0,1 !1 a0+1 * $0 ~ ^", 5),
-    ]);
+fn an_edit_that_meets_a_sum_or_a_forgotten_id_puts_its_item_in_doubt_until_that_is_set() {
+    let stories = [
+        "short A0+5 * B1x !1 A0+5 A0-5 100#A0+1 ~ ^",
+        "short 60#A0+1 * B1x !1 3#A0+1 A0-1 100#A0+1 ~ ^",
+        "short B0+1 * a0r a1+10 a0-9 !1 60#B0+1 ~ ^",
+        "a0+5 @0,1 !1 a0+1 * $0 ~ ^",
+        "a0=5 @0,1 !1 A0x * ~ ^",
+        "short a0+5 @0,1 !1 60#A0+1 ~ ^",
+    ];
+    for (story, cure) in stories.into_iter().flat_map(|it| [(it, "C2=3"), (it, "c2=3p")]) {
+        tell(&[(&format!("{story} * 0:? 1:? 2:? 40#A0+1 ~ ~ 0:? 2:? {cure} 2:3 ~"), 3)]);
+    }
+    // The item seems to be gone already, so the removal would be taken under a token that has seen nothing.
+    tell(&[("short 60#A0+1 A0-1 * B1x !1 A0+1 A0-99 17#A0+0 ~ ^ * c2xp 2:0", 0)]);
 }
 
 #[test]

@@ -412,8 +412,7 @@ fn a_session_that_changes_sides_brings_no_doubt_on_an_earlier_add() {
 
 /// West's clock is ahead, and it has a stray copy of the second add.
 #[test]
-#[should_panic(expected = "IdExpired")]
-fn known_issue_a_young_resend_is_taken_under_a_fast_clock() {
+fn a_young_resend_is_taken_under_a_fast_clock() {
     let ([mut west, mut east], mut ann) = ([1, 2].map(Replica::list), Session::default());
     let edits = [Edit::Change { item: "milk", by: -1 }, add("milk", 1)];
     edits.into_iter().for_each(|edit| ann.edit(&mut east, edit).unwrap());
@@ -451,4 +450,23 @@ fn a_session_that_keeps_editing_an_item_has_not_seen_its_retired_edits() {
     west.plain(add("eggs", 1));
     (0..3).for_each(|_| ann.edit(&mut west, add("milk", 1)).unwrap());
     assert_eq!((ann.edit(&mut west, REMOVE), west.shown().quantity("milk")), (Ok(()), 100));
+}
+
+#[test]
+fn an_item_that_many_sessions_keep_changing_stores_under_16_kib_beside_its_ids() {
+    let (mut west, mut tokens) = (Replica::list(1), vec![Token::default(); 32]);
+    for nth in 0..6000 {
+        let by = if nth / 32 % 2 == 0 { 2 } else { -1 };
+        let (request, token) =
+            (sealed(nth as u64 + 1, &[Edit::Change { item: "milk", by }]), &mut tokens[nth % 32]);
+        let (accepted, _) = west.submit(&request, token).unwrap();
+        *token = west.token_of_edit(token.clone(), &request, accepted);
+    }
+    let shown = west.shown();
+    for _ in 0..2 {
+        let entry = west.clone().collect(256);
+        west.take(&Entry { is_of_format_5: true, ..entry });
+    }
+    assert_eq!(west.shown(), shown);
+    assert!(west.bytes().len() < 3 * 6000 + (16 << 10), "{} bytes", west.bytes().len());
 }

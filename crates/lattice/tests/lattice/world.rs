@@ -873,6 +873,19 @@ impl World {
                 retired,
             };
             let (mut shown, mut due) = (replica.shown_at(point), oracle.shown());
+            let is_in_doubt = || match point {
+                Point::Merged => replica.object.clone().is_in_doubt(&Seen::NONE, None),
+                Point::Agreed => replica.object.is_agreed_in_doubt(&Seen::NONE),
+            };
+            demand!(
+                shown == due || self.kind != list::KIND || is_in_doubt(),
+                "replica {at} has no doubt of {shown:?} at {point:?}, where {due:?} is due"
+            );
+            let may_be_disputed = !self.had_disk_fault && replica.object.may_be_in_doubt();
+            demand!(
+                !may_be_disputed || replica.object.clone().disputed_item().is_none(),
+                "replica {at} disputes an item with no fault"
+            );
             let mut inexact = BTreeSet::new();
             let parts = facts().flat_map(|it| it.copy.parts.iter().map(move |part| (it, part.0)));
             for (fact, item) in parts.filter(|_| self.had_disk_fault) {

@@ -1,7 +1,7 @@
 //! Ids and numbers whose rows are collected, with and without writers.
 
 use trellis_lattice::list::Edit;
-use trellis_lattice::{Cut, EditRequest, Rejected, Token, Writer};
+use trellis_lattice::{Cut, EditRequest, Object, Rejected, Token, Writer, counter};
 
 use crate::replica::{Entry, Replica, id, sealed};
 
@@ -178,9 +178,66 @@ fn an_id_that_a_node_made_leaves_only_a_watermark_which_holds_for_no_other() {
     let mut list = Replica::list(1);
     let made =
         |nth: u64, writer| EditRequest { id: Some(id(1000 * nth, 0).made_by_a_node()), ..add(0, writer) };
-    (1..=1000).for_each(|nth| assert_eq!(send(&mut list, &made(nth, None)), Ok(true)));
+    let first = |nth| EditRequest { is_first_copy: true, ..made(nth, None) };
+    (1..=1000).for_each(|nth| assert_eq!(send(&mut list, &first(nth)), Ok(true)));
     forget(&mut list);
     assert!(list.bytes().len() < 100, "{} bytes", list.bytes().len());
     assert_eq!(send(&mut list, &made(5, Some(1))), Err(Rejected::IdExpired(1_000_001)));
     assert_eq!(send(&mut list, &add(5000, Some(1))), Ok(true));
+}
+
+#[test]
+fn a_returning_disk_disputes_an_item_only_if_its_edit_may_have_another_copy() {
+    let made = |serial: u64, is_first_copy| EditRequest {
+        id: Some(id(5, serial << 32).made_by_a_node()),
+        is_first_copy,
+        ..add(0, None)
+    };
+    for (here, there, is_disputed) in [
+        (made(1, true), made(1, false), true),
+        (made(1, false), made(1, true), true),
+        (made(1, true), made(2, true), false),
+        (add(5, None), add(5, Some(1)), true),
+        (add(5, None), add(4, None), false),
+        (add(5, Some(1)), add(5, Some(1)), false),
+    ] {
+        for comes_before_the_entry in [false, true] {
+            let [mut list, mut old] = [1, 2].map(Replica::list);
+            assert_eq!([send(&mut list, &here), send(&mut old, &there)], [Ok(true); 2]);
+            list.plain(REMOVE);
+            let entry = list.clone().collect(256);
+            comes_before_the_entry.then(|| list.merge(&old));
+            list.take(&entry);
+            list.merge(&old);
+            assert_eq!(list.object.disputed_item().is_some(), is_disputed, "{here:?} {there:?}");
+        }
+    }
+}
+
+#[test]
+fn an_unverified_disk_takes_a_writers_old_id_which_counts_once() {
+    let mut list = Replica::list(1);
+    let mut old = Replica { is_unverified: true, old_ids_before: 1000, ..Replica::list(2) };
+    assert_eq!(send(&mut list, &add(5, Some(1))), Ok(true));
+    forget(&mut list);
+    let sent = [add(5, Some(1)), add(6, Some(1)), add(7, None)].map(|it| send(&mut old, &it));
+    assert_eq!(sent, [Ok(true), Ok(true), Err(Rejected::UnverifiedId)]);
+    list.merge(&old);
+    assert_eq!((list.object.disputed_item(), list.shown().quantity("milk")), (None, 1));
+    old.old_ids_before = 31 * 86_400_000;
+    assert_eq!(send(&mut old, &add(8, Some(1))), Err(Rejected::UnverifiedId));
+}
+
+#[test]
+#[should_panic(expected = "it counts twice")]
+fn known_issue_a_counters_add_counts_once_though_a_returning_disk_has_its_repeat() {
+    let [mut counter, mut old] = [1, 2].map(|origin| Replica::new(counter::KIND, origin));
+    let request = EditRequest { edit: counter::Edit::Add(1).encode(), ..add(5, None) };
+    assert_eq!([send(&mut counter, &request), send(&mut old, &request)], [Ok(true); 2]);
+    counter.collect(256);
+    counter.merge(&old);
+    assert!(
+        counter.object.disputed_item().is_some() || counter.shown().quantity("milk") == 1,
+        "it counts twice"
+    );
 }

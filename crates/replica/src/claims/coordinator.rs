@@ -197,17 +197,23 @@ impl<O: Object> Visit<'_, O> {
         let view = self.view_of_ask(ask);
         let unheard = outcome.unheard;
         let agreed = self.slot.frontier(Point::Agreed);
+        let sight = ask.brief.then(|| self.cx.sights.of(&self.slot.key, &outcome)).flatten();
+        let is_blurred = |step: &&Bytes| {
+            ask.brief && sight.is_none() && !self.slot.object.is_up_to_date(step, &outcome.bytes)
+        };
         // The session may be beyond `agreed` by now, and has not been shown all that it needs.
-        let shown = match ask
-            .step
-            .as_ref()
-            .filter(|it| ask.brief && !self.slot.object.is_up_to_date(it, &outcome.bytes))
-        {
+        let shown = match ask.step.as_ref().filter(is_blurred) {
             Some(step) => Token::blurred(
                 &trellis_lattice::items_left_by(&self.slot.key, step, &outcome.bytes),
                 &agreed.seen,
             ),
-            None => self.show_answer_to(Token::default(), ask, Some(&outcome), &agreed, 0),
+            None => self.show_answer_to(
+                Token::default(),
+                ask,
+                Some(&outcome),
+                sight.as_ref().unwrap_or(&agreed),
+                0,
+            ),
         };
         let token = self.token_of_repeat(&ask.caller, &agreed, 0, Some(shown));
         answer(ask, Some(outcome), unheard, view, token)
@@ -359,6 +365,9 @@ impl<O: Object> Visit<'_, O> {
 
     /// An operation has just been taken here. Answers whoever asked for it.
     pub fn on_taken(&mut self, operation: &Operation, outcome: Option<Outcome>) {
+        if let Some(outcome) = outcome.as_ref().filter(|_| operation.brief) {
+            self.cx.sights.note(&self.slot.key, outcome, self.slot.frontier(Point::Agreed));
+        }
         while let Some(ask) = self.take_ask(|ask| ask.id == operation.id) {
             if let Some(confirmed) = ask.offered.as_ref().and_then(|it| it.confirmed) {
                 self.cx.counters.ordered_fast += u64::from(confirmed == self.cx.now());

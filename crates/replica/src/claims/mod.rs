@@ -28,6 +28,7 @@ pub mod offer;
 pub mod samples;
 mod settling;
 mod shedding;
+pub mod sights;
 pub mod takeover;
 pub mod undecided;
 pub mod unheard;

@@ -19,6 +19,7 @@ use super::paging::download::Downloads;
 use super::passed_time::PassedTime;
 use super::queues::JAMMED;
 use crate::claims::lateness::Lateness;
+use crate::claims::sights::Sights;
 use crate::disk::pace::CheckpointPace;
 use crate::object::grown_views::GrownViews;
 use crate::object::long_reads::LongReads;
@@ -67,6 +68,7 @@ pub struct Context {
     /// Some of that is in these.
     pub long: LongObjects,
     pub dear: DearObjects,
+    pub sights: Sights,
     /// The spare places that are taken: by objects that came in while the cache was full for peers, and for clients.
     spares_taken: (usize, usize),
     /// [`Usage::room_to_remember`](crate::Usage::room_to_remember) of this host, as counted within the last second, and of the others.
@@ -124,6 +126,7 @@ impl Context {
             cached_bytes: 0,
             long: LongObjects::new(&settings, clock.uptime),
             dear: DearObjects::default(),
+            sights: Sights::default(),
             spares_taken: (0, 0),
             room_to_remember: (0, 0),
             pinned_bytes: 0,

@@ -53,7 +53,10 @@ impl<O: Object> Visit<'_, O> {
     pub fn seek_copies(&mut self, caller: &Caller) -> Option<Refusal> {
         let (in_reach, since) = (self.replica.peers_in_reach(self.cx), self.slot.busy().sought_copies.since);
         let heard = self.hear_from(in_reach, since.max(caller.arrived));
-        self.when_all_are_heard(caller, in_reach, heard).map(|_| Refusal::CopiesApart)
+        self.when_all_are_heard(caller, in_reach, heard)?;
+        Some(self.slot.object.disputed_item().map_or(Refusal::CopiesApart, |name| Refusal::Disputed {
+            item: std::array::from_fn(|at| name.get(at).copied().unwrap_or(0)),
+        }))
     }
 
     pub fn is_agreed_in_doubt(&self) -> bool {

@@ -125,9 +125,10 @@ impl<O: Object> Visit<'_, O> {
             after: before,
             last: self.slot.seen().get(self.replica.origin),
         };
-        // A hole may hide others' edits between the two.
-        let is_in_hole = self.replica.is_unusable(&self.slot.key);
-        (span.last > before).then(|| if is_in_hole { Span::of(span.last_dot()) } else { span })
+        // A hole or a retirement may hide others' edits between the two.
+        let may_hide_any =
+            self.replica.is_unusable(&self.slot.key) || before == 0 && self.slot.seen().retirements() > 0;
+        (span.last > before).then(|| if may_hide_any { Span::of(span.last_dot()) } else { span })
     }
 
     fn may_take_edit(&mut self) -> Result<(), Refusal> {

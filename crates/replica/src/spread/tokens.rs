@@ -28,7 +28,12 @@ impl<O: Object> Visit<'_, O> {
         // The object may have been retired while the request waited.
         self.shorten(&mut token.frontier);
         self.extend_token(&mut token);
+        // It may have seen edits that it does not need, and that this answer lacks.
+        let has_seen_more =
+            token.is_extended() && token.dots().any(|dot| !frontier.seen.has(dot) && !self.can_show(dot));
+        let sight = has_seen_more.then(|| token.clone().sight_only());
         token.show(frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
+        sight.inspect(|it| token.join(it));
         token
     }
 

@@ -157,6 +157,7 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::SessionLost => ErrorCode::SessionLost,
         Refusal::Behind
         | Refusal::CopiesApart
+        | Refusal::Disputed { .. }
         | Refusal::Damaged
         | Refusal::UnverifiedId { .. }
         | Refusal::LacksEarlierEdit => ErrorCode::Behind,

@@ -9,7 +9,7 @@ use super::Pair;
 use super::side::LONG_AGO;
 use crate::import::Doubt;
 use crate::items::Items;
-use crate::items::binding::{NewBinding, Order};
+use crate::items::binding::{NewBinding, Notes, Order};
 use crate::items::row::{Age, Kind, Row};
 use crate::points::Points;
 use crate::spans::Spans;
@@ -189,7 +189,11 @@ impl<'a> Draft<'a> {
             let (mut sorted, mut bytes) = (Vec::from_iter(rows), Vec::new());
             sorted.sort_by_key(|(row, _)| (row.dot, row.part));
             for (row, binding) in sorted {
-                Row { binding: binding.get(), ..*row }.write(&mut bytes, span.origins());
+                Row { binding: binding.get(), ..*row }.write_with_notes(
+                    Notes::IMPORTED.when(row.is_listed),
+                    &mut bytes,
+                    span.origins(),
+                );
             }
             delta.put_sized(item);
             delta.put_sized(&bytes);

@@ -1,0 +1,41 @@
+# An edit from a returning disk counted twice, or miscounted a sum
+
+Status: fixed for lists, from format 5 on. It was listed as a limit, until [a model tried to refute those](limits-tried-again.md).
+
+## How it showed
+
+A disk that was old, copied or given up brought a second copy of an add whose row was collected, and the add counted again. Or it brought a removal that had seen a part of a sum, and that took too little.
+
+## Cause
+
+The right count cannot be known, since a collection has dropped what would tell. But the clash can be seen, and the merge counted the row all the same.
+
+## Fix
+
+Every replica notes such a row when it merges it, or when a collection overtakes it. The note changes no count. It *disputes* the item: reads, checkouts and claims of it get `behind`, with its name, until it is set or removed (`crates/lattice/src/items/dispute.rs`).
+Meanwhile a collection keeps the row and the sum, and sums no more of that item.
+
+Only a person ends a dispute, so it must never come without a fault. That took most of the work.
+
+| Would be disputed for nothing | What spares it |
+|---|---|
+| An edit without an id, whose time lies below the watermark of such ids | A row says whether it is the first copy. A repeat's id now leaves a mark, and only that tells against a first copy |
+| An old id whose time is forgotten while its row is on the way | Its row says that a verified disk found it new |
+| A decrease that rightly lacks some sealed edits | Its row says that its replica had the seal |
+| A resend's second copy, made while a collection drops the first. The test world found this | Its row says that it is a second copy, so the id's mark spends it |
+| A removal that saw none of the sum, or whole subtotals of a sum of adds | The sum's seal keeps the spans of its increases |
+| An imported edit | The import has judged it |
+
+To keep 32 bits of each id would let a merge spend the copy, with no dispute. That takes 2 more bytes for every edit of 30 days, and does nothing for sums.
+
+A counter has no edit that could end a dispute, so its add can still count twice (`known_issue_a_counters_add`). Edits that were made in format 4 are not noted.
+[An old disk's edits after `accept-loss`](../crates/sim/tests/bugs/holes.rs) (`limit_a_removed_item_comes_back`) are not covered: the add there is a first copy, and nothing in the list says that it was seen.
+
+## Test
+
+`an_edit_that_meets_a_sum_or_a_forgotten_id` and `a_returning_disk_disputes_an_item` in `crates/lattice/tests/lattice`.
+The test world used to excuse such items. It now demands of every history that a list shows what the oracle does or is in doubt, and that none is disputed without a disk's fault.
+
+## Cost
+
+The list cannot be read until someone acts, and the item grows meanwhile. A row with a note takes up to 8 more bytes, and a sum about 3 for each subtotal.
