@@ -521,7 +521,11 @@ impl World {
                             tried.submit(&EditRequest { only_seen: true, ..request.clone() }, &then.token);
                         (
                             "stale_token",
-                            !is_fresh && !request.only_seen && (taken.is_err() || tried.shown() != due),
+                            !is_fresh
+                                && !request.only_seen
+                                && (taken.is_err()
+                                    || tried.shown() != due
+                                    || before.object.clone().disputed_item().is_some()),
                         )
                     }
                     _ => ("", false),
@@ -763,6 +767,7 @@ impl World {
     fn learn(&mut self, at: usize, through: u64) -> Verdict {
         for turn in self.replicas[at].turn + 1..=through.min(self.log.len() as u64 - 1) {
             let (turn, replica) = (self.log[turn as usize].clone(), &mut self.replicas[at]);
+            demand!(replica.object.clone().agree(&turn.entry.delta).is_ok(), "TMPX refused {at}");
             let outcome = replica.take(&turn.entry);
             demand!((replica.view(Point::Agreed), outcome) == turn.result, "an entry has two results");
             self.check(at)?;

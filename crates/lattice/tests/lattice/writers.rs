@@ -234,10 +234,11 @@ fn known_issue_a_counters_add_counts_once_though_a_returning_disk_has_its_repeat
     let [mut counter, mut old] = [1, 2].map(|origin| Replica::new(counter::KIND, origin));
     let request = EditRequest { edit: counter::Edit::Add(1).encode(), ..add(5, None) };
     assert_eq!([send(&mut counter, &request), send(&mut old, &request)], [Ok(true); 2]);
+    counter.try_plain(&counter::Edit::Add(10).encode()).unwrap();
     counter.collect(256);
     counter.merge(&old);
     assert!(
-        counter.object.disputed_item().is_some() || counter.shown().quantity("milk") == 1,
+        counter.object.disputed_item().is_some() || counter.shown().quantity("milk") == 11,
         "it counts twice"
     );
 }
