@@ -619,11 +619,15 @@ fn a_session_is_told_of_its_lost_edit_though_more_lists_lost_one_than_the_record
 
 /// West's row has the removal and the retirement, but no replica has a current base that says what was retired.
 fn with_a_removed_item_on_a_whole_old_disk(damage: &str, meanwhile: &str) {
+    with_a_removed_add_on_a_whole_old_disk("", damage, meanwhile, "");
+}
+
+fn with_a_removed_add_on_a_whole_old_disk(manner: &str, damage: &str, meanwhile: &str, afterwards: &str) {
     tell(&format!(
         "
         with tiny limits                         # so that even one ended incarnation is retired
         with checkpoints every 150
-        ann@north add eggs 6  -> ok
+        ann@north add eggs 6 {manner}  -> ok
         wait 1000
         copy east
         bob@west remove eggs  -> ok
@@ -657,6 +661,7 @@ fn with_a_removed_item_on_a_whole_old_disk(damage: &str, meanwhile: &str) {
         wait 8000
         accept-loss west central north south east
         wait 8000
+        {afterwards}
         dan@west read         -> milk 1
         eve@east read         -> milk 1
     "
@@ -680,7 +685,13 @@ fn a_removed_item_does_not_come_back_from_an_old_disk_though_the_log_forgets_wha
 #[test]
 #[should_panic(expected = "but it was: eggs 6, milk 1")]
 fn limit_a_removed_item_comes_back_from_an_old_disk_if_every_base_of_its_row_has_rotted() {
-    with_a_removed_item_on_a_whole_old_disk("rot-bases west", "");
+    with_a_removed_add_on_a_whole_old_disk("plain", "rot-bases west", "", "");
+}
+
+#[test]
+fn a_removed_item_from_an_old_disk_is_disputed_if_its_add_had_an_id() {
+    let afterwards = "dan@west read -> behind\ndan@west remove eggs plain -> ok\nwait 1000";
+    with_a_removed_add_on_a_whole_old_disk("", "rot-bases west", "", afterwards);
 }
 
 #[test]
