@@ -26,6 +26,8 @@ Only a person ends a dispute, so it must never come without a fault. That took m
 | A removal that saw none of the sum, or whole subtotals of a sum of adds | The sum's seal keeps the spans of its increases |
 | An imported edit | The import has judged it |
 
+A collection goes by the notes, so they must mean the same whenever a row came. At first a retirement could shorten a seal between two replicas' notes, and the test world saw them part.
+
 To keep 32 bits of each id would let a merge spend the copy, with no dispute. That takes 2 more bytes for every edit of 30 days, and does nothing for sums.
 
 A counter has no edit that could end a dispute, so its add can still count twice (`known_issue_a_counters_add`). Edits that were made in format 4 are not noted.

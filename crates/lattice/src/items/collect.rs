@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::binding::{Binding, Notes, Order};
 use super::count::{Context, Fate};
-use super::dispute::{Remains, is_disputed, is_suspect};
+use super::dispute::{Remains, is_sum_cut, is_suspect, may_count_twice};
 use super::erased::is_mask;
 use super::forgotten::{Forgotten, Memory, Passed};
 use super::pile::{Judged, Pile};
@@ -214,7 +214,9 @@ impl Pass<'_> {
         }
         let mut rows = Judged::new();
         let idle = self.judge(pile, &mut rows);
-        let is_disputed = rows.iter().any(|it| is_suspect(&it.0)) && is_disputed(pile, Point::Agreed);
+        let has_suspect = rows.iter().any(|it| is_suspect(&it.0));
+        let is_cut = has_suspect && is_sum_cut(pile, Point::Agreed);
+        let is_disputed = is_cut || has_suspect && may_count_twice(pile, Point::Agreed);
         let summed = match is_disputed {
             true => sum::Summed::default(),
             false => sum::step(pile, &mut rows, self.turn, self.cut, self.passed, self.is_of_format_5),
@@ -229,10 +231,10 @@ impl Pass<'_> {
         for &(mut row, fate) in &rows {
             let is_old = is_old(&row, self.passed, self.cut);
             let waits = (row.kind.is_removal() || idle.contains(&edit_of(&row))) && self.waits(pile, &row);
-            let is_evidence = is_disputed && (row.id <= EditId::SUM || is_suspect(&row));
+            let is_evidence = is_cut && (row.id <= EditId::SUM || row.kind.is_removal() && is_suspect(&row));
             let notes = row.binding.notes()
                 & (Notes::MAY_REPEAT
-                    | Notes::MAY_CUT_INTO_SUM.when(is_disputed)
+                    | Notes::MAY_CUT_INTO_SUM.when(is_cut)
                     | Notes::REPEATS_A_NODES_ID.when(!is_old));
             if is_old && (waits || is_evidence || self.keeps_masks && self.erased.contains(&row.id)) {
                 let awaited: Seen = self.awaited(&row, agreed).collect();

@@ -95,8 +95,7 @@ impl Remains<'_> {
         let may_repeat = matches!(memory, Memory::Expired(_))
             && row.kind.can_stand()
             && !is_spent
-            && (!was_found_new(row) || has_mark())
-            && is_alone();
+            && (!was_found_new(row) || has_mark());
         let may_cut = self.sum.is_some_and(|sum| may_cut_into(self.cx, sum, row));
         (is_spent, notes | Notes::MAY_REPEAT.when(may_repeat) | Notes::MAY_CUT_INTO_SUM.when(may_cut))
     }
@@ -116,37 +115,47 @@ fn may_cut_into(cx: Context, sum: Sum, row: &Row) -> bool {
     takes && !sum.is_covered_by(cx, row) || row.kind.is_increase() && sum.awaits(row.dot)
 }
 
-pub(super) fn is_disputed<'a>(pile: Pile<'a>, point: Point) -> bool {
-    let rows = || pile.rows().filter(|row| pile.cx.seen.at(point).has(row.dot));
-    let noted = |note| rows().filter(move |row| row.binding.notes().contains(note));
-    let counted = pile.count(point);
-    let is_cut = |sum: Sum<'a>| {
-        let takes_all =
-            |row: Row| matches!(row.kind, Kind::Set | Kind::Remove) && sum.is_covered_by(pile.cx, &row);
-        if sum.is_bought(pile.cx) || rows().any(takes_all) {
-            return false;
-        }
-        let is_late_copy =
-            |row: &Row| row.is_spent && !sum.has(row.dot) || row.binding.notes().contains(Notes::MAY_REPEAT);
-        let mut late_copies = Vec::from_iter(
-            rows().filter(|row| row.kind.is_increase() && is_late_copy(row)).map(|row| row.dot),
-        );
-        late_copies.sort_unstable();
-        let by_origin = late_copies.chunk_by(|a, b| a.origin == b.origin);
-        let late_copies =
-            by_origin.map(|dots| Span { last: dots[dots.len() - 1].number, ..Span::of(dots[0]) }).collect();
-        let has_decrease = rows().any(|row| row.kind == Kind::Decrease && counted.fate(&row) != Fate::Spent);
-        let trial = Trial {
-            pile,
-            counted: &counted,
-            sum,
-            late_copies,
-            is_divisible: sum.has_only_adds() && !has_decrease,
-        };
-        noted(Notes::MAY_CUT_INTO_SUM).any(|row| !trial.counts_rightly(&row))
+pub(super) fn is_disputed(pile: Pile, point: Point) -> bool {
+    may_count_twice(pile, point) || is_sum_cut(pile, point)
+}
+
+pub(super) fn may_count_twice(pile: Pile, point: Point) -> bool {
+    let (seen, counted) = (pile.cx.seen.at(point), pile.count(point));
+    let may_repeat = |row: &Row| row.binding.notes().contains(Notes::MAY_REPEAT);
+    let has_sure_copy = |row: &Row| {
+        pile.rows_with(row.id).any(|it| seen.has(it.dot) && it.is_copy_of(row) && !may_repeat(&it))
     };
-    noted(Notes::MAY_REPEAT).any(|row| matches!(counted.fate(&row), Fate::Counts | Fate::Duplicate))
-        || Sum::of(pile).is_some_and(is_cut)
+    pile.rows().any(|row| {
+        seen.has(row.dot) && may_repeat(&row) && counted.fate(&row) == Fate::Counts && !has_sure_copy(&row)
+    })
+}
+
+pub(super) fn is_sum_cut(pile: Pile, point: Point) -> bool {
+    let Some(sum) = Sum::of(pile) else { return false };
+    let (rows, counted) =
+        (|| pile.rows().filter(|row| pile.cx.seen.at(point).has(row.dot)), pile.count(point));
+    let takes_all =
+        |row: Row| matches!(row.kind, Kind::Set | Kind::Remove) && sum.is_covered_by(pile.cx, &row);
+    if sum.is_bought(pile.cx) || rows().any(takes_all) {
+        return false;
+    }
+    let is_late_copy =
+        |row: &Row| row.is_spent && !sum.has(row.dot) || row.binding.notes().contains(Notes::MAY_REPEAT);
+    let mut late_copies =
+        Vec::from_iter(rows().filter(|row| row.kind.is_increase() && is_late_copy(row)).map(|row| row.dot));
+    late_copies.sort_unstable();
+    let by_origin = late_copies.chunk_by(|a, b| a.origin == b.origin);
+    let late_copies =
+        by_origin.map(|dots| Span { last: dots[dots.len() - 1].number, ..Span::of(dots[0]) }).collect();
+    let has_decrease = rows().any(|row| row.kind == Kind::Decrease && counted.fate(&row) != Fate::Spent);
+    let trial = Trial {
+        pile,
+        counted: &counted,
+        sum,
+        late_copies,
+        is_divisible: sum.has_only_adds() && !has_decrease,
+    };
+    rows().any(|row| row.binding.notes().contains(Notes::MAY_CUT_INTO_SUM) && !trial.counts_rightly(&row))
 }
 
 /// Holds rows against a sum that none has taken as a whole.
@@ -182,7 +191,8 @@ impl Trial<'_, '_> {
                 !may_know_by_id && sum.blocks().all(|it| reach(&it) >= it.last || !has_seen_some(&it))
             }
             Kind::Set | Kind::Remove => is_apart(),
-            _ => is_spent || is_apart(),
+            // A retirement may have shortened the seal since this replica noted the row.
+            _ => is_spent || sum.is_covered_by(pile.cx, row) || is_apart(),
         }
     }
 }

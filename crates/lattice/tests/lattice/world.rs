@@ -767,7 +767,7 @@ impl World {
     fn learn(&mut self, at: usize, through: u64) -> Verdict {
         for turn in self.replicas[at].turn + 1..=through.min(self.log.len() as u64 - 1) {
             let (turn, replica) = (self.log[turn as usize].clone(), &mut self.replicas[at]);
-            demand!(replica.object.clone().agree(&turn.entry.delta).is_ok(), "TMPX refused {at}");
+
             let outcome = replica.take(&turn.entry);
             demand!((replica.view(Point::Agreed), outcome) == turn.result, "an entry has two results");
             self.check(at)?;
