@@ -36,7 +36,7 @@ A counter has no edit that could end a dispute, so its add can still count twice
 ## Test
 
 `an_edit_that_meets_a_sum_or_a_forgotten_id` and `a_returning_disk_disputes_an_item` in `crates/lattice/tests/lattice`.
-The test world used to excuse such items. It now demands of every history that a list shows what the oracle does or is in doubt, and that none is disputed without a disk's fault.
+The test world used to excuse such items. It now demands of every history that a list shows what the guarantees allow or is in doubt, and that none is disputed without a disk's fault.
 
 ## Cost
 

@@ -27,6 +27,8 @@ A removal would have to leave the one add, and a sum cannot say how much of that
 |---|---|
 | Seal only what 256 later edits of its origin follow | A sum is a prefix of the replay, so one stray add would keep a whole backlog from being summed |
 | The same, with sums between the rows that stay | Exact, but five origins keep 1,280 rows, where the bound is 512. It is the one to try next |
+| The same, for each origin's last 16 | Only moves the refusal to a token that lacks 17 |
+| Take whole origins' subtotals of a sum of adds | A concurrent decrease names the whole sum, so it would live or die with the wrong adds |
 | Take the subtotals that it covers | A guess |
 
 ## Tests

@@ -882,8 +882,21 @@ impl World {
                 Point::Merged => replica.object.clone().is_in_doubt(&Seen::NONE, None),
                 Point::Agreed => replica.object.is_agreed_in_doubt(&Seen::NONE),
             };
+            let standing = oracle.standing();
+            let promised = |item: &str| {
+                let counts = |it: &&oracle::Edit| it.item == item && oracle.has_quantity(it, &standing);
+                self.promised(&Vec::from_iter(standing.iter().filter(counts)), seen)
+            };
+            // A summed decrease takes nothing from a late add that it never saw. The oracle's does, and both are allowed.
+            let is_right = |item: &str| {
+                shown.quantity(item) == due.quantity(item)
+                    || shown.quantity(item) > due.quantity(item)
+                        && promised(item).is_none_or(|it| it.contains(&shown.quantity(item)))
+            };
             demand!(
-                shown == due || self.kind != list::KIND || is_in_doubt(),
+                self.kind != list::KIND
+                    || shown.fields == due.fields && ["milk", "eggs"].into_iter().all(is_right)
+                    || is_in_doubt(),
                 "replica {at} has no doubt of {shown:?} at {point:?}, where {due:?} is due"
             );
             let may_be_disputed = !self.had_disk_fault && replica.object.may_be_in_doubt();
@@ -912,10 +925,8 @@ impl World {
                 inexact.insert(item);
                 is_exact = false;
             }
-            let standing = oracle.standing();
             for item in ["milk", "eggs"].into_iter().filter(|it| !inexact.contains(it)) {
-                let counts = |it: &&oracle::Edit| it.item == item && oracle.has_quantity(it, &standing);
-                let fair = self.promised(&Vec::from_iter(standing.iter().filter(counts)), seen);
+                let fair = promised(item);
                 demand!(
                     self.kind != list::KIND
                         || fair.as_ref().is_none_or(|it| it.contains(&shown.quantity(item))),
