@@ -11,7 +11,8 @@ A copy that had come and been retired passed for lacking, too.
 **A failed attempt.** Counting agreed rows as everywhere, once all have applied the list's last entry, did not end the doubt of the story.
 
 **Fix.** A request that meets a doubt already asks the peers for the list. If all have answered since the copy was first missed, and none holds edits back, the copy is given up (`crates/replica/src/spread/doubt.rs`).
-That is noted only in memory, so a restart asks again. The leader asks for itself.
+That is noted only in memory, so a restart asks again. The leader asks for itself, unless the coordinator had all its edits.
+At first it always did, and the simulator found a restarted leader that held up claims while a region was down (`a_leader_that_has_restarted_holds_up_no_claim`).
 
 **Test.** `a_doubt_ends_though_a_hole_has_taken_an_edit_before_its_row`.
 

@@ -207,12 +207,15 @@ impl<O: Object> Visit<'_, O> {
             let Some(operation) = self.with_start_time(&offer.operation) else { return true };
             // Its coordinator refuses it, once that has the same edits.
             let is_unmerged = state.foreign > turn && self.slot.object.may_be_in_doubt();
+            // One that had them all has judged it, and may know what a leader forgets at a restart.
+            let is_judged = offer.frontier.turn >= turn && offer.frontier.seen.covers(self.slot.seen());
             if is_unmerged
-                || self.depends_on_a_doubt(
-                    offer.operation.step.as_deref(),
-                    offer.operation.brief,
-                    tally.since,
-                )
+                || !is_judged
+                    && self.depends_on_a_doubt(
+                        offer.operation.step.as_deref(),
+                        offer.operation.brief,
+                        tally.since,
+                    )
             {
                 return true;
             }

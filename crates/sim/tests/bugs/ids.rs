@@ -762,6 +762,12 @@ fn a_doubt_ends(harm: &str, word: &str) {
 }
 
 #[test]
+fn a_leader_that_has_restarted_holds_up_no_claim_for_a_doubt_that_has_ended() {
+    let restart = "crash south west\nstart west\nawait west rejoined\nwait 5000\nelect west";
+    a_doubt_ends("", &format!("{restart}\ncat@north claim tea session -> absent\nheal"));
+}
+
+#[test]
 fn a_doubt_ends_once_every_replica_has_its_row() {
     a_doubt_ends("", "");
 }
