@@ -8,7 +8,7 @@ Written down in the fault model, and called a bug by a model that listed the pro
 
 **Fix.** A start notes the node's stored edits of which the log says nothing, by the base or else by the log's spare note. If no peer has them when such a hole is closed, and no object has turned up with them once every replica's repair has ended, each empty list of the shard answers `behind` until `accept-loss`.
 Two earlier forms spoke sooner: when the hole was closed, and when the gap in the log was weighed. In 4 of 200 and 5 of 1,400 seeds they reported a loss of what lay behind a hole in a peer's log, or did so after the operator's word.
-A lost base alone does not count, since it hides no name.
+That very edit must also be reported as missing, or it may just lie in a sound row that nobody has read (1 of 400 seeds). A lost base alone does not count, since it hides no name.
 
 **Left.** It goes by the last edit of each life, so a lost list is missed if a later edit of another survives. A restart between the repair and the verdict forgets the suspicion. In both, `status` still says that edits may be lost.
 If the spare note is gone too, nothing says that any edit was made. That disk is like an emptied one, but for the report that edits may be lost. To refuse every empty list then would let one dead disk, with nothing lost, stop new lists' reads in all regions.

@@ -297,6 +297,11 @@ impl Losses {
         self.lacks_edits
     }
 
+    /// Whether the edits up to this one are among those, and their objects are not known.
+    pub fn lacks_nameless(&self, last: Dot) -> bool {
+        self.details.missing.get(&(ANY_OBJECT, last)) == Some(&false)
+    }
+
     /// Whether no backup can have all that was acknowledged, and no operator has accepted that.
     pub fn is_unaccepted(&self) -> bool {
         self.lacks_edits || self.awaits_acceptance()

@@ -171,7 +171,9 @@ impl Replica {
             && !self.is_catching_up()
             && self.edits_behind(cx) == 0
             && self.tenancy.others().iter().all(has_ended);
-        if is_sure && !std::mem::take(&mut self.unspread.unfilled).is_empty() && self.losses.lacks_edits() {
+        if is_sure
+            && std::mem::take(&mut self.unspread.unfilled).iter().any(|dot| self.losses.lacks_nameless(dot))
+        {
             self.checkpoints.note_write(BatchId(0));
             self.sources.speak_soon();
             let keys = object_key(self.id, &[])..shard_end(self.id).to_vec();
