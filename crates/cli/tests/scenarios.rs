@@ -29,11 +29,7 @@ fn run_with(flags: &[&str], scenario: &str, duration_s: u32, settings: &[&str]) 
     let output = command.stdin(Stdio::null()).output().unwrap();
     let told = String::from_utf8_lossy(&output.stderr);
     let mut report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{told}"));
-    assert!(
-        output.status.success() && report["violations"] == 0,
-        "{told}\n{:#}",
-        report["violation_examples"]
-    );
+    assert!(output.status.success() && report["violations"] == 0, "{}\n{told}", report["violation_examples"]);
     assert!(report["history"]["attempts"].as_u64() > Some(1000), "{}", report["history"]);
     assert_eq!(report["history"]["coverage"]["lists_without_final_reads"], 0);
     report["timeline"].take();

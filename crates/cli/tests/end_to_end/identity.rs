@@ -1032,6 +1032,19 @@ fn a_copied_folder_at_a_new_address_takes_edits_only_once_it_reaches_most_region
     await_probe(&stray, "/readyz/ordered", true);
 }
 
+#[test]
+fn a_disk_from_before_a_new_peer_port_takes_edits_behind_a_cut() {
+    let cluster = Cluster::of(three_regions());
+    cluster.kill(WEST).unwrap();
+    let (mut west, other) = (cluster.node(WEST).unwrap().clone(), cluster.elsewhere(WEST).unwrap());
+    cluster.copy_disk(WEST, &other.data).unwrap();
+    (west.peer, west.data) = (other.peer, other.data);
+    cluster.cut(&[WEST]);
+    let stray = cluster.start_stray(west, cluster.founders(), &[]).unwrap();
+    await_probe(&stray, "/v1/status", true);
+    add_at(&stray.node, "picnic").expect_ok();
+}
+
 /// To the cluster this looks just like a folder that was moved, and to the original like any cut.
 #[test]
 fn limit_sync_all_misses_an_original_that_is_cut_off_until_it_hands_over() {

@@ -89,6 +89,13 @@ pub struct Membership {
     pub has_lost_a_link: Notify,
 }
 
+/// Whether the node's peers or all its clients find `me` where they look for it, and so find no other process.
+fn is_in_place_of(me: &trellis_map::Member, listed: &trellis_map::Member) -> bool {
+    let host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
+    me.peer == listed.peer
+        || host(&me.peer) == host(&listed.peer) && (&me.http, &me.grpc) == (&listed.http, &listed.grpc)
+}
+
 impl Membership {
     pub fn new(
         reception: Arc<Reception>,
@@ -96,7 +103,7 @@ impl Membership {
         files: FilesId,
         Place { node, map, .. }: &Place,
     ) -> (Self, Mailbox) {
-        let has_moved = map.member(*node).is_some_and(|it| it.peer != reception.config().me().peer);
+        let has_moved = map.member(*node).is_some_and(|it| !is_in_place_of(reception.config().me(), it));
         let is_unconfirmed = AtomicBool::new(has_moved && !disk::has_served_on(&folder, files));
         let may_be_foreign = disk::has_served_under_other_secret(&folder, &reception.secret_digest);
         let announced_loss = AtomicU64::new(disk::notices(&folder, map).announced);
