@@ -52,4 +52,4 @@ It sums after 2 edits in half its runs and uses the restored object freely, and 
 
 ## What is left
 
-- Whether the cluster's steps are a start of the folder's goes by the ids' intervals. If both served at once, a counter's own take may be missed.
+- In a cluster that a build of format 4 restored, [a repeat can pass for the folder's own step](bug-import-took-a-repeat-for-the-step.md).

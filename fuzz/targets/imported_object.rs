@@ -5,7 +5,7 @@
 use trellis_fuzz::cluster::{Cluster, SHARD};
 use trellis_fuzz::{door, story};
 use trellis_lattice::import::Migration;
-use trellis_replica::{Foreign, Import, Relation};
+use trellis_replica::{Descent, Foreign, Import, Relation};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Ok((flags, foreign)) = postcard::from_bytes::<(u8, Foreign)>(input) else { return };
@@ -13,6 +13,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let relation = Relation {
         history: 1,
         is_same_history: flag(0),
+        descent: [Descent::Same, Descent::Parent, Descent::Child, Descent::Sibling][usize::from(flags >> 6)],
         is_own_have_exact: flag(1),
         is_their_have_exact: flag(2),
         counts_possible_repeats: flag(3),

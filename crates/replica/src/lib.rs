@@ -49,7 +49,7 @@ pub use feed::{FeedCursor, FeedFrom, FeedPage};
 pub use host::Host;
 pub use host::foreign::Foreign;
 pub use host::import::{Import, Imported};
-pub use host::kinship::Relation;
+pub use host::kinship::{Descent, Relation};
 pub use host::long_objects::CopiedBytes;
 pub use host::notices::{Cause, Notice, Revision};
 pub use host::outbox::{BatchId, Output};

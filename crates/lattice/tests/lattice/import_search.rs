@@ -6,13 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use trellis_lattice::import::{Kinship, Remembered};
+use trellis_lattice::import::{Kinship, Lacked, Remembered};
 use trellis_lattice::list::{self, Edit, Operation};
 use trellis_lattice::{Dot, EditBytes, EditRequest, Object, Origin, Point, Seen, Token, Writer, counter};
 
 use crate::replica::{Entry, Replica, id};
 
 const ITEMS: [&str; 2] = ["milk", "eggs"];
+/// A sum has its highest dot, so later edits leave that as it is.
+const HIGH_ORIGIN: u64 = 3000;
 
 /// A replica, with what the test knows of it.
 #[derive(Clone)]
@@ -63,6 +65,34 @@ impl Copy {
         self.replica.take(&Entry { delta: self.replica.delta(), ..Entry::default() });
     }
 
+    fn kinship(&self, folder: &Self, backup: &Self) -> Kinship {
+        Kinship {
+            own: self.remembered(true, &Seen::NONE),
+            theirs: folder.remembered(true, &Seen::NONE),
+            turn: folder.replica.turn,
+            has_their_turns: folder.replica.turn == 0,
+            has_their_steps: folder.steps.is_empty() || folder.steps == backup.steps,
+            they_have_own_steps: folder.steps.starts_with(&self.steps),
+            may_bequeath: true,
+            ..Kinship::default()
+        }
+    }
+
+    fn import(&mut self, folder: &Self, kinship: Kinship) -> Lacked {
+        let lacked = self.replica.object.lacked_of(&folder.replica.object, &kinship);
+        let retired = if self.replica.have.retirements() > 0 { kinship.own.claimed } else { Seen::default() };
+        self.replica.object.merge(&lacked.delta, &retired).unwrap();
+        self.replica.have.join(self.replica.object.seen(Point::Merged));
+        self.replica.reload();
+        lacked
+    }
+
+    fn expect_all_of(&mut self, folder: &Self) {
+        self.amounts.extend(folder.amounts.clone());
+        self.puts.extend(folder.puts.clone());
+        self.taken.extend(&folder.taken);
+    }
+
     fn remembered(&self, is_exact: bool, claimed: &Seen) -> Remembered {
         let have = &self.replica.have;
         let certain = have.iter().filter(|dot| is_exact || !claimed.has(*dot)).collect();
@@ -107,6 +137,12 @@ impl Run {
         self.requests.extend((by > 0).then_some((self.serial, request)));
     }
 
+    fn remove(&mut self, copy: &mut Copy, item: &'static str) {
+        self.edit(copy, Edit::Remove { item }.encode());
+        copy.take_amounts(item);
+        copy.take_puts(item);
+    }
+
     fn step(&mut self, copy: &mut Copy, operation: Vec<u8>) -> Vec<u8> {
         copy.agree();
         self.serial += 1;
@@ -120,7 +156,7 @@ impl Run {
         if self.r.random_range(0..3) == 0 {
             let seen = copy.replica.frontier().seen;
             copy.replica.take(&Entry { retired: Some(seen), ..Entry::default() });
-            copy.replica.origin.0 += 1;
+            copy.replica.origin.0 = copy.replica.origin.0 % HIGH_ORIGIN + 1;
         }
     }
 
@@ -149,11 +185,7 @@ impl Run {
                     ITEMS.iter().for_each(|item| (copy.take_amounts(item), copy.take_puts(item)).0);
                     copy.claimed.clear();
                 }
-                6 => {
-                    self.edit(copy, Edit::Remove { item }.encode());
-                    copy.take_amounts(item);
-                    copy.take_puts(item);
-                }
+                6 => self.remove(copy, item),
                 7 if is_old => {
                     self.edit(copy, Edit::Set { item, quantity: amount }.encode());
                     copy.take_amounts(item);
@@ -183,7 +215,9 @@ impl Run {
 }
 
 /// Gives how many imports there were, and how many of them were in doubt.
-fn search(seed: u64) -> (u32, u32) {
+///
+/// In an odd run the first origin is the highest, and folders end with removes that no other has.
+fn search(seed: u64, is_odd: bool) -> (u32, u32) {
     let mut r = SmallRng::seed_from_u64(seed);
     let (is_counter, has_claims, has_decreases) =
         (r.random_bool(0.3), r.random_bool(0.3), r.random_bool(0.3));
@@ -200,7 +234,8 @@ fn search(seed: u64) -> (u32, u32) {
         has_claims,
         has_decreases,
     };
-    let replica = Replica::new(if is_counter { counter::KIND } else { list::KIND }, 2);
+    let first_origin = if is_odd { HIGH_ORIGIN + 2 } else { 2 };
+    let replica = Replica::new(if is_counter { counter::KIND } else { list::KIND }, first_origin);
     let (amounts, taken, claimed, steps, puts) = Default::default();
     let (mut old, mut folders) = (Copy { replica, amounts, taken, claimed, steps, puts }, Vec::new());
     let (backup_at, mut live) = (run.r.random_range(0..4), old.clone());
@@ -213,10 +248,14 @@ fn search(seed: u64) -> (u32, u32) {
             folders.push(old.clone());
         }
     }
+    let (is_plain, mut backups) = (!has_claims && !has_decreases, Vec::new());
     let (requests, has_outcomes) = (run.requests.clone(), run.r.random_bool(0.7));
     for (at, folder) in folders.iter_mut().enumerate() {
         folder.replica.origin = Origin(500 + at as u64);
         (0..run.r.random_range(0..3)).for_each(|_| run.add(folder, ITEMS[0], 7));
+        if is_odd && is_plain && !is_counter && run.r.random_bool(0.4) {
+            run.remove(folder, ITEMS[at % 2]);
+        }
     }
     (live.replica.origin, live.replica.old_ids_before) = (Origin(1000), u64::MAX);
     // A backup of format 4 may claim any edit of its cluster.
@@ -242,26 +281,17 @@ fn search(seed: u64) -> (u32, u32) {
         let folder = &folders[at];
         let kinship = Kinship {
             own: live.remembered(is_exact, &wrongly_claimed),
-            theirs: folder.remembered(true, &Seen::NONE),
-            turn: folder.replica.turn,
-            has_their_turns: folder.replica.turn == 0,
-            has_their_steps: folder.steps.is_empty() || folder.steps == backup.steps,
-            they_have_own_steps: folder.steps.starts_with(&live.steps),
-            may_bequeath: true,
             won: folder
                 .claimed
                 .iter()
                 .filter(|_| has_outcomes)
                 .map(|(item, it)| (item.as_bytes().to_vec(), it.0))
                 .collect(),
-            ..Kinship::default()
+            ..live.kinship(folder, &backup)
         };
-        let lacked = live.replica.object.lacked_of(&folder.replica.object, &kinship);
         let before = live.replica.shown();
-        let retired = if live.replica.have.retirements() > 0 { kinship.own.claimed } else { Seen::default() };
-        live.replica.object.merge(&lacked.delta, &retired).unwrap();
-        live.replica.have.join(live.replica.object.seen(Point::Merged));
-        live.replica.reload();
+        backups.push(live.clone());
+        let lacked = live.import(folder, kinship);
         let is_withheld = |item: &str| lacked.withheld.iter().any(|it| it == item.as_bytes());
         for item in ITEMS {
             let is_unchanged = before.quantity(item) == live.replica.shown().quantity(item);
@@ -283,7 +313,7 @@ fn search(seed: u64) -> (u32, u32) {
         }
         if lacked.doubt.is_some() {
             let is_needless = is_idle && is_exact && unsure.is_empty() && at + 1 == folders.len();
-            assert!(!is_needless, "seed {seed}: a needless doubt");
+            assert!(!is_needless || is_odd, "seed {seed}: a needless doubt");
             (doubts, doubted) =
                 (doubts + 1, doubted.max(Some(folder.replica.turn).filter(|it| Some(*it) > resolved)));
             continue;
@@ -297,9 +327,7 @@ fn search(seed: u64) -> (u32, u32) {
             "seed {seed}: a second run brings more"
         );
 
-        live.amounts.extend(folder.amounts.clone());
-        live.puts.extend(folder.puts.clone());
-        live.taken.extend(&folder.taken);
+        live.expect_all_of(folder);
         for (item, (_, seen)) in &folder.claimed {
             let all = folder.amounts.iter().filter(|it| it.1.0 == *item).map(|it| it.0);
             won.extend(
@@ -318,7 +346,33 @@ fn search(seed: u64) -> (u32, u32) {
 
         check(seed, &live, &backup, &won, &unsure, has_decreases);
     }
+    if is_plain && is_exact && doubts == 0 {
+        backups.push(live.clone());
+        restore_again(seed, run, &backups, live, &folders);
+    }
     (turns.len() as u32, doubts)
+}
+
+/// The second cluster is restored too, from before or after any of its imports, and gets the folders of both.
+fn restore_again(seed: u64, run: &mut Run, backups: &[Copy], mut second: Copy, first: &[Copy]) {
+    let backup = backups.choose(&mut run.r).unwrap();
+    run.go_on(&mut second, 12, false, false);
+    let mut third = backup.clone();
+    third.replica.origin = Origin(2000);
+    let mut folders = Vec::from_iter(first.iter().filter(|_| run.r.random_bool(0.3)).map(|it| (0, it)));
+    folders.push((1, &second));
+    folders.shuffle(&mut run.r);
+    for (history, folder) in folders {
+        if run.r.random_bool(0.5) {
+            run.go_on(&mut third, 12, false, false);
+        }
+        let kinship = Kinship { history, ..third.kinship(folder, backup) };
+        if third.import(folder, kinship).doubt.is_some() {
+            return;
+        }
+        third.expect_all_of(folder);
+        check(seed, &third, backup, &BTreeSet::new(), &BTreeSet::new(), false);
+    }
 }
 
 fn check(
@@ -354,6 +408,16 @@ fn check(
 fn every_edit_counts_once_or_was_taken_or_the_import_is_in_doubt() {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let seeds = number("FIRST_SEED", 0)..number("FIRST_SEED", 0) + number("IMPORT_SEEDS", 3000);
-    let (imports, doubts) = seeds.map(search).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-    assert!(doubts < imports / 5, "{doubts} of {imports} imports are in doubt");
+    for is_odd in [false, true] {
+        let results = seeds.clone().map(|seed| search(seed, is_odd));
+        let (imports, doubts) = results.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        assert!(doubts < imports / 5, "{doubts} of {imports} imports are in doubt");
+    }
+}
+
+#[test]
+fn seeds_that_once_miscounted() {
+    for seed in [4886, 4935, 7349, 12_811, 12_924, 16_167, 19_944] {
+        [false, true].into_iter().for_each(|is_odd| _ = search(seed, is_odd));
+    }
 }

@@ -288,7 +288,7 @@ impl Founding {
                 let unspoken = self.unspoken.take().filter(|(owner, _)| *owner == key);
                 let unspoken = unspoken.map(|(_, dots)| Unspoken { dots, ..Unspoken::default() });
                 self.deadlines.extend(object.deadline().map(|it| (it, key.clone())));
-                let head = Head { index: self.index, indexed_turn: head.turn, ..head };
+                let head = head.restored(self.index);
                 let mut value = Vec::new();
                 encode_row_front(&head, object.seen(Point::Merged), unspoken.as_ref(), &mut value);
                 value.extend_from_slice(encoded);

@@ -20,6 +20,7 @@ use crate::store::{Store, Table};
 use crate::{Fingerprint, Frontier, IdTimes, Outcome, ShardId};
 
 const WRITTEN: &str = "the store returns what was written to it";
+const MAX_STEPS: usize = 4096;
 
 /// An object as a folder has it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,13 +38,15 @@ pub struct Foreign {
     pub(super) last_release: u64,
     /// Of the ids that may have run. Beyond its last step or the present it has no others, since new ids come from there.
     pub(super) id_times: IdTimes,
+    /// The positions and stamps of its latest steps, as far as the folder still has those outcomes.
+    pub(super) steps: Vec<(u64, u64)>,
 }
 
 impl Foreign {
     /// About how many it takes to send.
     pub fn bytes(&self) -> usize {
         let own = self.key.as_bytes().len() + self.object.len() + self.memory.dots() * size_of::<Dot>();
-        size_of::<Head>() + own + self.logged.as_ref().map_or(0, |it| it.bytes())
+        size_of::<Head>() + size_of_val(&*self.steps) + own + self.logged.as_ref().map_or(0, |it| it.bytes())
     }
 }
 
@@ -241,6 +244,7 @@ impl<O: Object> Reading<O> {
             won,
             last_release,
             id_times,
+            steps: recent.iter().take(MAX_STEPS).map(|it| (it.position, it.stamp)).collect(),
         })
     }
 }

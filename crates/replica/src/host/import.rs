@@ -10,11 +10,12 @@ use trellis_lattice::{Malformed, Object, Point, Seen, seen_of_delta};
 
 use super::Host;
 use super::foreign::Foreign;
-use super::kinship::{Memory, Relation};
+use super::kinship::{Descent, Memory, Relation};
 use crate::disk::record::Record;
 use crate::object::task::{Caller, Task};
 use crate::object::visit::Visit;
 use crate::order::lookup::Barrier;
+use crate::repair::lineage::lineage_of;
 use crate::spread::fetch::{Body, Echo, Fetched};
 use crate::{BatchId, Refusal, ShardId, Ticket, Token};
 
@@ -103,15 +104,21 @@ impl<O: Object> Visit<'_, O> {
         let own = &self.slot.head;
         let compare = |foreign: &Foreign, other: &O| {
             let kinship = self.kinship(foreign, *relation);
-            let lacks_erase = !kinship.has_their_steps && own.erased < foreign.head.erased.min(own.position);
-            (self.slot.object.lacked_of(other, &kinship), lacks_erase)
+            let lacked = self.slot.object.lacked_of(other, &kinship);
+            // The text of a row that an import takes stays on the disk.
+            let may_have_text = own.erased < own.position || !lacked.taken.is_empty();
+            (lacked, !kinship.has_their_steps && own.erased < foreign.head.erased && may_have_text)
         };
         let (mut result, mut other) = (compare(foreign, &import.object), &import.object);
         // An entry that was only logged may have been replaced. Whoever has a later turn of that history knows better.
         let is_log_outdated = relation.is_same_history || result.0.is_outdated;
+        // Steps since a restore or a new lineage are not of that history.
+        let has_parted =
+            relation.descent != Descent::Same || lineage_of(own.turn) > lineage_of(foreign.head.turn);
+        let shared = if has_parted { own.lineage_position } else { own.position };
         if let (Some(logged), Some(object)) = (&foreign.logged, &import.logged)
             && !is_log_outdated
-            && (own.position <= foreign.head.position || own.stamp < logged.head.stamp)
+            && (shared <= foreign.head.position || own.stamp < logged.head.stamp)
         {
             (result, other) = (compare(logged, object), object);
         }

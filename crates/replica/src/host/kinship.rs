@@ -49,6 +49,18 @@ impl Memory {
     }
 }
 
+/// What the folder's cluster is to the live one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Descent {
+    Same,
+    /// The live one was restored from a backup of it.
+    Parent,
+    Child,
+    /// Both were restored from backups of one cluster.
+    Sibling,
+    Unknown,
+}
+
 /// What the maps of the folder and of the cluster say of one shard of each.
 #[derive(Clone, Copy, Debug)]
 pub struct Relation {
@@ -56,6 +68,7 @@ pub struct Relation {
     pub history: u64,
     /// The live shard has that history.
     pub is_same_history: bool,
+    pub descent: Descent,
     /// Whether each shard's `have` claims no edit of the other that an object lacks. After some restores it does.
     pub is_own_have_exact: bool,
     pub is_their_have_exact: bool,
@@ -69,12 +82,13 @@ impl Relation {
         let theirs = &foreign.head;
         let is_one_sequence = self.is_same_history && lineage_of(own.turn) == lineage_of(theirs.turn);
         let has_their_turns = theirs.turn == 0 || is_one_sequence && theirs.turn <= own.turn;
-        // The live object's own steps come after the last of a folder that has stopped, and so do their ids.
-        let is_earlier = own.position < theirs.position
-            && own.stamp < theirs.stamp
-            && theirs.used_ids.may_include_newest_of(&own.used_ids);
+        let is_earlier = own.position < theirs.position && self.has_folder_taken_steps_of(own, foreign);
         let is_level = (own.position, own.stamp) == (theirs.position, theirs.stamp);
-        let is_later = theirs.position < own.position && own.used_ids.surely_includes(&theirs.used_ids);
+        // After a restore, a repeat runs under the same id on another state. A restore by format 4 left no mark to tell by.
+        let is_unmarked = !self.is_own_have_exact && own.restored_position() == 0;
+        let is_later = theirs.position < own.position
+            && own.used_ids.surely_includes(&theirs.used_ids)
+            && (self.descent == Descent::Same || is_unmarked || theirs.position <= own.restored_position());
         let they_have_own_steps = own.position == 0 || is_level || is_earlier;
         Kinship {
             own: memory.remembered(self.is_own_have_exact),
@@ -91,36 +105,83 @@ impl Relation {
             counts_possible_repeats: self.counts_possible_repeats,
         }
     }
+
+    /// Both clusters may have served at once, so that the folder's last step is the later says nothing by itself.
+    fn has_folder_taken_steps_of(self, own: &Head, foreign: &Foreign) -> bool {
+        let theirs = &foreign.head;
+        if own.stamp >= theirs.stamp || !theirs.used_ids.may_include_newest_of(&own.used_ids) {
+            return false;
+        }
+        match (foreign.steps.iter().find(|(position, _)| *position == own.position), self.descent) {
+            (Some((_, stamp)), _) => *stamp == own.stamp,
+            // It has one majority at a time.
+            (None, Descent::Same) => true,
+            (None, Descent::Parent) => own.position <= own.restored_position(),
+            (None, Descent::Child) => own.position <= theirs.restored_position(),
+            (None, Descent::Sibling) => {
+                own.position <= own.restored_position().min(theirs.restored_position())
+            }
+            (None, Descent::Unknown) => false,
+        }
+    }
 }
 
-#[test]
-#[should_panic(expected = "passes for one of the folder's")]
-fn known_issue_an_import_overlooks_a_take_from_while_both_histories_served() {
-    let head = |times: &[u64]| {
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn head(ids: &[u64], delay: u64) -> Head {
         let mut head = Head::default();
-        times
-            .iter()
-            .for_each(|it| head.advance(crate::RequestId((u128::from(*it) << 80).to_be_bytes()), *it * 1000));
+        ids.iter().for_each(|it| {
+            head.advance(crate::RequestId((u128::from(*it) << 80).to_be_bytes()), (it + delay) * 1000)
+        });
         head
-    };
-    let foreign = Foreign {
-        key: Key::new(trellis_lattice::counter::KIND, "points"),
-        object: Vec::new(),
-        logged: None,
-        head: head(&[10, 20, 1000, 2000, 3000]),
-        memory: Memory::default(),
-        won: Vec::new(),
-        last_release: 0,
-        id_times: Default::default(),
-    };
-    let relation = Relation {
-        history: 1,
-        is_same_history: false,
-        is_own_have_exact: true,
-        is_their_have_exact: true,
-        migration: Migration::Same,
-        counts_possible_repeats: false,
-    };
-    let kinship = relation.kinship(&head(&[15]), Memory::default(), &foreign, FORMAT_5);
-    assert!(!kinship.they_have_own_steps, "the cluster's own step passes for one of the folder's");
+    }
+
+    fn kinship(own: &Head, theirs: &[u64], descent: Descent, has_record: bool, is_exact: bool) -> Kinship {
+        let foreign = Foreign {
+            key: Key::new(trellis_lattice::counter::KIND, "points"),
+            object: Vec::new(),
+            logged: None,
+            head: head(theirs, 0),
+            memory: Memory::default(),
+            won: Vec::new(),
+            last_release: 0,
+            id_times: Default::default(),
+            steps: (1..).zip(theirs.iter().map(|it| it * 1000)).filter(|_| has_record).collect(),
+        };
+        let relation = Relation {
+            history: 1,
+            is_same_history: false,
+            descent,
+            is_own_have_exact: is_exact,
+            is_their_have_exact: true,
+            migration: Migration::Same,
+            counts_possible_repeats: false,
+        };
+        relation.kinship(own, Memory::default(), &foreign, FORMAT_5)
+    }
+
+    #[test]
+    fn steps_pass_for_shared_only_by_the_folders_record_or_by_the_restore() {
+        for has_record in [true, false] {
+            for descent in [Descent::Parent, Descent::Child, Descent::Sibling, Descent::Unknown] {
+                let are_shared = |own| {
+                    kinship(&own, &[10, 20, 1000, 2000, 3000], descent, has_record, true).they_have_own_steps
+                };
+                assert!(!are_shared(head(&[15], 0)), "{descent:?}");
+                let is_known = has_record || descent == Descent::Parent;
+                assert_eq!(are_shared(head(&[10], 0).restored(1)), is_known, "{descent:?}");
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "after a restore by format 4")]
+    fn known_issue_a_repeat_passes_for_the_folders_step() {
+        let passes =
+            |is_exact| kinship(&head(&[10, 20], 500), &[10], Descent::Parent, true, is_exact).has_their_steps;
+        assert!(!passes(true));
+        assert!(!passes(false), "after a restore by format 4");
+    }
 }

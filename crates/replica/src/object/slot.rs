@@ -19,6 +19,7 @@ use crate::host::context::Context;
 use crate::host::long_objects::{LONG_OBJECT_BYTES, Size};
 use crate::object::task::Caller;
 use crate::order::entry::EarlyEntries;
+use crate::repair::lineage::lineage_of;
 use crate::spread::backlog::BacklogJobs;
 use crate::spread::doubt::SoughtCopies;
 use crate::spread::edit::Edit;
@@ -45,7 +46,7 @@ pub struct Head {
     /// Some replica may have dropped the outcomes of these ids: the source of this copy, or one that has called such an id
     /// expired. Replicas may differ in it.
     pub forgotten: IdTimes,
-    /// Its position when its [lineage](crate::repair::lineage) began.
+    /// Its position when its [lineage](crate::repair::lineage) began. In the first lineage, when it was last restored.
     pub lineage_position: u64,
     /// The position of its last [erase](crate::erasures), or 0.
     pub erased: u64,
@@ -55,6 +56,17 @@ impl Head {
     /// `index` is 0 until the log has the first turn. An object that has no edits would pass for untouched meanwhile.
     pub fn least_index(&self) -> u64 {
         self.index.max(self.turn.min(1))
+    }
+
+    /// As a restored shard has it, whose log starts at `index`.
+    pub fn restored(self, index: u64) -> Self {
+        let lineage_position = if lineage_of(self.turn) == 0 { self.position } else { self.lineage_position };
+        Self { index, indexed_turn: self.turn, lineage_position, ..self }
+    }
+
+    /// So many of its steps at least came from a backup.
+    pub fn restored_position(&self) -> u64 {
+        if lineage_of(self.turn) == 0 { self.lineage_position } else { 0 }
     }
 
     /// Counts a step.

@@ -49,6 +49,7 @@ impl World {
         let relation = Relation {
             history: 0,
             is_same_history: false,
+            descent: trellis_replica::Descent::Parent,
             is_own_have_exact: backup_format >= FORMAT_5,
             is_their_have_exact: true,
             migration: Migration::Same,

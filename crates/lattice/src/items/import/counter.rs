@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::migrated::portable;
-use super::{Draft, Pair, is_of_sum};
+use super::{Draft, Pair, is_imported, is_of_sum};
 use crate::counter::ITEM;
 use crate::import::{Doubt, Lacked};
 use crate::items::count::Fate;
@@ -20,20 +20,29 @@ impl<'a> Pair<'a> {
         let (own, theirs) = (self.own.items.judged(ITEM), self.theirs.items.judged(ITEM));
         let has_new_steps = !self.kinship.has_their_steps && self.has_later_turns();
         let key = |side: &super::Side, row: &Row| (side.name(row.dot), row.amount);
-        let live_sum = own.iter().find(|it| is_of_sum(&it.0)).map(|it| key(&self.own, &it.0));
+        // Two sums of different edits may have one dot, and come to the same.
+        let live_sum = own.iter().find(|it| is_of_sum(&it.0) && self.has_collected_only_theirs());
+        let live_sum = live_sum.map(|it| key(&self.own, &it.0));
         let is_new_sum = |it: &(Row, Fate)| {
             it.1 == Fate::Counts && is_of_sum(&it.0) && Some(key(&self.theirs, &it.0)) != live_sum
         };
         let has_new_sum = theirs.iter().any(is_new_sum) && self.has_summed_news();
+        let strangers = self.foreign_stand_ins(&own, &theirs);
         let (needs_correction, migrated) =
-            (has_new_steps || has_new_sum, self.match_migrated(&own, &theirs)?);
+            (has_new_steps || has_new_sum || strangers.only_there, self.match_migrated(&own, &theirs)?);
+        if needs_correction && strangers.only_here || self.have_imported_apart() {
+            return Err(Doubt::Steps);
+        }
 
         let (mut draft, mut edits) = (Draft::new(self), 0);
-        let live_ids = own.iter().map(|it| it.0.id).collect();
+        let (live_ids, had_ids) = (own.iter().map(|it| it.0.id).collect(), self.ids_had(&theirs));
         for &(row, fate) in theirs.iter().filter(|it| !is_of_sum(&it.0)) {
             // A spent row comes only so that its repeat is recognised. The correction takes it back.
             let (stands, is_here) = (fate != Fate::Spent, migrated.is_some() && row.id == EditId::NONE);
-            if !is_here && (stands || needs_correction) && self.is_to_come(&row, stands, &live_ids)? {
+            if !is_here
+                && (stands || needs_correction)
+                && self.is_to_come(&row, stands, &live_ids, &had_ids)?
+            {
                 for part in portable(ITEM, self.theirs.name(row.dot), row)? {
                     draft.bring(ITEM, part, [].into_iter(), [].into_iter())?;
                 }
@@ -68,8 +77,9 @@ impl<'a> Pair<'a> {
 
     /// A reset would have taken all that the two had in common. It leaves no trace once those origins are retired.
     fn has_no_own_reset(&self, own: &[(Row, Fate)]) -> bool {
-        let is_shared =
-            |it: &(Row, Fate)| it.1 == Fate::Counts && self.theirs.is_certain_of(self.own.name(it.0.dot));
+        let is_shared = |it: &(Row, Fate)| {
+            it.1 == Fate::Counts && !is_imported(&it.0) && self.theirs.is_certain_of(self.own.name(it.0.dot))
+        };
         self.own.has_never_bought()
             || self.own.certain.get(self.marker.origin) == 0 && own.iter().any(is_shared)
     }

@@ -3,10 +3,9 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use super::Pair;
 use super::side::LONG_AGO;
+use super::stand_ins::made_id;
 use crate::import::Doubt;
 use crate::items::Items;
 use crate::items::binding::{NewBinding, Notes, Order};
@@ -116,8 +115,7 @@ impl<'a> Draft<'a> {
     pub fn make(&mut self, item: &'a [u8], row: Row<'a>, saw: &Seen, names: &[EditId]) -> EditId {
         self.made.number += 1;
         self.seen.add(self.made);
-        let id = EditId::hashed(xxh3_64_with_seed(&self.made.number.to_le_bytes(), self.made.origin.0));
-        let id = if row.id == EditId::NONE { id } else { row.id };
+        let id = if row.id == EditId::NONE { made_id(self.made) } else { row.id };
         let binding = NewBinding::new(saw.iter(), names.iter().copied(), [].into_iter(), Order::default());
         self.piles.entry(item).or_default().push((Row { dot: self.made, id, age: LONG_AGO, ..row }, binding));
         id

@@ -11,6 +11,7 @@
 //! - [`side`] says whether a copy has had an edit, and [`draft`] builds the delta;
 //! - [`list`] and [`counter`] make the rows, and [`takers`] the removals among them;
 //! - [`bequest`] brings what recognises the repeats of dropped edits, and [`repeats`] finds those that both have dropped;
+//! - [`stand_ins`] tells the rows that earlier imports have made;
 //! - [`marks`] keeps one copy from undoing the doubt of another;
 //! - [`migrated`] keeps the items of two migrations apart.
 
@@ -22,6 +23,7 @@ mod marks;
 mod migrated;
 mod repeats;
 mod side;
+mod stand_ins;
 mod takers;
 
 use std::cell::OnceCell;
@@ -145,13 +147,19 @@ impl<'a> Pair<'a> {
     /// Whether a row of the other copy is to come. One that `stands` there would count, and any other only names its id.
     ///
     /// `live_ids` are those of its item's live rows.
-    fn is_to_come(&self, row: &Row, stands: bool, live_ids: &BTreeSet<EditId>) -> Result<bool, Doubt> {
+    fn is_to_come(
+        &self,
+        row: &Row,
+        stands: bool,
+        live_ids: &BTreeSet<EditId>,
+        had_ids: &BTreeSet<EditId>,
+    ) -> Result<bool, Doubt> {
         let has_twin = row.id > EditId::SUM && live_ids.contains(&row.id);
         match self.own.has_had(self.theirs.name(row.dot), row) {
             Had::Unknown if stands && !has_twin => Err(Doubt::Forgotten),
             Had::Unknown | Had::Yes => Ok(false),
             Had::No if has_twin => Ok(true),
-            Had::No if self.own.has_dropped_edit_of(row) => Ok(false),
+            Had::No if self.own.has_dropped_edit_of(row) || had_ids.contains(&row.id) => Ok(false),
             Had::No if self.is_old_repeat(row) => Ok(false),
             // A migration forgets every id so far. What it may hold of this item is judged by its amount.
             Had::No if stands && !self.are_migrated_apart() => {
@@ -161,12 +169,19 @@ impl<'a> Pair<'a> {
         }
     }
 
+    /// The ids of those rows of the other copy that the live object has had.
+    fn ids_had(&self, theirs: &[(Row, Fate)]) -> BTreeSet<EditId> {
+        let had = theirs.iter().filter(|it| self.own.is_certain_of(self.theirs.name(it.0.dot)));
+        had.map(|it| it.0.id).filter(|id| *id > EditId::SUM).collect()
+    }
+
     /// For the rows of one item, if the other copy's sum is to come. A live edit, taken or not, may repeat one that is in it.
     fn check_repeats_in_their_sum(&self, own: &[(Row, Fate)], theirs: &[(Row, Fate)]) -> Result<(), Doubt> {
-        let is_beside_a_sum = own.iter().any(|it| is_of_sum(&it.0))
+        let may_be_gone = (own.iter().any(|it| is_of_sum(&it.0))
+            || !self.repeats().are_all_rows_of(&self.own))
             && !self.are_migrated_apart()
             && self.has_nothing_in_common();
-        self.doubt_repeat_if(is_beside_a_sum && !self.repeats().is_empty())?;
+        self.doubt_repeat_if(may_be_gone && !self.repeats().is_empty())?;
         let ids = BTreeSet::from_iter(theirs.iter().map(|it| it.0.id));
         let is_own = |row: &&Row| {
             row.kind.has_amount()

@@ -58,6 +58,10 @@ impl Repeats {
             || self.possible.contains(&Ids::mark_of(row.id))
     }
 
+    pub fn are_all_rows_of(&self, side: &Side) -> bool {
+        self.certain.iter().all(|id| side.items.has_row_with(*id))
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.is_open && !self.is_open_to_unlisted && self.certain.is_empty() && self.possible.is_empty()
     }

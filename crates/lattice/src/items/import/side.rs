@@ -123,8 +123,7 @@ impl<'a> Side<'a> {
 
     /// Whether it has surely had no checkout, reset or erase that took anything.
     pub fn has_never_bought(&self) -> bool {
-        let Items { seen, .. } = self.items;
-        self.items.settled().bought.is_empty() && !self.items.is_erasing() && seen.merged.retirements() == 0
+        self.items.settled().bought.is_empty() && !self.items.is_erasing() && self.has_every_row()
     }
 
     pub fn has_dropped_edit_of(&self, row: &Row) -> bool {

@@ -1,10 +1,9 @@
-//! Which edits the other history's claim has won. No row says so, and its outcome has only the quantity.
+//! What the other history's claim keeps out of an import, and takes back from an earlier one.
 
 use std::collections::BTreeSet;
 
 use super::{Item, Judged, Place, Sums, place, stands};
 use crate::items::count::{self, Fate};
-use crate::items::import::side::Side;
 use crate::items::import::{Pair, is_imported, is_of_sum};
 use crate::items::row::{Kind, Row};
 
@@ -71,8 +70,8 @@ impl Item<'_> {
         let Pair { own, marker, .. } = self.pair;
         let was_withheld = self.won.is_none() && self.pair.first_left_out().is_some();
         // A collection empties a set's binding, which would tell.
-        let may_have_come =
-            is_imported(row) || row.kind == Kind::Set && row.binding.is_empty() && !self.is_held_here;
+        let may_be_emptied = row.kind == Kind::Set && row.binding.is_empty() && !own.has_every_row();
+        let may_have_come = is_imported(row) || may_be_emptied && !self.is_held_here;
         may_have_come && own.certain.get(marker.origin) > 0 && (self.pair.has_later_turns() || was_withheld)
     }
 
@@ -89,36 +88,6 @@ impl Item<'_> {
     }
 }
 
-fn amounts<'a>(rows: &'a Judged) -> impl Iterator<Item = &'a Row<'a>> {
+pub(super) fn amounts<'a>(rows: &'a Judged) -> impl Iterator<Item = &'a Row<'a>> {
     rows.iter().filter(|it| it.1 == Fate::Counts && it.0.kind.has_amount()).map(|it| &it.0)
-}
-
-/// The rows that a claim has won, if that is certain. It is not once any that it may have seen were removed or dropped,
-/// since later adds may come to the same quantity.
-pub(super) fn rows_won(side: &Side, rows: &Judged, quantity: Option<i64>) -> Option<BTreeSet<Place>> {
-    let is_seen =
-        |row: &Row| side.items.seen.agreed.has(row.dot) && !side.items.settled().bought.has(row.dot);
-    let is_removed =
-        |(row, fate): &(Row, Fate)| *fate == Fate::Spent && row.kind.has_amount() && is_seen(row);
-    if !side.has_every_row() || rows.iter().any(is_removed) {
-        return None;
-    }
-    let line = Vec::from_iter(amounts(rows).filter(|row| is_seen(row)));
-    match line[..] {
-        [only] => Some([place(only)].into()),
-        _ => first_rows_worth(line, quantity?),
-    }
-}
-
-/// The longest start of the replay that comes to the quantity. Later edits go after those.
-///
-/// What lies between two such starts comes to nothing. But its decreases would not count without what they saw.
-fn first_rows_worth(mut line: Vec<&Row>, quantity: i64) -> Option<BTreeSet<Place>> {
-    line.sort_by_key(|row| (count::slot(row.place, row.amount), row.dot));
-    let totals = line.iter().scan(0i64, |total, row| {
-        *total = total.saturating_add(row.amount).max(0);
-        Some(*total)
-    });
-    let (_, count) = totals.zip(1..).filter(|(total, _)| *total == quantity).last()?;
-    Some(line[..count].iter().map(|row| place(row)).collect())
 }

@@ -4,14 +4,16 @@
 //! A claim cannot come, since the cluster may have given its item to another. So the edits that it took come as taken too.
 
 mod claim;
+mod won;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::bequest::is_bequest;
 use super::migrated::portable;
 use super::side::Had;
+use super::stand_ins::is_stand_in;
 use super::takers::{Taker, takers};
-use super::{Draft, Pair, is_of_sum};
+use super::{Draft, Pair, is_imported, is_of_sum};
 use crate::import::{Claimed, Doubt, Lacked};
 use crate::items::binding::Binding;
 use crate::items::carry::is_carried;
@@ -71,6 +73,9 @@ impl<'a> Pair<'a> {
         if !self.kinship.has_their_steps && self.has_later_turns() && self.theirs.has_waiting_mask() {
             return Err(Doubt::Carried);
         }
+        if self.have_imported_apart() {
+            return Err(Doubt::Sum);
+        }
         let mut names = BTreeSet::new();
         for items in [self.own.items, self.theirs.items] {
             items
@@ -128,13 +133,18 @@ impl<'a> Item<'a> {
         let is_claimed = claimed != Claimed::No && !pair.kinship.has_their_steps && !pair.is_outdated();
         let has_their_sum = theirs.iter().any(|it| stands(it) && is_of_sum(&it.0));
         let quantity = || pair.kinship.won.iter().find(|it| it.0 == name).map(|it| it.1);
-        let won = is_claimed.then(|| claim::rows_won(&pair.theirs, &theirs, quantity())).flatten();
+        let won = is_claimed.then(|| {
+            let imported = own.iter().filter(|it| is_imported(&it.0));
+            let imported = BTreeSet::from_iter(imported.map(|it| pair.own.edit_name(it.0.dot)));
+            let is_own = |name: Dot| pair.own.is_certain_of(name) && !imported.contains(&name);
+            won::rows_won(&pair.theirs, &theirs, quantity(), |row| is_own(pair.theirs.edit_name(row.dot)))
+        });
         let is_same_claim = claimed == Claimed::HereToo && !pair.kinship.may_have_released;
         let is_claimed = is_claimed && (!is_same_claim || !pair.kinship.they_have_own_steps);
         let mut item = Self {
             is_withheld: false,
             is_held_here: claimed == Claimed::HereToo,
-            won: won.filter(|_| is_claimed),
+            won: won.flatten().filter(|_| is_claimed),
             pair,
             name,
             own,
@@ -153,6 +163,15 @@ impl<'a> Item<'a> {
             () if item.is_earlier_state() => Sums::Later,
             () => return Err(Doubt::Sum),
         };
+        let strangers = pair.foreign_stand_ins(&item.own, &item.theirs);
+        let is_new_taker =
+            |(row, _): &(Row, Fate)| is_taker(row) && !pair.own.is_certain_of(pair.theirs.name(row.dot));
+        let may_take = pair.has_later_turns() || item.theirs.iter().any(is_new_taker);
+        if strangers.only_here && (may_take || strangers.only_there)
+            || strangers.only_there && !item.is_earlier_state()
+        {
+            return Err(Doubt::Sum);
+        }
         Ok(item)
     }
 
@@ -227,7 +246,12 @@ impl<'a> Item<'a> {
     fn choose_live_rows(&mut self) -> Result<(), Doubt> {
         let unclaimed = self.is_claimed.then(|| self.rows_to_take(false)).transpose()?;
         self.taken = self.rows_to_take(self.is_claimed)?;
-        self.is_withheld = unclaimed.is_some_and(|it| self.must_be_withheld(it != self.taken))
+        let may_take_own = |unclaimed: &BTreeSet<Place>| {
+            let mut own = self.own.iter().filter(|it| !is_imported(&it.0)).map(|it| place(&it.0));
+            own.any(|it| self.taken.contains(&it) && !unclaimed.contains(&it))
+        };
+        self.is_withheld = unclaimed
+            .is_some_and(|it| self.must_be_withheld(it != self.taken) || may_take_own(&it))
             || self.may_lack_released_edits();
         if self.is_withheld {
             self.decreases.clear();
@@ -286,6 +310,7 @@ impl<'a> Item<'a> {
         let live_removals =
             Vec::from_iter(self.own.iter().map(|it| it.0).filter(|row| row.kind.is_removal()));
         let live_ids: BTreeSet<_> = self.own.iter().map(|it| it.0.id).collect();
+        let had_ids = self.pair.ids_had(&self.theirs);
         let covers = |by: &Row, row: &Row| theirs.items.context().covers(by.binding, row);
         let sees_sum = |row: &Row| {
             row.binding.names().any(|id| id == EditId::SUM) || their_sum.iter().any(|it| covers(row, &it.0))
@@ -312,11 +337,14 @@ impl<'a> Item<'a> {
             let is_summed = row.is_spent && self.may_be_summed(&row);
             if is_here
                 || is_summed
-                || !self.pair.is_to_come(&row, row.kind.can_stand() && !is_taken, &live_ids)?
+                || !self.pair.is_to_come(&row, row.kind.can_stand() && !is_taken, &live_ids, &had_ids)?
             {
                 continue;
             }
             if matches!(row.kind, Kind::Set | Kind::Remove) && !is_withheld && self.cuts_into_live_sum(&row) {
+                return Err(Doubt::Sum);
+            }
+            if is_taker(&row) && !is_withheld && self.may_miss_a_stand_in() {
                 return Err(Doubt::Sum);
             }
             let migrated = self.migrated.filter(|_| their_migrated.is_some_and(|it| covers(&row, &it.0)));
@@ -357,6 +385,18 @@ impl<'a> Item<'a> {
         self.sums == Sums::Known
             && self.own.iter().any(|it| stands(it) && is_of_sum(&it.0))
             && sealed.any(|dot| !saw.has(own.name(dot)))
+    }
+
+    /// Whether an earlier import has brought as a sum what the other copy may have in rows, which its edits then name.
+    fn may_miss_a_stand_in(&self) -> bool {
+        let total = |rows: &Judged, is_part: fn(&Row) -> bool| {
+            let parts = rows.iter().filter(|it| is_part(&it.0));
+            parts.map(|it| it.0.amount).reduce(i64::saturating_add)
+        };
+        let standing = Vec::from_iter(self.own.iter().copied().filter(stands));
+        let theirs = total(&self.theirs, |row| is_of_sum(row) && sum::is_subtotal(row) || is_stand_in(row));
+        matches!(self.sums, Sums::Alike | Sums::Known)
+            && total(&standing, is_stand_in).is_some_and(|own| Some(own) != theirs)
     }
 
     /// Gives the ids of the rows that stand in for the other copy's sum.
@@ -400,6 +440,10 @@ impl<'a> Item<'a> {
 
 fn stands((row, fate): &(Row, Fate)) -> bool {
     *fate != Fate::Spent && row.kind != Kind::Seal
+}
+
+fn is_taker(row: &Row) -> bool {
+    matches!(row.kind, Kind::Set | Kind::Remove | Kind::Decrease)
 }
 
 fn place(row: &Row) -> Place {
