@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -41,6 +41,7 @@ pub fn run(args: &ReceiptsArgs) -> Result<()> {
         args.cursor.is_none() || !output.metadata()?.file_type().is_socket(),
         "standard output is a socket, so nothing tells when the cursor may move past a receipt; append it to a file, or use a pipe"
     );
+    end_torn_line(&output)?;
     let mut request =
         FeedRequest { cursor, part: args.part.clone(), wait_s: if args.follow { WAIT_SECONDS } else { 0 } };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -70,6 +71,19 @@ pub fn run(args: &ReceiptsArgs) -> Result<()> {
             request.cursor = page.cursor;
         }
     })
+}
+
+/// A run that met a full disk, or was killed, may have left half a line in the file that this one appends to.
+fn end_torn_line(mut output: &File) -> std::io::Result<()> {
+    let (found, mut last) = (output.metadata()?, [b'\n']);
+    if found.is_file() && found.len() > 0 {
+        // It was opened only for writing. If it cannot be read, an empty line does less harm than a lost one.
+        let read = File::open("/dev/stdout").and_then(|it| it.read_exact_at(&mut last, found.len() - 1));
+        if read.is_err() || last != [b'\n'] {
+            writeln!(output)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns once what was written is on the disk of a file, or has been taken out of a pipe.
