@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use prost::Message;
+use prost::encoding::{decode_key, decode_varint};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use trellis_api::{Error, ErrorCode, Joined, Overload, Request, request};
@@ -187,6 +188,7 @@ impl<'a> Door<'a> {
     pub fn submit_slice(&self, batches: &mut VecDeque<&[u8]>, outlet: &Outlet) -> Result<(), Error> {
         let account = outlet.account();
         let share = self.node.inboxes.share_to_read(account);
+        let favours_claims = share < 1.0 && self.node.inboxes.is_merging(uptime());
         let bytes: usize = batches.iter().map(|batch| batch.len()).sum();
         let mut sorter = Sorter::new(&self.node.inboxes, (bytes as f64 * share) as usize);
         let (mut at_once, mut refused, mut count) = (Vec::new(), Vec::new(), 0);
@@ -196,6 +198,7 @@ impl<'a> Door<'a> {
             count += 1;
             if share < 1.0
                 && !rand::random_bool(share)
+                && !(favours_claims && is_ordered(bytes))
                 && let Some(tag) = tag_of_call(bytes)
             {
                 refused.push((Overload::QueueLate, tag));
@@ -254,6 +257,18 @@ fn tag_of_call(request: &[u8]) -> Option<u64> {
     render::leading_tag(request).or_else(anywhere)
 }
 
+/// Goes by the number of the call's field, and reads nothing of the call.
+fn is_ordered(mut request: &[u8]) -> bool {
+    const TAG: u32 = 1;
+    const ORDERED_CALLS: [u32; 6] = [6, 7, 8, 12, 13, 22];
+    loop {
+        match decode_key(&mut request) {
+            Ok((TAG, _)) if decode_varint(&mut request).is_ok() => {}
+            key => return key.is_ok_and(|(field, _)| ORDERED_CALLS.contains(&field)),
+        }
+    }
+}
+
 fn is_join(request: &request::Call) -> bool {
     matches!(request, request::Call::Join(_) | request::Call::CounterJoin(_))
 }
@@ -279,4 +294,18 @@ pub fn too_large() -> Error {
 
 fn malformed() -> Error {
     errors::invalid("the message cannot be decoded; build it from trellis.proto, with text in UTF-8")
+}
+
+#[test]
+fn ordered_calls_are_known_unread() {
+    use request::Call::*;
+    fn of<T: Default>(call: fn(T) -> request::Call) -> [bool; 2] {
+        [0, 300].map(|tag| is_ordered(&Request { tag, call: Some(call(T::default())) }.encode_to_vec()))
+    }
+    assert_eq!(
+        [of(Claim), of(Release), of(Checkout), of(CounterTake), of(CounterReset), of(Erase)],
+        [[true; 2]; 6]
+    );
+    assert_eq!([of(Add), of(Remove), of(Read), of(Outcome), of(CounterAdd), of(Batch)], [[false; 2]; 6]);
+    assert!(!is_ordered(&[]) && !is_ordered(&[8]));
 }

@@ -4,6 +4,8 @@
 //! The first to go are the requests of any *flow* that takes an unfair share, so that its flood is over before its
 //! neighbours notice. Only if the queue is still late does everybody's excess go. A flow is a household or a list
 //! ([`Account::flow`](super::Account::flow)).
+//!
+//! The merge of a backlog must not starve claims. So while one goes on they are *favoured*: other calls go in their place.
 
 use std::time::Duration;
 
@@ -21,6 +23,11 @@ const SHED_FLOODS_AFTER: Duration = Duration::from_millis(100);
 const SHED_ALL_AFTER: Duration = Duration::from_millis(600);
 /// The wait at which a queue is held in an overload. A shared machine can be slow for this long, and recover.
 const TOO_LATE: Duration = Duration::from_millis(200);
+/// A favoured request that has waited longer might end in doubt.
+const TOO_LATE_IF_FAVOURED: Duration = Duration::from_secs(2);
+/// So that a flood of claims cannot shut edits out, only one request in so many is spared, and only so many in a row.
+const REQUESTS_PER_FAVOUR: u32 = 4;
+const MAX_FAVOURS: u32 = 512;
 /// After shedding a flood, a worker sheds the next without delay for this long.
 const WARY_FOR: Duration = Duration::from_secs(1);
 /// A flow counts as alone once no other has asked for this long.
@@ -73,6 +80,8 @@ pub struct Shedding {
     /// Until then, that flow has neighbours.
     company_until: Duration,
     shares: Shares,
+    /// In requests.
+    credit_for_favours: u32,
     /// Of each kind.
     max_under_way: usize,
     local: UnderWay,
@@ -102,6 +111,7 @@ impl Shedding {
             last_flow,
             company_until,
             shares,
+            credit_for_favours: 0,
             max_under_way,
             local,
             with_peers,
@@ -163,8 +173,19 @@ impl Shedding {
         self.shares.forget();
     }
 
+    pub fn is_late(&self) -> bool {
+        self.late_since.is_some()
+    }
+
     /// `now` is an uptime.
-    pub fn judge_wait(&mut self, flow: u64, waited: Duration, now: Duration) -> Result<(), Overload> {
+    pub fn judge_wait(
+        &mut self,
+        flow: u64,
+        is_favoured: bool,
+        waited: Duration,
+        now: Duration,
+    ) -> Result<(), Overload> {
+        self.credit_for_favours = (self.credit_for_favours + 1).min(MAX_FAVOURS * REQUESTS_PER_FAVOUR);
         if self.last_flow.replace(flow).is_some_and(|last| last != flow) {
             if now >= self.company_until {
                 // The queue was late for one flow's sake, which must get no newcomer refused.
@@ -190,6 +211,13 @@ impl Shedding {
             return Err(self.unfair);
         }
         let is_too_late = late_for >= SHED_ALL_AFTER && waited >= TOO_LATE;
+        // The door lets these in whatever the review says, so their refusals must not close it for the others.
+        if is_too_late && is_favoured {
+            let credit = self.credit_for_favours.checked_sub(REQUESTS_PER_FAVOUR);
+            self.credit_for_favours =
+                credit.filter(|_| waited < TOO_LATE_IF_FAVOURED).ok_or(Overload::QueueLate)?;
+            return Ok(());
+        }
         self.review.count(true, is_too_late);
         if is_too_late { Err(Overload::QueueLate) } else { Ok(()) }
     }
@@ -212,7 +240,8 @@ mod tests {
             arrived: Duration,
             now: Duration,
         ) -> Result<(), Overload> {
-            self.judge_wait(flow, now.saturating_sub(arrived), now).and_then(|()| self.enter(flow, awaits))
+            self.judge_wait(flow, false, now.saturating_sub(arrived), now)
+                .and_then(|()| self.enter(flow, awaits))
         }
     }
 
@@ -246,6 +275,25 @@ mod tests {
         let waits: Vec<_> = run(3, |number| number).into_iter().filter_map(|(_, wait)| wait).collect();
         assert!(waits.len() > 150_000, "{}", waits.len());
         assert!(waits[waits.len() / 2..].iter().all(|&wait| wait < 2 * TOO_LATE));
+    }
+
+    #[test]
+    fn favoured_claims_are_not_shed_unless_they_are_the_flood() {
+        let shed_claims_and_served_others = |one_claim_in: u64| {
+            let (mut shedding, mut now) = (Shedding::new(Overload::ListShare, 2048), Duration::ZERO);
+            let (mut shed, mut served) = (0, 0);
+            for number in 0..400_000 {
+                let (is_claim, arrived) = (number % one_claim_in == 0, Duration::from_micros(5 * number));
+                now = now.max(arrived);
+                let is_served = shedding.judge_wait(number, is_claim, now - arrived, now).is_ok();
+                now += Duration::from_micros(if is_served { 10 } else { 1 });
+                shed += u32::from(is_claim && !is_served);
+                served += u32::from(!is_claim && is_served && number >= 200_000);
+            }
+            (shed, served)
+        };
+        assert!(matches!(shed_claims_and_served_others(16), (0, 50_000..)));
+        assert!(matches!(shed_claims_and_served_others(2), (1.., 10_000..)));
     }
 
     #[test]

@@ -34,6 +34,8 @@ use crate::outlet::Part;
 const REQUEST_BYTES: usize = 64;
 const MAX_USUAL_TURN: Duration = Duration::from_millis(2);
 const HOUSEHOLDS_LINGER: Duration = Duration::from_secs(600);
+/// What a merge brings is agreed on, stored and collected within this time, which is as much work again.
+const MERGE_LINGERS: Duration = Duration::from_secs(120);
 
 /// The clock of the shell's own waits.
 pub fn uptime() -> Duration {
@@ -334,8 +336,9 @@ const STUCK_AFTER: Duration = Duration::from_secs(3);
 pub struct Inboxes {
     inboxes: Vec<Inbox>,
     shards: u32,
-    /// An uptime in seconds.
+    /// Uptimes in seconds.
     households_until: AtomicU64,
+    merging_until: AtomicU64,
     pub crowd: Crowd,
     pub(super) crew: CrewSize,
     pub dozers: Dozers,
@@ -347,6 +350,7 @@ impl Inboxes {
             inboxes: (0..workers).map(|_| Inbox::new(limits)).collect(),
             shards,
             households_until: AtomicU64::new(0),
+            merging_until: AtomicU64::new(0),
             crowd: Crowd::default(),
             crew: CrewSize::new(workers),
             dozers: Dozers::default(),
@@ -384,6 +388,15 @@ impl Inboxes {
     /// Whether one has asked lately.
     pub(super) fn expects_households(&self, now: Duration) -> bool {
         now.as_secs() < self.households_until.load(Relaxed)
+    }
+
+    pub(super) fn note_merging(&self, now: Duration) {
+        self.merging_until.store((now + MERGE_LINGERS).as_secs(), Relaxed);
+    }
+
+    /// Whether a catch-up has lately copied lists to this node.
+    pub fn is_merging(&self, now: Duration) -> bool {
+        now.as_secs() < self.merging_until.load(Relaxed)
     }
 
     fn share_of(&self, class: usize, now: Duration) -> f64 {

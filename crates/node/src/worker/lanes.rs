@@ -7,7 +7,7 @@
 //!
 //! The answers to a window of fetches arrive in a clump, and merging all of it would make one turn last tens of
 //! milliseconds. Every claim in every region waits for this node as a witness, so bulk frames queue in the same way.
-//! The window sees that queue, and shrinks to fit.
+//! The window sees that queue, and shrinks to fit. While the node's own clients wait or are shed, that slice is much smaller.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use trellis_replica::PREFETCHED;
 
 use super::inbox::Inbox;
 use super::{Host, Worker, uptime};
+use crate::admission::Shedding;
 use crate::memory::QueueLimits;
 use crate::node::Node;
 
@@ -34,7 +35,39 @@ const LATE_AFTER: Duration = Duration::from_millis(10);
 const LEAST_SLICE: Duration = Duration::from_micros(600);
 /// A catch-up must end on a busy node too, so it gets this part of what the turn took for everything else.
 const SHARE_WHEN_BUSY: u32 = 3;
+/// The same while clients are late. Reading, merging and storing the lists take several times as long again, outside the slice.
+const SHARE_WHEN_LATE: u32 = 24;
+/// One dear message, or a pause of the process in the middle of one, must not stop a catch-up for long.
+const MAX_BULK_DEBT: Duration = Duration::from_millis(2);
 const MESSAGES_AT_A_TIME: usize = 8;
+
+/// The time for bulk frames. A few messages can take longer than a small slice, and the next turns make up for that.
+#[derive(Default)]
+pub struct BulkShare {
+    debt: Duration,
+}
+
+impl BulkShare {
+    /// Calls `take` until the slice is over, or it says that nothing was left.
+    fn spend(
+        &mut self,
+        other_work: Duration,
+        are_clients_late: bool,
+        clock: impl Fn() -> Duration,
+        mut take: impl FnMut() -> bool,
+    ) {
+        let (slice, debt) = if are_clients_late {
+            (other_work / SHARE_WHEN_LATE, self.debt)
+        } else {
+            (LEAST_SLICE.max(other_work / SHARE_WHEN_BUSY), Duration::ZERO)
+        };
+        let (began, mut spent) = (clock(), debt);
+        while spent < slice && take() {
+            spent = debt + (clock() - began);
+        }
+        self.debt = spent.saturating_sub(slice).min(MAX_BULK_DEBT);
+    }
+}
 
 pub struct FrameQueue {
     frames: VecDeque<(NodeId, Bytes)>,
@@ -140,19 +173,16 @@ impl Worker {
     }
 
     /// At the end of a turn that `began` then.
-    pub(super) fn take_bulk(&mut self, began: Duration) {
+    pub(super) fn take_bulk(&mut self, inbox: &Inbox, began: Duration) {
         if self.bulk.is_empty() {
             return;
         }
         let now = uptime();
-        let until = now + LEAST_SLICE.max((now - began) / SHARE_WHEN_BUSY);
-        while let Some((from, frame)) = self.bulk.pop() {
-            self.frames.push((from, frame));
-            self.take_frames();
-            if uptime() >= until {
-                break;
-            }
-        }
+        let are_clients_late = self.shedding.iter().any(Shedding::is_late)
+            || inbox.turnstiles.iter().any(|turnstile| turnstile.share(now) < 1.0);
+        self.bulk_share.spend(now - began, are_clients_late, uptime, || {
+            self.bulk.pop().map(|frame| receive(&mut self.host, &self.node, self.limits, &[frame])).is_some()
+        });
     }
 }
 
@@ -197,6 +227,18 @@ mod tests {
         let (other_work, take) =
             (Duration::from_millis(200), |_: &[_]| now.set(now.get() + Duration::from_millis(1)));
         assert_eq!(live.take_slice(other_work, || now.get(), take), other_work);
+    }
+
+    #[test]
+    fn a_catch_up_yields_to_late_clients_and_still_goes_on() {
+        let millis_beside_a_second = |are_clients_late| {
+            let (mut share, now) = (BulkShare::default(), std::cell::Cell::new(Duration::ZERO));
+            let take = || (now.set(now.get() + Duration::from_millis(1)), true).1;
+            (0..333)
+                .for_each(|_| share.spend(Duration::from_millis(3), are_clients_late, || now.get(), take));
+            now.get().as_millis()
+        };
+        assert_eq!([false, true].map(millis_beside_a_second), [333, 42]);
     }
 
     #[test]

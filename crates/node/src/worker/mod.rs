@@ -41,7 +41,7 @@ use trellis_transport::Writes;
 pub use self::doze::Doze;
 use self::inbox::{ByClass, HOUSEHOLDS, Inbox, Tagged};
 pub use self::inbox::{Event, Inboxes, Sorter, uptime};
-use self::lanes::FrameQueue;
+use self::lanes::{BulkShare, FrameQueue};
 use self::pace::{BEAT, Pace, beat_after};
 use self::pass_on::Parcel;
 pub use self::peer_answers::PeerAnswers;
@@ -90,6 +90,9 @@ pub struct Worker {
     frames: Vec<(NodeId, Bytes)>,
     live: FrameQueue,
     bulk: FrameQueue,
+    bulk_share: BulkShare,
+    /// The host's count, as last read.
+    objects_pulled: u64,
     spent: turn::Spent,
     /// Events and batches of requests in this turn.
     deliveries: usize,
@@ -132,6 +135,8 @@ impl Worker {
             frames: Vec::new(),
             live: FrameQueue::new(limits.bytes),
             bulk: FrameQueue::new(limits.bytes),
+            bulk_share: BulkShare::default(),
+            objects_pulled: 0,
             spent: turn::Spent::default(),
             deliveries: 0,
             intake: VecDeque::new(),

@@ -114,7 +114,9 @@ impl Worker {
             })?;
         }
         let waited = self.now.saturating_sub(arrived);
-        self.shedding[class_of(account)].judge_wait(account.flow(*list), waited, self.now)
+        let is_favoured =
+            matches!(call.action, Action::Order { .. }) && self.node.inboxes.is_merging(self.now);
+        self.shedding[class_of(account)].judge_wait(account.flow(*list), is_favoured, waited, self.now)
     }
 
     /// Whatever passes must end in [`Self::finish`] or [`Self::wait_for_change`].

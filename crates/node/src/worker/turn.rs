@@ -63,7 +63,7 @@ impl Worker {
         self.now = began;
         self.host.set_clock(self.node.clock());
         self.spent.live = self.take_live(inbox, next_beat);
-        self.take_bulk(began.saturating_sub(self.spent.first_half));
+        self.take_bulk(inbox, began.saturating_sub(self.spent.first_half));
         self.load_cached();
         self.host.set_clock(self.node.clock());
         self.host.flush(&mut self.output);
@@ -92,6 +92,10 @@ impl Worker {
         }
         self.next_usage = self.now + SHARE_USAGE_EVERY;
         self.host.set_usage_elsewhere(self.node.usage.exchange(self.index, self.host.usage()));
+        let pulled = self.host.objects_pulled();
+        if std::mem::replace(&mut self.objects_pulled, pulled) < pulled {
+            self.node.inboxes.note_merging(self.now);
+        }
         if self.node.headroom.is_due(self.now)
             && let Some(bytes) = crate::memory::resident_bytes()
         {

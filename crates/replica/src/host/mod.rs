@@ -697,6 +697,11 @@ impl<O: Object> Host<O> {
         self.cx.outbox.live_due().unwrap_or(Duration::MAX).min(self.next_tick).min(self.cx.alarms.next())
     }
 
+    /// By catch-ups, since the start.
+    pub fn objects_pulled(&self) -> u64 {
+        self.cx.counters.objects_pulled
+    }
+
     pub fn unsynced_bytes(&self) -> usize {
         self.cx.outbox.unsynced_bytes()
     }

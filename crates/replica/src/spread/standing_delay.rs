@@ -2,7 +2,8 @@
 //!
 //! A starved machine or a slow disk delays every lane for as long as the load lasts, and a catch-up that yielded to that
 //! would never end. So a [window](super::window) that stays narrow is all but closed for a moment. What delay is left then
-//! is not its doing. See `journal/bug-catch-up-yielded-for-ever.md`.
+//! is not its doing. Nor is a longer one that lasts while the window is as narrow again, since the first may have been measured
+//! in a lull. See `journal/bug-catch-up-yielded-for-ever.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,8 +28,10 @@ pub struct Delays {
 #[derive(Default)]
 pub struct StandingDelay {
     phase: Phase,
-    /// The sums of the latest measurement, and how many fetches are in them.
-    by_source: BTreeMap<NodeId, (Delays, u32)>,
+    /// The longest that were not its doing, since the latest measurement began.
+    by_source: BTreeMap<NodeId, Delays>,
+    /// When the window was last wider than during a measurement.
+    last_open: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,11 +60,19 @@ impl StandingDelay {
         self.by_source.clear();
     }
 
-    pub fn note(&mut self, source: NodeId, delays: Delays, now: Duration) {
-        if matches!(self.phase, Phase::MeasuredFrom(from) if now >= from) {
-            let (sums, count) = self.by_source.entry(source).or_default();
-            (sums.own, sums.others, *count) =
-                (sums.own + delays.own, sums.others + delays.others, *count + 1);
+    /// The window `is_closed` if it is at its narrowest, and drained.
+    pub fn note(&mut self, source: NodeId, delays: Delays, is_closed: bool, now: Duration) {
+        if !is_closed {
+            self.last_open = now;
+        }
+        let is_standing = match self.phase {
+            Phase::MeasuredFrom(from) => now >= from,
+            Phase::KnownUntil(_) => now >= self.last_open + SETTLING,
+            Phase::Unsuspected | Phase::SuspectedSince(_) => false,
+        };
+        if is_standing {
+            let longest = self.by_source.entry(source).or_default();
+            (longest.own, longest.others) = (longest.own.max(delays.own), longest.others.max(delays.others));
         }
     }
 
@@ -71,9 +82,9 @@ impl StandingDelay {
 
     /// The part of these delays that the catch-up may have caused.
     pub fn beyond(&self, source: NodeId, delays: Delays) -> Delays {
-        self.by_source.get(&source).map_or(delays, |(sums, count)| Delays {
-            own: delays.own.saturating_sub(sums.own / *count),
-            others: delays.others.saturating_sub(sums.others / *count),
+        self.by_source.get(&source).map_or(delays, |longest| Delays {
+            own: delays.own.saturating_sub(longest.own),
+            others: delays.others.saturating_sub(longest.others),
         })
     }
 }

@@ -193,8 +193,10 @@ impl Window {
         let (least, most) = self.bounds;
         let is_drained = self.by_source.get(&source).is_none_or(|(objects, _)| *objects <= NARROWEST);
         self.standing_delay.advance(self.size < least as f64 && !is_link_full, is_drained, now);
+        let is_closed = self.size as usize <= NARROWEST && is_drained && !is_link_full;
+        self.standing_delay.note(source, delays, is_closed, now);
         if self.standing_delay.is_being_measured() {
-            return self.standing_delay.note(source, delays, now);
+            return;
         }
         // On a full link, each fetch adds to the queue, whoever began it.
         let Delays { own, others } =
@@ -269,8 +271,7 @@ fn it_yields_only_to_a_delay_that_it_adds_to() {
 }
 
 #[test]
-#[should_panic(expected = "it stays narrow")]
-fn known_issue_a_delay_that_swings_keeps_the_window_narrow() {
+fn a_delay_that_swings_does_not_keep_the_window_narrow() {
     let (mut window, mut now, mut fetched) = (Window::new((256, 4096)), Duration::ZERO, 0);
     while now < Duration::from_secs(120) {
         let delay = Duration::from_millis(if window.standing_delay.is_being_measured() { 150 } else { 450 });
