@@ -283,7 +283,9 @@ mod tests {
             let (mut shedding, mut now) = (Shedding::new(Overload::ListShare, 2048), Duration::ZERO);
             let (mut shed, mut served) = (0, 0);
             for number in 0..400_000 {
-                let (is_claim, arrived) = (number % one_claim_in == 0, Duration::from_micros(5 * number));
+                let lot = xxhash_rust::xxh3::xxh3_64(&u64::to_le_bytes(number));
+                let (is_claim, arrived) =
+                    (lot.is_multiple_of(one_claim_in), Duration::from_micros(5 * number));
                 now = now.max(arrived);
                 let is_served = shedding.judge_wait(number, is_claim, now - arrived, now).is_ok();
                 now += Duration::from_micros(if is_served { 10 } else { 1 });

@@ -181,7 +181,7 @@ impl Worker {
             return self.fail(&pending, &reason.into());
         }
         if let Action::Edit(request) = &call.action
-            && request.edit.len() >= LONG_EDIT_BYTES[class_of(account)]
+            && is_long_edit(request.edit.len(), call.parts.into(), class_of(account))
             && !self.node.headroom.try_take(account.household(), request.edit.len())
         {
             return self.fail(&pending, &Overload::ListMemory.into());
@@ -401,6 +401,12 @@ impl Worker {
     }
 }
 
+/// A batch of short edits takes no more memory than they would one by one, which needs no headroom.
+fn is_long_edit(bytes: usize, parts: usize, class: usize) -> bool {
+    const SHORT_PART_BYTES: usize = 64;
+    bytes >= LONG_EDIT_BYTES[class].max(parts * SHORT_PART_BYTES)
+}
+
 fn write_answer(node: &Node, map: &ClusterMap, tag: u64, call: &Call, answer: &Answer, out: &mut Vec<u8>) {
     if let Err(error) = (Renderer { seal: &node.seal, map, call }).answer(out, tag, answer) {
         render::error(out, tag, &error);
@@ -419,4 +425,10 @@ pub(super) fn bytes_of(answer: &Answer) -> usize {
         Answer::Names { keys, .. } => keys.iter().map(|key| key.as_bytes().len()).sum(),
         Answer::Edited { .. } | Answer::Stale { .. } | Answer::Refused(_) | Answer::Unknown => 0,
     }
+}
+
+#[test]
+fn a_batch_of_ordinary_items_needs_no_headroom_and_one_of_notes_does() {
+    let edits = [(200 * 30, 200), (200 * 900, 200), (2000, 1), (900, 1)];
+    assert_eq!(edits.map(|(bytes, parts)| is_long_edit(bytes, parts, 0)), [false, true, true, false]);
 }

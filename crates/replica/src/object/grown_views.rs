@@ -48,3 +48,12 @@ fn a_list_that_grew_is_copied_a_few_times_and_keeps_no_other_from_being_shown() 
     assert_eq!(copies(&other, 100, Duration::ZERO), 1);
     assert_eq!(copies(&grown, 100, PERIOD), 4);
 }
+
+/// Each that gets no copy is answered with `unknown`. See `journal/bug-claims-copy-a-growing-list.md`.
+#[test]
+#[should_panic(expected = "get no list")]
+fn known_issue_claims_on_a_list_that_doubles_are_left_in_doubt() {
+    let (mut views, key) = (GrownViews::default(), Key::new(trellis_lattice::list::KIND, "grown"));
+    let left = (0..10).filter(|_| !views.admits(&key, 1 << 20, 400 << 10, Duration::ZERO)).count();
+    assert_eq!(left, 0, "of ten claims, so many get no list");
+}

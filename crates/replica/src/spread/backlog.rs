@@ -282,6 +282,35 @@ mod tests {
     const PEER: NodeId = NodeId(1);
     const BACKLOG: u128 = 30_000;
 
+    /// See `journal/edits-that-carry-their-meaning.md`.
+    #[test]
+    #[should_panic(expected = "holds up the host")]
+    fn known_issue_a_removal_over_a_backlog_holds_up_other_lists() {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        (rig.replica().standing.disk.filled, rig.replica().standing.verified) = (true, true);
+        add(&mut rig, 0..BACKLOG / 2);
+        let mut peer = Rig::new(Tenant::founder(ME));
+        (peer.replica().standing.disk.filled, peer.replica().standing.verified) = (true, true);
+        (peer.slot.object, peer.replica().origin) =
+            (rig.slot.object.clone(), crate::rig::edits(PEER, 1).iter().next().unwrap().origin);
+        let (had, mut removal) = (peer.slot.frontier(Point::Merged), Vec::new());
+        let action = Action::edit(RequestId([0xff; 16]), Edit::Remove { item: "milk" }.encode());
+        peer.visit().run(Task::request(Ticket(0), had.clone().into(), action, Duration::ZERO));
+        peer.slot.object.unagreed_beyond(&had.seen, &mut removal);
+        let timed = |work: &mut dyn FnMut()| {
+            let began = std::time::Instant::now();
+            work();
+            began.elapsed()
+        };
+        let adds = (BACKLOG / 2..BACKLOG).map(|id| timed(&mut || add(&mut rig, id..id + 1)));
+        let quickest_add = adds.min().unwrap();
+        let took = timed(&mut || _ = rig.slot.object.merge(&removal, &Seen::default()).unwrap());
+        assert!(
+            took < 100 * quickest_add,
+            "it holds up the host for {took:?}, and an add for {quickest_add:?}"
+        );
+    }
+
     fn add(rig: &mut Rig, ids: std::ops::Range<u128>) {
         for id in ids {
             let add = Edit::Add { item: "milk", quantity: 1 }.encode();
