@@ -325,7 +325,9 @@ impl<O: Object> Shard<O> {
         }
         let checkpoints = &mut self.replica.checkpoints;
         let is_due = cx.now() >= checkpoints.due() && !checkpoints.put_off(cx, self.cache.lists.dirty.len());
-        if is_due || cx.disk_full || cx.checkpoint_pace.hurries(checkpoints.first_batch) {
+        let is_hurried = cx.checkpoint_pace.hurries(checkpoints.first_batch)
+            || cx.checkpoint_pace.has_too_much_to_replay(checkpoints.bytes_to_replay());
+        if is_due || cx.disk_full || is_hurried {
             // Only a checkpoint lets the store drop outcomes, so a shard that has fallen quiet needs one more.
             let has_expired = |newest: &mut u64| cx.expiry.is_droppable(*newest);
             let Checkpoints { newest_outcome, newest_receipt, .. } = &mut self.replica.checkpoints;

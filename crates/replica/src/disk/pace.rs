@@ -22,6 +22,8 @@ pub struct CheckpointPace {
     /// While the log is crowded: the batch that the present round of checkpoints is to free. Without rounds, some shards
     /// would be written again and again while the one that holds the log's oldest part waited.
     frees: Option<BatchId>,
+    /// While a start would have too much to replay: the mean of what the shards have.
+    mean_to_replay: Option<usize>,
     /// The bytes of each checkpoint that waits in memory for the store, oldest first.
     unstored: VecDeque<usize>,
     unstored_bytes: usize,
@@ -56,6 +58,17 @@ impl CheckpointPace {
         self.frees = is_crowded.then(|| self.frees.filter(|it| first_needed <= *it).unwrap_or(newest));
     }
 
+    /// So many `shards` have `bytes` to replay in all.
+    pub fn note_replay(&mut self, bytes: usize, max_bytes: usize, shards: usize) {
+        self.mean_to_replay = (bytes > max_bytes).then(|| bytes.div_ceil(shards.max(1)));
+    }
+
+    /// Whether a shard with so much to replay must not wait for its usual time. Unlike room in the log, that is freed
+    /// by each checkpoint alone, so a whole round would only write twice as fast as is needed.
+    pub fn has_too_much_to_replay(&self, bytes: usize) -> bool {
+        self.mean_to_replay.is_some_and(|mean| bytes >= mean)
+    }
+
     /// Whether a shard that needs the log from this batch must not wait for its usual time.
     pub fn hurries(&self, first_batch: Option<BatchId>) -> bool {
         first_batch.is_some() && first_batch <= self.frees
@@ -88,4 +101,21 @@ fn a_crowded_log_hurries_no_shard_twice_before_it_has_been_freed() {
     assert_eq!(hurried(true, 5, 20), [false, true, false]);
     assert_eq!(hurried(true, 11, 30), [false, true, true]);
     assert_eq!(hurried(false, 11, 40), [false; 3]);
+}
+
+#[test]
+fn only_as_many_shards_are_hurried_as_keep_the_replay_within_its_bound() {
+    const MAX_BYTES: usize = 4000;
+    let (mut pace, mut shards) = (CheckpointPace::default(), [0; 100]);
+    for _ in 0..400 {
+        shards.iter_mut().for_each(|bytes| *bytes += 1);
+        let mut written = 0;
+        for at in 0..shards.len() {
+            pace.note_replay(shards.iter().sum(), MAX_BYTES, shards.len());
+            if pace.has_too_much_to_replay(shards[at]) {
+                (shards[at], written) = (0, written + 1);
+            }
+        }
+        assert!(written <= 3 && shards.iter().sum::<usize>() <= MAX_BYTES);
+    }
 }

@@ -991,13 +991,14 @@ impl<O: Object> Host<O> {
             |replica: &&crate::replica::Replica| !replica.tenancy.is_gone() || replica.tenancy.is_erasing();
         let replicas = self.shards.iter().flatten().map(|shard| &shard.replica).filter(is_here);
         let to_replay: usize = replicas.clone().map(|replica| replica.checkpoints.bytes_to_replay()).sum();
-        let is_long = to_replay > self.cx.settings.limits.replayed_bytes;
-        if is_long {
+        let max_to_replay = self.cx.settings.limits.replayed_bytes;
+        self.cx.checkpoint_pace.note_replay(to_replay, max_to_replay, replicas.clone().count());
+        if to_replay > max_to_replay {
             self.next_release = self.cx.now() + TICK;
         }
         let needs = replicas.filter_map(|replica| replica.checkpoints.needs_log_from());
         let first_needed = needs.fold(unwritten, BatchId::min);
-        self.cx.checkpoint_pace.note_log(self.cx.log_crowded || is_long, first_needed, newest);
+        self.cx.checkpoint_pace.note_log(self.cx.log_crowded, first_needed, newest);
         if first_needed > self.released.unwrap_or_default() {
             self.released = Some(first_needed);
             out.release = self.released;
