@@ -40,10 +40,13 @@ While any replica is shunned, the best two now share the shards (`cost_to_match`
 Also `it_yields_only_to_a_delay_that_it_adds_to`, and `overloaded_nodes_leave_no_one_node_all_the_shards`.
 No test saw it because every fault ended before the catch-up was judged, and the simulator has too few lists to fill a window of 8.
 
-## What is open
+## Delays that swing
 
 On three cores that other work had saturated, `stress-04` took up to 142 s in all, where it takes about 45. Some nodes then copied 15 to 60 lists a second for half a minute or more.
-Our reading is that one second's mean is too low when the delays swing, and then stands for 20 s. `known_issue_a_delay_that_swings` shows that in the window alone. The case runs among the calm ones.
+Our reading is that one second's mean is too low when the delays swing, and then stands for 20 s. The case runs among the calm ones.
+
+The longest delay now stands in place of the mean. And if the window has been back at 8 for 0.7 s, a longer delay raises that, since the window cannot be its cause.
+`a_delay_that_swings_does_not_keep_the_window_narrow` failed before and passes now. The price is that one hiccup in a measurement is excused for 20 s.
 
 ## Cost
 

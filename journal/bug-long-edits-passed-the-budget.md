@@ -29,6 +29,9 @@ With an allocator that counted, 668 MiB were about these:
 
 At first that least rate was for all senders together. A model that tested the fix showed one household using it up for the others (`afterfix-40`).
 
+At first any batch of 1 KiB was a long edit. A small node with a full cache is always over three quarters, so the benchmark could not load a million lists into nodes of 256 MiB, which `0a842926` could.
+A batch now counts only if its edits have 64 bytes each (`a_batch_of_ordinary_items_needs_no_headroom_and_one_of_notes_does`).
+
 Tighter books for each part were not tried. They would not see the allocator, which was half of it.
 
 ## Test

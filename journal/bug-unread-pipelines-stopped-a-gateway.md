@@ -13,6 +13,7 @@ whole connection when the next frame is for a client that takes nothing. Whateve
 |---|---|
 | Close a gateway's connection that takes nothing for a second | The neighbour's calls fail instead of hanging |
 | Refuse a second household's pipeline on one connection | It breaks every gateway that shares connections soundly |
+| Bound what a household has unread on a gateway's connection | The bound must be below HAProxy's buffer of 16 KB, and the node learns what was read only from the stream's window. The HTTP library does not show that, and a peer may put off its update until half of the window is used, so a sound gateway would hang. By reading; not built |
 | Send GOAWAY after each pipeline opens | A node cannot tell a gateway from a client until it is too late, and clients would need a connection for each |
 
 We called that a limit, and a model that tried to refute it did. With a shim before the node, the case passes if HAProxy is allowed one stream on a connection, or is sent GOAWAY after each request.

@@ -304,9 +304,9 @@ mod tests {
         };
         let adds = (BACKLOG / 2..BACKLOG).map(|id| timed(&mut || add(&mut rig, id..id + 1)));
         let quickest_add = adds.min().unwrap();
-        let took = timed(&mut || _ = rig.slot.object.merge(&removal, &Seen::default()).unwrap());
+        let took = timed(&mut || rig.slot.object.merge(&removal, &Seen::default()).unwrap());
         assert!(
-            took < 100 * quickest_add,
+            took < 30 * quickest_add,
             "it holds up the host for {took:?}, and an add for {quickest_add:?}"
         );
     }

@@ -125,3 +125,16 @@ fn a_leader_that_loses_all_frames_is_replaced() {
 fn known_issue_a_leader_that_loses_most_frames_is_replaced() {
     claims_beside_a_leader_that_loses_frames(70);
 }
+
+/// A node that is short of CPU reads and sends everything late, its heartbeats too.
+#[test]
+#[should_panic(expected = "no_majority")]
+fn known_issue_a_starved_node_denies_its_majority() {
+    tell(
+        "
+        lag 700 west
+        wait 650
+        ann@west claim milk  -> absent | overloaded
+    ",
+    );
+}
