@@ -88,3 +88,8 @@ Models that tested the real system or fixed it left these. None has a test.
 - Entries' numbers may collide between tabs after storage is cleared. 500 idle outboxes on SQLite take 0.68 of a core, where they took 0.13.
 - 48 households that sent long edits together took a node of 256 MiB to 462, where `0a842926` took 875.
 - `operators-17` failed one run of eight on slow disks.
+
+## A move in a chain
+
+In a story `with two nodes a region`, the regions were cut into the chain north, central, west, south, east. After `move west`, one of 40 claims at west got `unknown`. It was not traced, nor run without the move.
+The story was meant to show [the audit's `no_majority`](audits.md), and did not.
