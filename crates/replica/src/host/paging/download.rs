@@ -18,6 +18,8 @@ const MAX_WINDOW: f32 = 128.0;
 /// Beyond twice the time of its last page, a peer that is silent this long no longer keeps others waiting.
 const SILENCE: Duration = Duration::from_secs(10);
 const AILING_SILENCE: Duration = Duration::from_secs(2);
+/// On a link whose last page was quick, a late one is likelier lost than queued. So polls keep their pace for this long.
+const LIKELY_LOST_FOR: Duration = Duration::from_secs(3);
 /// Announcements beyond this are dropped. Their senders repeat them when they are asked again.
 const MAX_DOWNLOADS: usize = 4096;
 const ENDED_REMEMBERED: usize = 256;
@@ -239,9 +241,11 @@ impl Downloads {
                 download.asked.insert(page, now);
                 self.requests.push((from, shard, Paging::Want { id, page }));
             }
+            let round_trip = peers.link(from).round_trip;
+            let was_quick = !pace.last_trip.is_zero() && pace.last_trip <= round_trip + JAMMED;
+            let queued = waited.map(|it| it.saturating_sub(LIKELY_LOST_FOR * u32::from(was_quick)));
             // One that only waits for its turn must still be kept by its sender.
-            let pause =
-                waited.map_or(self.life / 4, |waited| poll_after(waited, peers.link(from).round_trip));
+            let pause = queued.map_or(self.life / 4, |queued| poll_after(queued, round_trip));
             if now >= download.polled.max(download.moved) + pause {
                 download.polled = now;
                 self.requests.push((from, shard, Paging::Poll { id, sent: now }));

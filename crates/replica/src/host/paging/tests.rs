@@ -89,3 +89,19 @@ fn a_message_that_nobody_asks_for_is_dropped() {
     uploads.expire(limits.transfer_life);
     assert_eq!((uploads.bytes(), uploads.page(RECEIVER, 1, 0)), (0, Paging::Gone { id: 1 }));
 }
+
+#[test]
+fn a_page_that_a_quick_link_has_lost_is_polled_for_more_often_than_one_that_may_queue() {
+    let polls_in_3_s = |first_trip: Duration| {
+        let (from, mut peers, mut downloads) =
+            (NodeId(0), Peers::default(), Downloads::new(&Limits::default()));
+        peers.set(from, Link { health: Health::Well, round_trip: ROUND_TRIP });
+        let announce = Paging::Announce { id: 1, topic: Topic::Other(0), bytes: 2, page_bytes: 1 };
+        downloads.receive(Duration::ZERO, (from, SHARD), announce, ROUND_TRIP, false);
+        downloads.requests(Duration::ZERO, &peers);
+        let page = Paging::Page { id: 1, page: 0, bytes: Bytes::from_static(b"a") };
+        downloads.receive(first_trip, (from, SHARD), page, ROUND_TRIP, false);
+        (0..120).map(|tick| downloads.requests(first_trip + TICK * tick, &peers).len()).sum::<usize>()
+    };
+    assert_eq!([ROUND_TRIP, 10 * ROUND_TRIP].map(polls_in_3_s), [9, 1]);
+}
