@@ -28,5 +28,5 @@ The story that was ignored for its length is told once.
 - **`members-22`** demands `sync: all` only after a restart. A disk from before a move that runs behind a cut looks, to the others, like a node that has handed over and takes no edits. Waiting for every past tenant would let no node leave.
 - **From outside,** an erase with `sync: session` may have seen any edit of its round. Only a recorder that sees the agreed states can say otherwise.
 - **The word** is for all of a node's shards, as a real one is. It [has since been bounded](looser-checks.md). Since [one harmed disk can stop a shard](waiting-beside-one-harmed-disk.md), 3,000 seeds give it to about 1,200 nodes.
-- **One allowance is new.** A seed had a fresh id refused after a total loss, since it lay between ids from devices 25 s ahead. A list keeps only four intervals of those. The seeds now wait for that time, and the refusal is a known issue.
+- **One allowance is new.** A seed had a fresh id refused after a total loss, since it lay between ids from devices 25 s ahead. A list keeps only four intervals of those. The seeds waited for that time, until the store was fixed.
 - **`tombstones`** still takes the mean of twelve lists. That was not looked at again.
