@@ -454,6 +454,16 @@ fn a_session_that_keeps_editing_an_item_has_not_seen_its_retired_edits() {
 
 #[test]
 fn an_item_that_many_sessions_keep_changing_stores_under_16_kib_beside_its_ids() {
+    changes_take_under_16_kib(256);
+}
+
+#[test]
+#[should_panic(expected = "bytes with its ids")]
+fn known_issue_512_unsummed_changes_take_under_16_kib() {
+    changes_take_under_16_kib(512);
+}
+
+fn changes_take_under_16_kib(unsummed: u32) {
     let (mut west, mut tokens) = (Replica::list(1), vec![Token::default(); 32]);
     for nth in 0..6000 {
         let by = if nth / 32 % 2 == 0 { 2 } else { -1 };
@@ -464,9 +474,9 @@ fn an_item_that_many_sessions_keep_changing_stores_under_16_kib_beside_its_ids()
     }
     let shown = west.shown();
     for _ in 0..2 {
-        let entry = west.clone().collect(256);
+        let entry = west.clone().collect(unsummed);
         west.take(&Entry { is_of_format_5: true, ..entry });
     }
     assert_eq!(west.shown(), shown);
-    assert!(west.bytes().len() < 3 * 6000 + (16 << 10), "{} bytes", west.bytes().len());
+    assert!(west.bytes().len() < 3 * 6000 + (16 << 10), "{} bytes with its ids", west.bytes().len());
 }
