@@ -141,6 +141,7 @@ export class Editor {
     call.own = carried.token;
     const seesLess = call.isQueued || (!isSealed && this.#limitToStored(call));
     if (seesLess) knew = 0;
+    const isForeign = isSealed && !call.isQueued && call.edit.token !== call.own && past.log.noteIfForeign(call.edit);
     if (!isSealed) call.edit = this.#bound(call.edit, call.own, call.place);
     // An answer stands only for the tokens that its request carried.
     const sent = call.edit.token === call.own ? carried.sent : NOTHING_SENT;
@@ -152,7 +153,7 @@ export class Editor {
     });
     const edit = limitedToSeen(call.edit);
     if (takes(edit) !== "nothing") this.cluster.firstCopies.remember(edit);
-    await past.answered(seesLess ? NOTHING_SENT : sent, call.isQueued ? needsOf(token) : token, false, { edit, place: call.place, knew });
+    await past.answered(seesLess ? NOTHING_SENT : sent, call.isQueued ? needsOf(token) : token, false, { edit, place: call.place, knew }, isForeign);
   }
 
   #seeRepeat(edit: Sealed): void {
@@ -260,6 +261,7 @@ export class Editor {
     for (const entry of earlier) {
       if (performance.now() >= call.until) break;
       const aside = call.aside(notAfter(entry.edit, spent), entry.doubt);
+      const isForeign = this.past.log.unanswered.foreign.has(aside.id);
       const end = await this.cluster.sendEdit(aside, this.path, "behind").catch(asFailure);
       if (end instanceof Failed) {
         // A node of format 4 waits for a carried call that has expired.
@@ -270,7 +272,7 @@ export class Editor {
       // In a rescue, its token would need what is out of reach.
       if (call.edit.answered || entry.isRefused || this.past.log.answerTo(aside.id)) continue;
       const token = this.past.knownQueued.has(aside.id) ? needsOf(end.token) : end.token;
-      await this.past.answered(NOTHING_SENT, token, false, { ...entry, edit: aside.edit }, true);
+      await this.past.answered(NOTHING_SENT, token, false, { ...entry, edit: aside.edit }, isForeign, true);
     }
     call.edit = notAfter(call.edit, spent);
   }

@@ -87,6 +87,13 @@ export class Log {
     return this.unanswered.get(id) ?? this.#answered.get(id);
   }
 
+  /** Whether another session has sealed it. Call this before it is sent. */
+  noteIfForeign(sealed: Sealed): boolean {
+    if (!sealed.token || itemsOf(sealed).size === 0) return false;
+    if (!this.get(sealed.id) || seesNothing(this.answerTo(sealed.id))) this.unanswered.foreign.add(sealed.id);
+    return this.unanswered.foreign.has(sealed.id);
+  }
+
   noteSeen(id: string): void {
     const entry = this.#answered.get(id);
     if (entry) entry.seenAt ??= ++this.answers;

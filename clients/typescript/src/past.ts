@@ -100,14 +100,20 @@ export class Past {
   }
 
   /** Takes the token of an answer that is about to be handed to the caller. An `edit` enters the log at the same moment. */
-  async answered(sent: number, token: string, showsList: boolean, edit?: Entry, isAside = false): Promise<void> {
+  async answered(sent: number, token: string, showsList: boolean, edit?: Entry, isForeign = false, isAside = false): Promise<void> {
     if (this.#watchTurn) await this.#watchTurn.ended;
+    if (edit) this.mayHaveEdited ||= !seesNothing(token);
+    if (edit && isForeign) {
+      // The caller has not been shown what its token has seen, and a rescue cannot send what that needs.
+      const needs = needsOf(edit.edit.token);
+      this.log.noteResumed(needs, needs);
+      token = needsOf(token);
+    }
     this.#take(sent, token, showsList);
     if (showsList) this.listsGiven += 1;
     this.replays.noteAnswer(token);
-    if (edit) this.mayHaveEdited ||= !seesNothing(token);
     if (edit) this.log.noteAnswer(edit, token, isAside);
-    if (edit && this.knownQueued.has(edit.edit.id)) {
+    if (edit && (isForeign || this.knownQueued.has(edit.edit.id))) {
       this.see(editOf(token));
       this.log.noteSeen(edit.edit.id);
     }

@@ -18,6 +18,8 @@ export interface Entry {
 export class Unanswered {
   /** The ids of those that were plain calls, of which no caller has stored a text. */
   readonly unstored = new Set<string>();
+  /** The ids of those that another session has sealed, with a token that may have seen more than this one. */
+  readonly foreign = new Set<string>();
   readonly #entries = new Map<string, Entry>();
   /** The ids of each item's entries, with their places. */
   readonly #byItem = new Map<string, Map<string, number>>();
@@ -63,6 +65,7 @@ export class Unanswered {
     const entry = this.#entries.get(id);
     this.#entries.delete(id);
     this.unstored.delete(id);
+    this.foreign.delete(id);
     for (const item of entry ? itemsOf(entry.edit) : []) {
       this.#byItem.get(item)?.delete(id);
       if (this.#byItem.get(item)?.size === 0) this.#byItem.delete(item);
@@ -73,6 +76,7 @@ export class Unanswered {
   clear(): void {
     this.#entries.clear();
     this.unstored.clear();
+    this.foreign.clear();
     this.#byItem.clear();
   }
 

@@ -11,7 +11,7 @@ use crate::edit::log::{Entry, Log};
 use crate::edit::order::{Order, Turn};
 use crate::edit::replays::Replays;
 use crate::parts::{edit_of, needs_nothing, needs_of, sees_nothing};
-use crate::{Error, Sent, Tokens};
+use crate::{CallExt, Error, Sent, Tokens};
 
 /// Every concurrent answer leaves a token, and every later request would carry them all: after a stall, the square
 /// of the calls under way. Beyond this many, a node is first asked to make one of them.
@@ -160,12 +160,19 @@ impl Past {
     }
 
     /// The same for an edit. Whoever finds it in the token finds it in the log, and the other way round.
-    pub async fn edit_answered(&self, sent: Sent, token: &str, entry: Entry, is_aside: bool) {
+    pub async fn edit_answered(&self, sent: Sent, token: &str, entry: Entry, is_foreign: bool, is_aside: bool) {
         self.let_watch_show().await;
         let mut log = self.log();
-        self.state().take(sent, token, false);
-        let known = log.known_queued.get(entry.id()).cloned();
         log.may_have_edited |= !sees_nothing(token);
+        // The caller has not been shown what a foreign edit's token has seen, and a rescue cannot send what that needs.
+        let unseen = is_foreign.then(|| needs_of(token));
+        if is_foreign {
+            let needs = needs_of(entry.edit.token());
+            log.note_resumed(&needs, &needs);
+        }
+        let token = unseen.as_deref().unwrap_or(token);
+        self.state().take(sent, token, false);
+        let known = (is_foreign || log.known_queued.contains(entry.id())).then(|| entry.id().to_owned());
         log.note_answer(entry, token, is_aside);
         if let Some(id) = known {
             self.see(&edit_of(token));

@@ -147,6 +147,7 @@ class Editor:
             raise
         sees_less = call.is_queued or (not is_sealed and self._limit_to_stored(past, call))
         knew = 0 if sees_less else knew
+        is_foreign = is_sealed and not call.is_queued and call.edit["token"] != call.own and past.log.note_if_foreign(call.edit)
         if not is_sealed:
             call.edit = self._bound(call.edit, call.own, call.place)
         # An answer stands only for the tokens that its request carried.
@@ -155,7 +156,7 @@ class Editor:
             token = (await self._deliver(call))["token"]
             if (edit := limited_to_seen(call.edit)).get("only_seen"):
                 self._cluster.first_copies.remember(edit)
-            await past.edit_answered(NOTHING_SENT if sees_less else sent, needs_of(token) if call.is_queued else token, edit, knew)
+            await past.edit_answered(NOTHING_SENT if sees_less else sent, needs_of(token) if call.is_queued else token, edit, knew, is_foreign)
         except Failed as failure:
             self._note_failure(call, knew, failure, is_sealed)
             if failure.code == "session_lost":
@@ -278,13 +279,14 @@ class Editor:
             if time.monotonic() >= call.until:
                 break
             aside = call.aside(_not_after(entry.edit, void), entry.doubt)
+            is_foreign = aside.id in self._past.get().log.unanswered.foreign
             try:
                 token = (await self._cluster.send_edit(aside, self._path, yields_on="behind"))["token"]
                 call.node, past = aside.node, self._past.get()
                 # In a rescue, its token would need what is out of reach.
                 if not ("answered" in call.edit or entry.is_refused or past.log.answer_to(aside.id)):
                     token = needs_of(token) if aside.id in past.known_queued else token
-                    await past.edit_answered(NOTHING_SENT, token, aside.edit, entry.knew, is_aside=True)
+                    await past.edit_answered(NOTHING_SENT, token, aside.edit, entry.knew, is_foreign, is_aside=True)
             except Failed as failure:
                 # A node of format 4 waits for a carried call that has expired.
                 if _is_never_taken(failure) or (failure.code == "id_expired" and entry.is_refused and not entry.edit.get("writer")):

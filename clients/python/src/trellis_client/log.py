@@ -57,6 +57,14 @@ class Log:
         if len(self._kept) > MAX_KEPT_TOKENS:
             self._kept, self._unknown_until = {}, self._answers
 
+    def note_if_foreign(self, sealed: Edit) -> bool:
+        """Whether another session has sealed it. Call this before it is sent."""
+        if not (sealed["token"] and items_of(sealed)):
+            return False
+        if not self.get(id := sealed["id"]) or sees_nothing(self.answer_to(id)):
+            self.unanswered.foreign.add(id)
+        return id in self.unanswered.foreign
+
     def note_seen(self, id: str) -> None:
         if (entry := self._answered.get(id)) and entry.seen_at is None:
             self._answers += 1

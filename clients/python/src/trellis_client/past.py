@@ -104,13 +104,17 @@ class Past:
         self.lists_given += shows_list
         self.replays.note_answer(token)
 
-    async def edit_answered(self, sent: int, token: str, edit: Edit, knew: int, is_aside: bool = False) -> None:
+    async def edit_answered(self, sent: int, token: str, edit: Edit, knew: int, is_foreign: bool, is_aside: bool = False) -> None:
         """The same for an edit. Whoever finds it in the token finds it in the log, and the other way round."""
         await self._let_watch_show()
         self.may_have_edited |= not sees_nothing(token)
+        if is_foreign:
+            # The caller has not been shown what its token has seen, and a rescue cannot send what that needs.
+            token, needs = needs_of(token), needs_of(edit["token"])
+            self.log.note_resumed(needs, covered=needs)
         self.log.note_answer(edit, knew, token, is_aside)
         self._take(sent, token, shows_list=False)
-        if edit["id"] in self.known_queued:
+        if is_foreign or edit["id"] in self.known_queued:
             self.see(edit_of(token))
             self.log.note_seen(edit["id"])
 

@@ -34,10 +34,12 @@ class Unanswered:
         self._last_place = 0
         self.unstored: set[str] = set()
         """The ids of those that were plain calls, of which no caller has stored a text."""
+        self.foreign: set[str] = set()
+        """The ids of those that another session has sealed, with a token that may have seen more than this one."""
 
     def copy(self) -> "Unanswered":
         copy = Unanswered()
-        copy._last_place, copy.unstored = self._last_place, self.unstored.copy()
+        copy._last_place, copy.unstored, copy.foreign = self._last_place, self.unstored.copy(), self.foreign.copy()
         for entry in self._entries.copy().values():
             copy._add(entry)
         return copy
@@ -77,6 +79,7 @@ class Unanswered:
     def pop(self, id: str) -> Entry | None:
         entry = self._entries.pop(id, None)
         self.unstored.discard(id)
+        self.foreign.discard(id)
         for item in items_of(entry.edit) & self._by_item.keys() if entry else ():
             self._by_item[item].pop(id, None)
             if not self._by_item[item]:
@@ -84,7 +87,7 @@ class Unanswered:
         return entry
 
     def clear(self) -> None:
-        self._entries, self._by_item, self.unstored = {}, {}, set()
+        self._entries, self._by_item, self.unstored, self.foreign = {}, {}, set(), set()
 
     def _add(self, entry: Entry) -> None:
         # A counter's edits have no item, and no order.

@@ -65,15 +65,15 @@ async fn deliver_earlier(session: &Session, edit: &mut Call, terms: &mut Terms) 
 }
 
 async fn note_aside(session: &Session, edit: Call, token: &str) {
-    let (knew, token) = {
+    let (knew, is_foreign, token) = {
         let (log, id) = (session.past.log(), edit.id().unwrap_or_default());
         let Some(known) = log.unanswered.get(id).filter(|it| !it.is_refused && log.answer_to(id).is_none())
         else {
             return;
         };
-        (known.entry.knew, if log.known_queued.contains(id) { needs_of(token) } else { token.into() })
+        (known.entry.knew, log.unanswered.foreign.contains(id), if log.known_queued.contains(id) { needs_of(token) } else { token.into() })
     };
-    session.past.edit_answered(Sent::default(), &token, Entry { edit: edit.into(), knew }, true).await;
+    session.past.edit_answered(Sent::default(), &token, Entry { edit: edit.into(), knew }, is_foreign, true).await;
 }
 
 fn strike(edit: &mut Call, void: &[String]) {

@@ -141,6 +141,18 @@ impl Log {
         self.answered.binary_search_by_key(self.numbers.get(id)?, |it| it.number).ok()
     }
 
+    /// Whether another session has sealed it. Call this before it is sent.
+    pub fn note_if_foreign(&mut self, sealed: &Call) -> bool {
+        let id = sealed.id().unwrap_or_default();
+        if sealed.token().is_empty() || super::items(sealed).is_empty() {
+            return false;
+        }
+        if !self.knows(id) || self.answer_to(id).is_some_and(sees_nothing) {
+            self.unanswered.foreign.insert(id.into());
+        }
+        self.unanswered.foreign.contains(id)
+    }
+
     pub fn note_seen(&mut self, id: &str) {
         if let Some(at) = self.index_of(id) {
             self.answers += 1;

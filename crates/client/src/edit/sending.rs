@@ -288,6 +288,7 @@ async fn send(
     };
     terms.has_seen = has_seen;
     let knew = if sees_less { 0 } else { knew };
+    let is_foreign = is_sealed && queued.is_none() && edit.token() != own && session.past.log().note_if_foreign(&edit);
     // An answer stands only for the tokens that its request carried.
     let sent = if edit.token() == own { sent } else { Sent::default() };
     let Ended { call: mut edit, result, trail } = deliver(session, edit, terms).await;
@@ -302,7 +303,7 @@ async fn send(
                 (if sees_less { Sent::default() } else { sent }, queued.map(|_| needs_of(token)));
             session
                 .past
-                .edit_answered(sent, needs.as_deref().unwrap_or(token), Entry { edit, knew }, false)
+                .edit_answered(sent, needs.as_deref().unwrap_or(token), Entry { edit, knew }, is_foreign, false)
                 .await;
             Ok(answer)
         }

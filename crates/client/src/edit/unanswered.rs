@@ -32,6 +32,8 @@ pub(crate) struct UnansweredEdits {
     last_place: u64,
     /// The ids of those that were plain calls, of which no caller has stored a text.
     pub unstored: HashSet<String>,
+    /// The ids of those that another session has sealed, with a token that may have seen more than this one.
+    pub foreign: HashSet<String>,
 }
 
 impl UnansweredEdits {
@@ -83,6 +85,7 @@ impl UnansweredEdits {
     }
 
     pub fn remove(&mut self, id: &str) -> Option<Unanswered> {
+        self.foreign.remove(id);
         let number = self.by_id.remove(id)?;
         self.unstored.remove(id);
         let removed = self.edits.remove(&number)?;
