@@ -99,7 +99,7 @@ export class Editor {
   /** Gives the tokens that stand for `latest`, if there are any. */
   async #resendUnder(stranded: Call, latest: string): Promise<string> {
     const { answered, tokens } = this.past.log.toResend();
-    const [copies, ids] = [this.past.log.copiesUnder(latest), new Set(answered.map(({ edit }) => edit.id))];
+    const copies = this.past.log.copiesUnder(latest);
     const removals = new ByItem(answered.filter(({ edit }) => takes(edit) === "all").reverse());
     const resent = new ByItem(answered.filter(({ edit }) => copies.has(edit.id)));
     // A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
@@ -108,7 +108,7 @@ export class Editor {
     const left = answered.filter((entry) => !spread.has(entry) && !copies.has(entry.edit.id) && !isReplaced(entry, removals));
     while (left.length > 0) {
       const together = takeIndependent(left);
-      const send = async (old: Answered) => ({ old, end: await this.#deliver(stranded.aside(copyOf(old, ids, resent, latest))).catch(asFailure) });
+      const send = async (old: Answered) => ({ old, end: await this.#deliver(stranded.aside(copyOf(old, resent, latest))).catch(asFailure) });
       for (const { old, end } of await Promise.all(together.map(send))) {
         if (!(end instanceof Failed)) {
           copies.set(old.edit.id, tokenOfCopy(old, end.token));
@@ -121,7 +121,9 @@ export class Editor {
         }
       }
     }
-    const all = copies.size > 0 ? [...tokens, ...copies.values(), ...sightOf(latest).split(",").filter(needsNothing)] : [];
+    // Only the token of a new copy covers what the session has read.
+    const hasNewCopy = answered.some(({ edit, token }) => (copies.get(edit.id) ?? token) !== token);
+    const all = hasNewCopy ? [...tokens, ...copies.values(), ...sightOf(latest).split(",").filter(needsNothing)] : [];
     copies.clear();
     this.past.log.wasResent = true;
     return joined(all);

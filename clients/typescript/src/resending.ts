@@ -26,12 +26,13 @@ export class ByItem {
   }
 }
 
-export function copyOf(old: Answered, answeredIds: ReadonlySet<string>, resent: ByItem, latestToken: string): Sealed {
+export function copyOf(old: Answered, resent: ByItem, latestToken: string): Sealed {
   const items = [...itemsOf(old.edit)];
-  const unanswered = (old.edit.after ?? []).filter((id) => !answeredIds.has(id));
-  const earlier = [...new Set(items.flatMap((item) => resent.of(item)))].filter((entry) => hasSeen(old, entry));
-  const latest = earlier.sort((one, other) => other.number - one.number).slice(0, MAX_AFTER - unanswered.length);
-  const after = items.length > 0 ? [...unanswered, ...latest.reverse().map(({ edit }) => edit.id)] : undefined;
+  // Its token may not cover those that it names, whether or not they are sent again.
+  const named = new Set(old.edit.after);
+  const earlier = [...new Set(items.flatMap((item) => resent.of(item)))].filter((entry) => !named.has(entry.edit.id) && hasSeen(old, entry));
+  const latest = earlier.sort((one, other) => other.number - one.number).slice(0, MAX_AFTER - named.size);
+  const after = items.length > 0 ? [...named, ...latest.reverse().map(({ edit }) => edit.id)] : undefined;
   return { ...old.edit, after, answered: `${whole(old.token)},${latestToken}` };
 }
 
@@ -40,10 +41,13 @@ export function tokenOfCopy(old: Answered, answer: string): string {
   return seesNothing(old.token) ? joined([needsOf(answer), old.seenAt ? editOf(answer) : ""]) : answer;
 }
 
-/** Whether the session has since taken all of this edit away. A new copy could escape that removal until the heal. */
+/**
+ * Whether the session has since taken all of this increase away. A new copy could escape that removal until the heal.
+ * Any other edit may have taken what the later one has not seen.
+ */
 export function isReplaced(old: Answered, removals: ByItem): boolean {
   const takesAway = (later: Answered, part: Part) => hasSeen(later, old) && partsOf(later.edit).some((removal) => replaces(removal, part));
-  return partsOf(old.edit).every((part) => removals.of(part.item ?? "").some((later) => takesAway(later, part)));
+  return takes(old.edit) === "nothing" && partsOf(old.edit).every((part) => removals.of(part.item ?? "").some((later) => takesAway(later, part)));
 }
 
 function hasSeen(later: Answered, earlier: Answered): boolean {

@@ -107,7 +107,7 @@ class Editor:
     async def _resend_under(self, stranded: Call, latest: str) -> str:
         """Gives the tokens that stand for `latest`, if there are any."""
         answered, tokens = self._past.get().log.to_resend()
-        copies, ids = self._past.get().log.copies_under(latest), {entry.edit["id"] for entry in answered}
+        copies = self._past.get().log.copies_under(latest)
         removals = ByItem(entry for entry in answered if takes(entry.edit) == "all")
         resent = ByItem(entry for entry in answered if entry.edit["id"] in copies)
         left = [entry for entry in answered if entry.edit["id"] not in copies and not is_replaced(entry, removals)]
@@ -116,7 +116,7 @@ class Editor:
             spread = {it.number: it.token for it in answered[:-MAX_TOGETHER] if self._cluster.clock.age_of(it.edit["id"]) > SPREAD_SECONDS}
             left, tokens = [it for it in left if it.number not in spread], [*tokens, *spread.values()]
         while together := take_independent(left):
-            sending = (self._deliver(stranded.aside(copy_of(old, ids, resent, latest))) for old in together)
+            sending = (self._deliver(stranded.aside(copy_of(old, resent, latest))) for old in together)
             for old, end in zip(together, await asyncio.gather(*sending, return_exceptions=True), strict=True):
                 if not isinstance(end, BaseException):
                     copies[old.edit["id"]] = token_of_copy(old, end["token"])
@@ -128,7 +128,9 @@ class Editor:
                     copies[old.edit["id"]] = old.token
                 else:
                     return ""
-        new = joined([*tokens, *copies.values(), *filter(needs_nothing, sight_of(latest).split(","))]) if copies else ""
+        # Only the token of a new copy covers what the session has read.
+        has_new_copy = any(copies.get(old.edit["id"], old.token) != old.token for old in answered)
+        new = joined([*tokens, *copies.values(), *filter(needs_nothing, sight_of(latest).split(","))]) if has_new_copy else ""
         copies.clear()
         self._past.get().log.was_resent = True
         return new

@@ -30,11 +30,12 @@ class ByItem:
         return (entry for item in items_of(edit) for entry in reversed(self._entries[item]))
 
 
-def copy_of(old: Entry, answered_ids: set[str], resent: ByItem, latest_token: str) -> Edit:
-    unanswered = [id for id in old.edit.get("after", []) if id not in answered_ids]
-    earlier = {entry.number: entry.edit["id"] for entry in resent.about(old.edit) if _has_seen(old, entry)}
-    latest = sorted(earlier, reverse=True)[: MAX_AFTER - len(unanswered)]
-    after = unanswered + [earlier[number] for number in reversed(latest)]
+def copy_of(old: Entry, resent: ByItem, latest_token: str) -> Edit:
+    # Its token may not cover those that it names, whether or not they are sent again.
+    named = dict.fromkeys(old.edit.get("after", []))
+    earlier = {entry.number: entry.edit["id"] for entry in resent.about(old.edit) if entry.edit["id"] not in named and _has_seen(old, entry)}
+    latest = sorted(earlier, reverse=True)[: MAX_AFTER - len(named)]
+    after = list(named) + [earlier[number] for number in reversed(latest)]
     return {**old.edit, "answered": f"{whole(old.token)},{latest_token}", **({"after": after} if items_of(old.edit) else {})}
 
 
@@ -59,8 +60,11 @@ def take_independent(entries: list[Entry]) -> list[Entry]:
 
 
 def is_replaced(old: Entry, removals: ByItem) -> bool:
-    """Whether the session has since taken all of this edit away. A new copy could escape that removal until the heal."""
-    return all(
+    """Whether the session has since taken all of this increase away. A new copy could escape that removal until the heal.
+
+    Any other edit may have taken what the later one has not seen.
+    """
+    return takes(old.edit) == "nothing" and all(
         any(_replaces(removal, part) for later in removals.about(part) if _has_seen(later, old) for removal in parts_of(later.edit))
         for part in parts_of(old.edit)
     )

@@ -40,7 +40,6 @@ pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
 async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Option<String> {
     let (answered, mut tokens) = session.past.log().to_resend()?;
     let mut copies = session.past.log().copies_under(&latest).clone();
-    let ids = HashSet::from_iter(answered.iter().map(|it| it.entry.id()));
     let removals = ByItem::of(answered.iter().filter(|it| call::takes(&it.entry.edit) == call::Takes::All));
     let (resent, mut left): (Vec<_>, Vec<_>) =
         answered.iter().partition(|old| copies.contains_key(old.entry.id()));
@@ -58,7 +57,7 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
     let mut resent = ByItem::of(resent);
     while !left.is_empty() {
         let together = take_independent(&mut left);
-        let sent_again = together.iter().map(|old| copy_of(old, &ids, &resent, &latest));
+        let sent_again = together.iter().map(|old| copy_of(old, &resent, &latest));
         let ends = join_all(sent_again.map(|copy| deliver(session, copy, terms.aside(None)))).await;
         for (old, ended) in together.into_iter().zip(ends) {
             match ended.result {
@@ -84,7 +83,9 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
     }
     session.past.log().copies_under(&latest).clear();
     session.past.log().was_resent = true;
-    (!copies.is_empty()).then(|| {
+    // Only the token of a new copy covers what the session has read.
+    let has_new_copy = answered.iter().any(|old| copies.get(old.entry.id()).is_some_and(|it| *it != old.token));
+    has_new_copy.then(|| {
         tokens.extend(copies.into_values());
         tokens.extend(sight_of(&latest).split(',').filter(|it| needs_nothing(it)).map(String::from));
         joined(tokens)
@@ -129,11 +130,12 @@ impl<'a> ByItem<'a> {
     }
 }
 
-fn copy_of(old: &Answered, answered_ids: &HashSet<&str>, resent: &ByItem, latest_token: &str) -> Call {
+fn copy_of(old: &Answered, resent: &ByItem, latest_token: &str) -> Call {
     let (mut copy, items) = (Call::clone(&old.entry.edit), super::items(&old.entry.edit));
-    let mut after =
-        Vec::from_iter(call::after(&copy).iter().filter(|id| !answered_ids.contains(id.as_str())).cloned());
-    let earlier = items.iter().flat_map(|item| resent.about(item)).filter(|it| has_seen(old, it));
+    // Its token may not cover those that it names, whether or not they are sent again.
+    let mut after = call::after(&copy).to_vec();
+    let named: HashSet<_> = call::after(&old.entry.edit).iter().map(String::as_str).collect();
+    let earlier = items.iter().flat_map(|item| resent.about(item)).filter(|it| !named.contains(it.entry.id()) && has_seen(old, it));
     let earlier = BTreeMap::from_iter(earlier.map(|it| (it.number, it.entry.id())));
     let excess = (after.len() + earlier.len()).saturating_sub(MAX_AFTER);
     after.extend(earlier.into_values().skip(excess).map(String::from));
@@ -147,9 +149,10 @@ fn has_seen(later: &Answered, earlier: &Answered) -> bool {
         || call::after(&later.entry.edit).iter().any(|id| id == earlier.entry.id())
 }
 
-/// Whether the session has since taken all of this edit away. A new copy could escape that removal until the heal.
+/// Whether the session has since taken all of this increase away. A new copy could escape that removal until the heal.
+/// Any other edit may have taken what the later one has not seen.
 fn is_replaced(edit: &Answered, removals: &ByItem) -> bool {
-    super::parts(&edit.entry.edit).iter().all(|part| {
+    call::takes(&edit.entry.edit) == call::Takes::Nothing && super::parts(&edit.entry.edit).iter().all(|part| {
         let mut later = removals.about(part.item()).iter().rev().filter(|it| has_seen(it, edit));
         later.any(|it| super::parts(&it.entry.edit).iter().any(|removal| replaces(removal, part)))
     })
