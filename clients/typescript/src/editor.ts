@@ -13,7 +13,6 @@ import { isValid } from "./validity.js";
 
 /** An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them. */
 const MAX_ROUNDS = 3;
-const MAX_CARRIED = 64;
 const SPREAD_MS = 60_000;
 
 /** After these an edit would fail in the same way for ever, so the next call under its id starts afresh. */
@@ -50,11 +49,12 @@ export class Editor {
     const { log, token, underWay } = this.past;
     const [place, calls] = [log.unanswered.nextPlace(), [...underWay].filter((call) => this.past.knowsOf(call) && mustFollow(unbound, call.edit))];
     const edit = this.#withCluster(limitedToSeen(this.#bound(unbound, token, place, calls)));
+    const awaited = this.#withEarlier(calls);
     if (isValid(edit)) {
       this.adopt(edit, log.answers, place);
-      for (const call of calls) call.isNamed = true;
+      for (const call of awaited) call.isNamed = true;
     }
-    const earlier = this.#unstored(edit, calls);
+    const earlier = this.#unstored(edit, awaited);
     return toText(earlier.length > 0 ? { ...edit, earlier } : edit);
   }
 
@@ -133,7 +133,7 @@ export class Editor {
     const { past } = this;
     call.own = past.token;
     if (!isSealed) for (const entry of past.log.unanswered.before(call.edit, call.place).slice(0, -MAX_AFTER)) await this.#settle(call, entry);
-    if (!isSealed && call.edit.only_seen) this.#seeRepeat(call.edit);
+    if (!isSealed) this.#seeRepeat(call.edit);
     let knew = isSealed ? 0 : past.log.answers;
     [call.hasSeen, call.own] = [past.hasSeen && !isSealed, past.token];
     const carried = await this.tokenToSend(call).catch((failure: unknown) => {
@@ -192,12 +192,22 @@ export class Editor {
     return this.#withCluster(this.past.hasSeen ? limitedToSeen(bound) : bound);
   }
 
-  /** The texts of the plain calls that a prepared edit names. After a crash, nobody else could send those. */
-  #unstored({ after = [] }: Sealed, calls: readonly EditCall[]): string[] {
-    const { unanswered } = this.past.log;
-    const failed = after.filter((id) => unanswered.unstored.has(id)).map((id) => this.#withCluster(unanswered.get(id)!.edit));
-    const plain = calls.filter(({ isSealed }) => !isSealed).slice(-MAX_CARRIED);
-    return [...failed, ...plain.map((call) => this.#sealedNow(call))].slice(-MAX_CARRIED).map(toText);
+  /** These calls, and those under way that they must follow in turn. The oldest is first. */
+  #withEarlier(named: readonly EditCall[]): EditCall[] {
+    const found = [...named];
+    for (const call of [...this.past.underWay].reverse()) {
+      if (!found.includes(call) && this.past.knowsOf(call) && found.some((it) => it.place > call.place && mustFollow(it.edit, call.edit))) found.push(call);
+    }
+    return found.sort((one, other) => one.place - other.place);
+  }
+
+  /** The texts of the plain calls that a prepared edit waits for. After a crash, nobody else could send those. */
+  #unstored(edit: Sealed, calls: readonly EditCall[]): string[] {
+    const { log } = this.past;
+    const plain = calls.filter(({ isSealed }) => !isSealed).map((call) => this.#sealedNow(call));
+    const needed = log.neededBy({ ...edit, after: [...plain, edit].flatMap(({ after = [] }) => after) });
+    const failed = needed.filter((it) => log.unanswered.unstored.has(it.edit.id)).map((it) => this.#withCluster(it.edit));
+    return [...failed, ...plain].map(toText);
   }
 
   #unpack({ earlier, ...edit }: Sealed): Sealed {

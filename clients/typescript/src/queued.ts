@@ -255,7 +255,9 @@ export class Queue {
     const [now, then] = [this.with(notAmong(unseen, this.entries)).expected().items, seen.expected().items];
     const replaced = new Set(partsOf(edit).flatMap(({ op, item }) => (op === "set" || op === "remove" ? [item!] : [])));
     const left = new Queue().with(unseen);
-    left.shown.items = Object.fromEntries([...replaced].map((item) => [item, Math.max(0, (now.get(item) ?? 0) - (then.get(item) ?? 0))]));
+    // After a checkout or a fall, all of an item may be new. The next removal takes that, so the view must not hide it.
+    const known = new Map([...then].filter(([item, quantity]) => quantity <= (now.get(item) ?? 0) && this.shown.round === seen.shown.round));
+    left.shown.items = Object.fromEntries([...replaced].map((item) => [item, (now.get(item) ?? 0) - (known.get(item) ?? 0)]));
     return [...left.expected().items].filter(([item]) => replaced.has(item));
   }
 

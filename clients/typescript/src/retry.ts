@@ -284,8 +284,10 @@ export class Attempts {
   #followAdvice({ code, token, unixMs }: Failed): boolean {
     const { call } = this;
     if (!call.edit || call.isGiven || call.inDoubt) return false;
+    // The sender of a prepared edit goes on without a call that gets `stale_token`. A fresh token could then cover that edit.
+    const mayBeOvertaken = call.isNamed && !call.hasSeen;
     // A browser must refresh too, or it could never remove what it had not read. Under one id the edit still counts once.
-    if (code === "stale_token" && token && !call.edit.only_seen) {
+    if (code === "stale_token" && token && !call.edit.only_seen && !mayBeOvertaken) {
       call.edit = { ...call.edit, token, only_seen: true };
       return true;
     }

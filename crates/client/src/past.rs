@@ -160,7 +160,14 @@ impl Past {
     }
 
     /// The same for an edit. Whoever finds it in the token finds it in the log, and the other way round.
-    pub async fn edit_answered(&self, sent: Sent, token: &str, entry: Entry, is_foreign: bool, is_aside: bool) {
+    pub async fn edit_answered(
+        &self,
+        sent: Sent,
+        token: &str,
+        entry: Entry,
+        is_foreign: bool,
+        is_aside: bool,
+    ) {
         self.let_watch_show().await;
         let mut log = self.log();
         log.may_have_edited |= !sees_nothing(token);

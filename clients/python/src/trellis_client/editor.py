@@ -35,7 +35,6 @@ from .wire import Json
 
 # An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them.
 MAX_ROUNDS = 3
-MAX_CARRIED = 64
 SPREAD_SECONDS = 60
 # After these an edit would fail in the same way for ever, so the next call under its id starts afresh.
 STARTS_AFRESH = frozenset(["stale_token", "session_lost"])
@@ -58,7 +57,7 @@ class Editor:
         place = past.log.unanswered.next_place()
         calls = [call for call in past.under_way.values() if past.knows_of(call) and _must_follow(edit, call.edit)]
         edit = self._with_cluster(limited_to_seen(self._bound(edit, past.token(), place, [call.id for call in calls])))
-        text = to_text(edit)
+        text, calls = to_text(edit), _with_earlier(past, calls)
         if is_valid(edit):
             self.adopt(edit, past.log.answers(), place)
             for call in calls:
@@ -139,8 +138,7 @@ class Editor:
         try:
             if not is_sealed:
                 await self._make_room(past, call)
-                if call.edit.get("only_seen"):
-                    self._see_repeat(past, call.edit)
+                self._see_repeat(past, call.edit)
             knew = 0 if is_sealed else past.log.answers()
             call.has_seen = past.has_seen and not is_sealed
             call.own, mark = await self._token_to_send(call)
@@ -208,12 +206,12 @@ class Editor:
         return self._with_cluster(limited_to_seen(edit) if past.has_seen else edit)
 
     def _unstored(self, past: Past, edit: Edit, calls: list[Call]) -> list[str]:
-        """The texts of the plain calls that a prepared edit names. After a crash, nobody else could send those."""
+        """The texts of the plain calls that a prepared edit waits for. After a crash, nobody else could send those."""
         unanswered = past.log.unanswered
-        failed = [self._with_cluster(it.edit) for id in edit.get("after", []) if id in unanswered.unstored and (it := unanswered.get(id))]
-        plain = [call for call in calls if not call.is_sealed]
-        earlier = failed + [self._sealed_now(past, call) for call in plain[-MAX_CARRIED:]]
-        return [to_text(it) for it in earlier[-MAX_CARRIED:]]
+        plain = [self._sealed_now(past, call) for call in calls if not call.is_sealed]
+        needed = past.log.needed_by({**edit, "after": [id for it in [*plain, edit] for id in it.get("after", [])]})
+        failed = [self._with_cluster(it.edit) for it in needed if it.edit["id"] in unanswered.unstored]
+        return [to_text(it) for it in failed + plain]
 
     def _unpack(self, prepared: Edit) -> Edit:
         log, (edit, earlier) = self._past.get().log, split_earlier(prepared)
@@ -299,6 +297,15 @@ class Editor:
 def _must_follow(edit: Edit, earlier: Edit) -> bool:
     are_increases = takes(edit) == takes(earlier) == "nothing"
     return bool(items_of(edit) & items_of(earlier)) and not are_increases and edit["id"] != earlier["id"] and is_valid(earlier)
+
+
+def _with_earlier(past: Past, named: list[Call]) -> list[Call]:
+    """These calls, and those under way that they must follow in turn. The oldest is first."""
+    found = {call.place: call for call in named}
+    for call in reversed(past.under_way.values()) if named else ():
+        if call.place not in found and past.knows_of(call) and any(it.place > call.place and _must_follow(it.edit, call.edit) for it in found.values()):
+            found[call.place] = call
+    return [found[place] for place in sorted(found)]
 
 
 def _is_never_taken(failure: Failed) -> bool:

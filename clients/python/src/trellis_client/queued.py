@@ -258,7 +258,9 @@ class Queue:
         unseen = [other for other in self.entries if other.number in entry.unseen]
         now, then = replace(self, entries=[it for it in self.entries if it not in unseen]).expected()["items"], seen.expected()["items"]
         replaced = {part["item"] for part in parts_of(entry.edit) if part["op"] in ("set", "remove")}
-        added = {item: max(0, now.get(item, 0) - then.get(item, 0)) for item in replaced}
+        # After a checkout or a fall, all of an item may be new. The next removal takes that, so the view must not hide it.
+        known = {item: it for item, it in then.items() if it <= now.get(item, 0) and self.shown["round"] == seen.shown["round"]}
+        added = {item: now.get(item, 0) - known.get(item, 0) for item in replaced}
         left = Queue(shown={"items": added}, entries=unseen).expected()["items"]
         return {item: left[item] for item in sorted(replaced & left.keys())}
 

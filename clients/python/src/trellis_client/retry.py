@@ -250,7 +250,9 @@ class Attempts:
         call = self._call
         if call.kind != "edit" or call.may_be_repeat():
             return False
-        if refusal.code == "stale_token" and refusal.token and not call.edit.get("only_seen"):
+        # The sender of a prepared edit goes on without a call that gets `stale_token`. A fresh token could then cover that edit.
+        may_be_overtaken = call.is_named and not call.has_seen
+        if refusal.code == "stale_token" and refusal.token and not call.edit.get("only_seen") and not may_be_overtaken:
             call.edit = {**call.edit, "token": refusal.token, "only_seen": True}
             return True
         if refusal.unix_millis and not call.is_named and self._redrawn_at is not self.node:

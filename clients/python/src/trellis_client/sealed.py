@@ -97,7 +97,8 @@ def spelled_out(fields: Json) -> Json:
     if not isinstance(fields, dict) or fields.get("op") not in OPS or fields.keys() - EDIT_FIELDS:
         raise Failed("invalid", f"{fields!r:.100} is no edit; write one as {{'op': 'add', 'item': 'milk', 'quantity': 2}}")
     check_amounts(fields)
-    edit = {name: value for name, value in fields.items() if value is not None}
+    # `str` would give an enum member's name, and not the text that is sent.
+    edit: Json = {name: str.__str__(value) if isinstance(value, str) else value for name, value in fields.items() if value is not None}
     if edit["op"] == "add" and "item" in edit:
         edit.setdefault("quantity", 1)
     if "edits" in edit:

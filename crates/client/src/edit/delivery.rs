@@ -71,9 +71,16 @@ async fn note_aside(session: &Session, edit: Call, token: &str) {
         else {
             return;
         };
-        (known.entry.knew, log.unanswered.foreign.contains(id), if log.known_queued.contains(id) { needs_of(token) } else { token.into() })
+        (
+            known.entry.knew,
+            log.unanswered.foreign.contains(id),
+            if log.known_queued.contains(id) { needs_of(token) } else { token.into() },
+        )
     };
-    session.past.edit_answered(Sent::default(), &token, Entry { edit: edit.into(), knew }, is_foreign, true).await;
+    session
+        .past
+        .edit_answered(Sent::default(), &token, Entry { edit: edit.into(), knew }, is_foreign, true)
+        .await;
 }
 
 fn strike(edit: &mut Call, void: &[String]) {

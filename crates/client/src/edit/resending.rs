@@ -84,7 +84,8 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
     session.past.log().copies_under(&latest).clear();
     session.past.log().was_resent = true;
     // Only the token of a new copy covers what the session has read.
-    let has_new_copy = answered.iter().any(|old| copies.get(old.entry.id()).is_some_and(|it| *it != old.token));
+    let has_new_copy =
+        answered.iter().any(|old| copies.get(old.entry.id()).is_some_and(|it| *it != old.token));
     has_new_copy.then(|| {
         tokens.extend(copies.into_values());
         tokens.extend(sight_of(&latest).split(',').filter(|it| needs_nothing(it)).map(String::from));
@@ -135,7 +136,10 @@ fn copy_of(old: &Answered, resent: &ByItem, latest_token: &str) -> Call {
     // Its token may not cover those that it names, whether or not they are sent again.
     let mut after = call::after(&copy).to_vec();
     let named: HashSet<_> = call::after(&old.entry.edit).iter().map(String::as_str).collect();
-    let earlier = items.iter().flat_map(|item| resent.about(item)).filter(|it| !named.contains(it.entry.id()) && has_seen(old, it));
+    let earlier = items
+        .iter()
+        .flat_map(|item| resent.about(item))
+        .filter(|it| !named.contains(it.entry.id()) && has_seen(old, it));
     let earlier = BTreeMap::from_iter(earlier.map(|it| (it.number, it.entry.id())));
     let excess = (after.len() + earlier.len()).saturating_sub(MAX_AFTER);
     after.extend(earlier.into_values().skip(excess).map(String::from));
@@ -152,10 +156,11 @@ fn has_seen(later: &Answered, earlier: &Answered) -> bool {
 /// Whether the session has since taken all of this increase away. A new copy could escape that removal until the heal.
 /// Any other edit may have taken what the later one has not seen.
 fn is_replaced(edit: &Answered, removals: &ByItem) -> bool {
-    call::takes(&edit.entry.edit) == call::Takes::Nothing && super::parts(&edit.entry.edit).iter().all(|part| {
-        let mut later = removals.about(part.item()).iter().rev().filter(|it| has_seen(it, edit));
-        later.any(|it| super::parts(&it.entry.edit).iter().any(|removal| replaces(removal, part)))
-    })
+    call::takes(&edit.entry.edit) == call::Takes::Nothing
+        && super::parts(&edit.entry.edit).iter().all(|part| {
+            let mut later = removals.about(part.item()).iter().rev().filter(|it| has_seen(it, edit));
+            later.any(|it| super::parts(&it.entry.edit).iter().any(|removal| replaces(removal, part)))
+        })
 }
 
 fn replaces(removal: &BatchEdit, part: &BatchEdit) -> bool {

@@ -1,5 +1,6 @@
 //! A session's edit, from the call to its answer.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -20,8 +21,6 @@ use crate::parts::{edit_of, joined, needs_of};
 use crate::past::MAX_TOKENS_SENT;
 use crate::terms::Terms;
 use crate::{CallExt, Error, Sent, Session};
-
-const MAX_CARRIED: usize = 64;
 
 /// Seals an edit with what the session has seen so far, and with its calls that are still under way.
 /// One that no node would take does not become the session's.
@@ -61,18 +60,23 @@ pub(crate) fn adopt(session: &Session, sealed: Sealed) {
     adopt_at(session, &mut log, sealed, 0, place);
 }
 
-/// The texts of the plain calls that a prepared edit names. After a crash, nobody else could send those.
+/// The texts of the plain calls that a prepared edit waits for. After a crash, nobody else could send those.
 fn unstored(session: &Session, log: &Log, edit: &Call, cluster: &str) -> Vec<String> {
-    let named = call::after(edit);
-    let failed = named
-        .iter()
-        .filter(|id| log.unanswered.unstored.contains(*id))
-        .filter_map(|id| Some(log.copy_of(id)?.0));
-    let plain =
-        log.under_way.values().filter(|it| !it.is_sealed).filter_map(|it| sealed_now(session, log, it));
-    let earlier = Vec::from_iter(failed.chain(plain.filter(|it| named.iter().any(|id| it.id() == Some(id)))));
-    let excess = earlier.len().saturating_sub(MAX_CARRIED);
-    earlier.into_iter().skip(excess).map(|it| sealed::to_text(&it, cluster)).collect()
+    let (mut named, mut plain) =
+        (HashSet::<String>::from_iter(call::after(edit).iter().cloned()), Vec::new());
+    for call in log.under_way.values().rev().filter(|it| !it.is_sealed) {
+        if call.if_named().is_some_and(|it| named.contains(it.id().unwrap_or_default()))
+            && let Some(earlier) = sealed_now(session, log, call)
+        {
+            named.extend(call::after(&earlier).iter().cloned());
+            plain.push(earlier);
+        }
+    }
+    let mut after_all = edit.clone();
+    call::set_after(&mut after_all, named.into_iter().collect());
+    let failed = log.needed_by(&after_all).into_iter().filter(|id| log.unanswered.unstored.contains(id));
+    let earlier = failed.filter_map(|id| Some(log.copy_of(&id)?.0)).chain(plain.into_iter().rev());
+    earlier.map(|it| sealed::to_text(&it, cluster)).collect()
 }
 
 /// Keeps the calls that a prepared edit carries, in case a node lacks them.
@@ -91,7 +95,7 @@ fn sealed_now(session: &Session, log: &Log, call: &UnderWay) -> Option<Call> {
     let mut edit = call.if_named()?;
     if !call.is_sealed {
         let mut after = log.unanswered.before(&edit, call.place);
-        let earlier = log.under_way.range(..call.place).filter(|(_, it)| it.is_named());
+        let earlier = log.under_way.range(..call.place).filter(|(_, it)| log.is_of_caller(it));
         after.extend(earlier.filter_map(|(_, it)| it.name_for(&edit)));
         let _ = bind(&mut edit, session.token(), after);
     }
@@ -256,9 +260,7 @@ async fn send(
         }
         if !is_sealed {
             make_room(session, &edit, &terms, place).await?;
-            if call::is_only_seen(&edit) {
-                see_repeat(session, &edit);
-            }
+            see_repeat(session, &edit);
         }
         let knew = if is_sealed { 0 } else { session.past.log().answers() };
         let mut has_seen = !is_sealed && session.past.has_seen();
@@ -288,7 +290,8 @@ async fn send(
     };
     terms.has_seen = has_seen;
     let knew = if sees_less { 0 } else { knew };
-    let is_foreign = is_sealed && queued.is_none() && edit.token() != own && session.past.log().note_if_foreign(&edit);
+    let is_foreign =
+        is_sealed && queued.is_none() && edit.token() != own && session.past.log().note_if_foreign(&edit);
     // An answer stands only for the tokens that its request carried.
     let sent = if edit.token() == own { sent } else { Sent::default() };
     let Ended { call: mut edit, result, trail } = deliver(session, edit, terms).await;
@@ -303,7 +306,13 @@ async fn send(
                 (if sees_less { Sent::default() } else { sent }, queued.map(|_| needs_of(token)));
             session
                 .past
-                .edit_answered(sent, needs.as_deref().unwrap_or(token), Entry { edit, knew }, is_foreign, false)
+                .edit_answered(
+                    sent,
+                    needs.as_deref().unwrap_or(token),
+                    Entry { edit, knew },
+                    is_foreign,
+                    false,
+                )
                 .await;
             Ok(answer)
         }

@@ -264,7 +264,10 @@ impl Queue {
         added.items.retain(is_replaced);
         for item in &mut added.items {
             let known = then.items.iter().find(|it| it.name == item.name).map_or(0, |it| it.quantity);
-            item.quantity = (item.quantity - known).max(0);
+            // After a checkout or a fall, all of an item may be new. The next removal takes that, so the view must not hide it.
+            if known <= item.quantity && added.round == then.round {
+                item.quantity -= known;
+            }
         }
         let left = expected(&Shown { list: Some(added), ..Shown::default() }, &unseen);
         left.items.into_iter().filter(is_replaced).collect()

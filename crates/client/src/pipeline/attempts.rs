@@ -86,7 +86,14 @@ impl<T> Pending<T> {
         if !call.is_edit() || !self.terms.may_change() {
             return false;
         }
-        if refusal.code() == ErrorCode::StaleToken && !call::is_only_seen(call) && !refusal.token.is_empty() {
+        // The sender of a prepared edit goes on without a call that gets `stale_token`. A fresh token could then cover that edit.
+        let may_be_overtaken =
+            !self.terms.has_seen && self.terms.under_way.as_ref().is_some_and(|it| it.is_named());
+        if refusal.code() == ErrorCode::StaleToken
+            && !call::is_only_seen(call)
+            && !refusal.token.is_empty()
+            && !may_be_overtaken
+        {
             call.token_mut().clone_from(&refusal.token);
             call::limit_to_seen(call);
             self.refreshed_at = Some(link);
