@@ -48,7 +48,8 @@ export function limitedToSeen(edit: Sealed): Sealed {
 }
 
 export function isSameChange(one: Change, other: Change): boolean {
-  return JSON.stringify(one, CHANGE_FIELDS) === JSON.stringify(other, CHANGE_FIELDS);
+  const text = (change: Change) => JSON.stringify(change, CHANGE_FIELDS);
+  return text(spelledOut(JSON.parse(text(one)))) === text(spelledOut(JSON.parse(text(other))));
 }
 
 export function toText(edit: Sealed): string {

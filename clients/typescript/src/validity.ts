@@ -26,6 +26,7 @@ export function isValid(edit: Sealed): boolean {
     return false;
   }
   const isBounded = ([name, value]: [string, unknown]) => {
+    if (typeof value === "string" && /\p{Surrogate}/u.test(value)) return false;
     const [bounds, size] = [BOUNDS[name], typeof value === "string" ? sizeOf(value) : value];
     return !bounds || typeof size !== "number" || (bounds[0] <= size && size <= bounds[1]);
   };

@@ -20,8 +20,8 @@ from .resending import (
 from .retry import Call, Cluster
 from .sealed import (
     MAX_AFTER,
-    TERMS,
     Edit,
+    is_same_change,
     items_of,
     limited_to_seen,
     split_earlier,
@@ -224,7 +224,7 @@ class Editor:
         """Gives a repeat the terms of its first copy, if those are known."""
         if not (call.is_given and (first := self._cluster.first_copies.get(call.edit))):
             return False
-        if without(first, TERMS) != without(call.edit, TERMS):
+        if not is_same_change(first, call.edit):
             raise Failed("id_reused", "this id belongs to another edit; use a new one")
         call.edit = limited_to_seen(first) if call.edit.get("only_seen") else first
         return True

@@ -106,5 +106,10 @@ def spelled_out(fields: Json) -> Json:
     return edit
 
 
+def is_same_change(one: Edit, other: Edit) -> bool:
+    first, second = (spelled_out({name: edit[name] for name in edit.keys() & EDIT_FIELDS}) for edit in (one, other))
+    return first == second
+
+
 def one_or_batch(edit: Json | Iterable[Json]) -> Json:
     return edit if isinstance(edit, dict) else {"op": "batch", "edits": edit}

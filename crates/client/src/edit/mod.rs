@@ -80,6 +80,15 @@ pub(crate) fn parts(call: &Call) -> Cow<'_, [BatchEdit]> {
     }])
 }
 
+/// Its parts, in a form in which two that mean the same are equal.
+fn spelled_out(call: &Call) -> Vec<BatchEdit> {
+    let mut parts = parts(call).into_owned();
+    for part in parts.iter_mut().filter(|it| it.op() == Op::Add) {
+        part.quantity.get_or_insert(1);
+    }
+    parts
+}
+
 /// The items that an edit of a list is about, each once. The list's own fields count as an item without a name.
 pub(crate) fn items(call: &Call) -> Vec<String> {
     if matches!(call, Call::CounterAdd(_)) {

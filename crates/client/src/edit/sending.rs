@@ -239,7 +239,7 @@ async fn send(
         && terms.is_given
         && let Some(FirstCopy { edit: first, cluster }) = session.client.first_copies().get(&edit)
     {
-        if super::parts(&first) != super::parts(&edit) {
+        if super::spelled_out(&first) != super::spelled_out(&edit) {
             return Err(Error::refused(
                 ErrorCode::IdReused,
                 "this id belongs to another edit; use a new one",
