@@ -1516,19 +1516,18 @@ fn known_issue_a_list_does_not_read_as_empty_though_rot_takes_every_trace_of_it(
 fn a_head_that_cannot_be_decoded_stops_no_scan_and_is_repaired() {
     tell(
         "
+        with no cache
+        with checkpoints every 150
         ann@west add milk 1     -> ok
         ann@west claim milk     -> won 1
         wait 3000
         checkpoint west central north south east
+        cut north
         garble-heads milk west central south
-        crash west central
-        heal
-        settle
-        crash south
-        heal
-        settle
         crash east
         wipe east
+        start east
+        wait 5000
         heal
         wait 20000
         bob@east read           -> milk 1, ann has milk
