@@ -815,3 +815,14 @@ fn a_lost_row_keeps_every_entry_that_the_log_had_for_it() {
     };
     assert_eq!([1, 2, 3, 4, 5, 6, 7, 8].map(&mut kept_after), [1, 2, 3, 4, 5, 6, 7, 0]);
 }
+
+/// See journal/bug-surviving-list-reached-no-empty-disk.md.
+#[test]
+#[should_panic(expected = "no catch-up would bring it")]
+fn known_issue_a_list_that_outlives_every_base_is_touched_though_new_damage_has_ended_the_acceptance() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    (rig.slot.head.turn, rig.slot.head.index, rig.replica().checkpoints.was_base_lost) = (11, 62, true);
+    rig.visit().doubt(false);
+    rig.visit().finish_repair();
+    assert!(!rig.slot.seen().is_empty(), "no catch-up would bring it");
+}

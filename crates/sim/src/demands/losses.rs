@@ -97,7 +97,7 @@ impl World {
         let mut holes = processes.flat_map(|process| process.store.holes());
         let mut left = Frontier::default();
         self.shape.nodes().filter_map(|node| self.copy_at(node, key)).for_each(|copy| left.join(&copy));
-        let seen = self.clients.acknowledged.get(key).cloned().unwrap_or_default();
+        let Some(seen) = self.clients.acknowledged.get(key).cloned() else { return false };
         !self.token_covers(key, &left, &Frontier { turn: 0, seen })
             && (holes.any(|hole| hole.table == Table::Objects && hole.matches(&row_key))
                 // The hole may be closed by now, or the disk that had it gone.
