@@ -15,4 +15,4 @@ If the spare note is gone too, nothing says that any edit was made. That disk is
 
 **Test.** `a_list_that_never_left_its_node_does_not_read_as_empty_though_the_log_has_lost_its_name_too`.
 
-**Cost.** After such a loss, lists that really are empty are refused too.
+**Cost.** After such a loss, lists that really are empty are refused too. Until the verdict, the shard does not call itself settled while all peers are in reach: 2 of 600 seeds had the loss reported just after it had.

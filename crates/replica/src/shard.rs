@@ -448,7 +448,10 @@ impl<O: Object> Shard<O> {
             run: cx.run(),
             seat: replica.tenancy.seat,
             rejoined: replica.is_rejoined(),
-            settled: is_settled && !replica.damage.exists() && !replica.losses.awaits_acceptance(),
+            settled: is_settled
+                && !replica.damage.exists()
+                && !replica.losses.awaits_acceptance()
+                && !replica.may_soon_note_orphans(cx),
             refilling: replica.is_refilling(),
             filling_new_seat: replica.is_filling_a_new_seat(),
             ordering: replica.can_order(cx),

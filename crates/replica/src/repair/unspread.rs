@@ -159,6 +159,13 @@ impl Replica {
         self.unspread.unfilled = Seen::default();
     }
 
+    /// Whether it is about to find out if an object is lost. A peer that is away may never answer, so it is not waited for.
+    pub fn may_soon_note_orphans(&self, cx: &Context) -> bool {
+        let Unspread { unnamed, unfilled, .. } = &self.unspread;
+        (!unfilled.is_empty() || unnamed.iter().any(|dot| self.checkpoints.salvage.is_gap(dot)))
+            && self.peers_in_reach(cx) == self.tenancy.others()
+    }
+
     /// Such an edit may still come out of a peer's repair, in a row or an entry that no `have` counts. Once all those have ended, it is lost.
     /// So was the whole store that had it, and it may have been of any object.
     pub fn note_orphans_in_gaps(&mut self, cx: &Context) {
