@@ -206,6 +206,7 @@ impl<'a> Judge<'a> {
             let mut within_reach = made_by(self, sight.round);
             within_reach.retain(|&index| !self.lay_across_a_cut(sight, index));
             self.maybe_bought.extend(within_reach.iter().copied());
+            within_reach.iter().for_each(|&index| self.causality.spend(index, (0, i64::MAX)));
             self.maybe_erased.extend(within_reach);
         }
         let mut seen = Seen { state: self.agreed.clone(), shown: Vec::new(), spent: Vec::new() };
@@ -270,7 +271,7 @@ impl<'a> Judge<'a> {
         let emptied: Vec<_> = self.agreed.arrived.difference(&self.agreed.gone).collect();
         for index in emptied.into_iter().filter(|&index| is_erased || self.edits.can_be_bought(index)) {
             let edit = &self.edits.all[index];
-            let is_carried = !is_erased && self.causality.may_be_carried(index, &self.agreed, &self.edits);
+            let is_carried = self.causality.may_be_carried(index, &self.agreed, &self.edits);
             self.maybe_bought.extend((!is_carried).then_some(index));
             if edit.counts_once && edit.kind != Kind::Remove && !is_carried {
                 self.agreed.gone.insert(index);

@@ -92,3 +92,23 @@ fn no_outcome_is_shown_under_the_token_of_a_later_erase() {
         ],
     );
 }
+
+#[test]
+fn an_erase_carries_a_decrease_only_to_an_add_that_it_lacked() {
+    judge(
+        "ann west add milk 10 -> ok
+         cut east
+         ann east add milk 500 -> ok
+         ann west change milk -30 -> ok
+         bob west erase -> erased unheard=east
+         wait 2",
+        &[("final -> milk=480 round=1", None), ("final -> milk=460 round=1", Some(NothingInvented))],
+    );
+    judge(
+        "ann west add milk 10 -> ok
+         ann west change milk -30 -> ok
+         ann west erase -> erased
+         ann west add milk 500 -> ok",
+        &[("final -> milk=500 round=1", None), ("final -> milk=480 round=1", Some(RemovalsHold))],
+    );
+}

@@ -250,7 +250,7 @@ impl Items {
                 parts.iter().filter(|part| part.item == item && part.takes()).collect();
             let takes = !takers.is_empty();
             let needs_binding = takes || terms.may_hold_others();
-            let pile = (needs_binding || may_overflow).then(|| self.piles.get(self.context(), item));
+            let pile = (needs_binding || may_overflow).then(|| self.pile_to_bind(item));
             let bound = pile.filter(|_| needs_binding).map(|pile| self.bind(terms, item, pile, &takers));
             let (rebound, mut rows);
             rows = terms.rows(parts, item, bound.as_ref());

@@ -5,12 +5,12 @@
 //! gets a row of its own, which the checkout leaves. That counts like any decrease, once an increase that it saw has come.
 //!
 //! Only an entry of format 5 carries. The next checkout spends the row, or carries what is left of it.
+//! An [erase](super::erased) carries just as a checkout does.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::binding::{Binding, NewBinding, Notes};
 use super::count::{self, Effect, Fate};
-use super::erased::is_mask;
 use super::pile::{Judged, Pile};
 use super::row::{Edit, Kind, Row, edit_of, unpack};
 use super::{Items, MAX_BATCH};
@@ -34,7 +34,7 @@ impl Items {
             let decreases = pile.packed().filter(|it| it.is_decrease() && pile.cx.seen.agreed.has(it.dot));
             let may_change =
                 |row: Row| !pile.cx.is_spent_alone(&row) && (is_carried(&row) || waits(pile, &row));
-            if !is_mask(item) && unpack(decreases).any(may_change) {
+            if unpack(decreases).any(may_change) {
                 changes.push((item.to_vec(), rows_after_checkout(item, pile)));
             }
         });
@@ -47,7 +47,8 @@ fn waits(pile: Pile, row: &Row) -> bool {
     let (agreed, is_repeat) =
         (&pile.cx.seen.agreed, |it: &Row| it.binding.notes().contains(Notes::REPEATS_A_NODES_ID));
     row.binding.waits_beyond(agreed)
-        || is_repeat(row) && pile.rows_with(row.id).all(|it| is_repeat(&it) || !agreed.has(it.dot))
+        || is_repeat(row)
+            && pile.rows_with(row.id).all(|it| is_repeat(&it) || !agreed.has(it.dot) || !it.is_copy_of(row))
 }
 
 /// Another copy of a carried decrease may go lower, or have seen more. So one that the checkout lacks gets a carried row too.
@@ -92,7 +93,7 @@ fn remainders(pile: Pile, agreed: &Judged) -> BTreeMap<Edit, Remainder> {
         let found = |before: Effect| before.then(*after).give - before.then(own).then(*after).give;
         match left.get_mut(&edit_of(row)) {
             Some(left) => {
-                left.is_displaced = found(others_before) == left.amount;
+                left.is_displaced = found(others_before) == left.amount && found(all_before) < left.amount;
                 left.amount -= found(all_before);
             }
             None => others_before = others_before.then(own),
@@ -146,7 +147,12 @@ fn rows_after_checkout(item: &[u8], pile: Pile) -> Vec<u8> {
     let (left, mut rows) = (remainders(pile, &agreed), Vec::new());
     let has_taken = |row: &&Row| left[&edit_of(row)].amount < -row.amount;
     let expected = Expected::by(pile, waiting(pile, &agreed).filter(has_taken));
-    let left_of = |row: &Row| left.get(&edit_of(row)).filter(|it| it.amount > 0);
+    // A displaced decrease has only the others' sight. They stay, with nothing to take, to hold those adds down or doubt them.
+    let may_rely_on_others = waiting(pile, &agreed).any(|row| {
+        let left = &left[&edit_of(row)];
+        left.is_displaced || left.amount > 0 && is_carried(row)
+    });
+    let left_of = |row: &Row| left.get(&edit_of(row)).filter(|it| it.amount > 0 || may_rely_on_others);
     let bindings = Vec::from_iter(
         agreed.iter().map(|it| left_of(&it.0)?.is_displaced.then(|| expected.beside(it.0.binding))),
     );

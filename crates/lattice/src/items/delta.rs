@@ -86,8 +86,13 @@ impl Items {
             let masks = Masks::of(&self.piles, self.context(), item);
             masks.rows().for_each(|mask| Doubts::note(&mut doubts, item, &mask));
             let rows = Vec::from_iter(rows.map(|(row, content)| (row, content, masks.kill(&row))));
+            let may_be_carried = rows.iter().any(|(row, _, is_dead)| *is_dead && row.kind == Kind::Decrease);
             self.doubts = doubts;
+            self.wake(item);
             self.store_rows(item, rows.into_iter());
+            if may_be_carried {
+                self.spend_dead_rows(item);
+            }
         } else {
             self.store_rows(item, rows.map(|(row, content)| (row, content, false)));
         }

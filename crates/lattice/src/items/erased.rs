@@ -5,16 +5,22 @@
 //! their item, with hashes in place of their texts, and are collected there like any spent row.
 //!
 //! A later row is *dead* if its mask would be spent in that pile. It is stored as spent, and masked once it is agreed.
+//!
+//! A [carried](super::carry) decrease stands on, and has no text but its item's name. So it *rests* among the masks, as it
+//! is, for as long as its item has no other row. It is idle in either pile, and every step does the same to it in both.
+
+use std::collections::BTreeSet;
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Items;
 use super::binding::Binding;
+use super::carry::is_carried;
 use super::count::{Context, Fate};
 use super::import::is_bequest;
 use super::pile::{Judged, Pile};
 use super::piles::Piles;
-use super::row::{Row, unpack};
+use super::row::{Row, edit_of, unpack};
 use crate::{Dot, EditId, Point, Seen};
 
 /// No text has this byte.
@@ -75,7 +81,7 @@ impl<'a> Masks<'a> {
     pub fn kill(&self, row: &Row) -> bool {
         let field = mask_field(row);
         let masked = Row { binding: Binding::default(), is_spent: false, ..mask(self.item, row, &field) };
-        self.pile.rows_with(row.id).any(|it| it.is_copy_of(&masked))
+        !is_carried(row) && self.pile.rows_with(row.id).any(|it| it.is_copy_of(&masked))
             || row.kind.can_stand()
                 && self.pile.rows().next().is_some()
                 && self.pile.count_with(Point::Merged, &[masked]).fate(&masked) == Fate::Spent
@@ -90,12 +96,42 @@ impl Items {
     }
 
     pub fn erase(&mut self) {
+        if self.turn.is_some() && !self.carry().is_empty() {
+            self.check_out();
+        }
         let settled = self.settled.get_or_insert_default();
         (settled.is_erasing, settled.has_seal, settled.left.sealed_in) = (true, false, None);
         self.doubt_anew();
         self.mask_rows(None, |_, pile| {
-            pile.rows().filter(|row| pile.cx.seen.agreed.has(row.dot)).map(|row| (row, Fate::Spent)).collect()
+            let mut rows = Judged::new();
+            pile.judge_agreed(&mut rows);
+            rows.iter_mut().filter(|(row, _)| !is_carried(row)).for_each(|(_, fate)| *fate = Fate::Spent);
+            rows
         });
+    }
+
+    fn masks_with_resting_rows(&self, item: &[u8]) -> Option<Pile<'_>> {
+        let masks = self.is_erasing().then(|| self.piles.get(self.context(), &mask_name(item)));
+        masks.filter(Pile::has_carried)
+    }
+
+    /// The pile that has the item's standing rows. A new edit is bound by it.
+    #[inline]
+    pub(super) fn pile_to_bind(&self, item: &[u8]) -> Pile<'_> {
+        self.masks_with_resting_rows(item).unwrap_or_else(|| self.piles.get(self.context(), item))
+    }
+
+    /// Gives the item its resting rows back, before it gains another.
+    pub(super) fn wake(&mut self, item: &[u8]) {
+        if let Some(masks) = self.masks_with_resting_rows(item) {
+            let (cx, name) = (self.context(), mask_name(item));
+            let woken = packed(cx, masks.rows().filter(is_carried).chain(self.piles.get(cx, item).rows()));
+            let masked = packed(cx, masks.rows().filter(|row| !is_carried(row)));
+            let (cx, piles) = self.piles_mut();
+            piles.replace(cx, &name, &masked);
+            piles.replace(cx, item, &woken);
+            (self.index, self.unreplicated) = (None, None);
+        }
     }
 
     /// Follows `agreed`, which was at `before`.
@@ -113,7 +149,9 @@ impl Items {
     pub(super) fn go_on_erasing(&mut self) {
         let (mut has_mask, mut items) = (false, Vec::new());
         self.piles.visit(self.context(), None, |item, pile| {
-            has_mask |= is_mask(item);
+            // At a replica that lacks the other rows, these may be resting.
+            let mut agreed = pile.rows().filter(|row| pile.cx.seen.agreed.has(row.dot)).peekable();
+            has_mask |= is_mask(item) || agreed.peek().is_some() && agreed.all(|row| is_carried(&row));
             items.extend((pile.unagreed_rows() > 0).then(|| item.to_vec()));
         });
         items.iter().for_each(|item| self.spend_dead_rows(item));
@@ -133,11 +171,21 @@ impl Items {
             let (spent, standing): (Vec<_>, Vec<_>) =
                 judged.into_iter().partition(|it| it.1 == Fate::Spent && !is_bequest(&it.0));
             let fields: Vec<_> = spent.iter().map(|(row, _)| mask_field(row)).collect();
-            // Sums and seals have no copies, and take nothing.
-            let edits = spent.iter().zip(&fields).filter(|((row, _), _)| row.id > EditId::SUM);
+            // Sums and seals have no copies, and take nothing. A carried row's decrease has a mask of its own.
+            let edits =
+                spent.iter().zip(&fields).filter(|((row, _), _)| row.id > EditId::SUM && !is_carried(row));
             let masked = edits.map(|((row, _), field)| Row { is_spent: true, ..mask(item, row, field) });
-            let kept = standing.into_iter().map(|(row, _)| row).chain(unpack(pile.beyond(&cx.seen.agreed)));
-            changes.push((item.to_vec(), packed(cx, kept), packed(cx, masks.pile.rows().chain(masked))));
+            let may_rest = pile.unagreed_rows() == 0 && standing.iter().all(|(row, _)| is_carried(row));
+            let (resting, kept): (Vec<_>, Vec<_>) =
+                standing.into_iter().map(|it| it.0).partition(|_| may_rest);
+            // A late copy would get no carried row of its own any more, if its edit's is gone.
+            let carried = BTreeSet::from_iter(kept.iter().filter(|row| is_carried(row)).map(edit_of));
+            let unagreed = unpack(pile.beyond(&cx.seen.agreed));
+            let kept = kept
+                .into_iter()
+                .chain(unagreed.filter(|it| !is_carried(it) || carried.contains(&edit_of(it))));
+            let masked = masks.pile.rows().chain(masked).chain(resting);
+            changes.push((item.to_vec(), packed(cx, kept), packed(cx, masked)));
         });
         for (item, kept, masked) in &changes {
             let (cx, piles) = self.piles_mut();
@@ -157,7 +205,7 @@ impl Items {
     }
 
     /// Makes the item's unagreed rows what they would be if they came now.
-    fn spend_dead_rows(&mut self, item: &[u8]) {
+    pub(super) fn spend_dead_rows(&mut self, item: &[u8]) {
         let cx = self.context();
         let (masks, pile) = (Masks::of(&self.piles, cx, item), self.piles.get(cx, item));
         let is_dead = |row: &Row| !cx.seen.agreed.has(row.dot) && masks.kill(row);

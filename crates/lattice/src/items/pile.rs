@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use smallvec::SmallVec;
 
+use super::carry::is_carried;
 use super::count::{self, Context, Effect, Fate};
 use super::long::{Long, Source, Tally};
 use super::order;
@@ -56,6 +57,11 @@ impl<'a> Pile<'a> {
             .into_iter()
             .flat_map(move |it| it.tally(Point::Merged).rows_with(it.runs.source(cx), id));
         unpack(self.short).filter(move |row| row.id == id).chain(long)
+    }
+
+    pub fn has_carried(&self) -> bool {
+        let short = || unpack(self.short).any(|row| is_carried(&row));
+        self.long.map_or_else(short, |long| long.tally(Point::Merged).has_carried)
     }
 
     #[inline]

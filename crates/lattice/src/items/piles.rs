@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
+use super::carry::is_carried;
 use super::count::Context;
 use super::delta::check_row;
 use super::erased::is_mask;
@@ -147,7 +148,7 @@ impl Piles {
             let mut order = PartOrder::default();
             rows.check(|packed, row| {
                 note(packed, row, order.admits(row));
-                if is_mask(name) && !(row.is_spent && cx.seen.agreed.has(row.dot)) {
+                if is_mask(name) && !((row.is_spent || is_carried(row)) && cx.seen.agreed.has(row.dot)) {
                     return Err(Malformed);
                 }
                 if row.dot.number == 0 || !cx.seen.merged.has(row.dot) || row.part == u8::MAX {

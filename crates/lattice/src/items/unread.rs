@@ -91,7 +91,7 @@ impl Items {
 
     /// Goes through each origin's rows of the item until one is another's. Also says how many it has passed.
     fn pass_own_rows(&self, terms: &Terms, item: &[u8]) -> Option<(Seen, usize)> {
-        let (pile, saw) = (self.piles.get(self.context(), item), self.saw_of(terms, item));
+        let (pile, saw) = (self.pile_to_bind(item), self.saw_of(terms, item));
         // A sum's rows have the dots of some edits, and the amounts of others.
         let has_seen = |dot: Dot| saw.iter().any(|it| self.retired.reach(it, dot.origin) >= dot.number);
         if self.settled().has_seal

@@ -49,6 +49,8 @@ struct Habits {
     removals: u32,
     has_fields: bool,
     unsummed: u32,
+    /// Most entries end a round, and they come more often. Nodes make some of the ids.
+    ends_rounds: bool,
 }
 
 struct History {
@@ -77,6 +79,7 @@ impl History {
             removals: *[0, 1, 4].choose(&mut rng).unwrap(),
             has_fields: rng.random_ratio(1, 4),
             unsummed: *[0, 2, 16, 256].choose(&mut rng).unwrap(),
+            ends_rounds: false,
         };
         let sessions = (0..rng.random_range(1..4)).map(|writer| Session { writer, ..Session::default() });
         Self {
@@ -107,7 +110,8 @@ impl History {
             self.first_edits += 1;
         }
         self.heal()?;
-        let weights = [12, 6, 3, 4, 1, 1, 1].map(|most| most * self.rng.random_range(1..5));
+        let entries = if self.habits.ends_rounds { 3 } else { 1 };
+        let weights = [12, 6, 3, 4, 1, entries, entries].map(|most| most * self.rng.random_range(1..5));
         for _ in 0..self.rng.random_range(5..50) {
             let at = self.rng.random_range(0..REPLICAS);
             let step = *[0, 1, 2, 3, 4, 5, 6].choose_weighted(&mut self.rng, |it| weights[*it]).unwrap();
@@ -204,6 +208,9 @@ impl History {
             ..EditRequest::default()
         };
         match r.random_range(0..12) {
+            0..2 if self.habits.ends_rounds => {
+                (request.is_first_copy, request.id) = (true, Some(id(now, now).made_by_a_node()))
+            }
             0..3 => request.is_first_copy = true,
             3 => request.writer = Some(Writer(own.writer)),
             4 => {
@@ -351,7 +358,7 @@ impl History {
     fn order(&mut self, at: usize, stable: Option<Cut>) -> Verdict {
         self.learn(at, self.log.len() as u64)?;
         let (leader, shopper, item) = (&mut self.replicas[at], "ann", "milk");
-        let operation = match self.rng.random_range(0..12) {
+        let operation = match self.rng.random_range(0..if self.habits.ends_rounds { 3 } else { 12 }) {
             0 | 11 => Operation::Checkout { shopper, round: leader.object.round() },
             1 => Operation::Erase,
             2..7 => Operation::Release { item, shopper },
@@ -431,11 +438,21 @@ fn with_long_items() -> Replica {
 
 #[test]
 fn what_shows_follows_from_the_edits_and_the_entries_alone() {
+    search(10_000, false);
+}
+
+#[test]
+fn so_it_does_if_checkouts_and_erases_are_frequent() {
+    search(4000, true);
+}
+
+fn search(histories: u64, ends_rounds: bool) {
     const THREADS: u64 = 4;
-    let histories = std::env::var("HISTORIES").map_or(10_000, |it| it.parse().unwrap());
+    let histories = std::env::var("HISTORIES").map_or(histories, |it| it.parse().unwrap());
     let (met, failures) = (Mutex::new(Met::new()), Mutex::new(Vec::new()));
     let try_seed = |seed| {
         let mut history = History::new(seed);
+        history.habits.ends_rounds = ends_rounds;
         if let Err(why) = history.run() {
             failures.lock().unwrap().push([vec![format!("seed {seed}: {why}")], history.told].concat());
         }

@@ -16,11 +16,23 @@ fn send(replica: &mut Replica, request: &EditRequest, token: &mut Token) -> Opti
     sent
 }
 
+fn entry_of(leader: &Replica, operation: Operation) -> Entry {
+    Entry {
+        delta: leader.delta(),
+        operation: Some(operation.encode()),
+        is_of_format_5: true,
+        ..Entry::default()
+    }
+}
+
+fn has_milk(replica: &Replica) -> bool {
+    replica.bytes().windows(4).any(|it| it == b"milk")
+}
+
 /// Gives the milk in the receipt.
 fn check_out(replica: &mut Replica) -> i64 {
-    let operation = Some(Operation::Checkout { shopper: "bob", round: replica.object.round() }.encode());
-    let outcome =
-        replica.take(&Entry { delta: replica.delta(), operation, is_of_format_5: true, ..Entry::default() });
+    let operation = Operation::Checkout { shopper: "bob", round: replica.object.round() };
+    let outcome = replica.take(&entry_of(replica, operation));
     Shown::of(Outcome::decode(&outcome).unwrap().receipt.unwrap()).quantity("milk")
 }
 
@@ -55,7 +67,7 @@ fn a_decrease_counts_once_between_the_receipt_and_the_next_round() {
             assert_eq!(check_out(&mut west), left);
             west.plain(Edit::Add { item: "milk", quantity: 1 });
             assert_eq!((check_out(&mut west), west.collect(256).cut.is_some()), (1, true));
-            assert!(!west.bytes().windows(4).any(|it| it == b"milk"), "a row stays for good");
+            assert!(!has_milk(&west), "a row stays for good");
         }
     }
 }
@@ -160,5 +172,121 @@ fn a_checkout_that_has_only_the_repeat_of_a_decrease_leaves_the_rest_to_its_firs
             assert_eq!(bought + check_out(&mut west), due);
             assert_eq!(west.shown().quantity("milk"), 0);
         }
+    }
+}
+
+/// Sessions decrease by no more than they have added. Their edits reach either side of a cut or both, between west's rounds.
+/// North takes west's entries, and hears from east early.
+fn rounds_during_a_cut(seed: u64, erases: bool) -> Result<(), String> {
+    let (r, mut sides) = (&mut SmallRng::seed_from_u64(seed), [1, 2, 3].map(Replica::list));
+    (0..40 * (seed % 2)).for_each(|_| _ = sides[0].plain(Edit::Remove { item: "milk" }));
+    let mut sessions = vec![(Token::default(), 0); r.random_range(1..3)];
+    let (mut serials, mut adds, mut told, mut taken) = (1.., Vec::new(), Vec::new(), 0);
+    // Of each add, its session and how much of it west lacks.
+    let (mut lacked, mut added, mut decreased) = (Vec::<(usize, i64)>::new(), 0, 0);
+    let first_edits = r.random_range(2..12);
+    for nth in 0..first_edits + r.random_range(1..10) {
+        let session = r.random_range(0..sessions.len());
+        let (token, balance) = &mut sessions[session];
+        let weights = if nth < first_edits { [1, 0, 0, 3, 2] } else { [1, 4, 6, 2, 1] };
+        match *[0, 1, 2, 3, 4].choose_weighted(r, |it| weights[*it]).unwrap() {
+            0 => {
+                let (side, eggs) = (r.random_range(0..2), [Edit::Add { item: "eggs", quantity: 1 }]);
+                serials.by_ref().take(7).for_each(|it| _ = send(&mut sides[side], &sealed(it, &eggs), token));
+                told.push(format!("{session} adds eggs at {side}"));
+            }
+            1 if !adds.is_empty() => {
+                let nth = r.random_range(0..adds.len());
+                let (request, token): &(_, Token) = &adds[nth];
+                sides[..2].iter_mut().for_each(|side| _ = side.submit(request, token).unwrap());
+                lacked[nth].1 = 0;
+                told.push(format!("add {nth} is repeated"));
+            }
+            2 => {
+                let [west, east, north] = &mut sides;
+                if west.object.is_in_doubt(&Seen::NONE, None) {
+                    continue;
+                }
+                r.random_ratio(1, 3).then(|| north.merge(east));
+                let checkout = Operation::Checkout { shopper: "bob", round: west.object.round() };
+                let operation = if r.random_ratio(2, 3) && erases { Operation::Erase } else { checkout };
+                taken += west.shown().quantity("milk");
+                told.push(format!("{operation:?} brings it to {taken}"));
+                let entry = entry_of(west, operation);
+                assert_eq!(west.take(&entry), north.take(&entry), "seed {seed}: {told:?}");
+                assert!(operation == checkout || !has_milk(west), "seed {seed} keeps text: {told:?}");
+                r.random_ratio(1, 3).then(|| west.reload());
+                for (session, (_, balance)) in sessions.iter_mut().enumerate() {
+                    let to_come: i64 = lacked.iter().filter(|it| it.0 == session).map(|it| it.1).sum();
+                    *balance = (to_come - decreased).max(0);
+                }
+            }
+            step => {
+                let (side, by) = match step {
+                    3 if *balance > 0 => (0, -r.random_range(1..=*balance)),
+                    _ => (r.random_range(0..2), r.random_range(1..9)),
+                };
+                let request = change(serials.next().unwrap(), by);
+                adds.extend((by > 0).then(|| (request.clone(), token.clone())));
+                send(&mut sides[side], &request, token);
+                lacked.extend((by > 0).then_some((session, by * side as i64)));
+                (*balance, added, decreased) = (*balance + by, added + by.max(0), decreased - by.min(0));
+                told.push(format!("{session} changes by {by} at {side}"));
+            }
+        }
+    }
+    let [mut west, east, mut north] = sides;
+    west.merge(&east);
+    north.merge(&west);
+    let due = added - decreased - taken;
+    let left = [west, north].map(|it| it.shown().quantity("milk"));
+    if left == [due; 2] { Ok(()) } else { Err(format!("seed {seed} leaves {left:?}, not {due}: {told:?}")) }
+}
+
+fn search_rounds(erases: bool) {
+    let histories = std::env::var("HISTORIES").map_or(10_000, |it| it.parse().unwrap());
+    let mut failures = Vec::from_iter((0..histories).filter_map(|it| rounds_during_a_cut(it, erases).err()));
+    failures.sort_by_key(String::len);
+    assert!(failures.is_empty(), "{} fail: {:#?}", failures.len(), &failures[..failures.len().min(8)]);
+}
+
+#[test]
+fn changes_add_up_though_adds_are_repeated_between_checkouts() {
+    search_rounds(false);
+}
+
+#[test]
+fn changes_add_up_over_erases_which_keep_no_text() {
+    search_rounds(true);
+}
+
+/// The decrease has no id, and only its repeat reaches west. North has a row of the milk throughout, and west has none.
+#[test]
+fn a_decrease_waits_through_an_erase_without_its_text_and_is_collected_in_the_end() {
+    for (spent_rows, later_rounds) in [(0, 0), (0, 2), (40, 0), (40, 2)] {
+        let [mut west, mut east, mut north] = [1, 2, 3].map(Replica::list);
+        (0..spent_rows).for_each(|_| _ = west.plain(Edit::Remove { item: "milk" }));
+        north.plain(Edit::Add { item: "milk", quantity: 10 });
+        east.plain(Edit::Add { item: "milk", quantity: 5 });
+        let again = EditRequest { id: Some(crate::replica::id(9, 9).made_by_a_node()), ..change(0, -2) };
+        let first = EditRequest { is_first_copy: true, only_seen: false, ..again.clone() };
+        east.submit(&first, &Token::default()).unwrap();
+        west.submit(&again, &Token::default()).unwrap();
+        let operations =
+            [Operation::Erase, Operation::Checkout { shopper: "bob", round: 1 }, Operation::Erase];
+        for operation in &operations[..=later_rounds] {
+            let entry = entry_of(&west, *operation);
+            assert_eq!(west.take(&entry), north.take(&entry));
+            west.reload();
+            assert!(!has_milk(&west));
+        }
+        north.merge(&east);
+        west.merge(&north);
+        assert_eq!([&west, &north].map(|it| it.shown().quantity("milk")), [13; 2]);
+        west.collect(256);
+        assert!(!west.object.is_erasing());
+        assert_eq!(check_out(&mut west), 13);
+        west.collect(256);
+        assert!(!has_milk(&west));
     }
 }

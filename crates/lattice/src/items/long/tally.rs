@@ -32,7 +32,7 @@ pub(in crate::items) struct Tally {
     pub(super) field_bytes: usize,
     pub(super) put_count: usize,
     pub(super) rows: usize,
-    pub(super) has_carried: bool,
+    pub has_carried: bool,
 }
 
 /// Standing rows of one sort. Each field is a group of its own.
