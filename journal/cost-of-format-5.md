@@ -14,5 +14,27 @@ Both are release builds with `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`. Waits are
 
 The median CPU rose by 18%, and memory fell by 15%. Every p99 is worse in every pair. In the last run 624 edits and 1,658 reads got `overloaded`, with no fault.
 
-None of this is traced, and no change was timed by itself. The first to try are the allocator's smaller pages and the checkpoints that are bounded in bytes,
-both from [the fix for long edits](bug-long-edits-passed-the-budget.md), and the ids that lists now keep for a month.
+## After a first attempt
+
+**The stall is still there, and its cause is not known.** `c58a8e1e` ran three times in the same way, but without `0a842926` between its runs.
+
+| Run | Edit p50 | Edit p99 | Read p99 | Claim p99 | Failed calls | CPU an operation (µs) | Memory (MiB) | Violations | Generator a limit |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 6.4 | 95.2 | 91.6 | 236.5 | 0 | 54.9 | 2172 | 0 | yes (53 ms late at p99) |
+| 2 | 6.1 | 136.2 | 130.0 | 245.8 | 0 | 53.7 | 2224 | 0 | no |
+| 3 | 6.6 | 131.1 | 124.4 | 240.6 | 0 | 55.2 | 2244 | 0 | no |
+
+Seconds with a p99 of 10 to 30 ms alternate with runs of seconds at about 200, all through the minute. That is the wait at which a worker sheds, so retries may have hidden refusals.
+
+## What was tried
+
+The smaller runs had six cores of a busy machine, the `quick` profile and their data in memory. None had both a full cache and the same load for each worker.
+
+| Guess | Result |
+|---|---|
+| One long step on the worker | Not at scale 0.025. In 69 s one node had 13 half-turns of over 15 ms, the longest about 30. They came when collections began |
+| One dear function | No. With few reads at scale 0.06, a node took 22% more samples than with `0a842926`, spread over everything. The allocator's share was alike |
+| All shards collect at once | A budget for each host changed nothing: a p99 of 37 ms against 34. Dropped |
+| [The bound on what a start replays](bug-logs-in-memory-were-bounded-by-count.md) brings rounds of checkpoints | They did begin at 42 s, against 57. Now only shards above the mean are hurried, and only while the bound is passed. Kept, but the table shows no gain |
+
+Next, time the parts of each turn at scale 0.2 itself, on a real disk. Then build the allocator [with its large pages](bug-long-edits-passed-the-budget.md), which was not tried.
