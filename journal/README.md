@@ -123,6 +123,9 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [parts-of-a-token](parts-of-a-token.md) | A library sends parts of tokens |
 | [looser-checks](looser-checks.md) | Checks that are looser than on 757f6c95 |
 | [cost-of-format-5](cost-of-format-5.md) | What the fixes of format 5 cost |
+| [open-bugs-of-the-libraries](open-bugs-of-the-libraries.md) | Open bugs of the libraries |
+| [recovery-bugs-left-open](recovery-bugs-left-open.md) | Bugs of recovery that were weighed and left open |
+| [seeds-that-did-not-settle](seeds-that-did-not-settle.md) | Seeds in which a healthy cluster did not settle |
 
 ## Designs that are gone
 
@@ -180,6 +183,7 @@ Each says what is left, and whether a fix for that has been tried.
 - [A few hundred unread puts took a list's memory](bug-unread-puts-filled-a-list.md)
 - [An outcome that could not be decoded stopped the node](bug-unreadable-outcome-stopped-the-node.md)
 - [A writer's edit expired within minutes on a busy list](bug-writers-edit-expired-on-a-busy-list.md)
+- [A leader that loses most of its frames is not replaced](bug-leader-that-loses-most-frames-stays.md)
 
 ### What is left is a limit
 
@@ -554,3 +558,46 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [A new client took a lone rehearsal if its own cluster was slow for a second](bug-slow-cluster-lost-the-vote.md)
 - [After `forget`, a session did not see its outbox's view](bug-view-after-forget-was-not-seen.md)
 - [A port that had just been found free was in use](bug-probed-port-stayed-in-use.md)
+- [An answer dropped what a `saw.` token had seen](bug-answer-dropped-what-a-token-had-seen.md)
+- [A removal after many brief claims took nothing](bug-blur-overlooked-retired-edits.md)
+- [The calls that a prepared text carried lost their order](bug-carried-calls-lost-their-order.md)
+- [A carried decrease took nothing from its add's second copy](bug-carried-decrease-missed-a-second-copy.md)
+- [A checkout that had only the repeat of a decrease lost a later add](bug-checkout-carried-only-the-repeat.md)
+- [After `accept-loss`, a claim that had lost was named as the holder](bug-claim-in-doubt-was-named-holder.md)
+- [Decreases kept the spans of adds that were summed](bug-decreases-kept-summed-spans.md)
+- [A removed add was bought after an erase](bug-erase-ended-a-doubt.md)
+- [An erase swallowed a decrease whose add it lacked](bug-erase-swallows-a-decrease.md)
+- [Erased text stayed in damaged files](bug-erased-text-stayed-in-damaged-files.md)
+- [A fast device's lost claim ran again](bug-fast-devices-lost-claim-ran-again.md)
+- [Fresh ids got `id_expired` after an accepted loss](bug-fresh-id-expired-after-a-loss.md)
+- [TypeScript named an edit with half a character](bug-half-a-character.md)
+- [An import chose the wrong edits as those that a claim had won](bug-import-misjudged-what-was-won.md)
+- [An import gave back what the restored cluster had taken](bug-import-overlooked-a-take.md)
+- [An import took a repeated take for the one in the folder](bug-import-took-a-repeat-for-the-step.md)
+- [An import trusted three coincidences](bug-import-trusted-three-coincidences.md)
+- [An import expired fresh ids after the old cluster's clocks had been ahead](bug-import-went-by-a-stamp-from-ahead.md)
+- [An imported erase left its text on the disk without a word](bug-imported-erase-left-its-text.md)
+- [One lost page kept a leader from ordering a list](bug-lost-page-stalled-a-leader.md)
+- [The merge of a backlog got other regions' claims shed](bug-merge-got-claims-shed.md)
+- [A list that rot took with its name read as empty](bug-nameless-list-read-as-empty.md)
+- [An old disk refused edits behind a cut after a change of its peer port](bug-old-disk-refused-edits-after-a-new-port.md)
+- [An old row brought a retired edit back](bug-old-row-brought-back-a-retired-edit.md)
+- [A cluster's own claim hid a logged checkout from an import](bug-own-steps-hid-a-logged-checkout.md)
+- [Python took an enum member for another item](bug-python-enum-item.md)
+- [A receipt was glued to half a line](bug-receipt-glued-to-a-torn-line.md)
+- [The token of a repeated claim saw more than its answer showed](bug-repeat-saw-more-than-it-showed.md)
+- [A repeat that left out a quantity was refused](bug-repeat-without-a-quantity.md)
+- [A rescue changed what an edit took](bug-rescue-changed-what-an-edit-took.md)
+- [A rescue that sent nothing forgot what the session had read](bug-rescue-without-a-copy.md)
+- [A resent removal took another's add that fitted a full filter](bug-resend-trusted-a-full-filter.md)
+- [A retried remove missed what a settled claim had shown](bug-retried-remove-after-a-settled-claim.md)
+- [An edit from a returning disk counted twice, or miscounted a sum](bug-returning-disk-miscounted.md)
+- [The sender of a text saw all that its preparer had seen](bug-sender-saw-what-the-preparer-had.md)
+- [One edit's answer saw all of its origin's retired edits](bug-span-covered-retired-edits.md)
+- [The rows that an import makes passed for clients' edits](bug-stand-ins-passed-for-edits.md)
+- [A list that outlived a total loss did not reach an empty disk](bug-surviving-list-reached-no-empty-disk.md)
+- [A sound founder refused an operator's word](bug-unfilled-founder-refused-a-word.md)
+- [A list's head that could not be decoded stopped the node](bug-unreadable-head-stopped-a-scan.md)
+- [A view hid what a queued removal spared](bug-view-hid-what-a-removal-spared.md)
+- [An outcome was given up though its entry was whole](bug-whole-entrys-outcome-was-given-up.md)
+- [A young resend got `id_expired` under a fast clock](bug-young-resend-expired.md)
