@@ -131,7 +131,7 @@ mod tests {
     use super::*;
 
     fn head(ids: &[u64], delay: u64) -> Head {
-        let mut head = Head::default();
+        let mut head = Head { turn: ids.len() as u64, ..Head::default() };
         ids.iter().for_each(|it| {
             head.advance(crate::RequestId((u128::from(*it) << 80).to_be_bytes()), (it + delay) * 1000)
         });
