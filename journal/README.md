@@ -601,3 +601,4 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [A view hid what a queued removal spared](bug-view-hid-what-a-removal-spared.md)
 - [An outcome was given up though its entry was whole](bug-whole-entrys-outcome-was-given-up.md)
 - [A young resend got `id_expired` under a fast clock](bug-young-resend-expired.md)
+- [A late decrease put an item in dispute with no fault](bug-late-decrease-disputed-a-sum.md)

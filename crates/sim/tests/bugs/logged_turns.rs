@@ -748,6 +748,10 @@ fn no_replica_runs_a_claim_that_a_new_lineage_has_taken_as_withdrawn() {
 
 /// Nothing is left of bobby's claim. If it ran again, he would be told of another quantity than he was.
 fn a_given_up_claim_is_repeated(lead_s: u32, pause: u32) {
+    a_given_up_claim_is_repeated_after(lead_s, &format!("wait {pause}"));
+}
+
+fn a_given_up_claim_is_repeated_after(lead_s: u32, line: &str) {
     tell(&format!(
         "
         with log holes
@@ -765,7 +769,7 @@ fn a_given_up_claim_is_repeated(lead_s: u32, pause: u32) {
         wait 20000
         {ACCEPT}
         cat@west add eggs 2      -> ok
-        wait {pause}
+        {line}
         bobby@west again         -> id_expired
         cat@east outcome bobby   -> id_expired
         dan@south claim tea      -> absent
@@ -777,6 +781,7 @@ fn a_given_up_claim_is_repeated(lead_s: u32, pause: u32) {
 #[test]
 fn a_claim_whose_turn_is_given_up_does_not_run_again() {
     a_given_up_claim_is_repeated(0, 0);
+    a_given_up_claim_is_repeated_after(0, "cat@east outcome bobby -> id_expired");
 }
 
 #[test]
