@@ -126,6 +126,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [open-bugs-of-the-libraries](open-bugs-of-the-libraries.md) | Open bugs of the libraries |
 | [recovery-bugs-left-open](recovery-bugs-left-open.md) | Bugs of recovery that were weighed and left open |
 | [seeds-that-did-not-settle](seeds-that-did-not-settle.md) | Seeds in which a healthy cluster did not settle |
+| [fixes-that-broke-something](fixes-that-broke-something.md) | Fixes that broke something else |
 
 ## Designs that are gone
 

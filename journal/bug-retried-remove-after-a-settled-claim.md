@@ -1,6 +1,6 @@
 # A retried remove missed what a settled claim had shown
 
-Status: fixed in part. It was found by a model testing the libraries.
+Status: open. It was found by a model testing the libraries.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ Only a call that began with `only_seen` got the sight of a repeat's answer. A pl
 
 ## Fix
 
-Every new edit gets that sight. A session still remembers only its last repeat's answer.
+Giving every new edit that sight was tried, and taken back. The session kept it, so after any plain edit a replayed remove took a later add (`afterfix-94`), which is worse.
 
 ## Test
 
-`devices-10`. With `TWICE=1` it is expected to fail.
+`devices-10`, which is expected to fail.

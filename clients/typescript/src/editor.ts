@@ -133,7 +133,7 @@ export class Editor {
     const { past } = this;
     call.own = past.token;
     if (!isSealed) for (const entry of past.log.unanswered.before(call.edit, call.place).slice(0, -MAX_AFTER)) await this.#settle(call, entry);
-    if (!isSealed) this.#seeRepeat(call.edit);
+    if (!isSealed && call.edit.only_seen) this.#seeRepeat(call.edit);
     let knew = isSealed ? 0 : past.log.answers;
     [call.hasSeen, call.own] = [past.hasSeen && !isSealed, past.token];
     const carried = await this.tokenToSend(call).catch((failure: unknown) => {

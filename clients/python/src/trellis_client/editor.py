@@ -138,7 +138,8 @@ class Editor:
         try:
             if not is_sealed:
                 await self._make_room(past, call)
-                self._see_repeat(past, call.edit)
+                if call.edit.get("only_seen"):
+                    self._see_repeat(past, call.edit)
             knew = 0 if is_sealed else past.log.answers()
             call.has_seen = past.has_seen and not is_sealed
             call.own, mark = await self._token_to_send(call)

@@ -260,7 +260,9 @@ async fn send(
         }
         if !is_sealed {
             make_room(session, &edit, &terms, place).await?;
-            see_repeat(session, &edit);
+            if call::is_only_seen(&edit) {
+                see_repeat(session, &edit);
+            }
         }
         let knew = if is_sealed { 0 } else { session.past.log().answers() };
         let mut has_seen = !is_sealed && session.past.has_seen();

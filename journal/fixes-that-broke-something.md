@@ -1,0 +1,17 @@
+# Fixes that broke something else
+
+Models that read the latest fixes, and tried them on real nodes, found these. All are open, and each case is expected to fail. No repair has been tried yet.
+Each fix stays, since the bug that it ended lost an edit or gave a wrong answer. [One other was repaired](bug-late-decrease-disputed-a-sum.md), and [one taken back](bug-retried-remove-after-a-settled-claim.md).
+
+| Case | Cause | Lead |
+|---|---|---|
+| `afterfix-97` | A session adopts the text in an `Unknown`'s token as its own, and takes its answer whole. The fix of `devices-19` missed that | Mark an adopted text as foreign if its token is not the one beside it |
+| `afterfix-95` | Since `devices-19`, the sender of another's decrease has seen it, but not the add beneath it | Let it not see a foreign decrease |
+| `afterfix-96` | Since `devices-02`, a call that ends with `stale_token` is sealed with `only_seen` and its blind token, and each repeat gets that copy | Keep no first copy after `stale_token` |
+| `afterfix-92` | Since `devices-07`, a view takes any fall for a wholly new item | Quantities cannot tell a decrease from a lower `set`. Bind the next removal to the older view in both |
+| `afterfix-91` | `prepare` adopts its edit before it builds the text, which can now fail | Adopt it last |
+| `afterfix-98` | Each carried call names all before it, and the bound of 64 is gone | Name only what the calls before it do not |
+| `afterfix-93` | Since `devices-06`, each foreign text keeps a token, and over 64 turn rescues off | Join them |
+| `afterfix-81` | The fix of `steward-08` names a list only if this run takes something from it | Name it if it has any row that the folder had had |
+| `afterfix-71` | Since `edits-35`, an unverified disk takes a writer's old id, without the note that it was new. A watermark of format 4 then makes it a possible repeat | |
+| `afterfix-80` | Each refused id from ahead now adds an interval to the list's expired times, and past 64 the gaps are filled | Refuse such an id without a barrier |
