@@ -127,6 +127,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [recovery-bugs-left-open](recovery-bugs-left-open.md) | Bugs of recovery that were weighed and left open |
 | [seeds-that-did-not-settle](seeds-that-did-not-settle.md) | Seeds in which a healthy cluster did not settle |
 | [fixes-that-broke-something](fixes-that-broke-something.md) | Fixes that broke something else |
+| [a-backups-case-raced-its-adds](a-backups-case-raced-its-adds.md) | A backup's case raced its own adds |
 
 ## Designs that are gone
 
