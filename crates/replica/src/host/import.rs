@@ -158,12 +158,17 @@ impl<O: Object> Visit<'_, O> {
 
     /// A step's effect comes without its outcome, so its repeat would run again. Says whether none can any more.
     fn expire_ids_of(&mut self, foreign: &Foreign, relation: Relation) -> bool {
-        if relation.is_same_history || self.kinship(foreign, relation).has_their_steps {
+        if relation.is_same_history {
             return true;
+        }
+        // Those may be of steps that the folder has imported.
+        let mut all = foreign.head.expired.clone();
+        if !self.kinship(foreign, relation).has_their_steps {
+            all.join(&foreign.id_times);
         }
         let may_run =
             |it: &Range<u64>| it.end > self.cx.expiry.expired_before() && !self.slot.head.expired.covers(it);
-        let Some(times) = foreign.id_times.intervals().find(may_run) else { return true };
+        let Some(times) = all.intervals().find(may_run) else { return true };
         if !self.is_asking_for(Ticket::UNAWAITED) {
             let caller = Caller {
                 ticket: Ticket::UNAWAITED,
