@@ -6,3 +6,6 @@ The case paused west's peers without waiting for its adds to spread. A backup co
 The case now waits until all three show every list. Its limit of time and its count are as they were.
 
 Whether a backup should then prefer the replica with the most edits, or join the copies, has not been weighed.
+
+**That cause is inferred, and was not reproduced.** The old case passed 24 further runs. With west cut off before its adds, four backups of four still had all 64 lists.
+A model that had not made the change found the new case as strict as the old, and the old one wrong by the manual. It did not know of those four runs.
