@@ -5,6 +5,9 @@ import { html } from "./dom.js";
 
 const MOST_ROWS = 500;
 
+/** An item whose claim an accepted loss has left in doubt is held by the empty name. */
+export const nameOf = (holder) => holder || "Somebody unknown";
+
 /** `controls` gives what stands after an item's name and holder. */
 export function drawItems(rows, list, controls) {
   const [items, claims] = [new Map(Object.entries(list.items)), new Map(Object.entries(list.claims))];
@@ -13,7 +16,8 @@ export function drawItems(rows, list, controls) {
   const names = [...new Set([...items.keys(), ...claims.keys(), ...fields.keys()])].sort();
   const row = (name) => {
     const holder = claims.get(name);
-    const badge = holder && html("span", { class: "pill claim", "data-holder": holder, "data-end": ends.get(name) ?? Infinity }, `${holder} has it`);
+    const marks = { class: "pill claim", "data-holder": nameOf(holder), "data-end": ends.get(name) ?? Infinity };
+    const badge = claims.has(name) ? html("span", marks, `${nameOf(holder)} has it`) : undefined;
     const quantity = html("span", { class: "quantity" }, String(items.get(name) ?? "–"));
     return html("li", {}, html("span", { class: "name" }, name), badge, ...controls({ name, quantity, holder }));
   };

@@ -2,7 +2,7 @@
 
 import { Failure, listUrl, newId, post, watch } from "./api.js";
 import { html, ignoreDoubleClicks, milliseconds, setPill } from "./dom.js";
-import { drawItems } from "./items.js";
+import { drawItems, nameOf } from "./items.js";
 
 const LOG_LINES = 3;
 const MAX_CLAIMED = 100;
@@ -70,7 +70,7 @@ export class Shopper {
         stepper.toggleAttribute("data-repeats");
         return stepper;
       };
-      const verb = holder === this.name ? "Release" : "Claim";
+      const verb = holder === this.name || holder === "" ? "Release" : "Claim";
       return [
         step("−", "Less", -1),
         quantity,
@@ -85,7 +85,7 @@ export class Shopper {
     const tell = ({ verdict, holder }) =>
       ({
         won: `Won ${item}`,
-        lost: holder === this.name ? `You already have ${item}` : `Lost ${item} to ${holder}`,
+        lost: holder === this.name ? `You already have ${item}` : `Lost ${item} to ${nameOf(holder)}`,
         absent: `There is no ${item} to claim`,
         released: `Released ${item}`,
         not_held: `You do not hold ${item}`,
@@ -96,7 +96,7 @@ export class Shopper {
   #claimTheRest() {
     const items = this.#free.slice(0, MAX_CLAIMED);
     const tell = ({ verdict, item, holder }) =>
-      ({ won: `Won ${items.join(", ")}`, lost: `Won nothing: ${holder} has ${item}`, absent: `Won nothing: there is no ${item}` })[verdict];
+      ({ won: `Won ${items.join(", ")}`, lost: `Won nothing: ${nameOf(holder)} has ${item}`, absent: `Won nothing: there is no ${item}` })[verdict];
     this.#send("claim", { items, shopper: this.name }, tell);
   }
 

@@ -2,7 +2,7 @@
 
 import { type Decided, type Edit, type List, Refused, TrellisError, Unknown } from "trellis-client";
 import { noteClaimEnd } from "./claim-ends";
-import type { Item } from "./model";
+import { type Item, nameOf } from "./model";
 import { outbox, session, settings } from "./trellis";
 
 export interface Notice {
@@ -47,7 +47,7 @@ export const claim = ({ key, name }: Item): Action =>
       if (holder === shopper) return;
       // The page's list may not have got as far as this claim yet.
       const until = (list: List) => list.position >= position && list.claims.get(key) !== holder;
-      return { words: `${holder} is already getting ${name}.`, until };
+      return { words: `${nameOf(holder)} is already getting ${name}.`, until };
     },
   );
 

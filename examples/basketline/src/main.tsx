@@ -72,7 +72,7 @@ function App() {
           <p class="blank">Nothing to buy. What you add shows up for everyone in the household.</p>
         ) : (
           <footer>
-            {count(items.length, "item")}, {items.filter(({ holder }) => holder).length} claimed
+            {count(items.length, "item")}, {items.filter(({ holder }) => holder !== undefined).length} claimed
             <SlowButton class="primary" act={() => run(checkOut(list.round))}>
               Check out
             </SlowButton>

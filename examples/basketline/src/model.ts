@@ -15,8 +15,11 @@ export interface Item {
   name: string;
   note: string;
   quantity: number;
+  /** It is empty if an accepted loss has left the claim in doubt. The item is taken, and anybody may release it. */
   holder?: string;
 }
+
+export const nameOf = (holder: string | undefined): string => (holder === "" ? "Somebody" : (holder ?? ""));
 
 /** Oldest first, since keys begin with their time. It reads a receipt as well as a list. */
 export function itemsOf({ items, fields, itemFields, claims }: Contents): Item[] {

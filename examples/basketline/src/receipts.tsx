@@ -4,7 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { type Checkout, Refused } from "trellis-client";
 import { count } from "./controls";
 import { keepTrying } from "./hooks";
-import { itemsOf } from "./model";
+import { itemsOf, nameOf } from "./model";
 import { session } from "./trellis";
 
 const MAX_SHOWN = 3;
@@ -45,7 +45,7 @@ function Receipt({ round }: { round: number }) {
       <ul>
         {items.map(({ key, name, quantity, holder }) => (
           <li key={key}>
-            <bdi>{name}</bdi> <small>{holder}</small> <span>× {quantity}</span>
+            <bdi>{name}</bdi> <small>{nameOf(holder)}</small> <span>× {quantity}</span>
           </li>
         ))}
       </ul>

@@ -2,7 +2,7 @@ import { type Action, claim, edit, release } from "./actions";
 import { millisLeft } from "./claim-ends";
 import { Avatar, SlowButton, Text } from "./controls";
 import { useNow } from "./hooks";
-import { addOne, type Item, removeItem, rename, setNote, takeOne } from "./model";
+import { addOne, type Item, nameOf, removeItem, rename, setNote, takeOne } from "./model";
 import { settings } from "./trellis";
 
 interface Props {
@@ -16,6 +16,7 @@ interface Props {
 export function Row({ item, claimEnd, isPending, isDuplicate, run }: Props) {
   const { key, name, note, quantity, holder } = item;
   const isMine = holder === settings.shopper;
+  const [isHeld, mayRelease] = [holder !== undefined, isMine || holder === ""];
   const saveName = (text: string) => (text ? run(edit(rename(key, text))) : undefined);
   return (
     <li class="row" aria-label={name} data-pending={isPending}>
@@ -40,14 +41,14 @@ export function Row({ item, claimEnd, isPending, isDuplicate, run }: Props) {
         </button>
       </div>
       <SlowButton
-        class={`claim ${isMine ? "mine" : holder ? "theirs" : ""}`}
-        act={() => run(isMine ? release(item) : claim(item))}
+        class={`claim ${isMine ? "mine" : isHeld ? "theirs" : ""}`}
+        act={() => run(mayRelease ? release(item) : claim(item))}
       >
-        {holder ? (
+        {holder !== undefined ? (
           <>
-            <Avatar name={holder} />
+            <Avatar name={nameOf(holder)} />
             <Holder name={holder} end={claimEnd} />
-            {isMine && <u>Release</u>}
+            {mayRelease && <u>Release</u>}
           </>
         ) : (
           "I’ll get it"
@@ -71,7 +72,7 @@ function Holder({ name, end = Infinity }: { name: string; end?: number }) {
   return (
     <span class="holder">
       <b>
-        {isMe ? "You" : <bdi>{name}</bdi>} {isOver ? "had" : isMe ? "have" : "has"} it
+        {isMe ? "You" : <bdi>{nameOf(name)}</bdi>} {isOver ? "had" : isMe ? "have" : "has"} it
       </b>
       {end < Infinity && <small>{left}</small>}
     </span>

@@ -10,7 +10,14 @@ import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { BINARY, doubleClicks, PATIENCE_MS, startBrowser } from "../../../crates/node/console/test/stage.js";
+import {
+  BINARY,
+  doubleClicks,
+  LOST_HOLDER,
+  losesHolder,
+  PATIENCE_MS,
+  startBrowser,
+} from "../../../crates/node/console/test/stage.js";
 
 /** The app's. The demo has the next 17. */
 const PORT = Number(process.env.PORT ?? 10_300);
@@ -329,4 +336,13 @@ test("two tabs without a signal show each other's edits, and each counts once", 
   await ann.sees("Tea | Not sent yet | 2");
   await ann.signal(true);
   for (const { sees } of [ann, bob]) await sees("Tea | 2");
+});
+
+test("an item whose holder is unknown is shown as taken, and anybody may release it", async (t) => {
+  const [ann, lost] = await coupleWith(t, ["Tea"], { shopper: LOST_HOLDER });
+  await losesHolder(ann.page);
+  await claims(lost, "Tea");
+  await ann.sees("Tea | 1 | Somebody has it");
+  await ann.page.getByText("1 item, 1 claimed").waitFor();
+  await ann.row("Tea").getByRole("button", { name: "Release" }).waitFor();
 });

@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { doubleClicks, PATIENCE_MS, REBOUND_NAME, startBrowser, startDemo, startSecuredNode } from "./stage.js";
+import { doubleClicks, LOST_HOLDER, losesHolder, PATIENCE_MS, REBOUND_NAME, startBrowser, startDemo, startSecuredNode } from "./stage.js";
 
 const WELL = "Every node takes edits and claims";
 let demo, browser;
@@ -284,6 +284,15 @@ test("a claim whose time is up behind a cut is not shown as held", async (contex
   await press(bob, "More tea");
   await eventually(items(ann), ["tea | 2"]);
   await bob.getByText("Bob’s time is up").waitFor();
+});
+
+test("an item whose holder is unknown is shown as taken, and anybody may release it", async (context) => {
+  const [page, ann] = await openWith(context, ["tea"]);
+  const claim = { item: "tea", shopper: LOST_HOLDER };
+  await eventually(async () => (await call("smiths", "claim", claim)).outcome.holder, LOST_HOLDER);
+  await losesHolder(page);
+  await eventually(items(ann), ["tea | Somebody unknown has it | 1"]);
+  await ann.getByRole("button", { name: "Release tea" }).waitFor();
 });
 
 test("a list that was found is watched again after an error, and one that no URL can name is not asked for", async (context) => {

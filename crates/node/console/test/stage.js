@@ -92,3 +92,19 @@ export const doubleClicks = {
   "that the system counts": doubleClick({ afterSeconds: 0.8, clickCount: 2 }),
   "of two quick taps": doubleClick({ afterSeconds: 0.4, clickCount: 1 }),
 };
+
+/** The claims of this shopper pass for ones that an accepted loss has left in doubt, on a page that `losesHolder`. */
+export const LOST_HOLDER = "~";
+
+/** Loads the page anew, and takes that name out of all that nodes tell it. */
+export async function losesHolder(page) {
+  await page.addInitScript((lost) => {
+    const { fetch } = window;
+    window.fetch = async (...request) => {
+      const response = await fetch(...request);
+      const transform = (bytes, stream) => stream.enqueue(bytes.filter((byte) => byte !== lost));
+      return new Response(response.body?.pipeThrough(new TransformStream({ transform })), response);
+    };
+  }, LOST_HOLDER.charCodeAt(0));
+  await page.reload();
+}
