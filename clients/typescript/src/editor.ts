@@ -45,6 +45,7 @@ export class Editor {
 
   /** Seals an edit with what the session has seen so far, and with its calls that are still under way. */
   prepare(unbound: Sealed): string {
+    this.past.backlog.check(unbound);
     this.#seeRepeat(unbound);
     const { log, token, underWay } = this.past;
     const [place, calls] = [log.unanswered.nextPlace(), [...underWay].filter((call) => this.past.knowsOf(call) && mustFollow(unbound, call.edit))];
@@ -66,12 +67,18 @@ export class Editor {
   }
 
   perform(call: EditCall, isSealed: boolean): Promise<void> {
-    const { log, order, underWay } = this.past;
+    const { backlog, log, order, underWay } = this.past;
     if (isSealed) [call.edit, call.isSealed] = [this.#unpack(call.edit), true];
     call.place = log.unanswered.nextPlace();
     underWay.add(call);
-    return order.inTurn(call.edit, async () => {
+    const queued = isSealed ? undefined : backlog.waitFor(call.edit, call.until);
+    const send = async () => {
       try {
+        const late = queued && (await queued);
+        if (late) {
+          call.own = this.past.token;
+          throw late;
+        }
         await this.#send(call, isSealed || this.#recall(call));
       } catch (failure) {
         if (call.isNamed && !log.get(call.id)) this.#keepForLater(call);
@@ -80,7 +87,8 @@ export class Editor {
       } finally {
         underWay.delete(call);
       }
-    });
+    };
+    return call.isQueued && backlog.isAwaited ? send() : order.inTurn(call.edit, send);
   }
 
   /** Sends the session's edits to the node that has said `session_unreachable`. Says whether it has a new token. */

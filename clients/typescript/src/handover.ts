@@ -2,6 +2,7 @@
 //
 // Of all else that the outbox holds, the session has only the part of a token that says what it needs.
 
+import type { Pending } from "./backlog.js";
 import { editOf, needsOf, sightOf } from "./parts.js";
 import { NOTHING_SENT, type Past } from "./past.js";
 import { Queue, type Entry } from "./queued.js";
@@ -11,6 +12,7 @@ interface Known {
   entry: Entry;
   /** The last state that had it, and so the entries that it names. */
   holder: Queue;
+  pending: Pending;
   /** By which the session has seen it, once it is answered. It is empty if the session can only name it. */
   token?: string;
 }
@@ -20,11 +22,34 @@ export class Handover {
   readonly #known = new Map<number, Known>();
   #kept = "";
   #timesForgotten = 0;
+  #forgotten: { times: number; needs: string };
+  #isClosed = false;
 
   constructor(
     readonly name: string,
     readonly past: Past,
-  ) {}
+  ) {
+    this.#forgotten = { times: past.timesForgotten, needs: "" };
+  }
+
+  /** What the store needs and the session has been made to forget. The store's next list must still cover that. */
+  forgotten(state: Queue): string {
+    if (this.#forgotten.times !== this.past.timesForgotten) this.#forgotten = { times: this.past.timesForgotten, needs: needsOf(state.session) };
+    return this.#forgotten.needs;
+  }
+
+  /** A list has covered it, or none ever will. */
+  dropForgotten(): void {
+    this.#forgotten.needs = "";
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    for (const { pending, token } of this.#known.values()) {
+      pending.isAbandoned = token === undefined;
+      this.past.backlog.end(pending);
+    }
+  }
 
   /** Another tab has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself. */
   noteFound(session: string, edits: readonly string[] | undefined): void {
@@ -37,25 +62,28 @@ export class Handover {
     this.past.resent(NOTHING_SENT, needs);
   }
 
-  noteView(state: Queue): void {
+  noteView(view: Queue, state: Queue): void {
     if (this.#timesForgotten !== this.past.timesForgotten) {
       [this.#timesForgotten, this.#viewed] = [this.past.timesForgotten, new Queue()];
       for (const number of this.#known.keys()) this.#drop(number);
     }
-    if (state === this.#viewed) return;
-    if (state.token && state.token !== this.#viewed.token) {
-      const present = new Set(state.entries.map(({ number }) => number));
+    if (view === this.#viewed) return;
+    if (view.token && view.token !== this.#viewed.token) {
+      const present = new Set([...view.entries, ...state.entries].map(({ number }) => number));
       const covered = [...this.#known.keys()].filter((number) => !present.has(number)).map((number) => this.#drop(number));
-      this.past.see(sightOf(state.token), [sightOf(this.#viewed.token), ...covered]);
-      this.past.noteList(state.token);
+      this.past.see(sightOf(view.token), [sightOf(this.#viewed.token), ...covered]);
+      this.past.noteList(view.token);
     }
-    this.#viewed = state;
-    for (const entry of state.entries) this.noteEntry(entry, state);
+    this.#viewed = view;
+    for (const entry of view.entries) this.noteEntry(entry, view);
     this.noteState(state);
   }
 
   noteEntry(entry: Entry, holder: Queue): void {
-    if (!this.#known.has(entry.number)) this.#known.set(entry.number, { entry, holder });
+    if (this.#known.has(entry.number)) return;
+    const pending = this.past.backlog.add(entry.edit);
+    this.#known.set(entry.number, { entry, holder, pending });
+    if (this.#isClosed) this.past.backlog.end(pending);
   }
 
   noteState(state: Queue): void {
@@ -72,7 +100,9 @@ export class Handover {
       } else if (known.token === undefined && id) {
         known.entry = { ...known.entry, id };
         this.past.knownQueued.add(id);
-        if (!pending.has(number)) known.token = this.#handOver(known, state);
+        if (pending.has(number)) continue;
+        known.token = this.#handOver(known, state);
+        this.past.backlog.end(known.pending);
       }
     }
   }
@@ -96,7 +126,8 @@ export class Handover {
   }
 
   #drop(number: number): string {
-    const { entry, token } = this.#known.get(number)!;
+    const { entry, token, pending } = this.#known.get(number)!;
+    this.past.backlog.end(pending);
     this.#known.delete(number);
     this.past.knownQueued.delete(entry.id);
     if (token !== undefined) this.past.log.unanswered.pop(entry.id);

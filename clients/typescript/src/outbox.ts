@@ -6,6 +6,7 @@
 import { canReplace } from "./discovery.js";
 import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
 import { Handover } from "./handover.js";
+import { joined } from "./parts.js";
 import { Queue, looksAlike, type Entry, type FailedEdit } from "./queued.js";
 import { FINAL, LONGEST_PAUSE_MS } from "./retry.js";
 import { itemsOf, oneOrBatch, spelledOut, takes, toText } from "./sealed.js";
@@ -62,6 +63,7 @@ export class Outbox {
   static async open(name: string, carrier: Carrier, store: Store): Promise<Outbox> {
     const outbox = new Outbox(name, carrier, store);
     await outbox.#update();
+    outbox.#seen.resume(outbox.#state);
     void outbox.#repeat(() => (outbox.#state.pending.length > 0 ? outbox.#sendFirst() : outbox.#followUntilQueued()));
     void outbox.#repeat(() => outbox.#reread());
     return outbox;
@@ -108,6 +110,7 @@ export class Outbox {
   /** Begins no further edit. What is queued stays in the store. */
   close(): void {
     this.#closing.abort();
+    this.#handover.close();
     this.#announce();
   }
 
@@ -115,7 +118,7 @@ export class Outbox {
     if (this.#view && this.#isViewCurrent) return this.#view;
     const state = this.#state;
     const pending = new Set(state.pending.flatMap(({ edit }) => [...itemsOf(edit)]));
-    const view = { list: state.expected(), pending, failed: state.failed, problem: this.#problem ?? this.#readProblem };
+    const view = { list: this.#seen.toShow(state).expected(), pending, failed: state.failed, problem: this.#problem ?? this.#readProblem };
     this.#isViewCurrent = true;
     return (this.#view = this.#view && looksAlike(view, this.#view) ? this.#view : view);
   }
@@ -154,7 +157,7 @@ export class Outbox {
       return this.#noteFailure(entry, new Failed(error.last, error.reason));
     }
     this.#contactUntil = performance.now() + CONTACT_LASTS_MS;
-    const [token, session] = [past.log.answerTo(entry.id), past.token];
+    const [token, session] = [past.log.answerTo(entry.id), joined([this.#handover.forgotten(this.#state), past.token])];
     this.#report(undefined);
     await this.#update((state) => state.noteAnswer(entry.id, token, session));
   }
@@ -189,24 +192,33 @@ export class Outbox {
 
   async #follow(stop: AbortSignal): Promise<void> {
     const isReplaced = await this.#checkCluster();
-    await this.#showEachList(stop).catch((error: unknown) => {
+    const forgotten = this.#handover.forgotten(this.#state);
+    await this.#showEachList(forgotten, stop).catch((error: unknown) => {
+      const code = error instanceof Refused || error instanceof Failed ? error.code : undefined;
       // A cluster with another secret cannot tell the old one's tokens from forged ones.
-      if (isReplaced && error instanceof Refused && error.code === "invalid") this.#carrier.past.lose();
+      const isForeign = isReplaced && code === "invalid";
+      if (forgotten && (isForeign || code === "session_lost")) this.#handover.dropForgotten();
+      else if (isForeign) this.#carrier.past.lose();
       throw error;
     });
   }
 
-  async #showEachList(stop: AbortSignal): Promise<void> {
+  async #showEachList(forgotten: string, stop: AbortSignal): Promise<void> {
+    const also = forgotten && (await this.#carrier.join(forgotten, performance.now() + this.#carrier.cluster.deadlineMs));
     if (stop.aborted) return;
-    const watch = this.#carrier.follow<{ list: JsonList; token: string }>(stop);
+    const watch = this.#carrier.follow<{ list: JsonList; token: string }>(stop).ofOutbox(also);
     for await (const event of watch.candidates((failure) => stop.aborted || this.#noteProblem(failure))) {
-      if (stop.aborted) return;
+      if (stop.aborted || this.#handover.forgotten(this.#state) !== forgotten) return;
       // Also a list that looks the same: an edit under the older token would not take what the view shows.
       if (watch.accepts(event, false)) {
         const [covered, { current }] = [this.#state, this.#carrier.cluster.discovery];
         const state = await this.#update((state) => state.show(event, covered, current));
         this.#carrier.past.noteStored(event.token, state.session);
         if (state.token !== event.token || state.entries.length > 0) return this.#report(undefined);
+        if (forgotten) {
+          this.#handover.dropForgotten();
+          return this.#report(undefined);
+        }
       }
       this.#report(undefined);
     }

@@ -4,6 +4,8 @@
 // those, and the tokens of concurrent answers stay beside it. Each token has a mark, which rises, and a request
 // remembers the highest that it carried.
 
+import { Backlog } from "./backlog.js";
+import { Failed } from "./errors.js";
 import { Log } from "./log.js";
 import { Order } from "./order.js";
 import { editOf, needsNothing, needsOf, seesNothing, whole } from "./parts.js";
@@ -36,6 +38,9 @@ export class Past {
   readonly underWay = new Set<EditCall>();
   /** The ids of an outbox's edits that the caller has queued or been shown. The session sees no others that it sends. */
   readonly knownQueued = new Set<string>();
+  readonly backlog = new Backlog();
+  /** It has dropped tokens, as for its outbox's watch, and no call has failed for that. */
+  hasUntoldLoss = false;
   replays: Replays;
   /** Besides what an outbox has queued. */
   mayHaveEdited: boolean;
@@ -83,8 +88,17 @@ export class Past {
     const held = this.#marks.size;
     drop(this.#marks, sent);
     if (this.#marks.size === held) return;
+    this.hasUntoldLoss = true;
     [this.hasSeen, this.replays] = [false, new Replays("")];
     this.log.clear();
+  }
+
+  checkLoss(): void {
+    if (this.hasUntoldLoss) throw new Failed("session_lost", "no replica has all that this session had made or seen, so it starts afresh; read the list");
+  }
+
+  noteTold(failure: unknown): void {
+    if (failure instanceof Failed && failure.code === "session_lost") this.hasUntoldLoss = false;
   }
 
   /** A short text that covers all the answers so far. `join` asks a node for one token in place of many. */

@@ -28,11 +28,14 @@ export interface Entry {
   isAnswered: boolean;
   /** The numbers of its item's earlier entries that its view did not show. */
   unseen?: number[];
-  /** How much of an item that it replaces it is expected to leave, since its view did not show that. */
+  /** What those add to the items that it replaces. */
   spared?: [item: string, quantity: number][];
-  /** The same of the texts that it removes, each as a `put`. */
-  sparedTexts?: Part[];
+  /** Others have changed what it takes since its view. A list does not say which edits make up a quantity, so only a node can tell its result. */
+  isUnclear?: boolean;
 }
+
+/** As it bears on its own view. */
+export const asQueued = (entry: Entry): Entry => ({ ...entry, spared: [], isUnclear: false });
 
 /** No node will take it any more. If an earlier copy went unanswered, that may have counted: the list tells. */
 export interface FailedEdit {
@@ -76,6 +79,8 @@ export class Queue {
   mixed = 0;
   /** The latest, for a tab whose edit another has sent. */
   answers: [id: string, token: string][] = [];
+  /** The text of the list that the unclear entries were queued on, with those of its entries that `shown` has replaced. */
+  left = "";
 
   static parse(text: string | undefined): Queue {
     const queue: Queue = Object.assign(new Queue(), JSON.parse(text ?? "{}"));
@@ -87,9 +92,29 @@ export class Queue {
     return this.entries.filter((entry) => !entry.isAnswered);
   }
 
-  /** The entries that take less than the store shows. What is expected of their items is only an estimate. */
+  /** The entries that take less than the store shows. */
   get limited(): Entry[] {
-    return this.entries.filter(({ edit, token, unseen }) => takes(edit) !== "nothing" && (token !== this.token || unseen?.length));
+    return this.entries.filter(({ edit, token, unseen, isUnclear }) => takes(edit) !== "nothing" && (token !== this.token || unseen?.length || isUnclear));
+  }
+
+  get unclear(): Entry[] {
+    return this.entries.filter(({ isUnclear }) => isUnclear);
+  }
+
+  withoutUnclear(): Queue {
+    return this.unclear.length > 0 ? this.with(this.entries.filter(({ isUnclear }) => !isUnclear)) : this;
+  }
+
+  withoutFailed(later: Queue): Queue {
+    const standing = new Set([...later.entries.map(({ number }) => number), ...later.done.map(([number]) => number)]);
+    return this.with(this.entries.filter(({ number, isAnswered }) => isAnswered || standing.has(number)));
+  }
+
+  /** The view of the caller who has queued the unclear entries, if one that opens the store may go on from that. */
+  asLeft(): Queue | undefined {
+    if (!this.left || this.unclear.length === 0) return undefined;
+    const left = Queue.parse(this.left);
+    return Object.assign(left, { entries: [...left.entries, ...this.entries.map(asQueued)], queued: this.queued });
   }
 
   /** The ids of all the edits that have been made under `session` since, if those are known. */
@@ -112,6 +137,7 @@ export class Queue {
     const entry: Entry = { number: this.queued + 1, edit, token: this.token, after: [], cluster: this.cluster, id: "", isAnswered: false };
     const isAsSeen = () => about(edit, this.limited).length === 0 && looksAlike(look(seen.expected(), edit), look(this.expected(), edit));
     if (takes(edit) !== "nothing" && !isAsSeen()) this.#bind(entry, seen);
+    this.left = entry.isUnclear || this.unclear.length > 0 ? this.#toLeave(seen.withoutUnclear()) : "";
     this.queued += 1;
     this.entries.push(entry);
   }
@@ -186,15 +212,15 @@ export class Queue {
     if (this.pending.length > 0 || this.writer !== covered.writer || this.queued !== covered.queued || this.session !== covered.session) return;
     this.done = [...this.done, ...this.entries.map(({ number, id }): [number, string] => [number, id])].slice(-MAX_ENTRIES);
     const returned = this.#moveTo(cluster);
-    [this.shown, this.token, this.session, this.entries, this.recalled] = [list, token, token, [], []];
+    [this.shown, this.token, this.session, this.entries, this.recalled, this.left] = [list, token, token, [], [], ""];
     if (returned) this.#queueAgain(returned);
   }
 
   /** The list as it will be, if nobody else edits it. */
   expected(): List {
     const list = toList(this.shown);
-    for (const { edit, spared = [], sparedTexts = [] } of this.entries) {
-      for (const part of [...partsOf(edit), ...sparedTexts]) apply(list, part);
+    for (const { edit, spared = [] } of this.withoutUnclear().entries) {
+      for (const part of partsOf(edit)) apply(list, part);
       for (const [item, quantity] of spared) apply(list, { op: "add", item, quantity });
     }
     const items = inOrder([...list.items].filter(([, quantity]) => quantity > 0));
@@ -237,8 +263,8 @@ export class Queue {
     if (isForgotten || shown.length > MAX_AFTER) throw new Failed("stale_token", "too much has been queued since the last view; look at the view again");
     [entry.token, entry.cluster, entry.after] = [seen.token, seen.cluster, gone.flatMap(({ number }) => ids.get(number) ?? [])];
     const unseen = notAmong(shown, present);
-    [entry.unseen, entry.spared] = [unseen.map(({ number }) => number), this.#spared(entry.edit, seen, unseen)];
-    entry.sparedTexts = sparedTexts(entry.edit, this.expected(), seen.expected());
+    [entry.unseen, entry.spared] = [unseen.map(({ number }) => number), spared(entry.edit, unseen)];
+    entry.isUnclear = this.#isUnclear(entry.edit, seen, unseen);
     this.#recall(entry, seen, ids);
   }
 
@@ -251,14 +277,21 @@ export class Queue {
     this.recalled.sort((one, other) => one.number - other.number);
   }
 
-  #spared(edit: Change, seen: Queue, unseen: Entry[]): [string, number][] {
-    const [now, then] = [this.with(notAmong(unseen, this.entries)).expected().items, seen.expected().items];
-    const replaced = new Set(partsOf(edit).flatMap(({ op, item }) => (op === "set" || op === "remove" ? [item!] : [])));
-    const left = new Queue().with(unseen);
-    // After a checkout or a fall, all of an item may be new. The next removal takes that, so the view must not hide it.
-    const known = new Map([...then].filter(([item, quantity]) => quantity <= (now.get(item) ?? 0) && this.shown.round === seen.shown.round));
-    left.shown.items = Object.fromEntries([...replaced].map((item) => [item, (now.get(item) ?? 0) - (known.get(item) ?? 0)]));
-    return [...left.expected().items].filter(([item]) => replaced.has(item));
+  #isUnclear(edit: Change, seen: Queue, unseen: Entry[]): boolean {
+    const now = this.with(notAmong(unseen, this.entries).map(asQueued)).expected();
+    const then = (this.shown.round === seen.shown.round ? seen : new Queue()).expected();
+    const changed = placesIn(now).filter((place) => valueAt(now, place) !== valueAt(then, place));
+    const others = unseen.flatMap((entry) => partsOf(entry.edit));
+    const isContested = (part: Part) => changed.some((place) => reaches(part, place)) || others.some((other) => vies(part, other, then));
+    return partsOf(edit).some((part) => takes(part) !== "nothing" && isContested(part)) || about(edit, this.unclear).length > 0;
+  }
+
+  /** Nothing, if that view lacks an ordered operation or an entry. Another tab may have shown those. */
+  #toLeave(seen: Queue): string {
+    const lacksAnEntry = notAmong(seen.entries, this.entries).length > 0 || seen.entries.filter(({ number }) => number > seen.queued).length !== this.queued - seen.queued;
+    if (lacksAnEntry || seen.shown.position !== this.shown.position || seen.cluster.id !== this.cluster.id) return "";
+    const { shown, token, cluster, entries } = seen.withoutFailed(this);
+    return JSON.stringify({ shown, token, cluster, entries: notAmong(this.entries, entries) });
   }
 
   #open(id: string): Entry[] {
@@ -286,11 +319,29 @@ function look({ round, items, fields, itemFields }: List, edit: Change): unknown
   return [round, ...[...itemsOf(edit)].map((item) => [items.get(item), item ? itemFields.get(item) : fields])];
 }
 
-function sparedTexts(edit: Change, now: List, then: List): Part[] {
-  const textIn = (list: List, { item, field }: Part) => (item === undefined ? list.fields : list.itemFields.get(item))?.get(field!);
-  const texts = [[undefined, now.fields] as const, ...now.itemFields].flatMap(([item, fields]) => Array.from(fields, ([field, text]) => ({ op: "put", item, field, text })));
-  for (const part of partsOf(edit)) apply(now, part);
-  return texts.filter((put) => textIn(now, put) === undefined && textIn(then, put) !== put.text);
+function spared(edit: Change, unseen: Entry[]): [string, number][] {
+  const replaced = new Set(partsOf(edit).flatMap(({ op, item }) => (op === "set" || op === "remove" ? [item!] : [])));
+  return [...new Queue().with(unseen.map(asQueued)).expected().items].filter(([item]) => replaced.has(item));
+}
+
+/** A field, or else an item's quantity. */
+type Place = Pick<Part, "item" | "field">;
+
+function placesIn({ items, fields, itemFields }: List): Place[] {
+  const texts = [[undefined, fields] as const, ...itemFields].flatMap(([item, fields]) => Array.from(fields.keys(), (field) => ({ item, field })));
+  return [...texts, ...Array.from(items.keys(), (item) => ({ item }))];
+}
+
+function valueAt(list: List, { item, field }: Place): string | number | undefined {
+  return field === undefined ? list.items.get(item!) : (item === undefined ? list.fields : list.itemFields.get(item))?.get(field);
+}
+
+const reaches = (part: Part, place: Place): boolean => part.item === place.item && (part.op === "remove" || part.field === place.field);
+
+/** Whether the result of two edits that have not seen each other is more than a sum. */
+function vies(part: Part, unseen: Part, seen: List): boolean {
+  const isSum = takes(unseen) === "nothing" && (takes(part) === "all" || (seen.items.get(part.item!) ?? 0) >= -part.by!);
+  return !isSum && (reaches(part, unseen) || reaches(unseen, part));
 }
 
 function apply(list: List, { op, item, quantity, by, field, text }: Part): void {

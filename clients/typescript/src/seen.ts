@@ -1,18 +1,30 @@
-// What an outbox's caller has been shown. The store may be ahead of that, but only this says what a queued edit takes away.
+// What an outbox's caller is shown. The store may be ahead of that, but only this says what a queued edit takes away.
+//
+// A view is one list, with edits whose results on that list are known. So the caller who has queued an unclear entry keeps
+// the older list until the entry is answered, and any other is shown the store's without the entry.
 
 import type { Handover } from "./handover.js";
-import { MAX_ENTRIES, looksAlike, type Entry, type Queue } from "./queued.js";
+import { MAX_ENTRIES, asQueued, looksAlike, type Entry, type Queue } from "./queued.js";
 
 export class Seen {
   #viewed?: Queue;
   #listsGiven = 0;
   #own: Entry[] = [];
+  #kept?: Queue;
 
   constructor(readonly handover: Handover) {}
 
+  resume(state: Queue): void {
+    this.#kept = state.asLeft();
+  }
+
+  toShow(state: Queue): Queue {
+    return this.#kept ?? state.withoutUnclear();
+  }
+
   noteView(state: Queue, listsGiven: number): void {
-    [this.#viewed, this.#listsGiven] = [state, listsGiven];
-    this.handover.noteView(state);
+    [this.#viewed, this.#listsGiven] = [this.toShow(state), listsGiven];
+    this.handover.noteView(this.#viewed, state);
   }
 
   /** Without one, or if the session has given it a list since, the caller acts on the outbox as it is. */
@@ -29,14 +41,16 @@ export class Seen {
   noteQueued(state: Queue, viewed: Queue): void {
     const entry = state.entries.at(-1)!;
     this.handover.noteEntry(entry, state);
-    // What it spares, the caller has not been shown.
-    this.#own = [...this.#since(viewed), { ...entry, spared: [], sparedTexts: [] }];
+    const kept = this.#kept ?? (entry.isUnclear ? this.withOwn(viewed) : undefined);
+    this.#kept = kept && Object.assign(kept.with([...kept.entries, asQueued(entry)]), { queued: entry.number });
+    this.#own = [...this.#since(viewed), asQueued(entry)];
     if (this.#own.length >= MAX_ENTRIES) this.#viewed = undefined;
   }
 
   /** Whoever has seen a list has seen every state that looks the same. */
   noteState(state: Queue): void {
     this.handover.noteState(state);
+    this.#kept = state.unclear.length > 0 ? this.#kept?.withoutFailed(state) : undefined;
     if (this.#viewed && state.limited.length === 0 && looksAlike(this.withOwn(this.#viewed).expected(), state.expected())) this.noteView(state, this.#listsGiven);
   }
 

@@ -95,6 +95,7 @@ export abstract class Subject {
     this.#past.lose();
     this.#past.log.clear();
     this.#past.timesForgotten += 1;
+    this.#past.hasUntoldLoss = false;
   }
 
   /**
@@ -108,7 +109,7 @@ export abstract class Subject {
   async #sendSealed(prepared: string, isQueued: boolean): Promise<Edited> {
     const edit = this.#ownEdit(prepared);
     if (!edit) throw new Refused("invalid", `this is no prepared edit of ${this.name}; send the whole text that \`prepare\` gave`);
-    await this.#call("edit", edit.id, {}, (call) => this.#editor.perform(Object.assign(call, { isQueued }).of(edit), true));
+    await this.#call("edit", edit.id, {}, (call) => this.#editor.perform(Object.assign(call, { isQueued }).of(edit), true), isQueued);
     return { id: edit.id };
   }
 
@@ -123,9 +124,11 @@ export abstract class Subject {
   protected seal(fields: Body, { id, writer }: PrepareOptions): string {
     const call = this.#cluster.begin(this.name, "edit", id);
     try {
+      this.#past.checkLoss();
       if (id && !call.isGiven) throw new Failed("invalid", "give the id as a UUIDv7");
       return this.#editor.prepare({ ...this.#newEdit(fields, call.id), writer: writer || undefined });
     } catch (failure) {
+      this.#past.noteTold(failure);
       throw call.error(failure);
     }
   }
@@ -174,12 +177,14 @@ export abstract class Subject {
   }
 
   /** However a call fails, what its caller is told depends on all its attempts, and on whose id it has. */
-  async #call<A>(kind: Kind, id: string | undefined, fields: Body, perform: (call: Call) => Promise<A>): Promise<A> {
+  async #call<A>(kind: Kind, id: string | undefined, fields: Body, perform: (call: Call) => Promise<A>, isQueued = false): Promise<A> {
     const call = this.#cluster.begin(this.name, kind, id);
     try {
       checkNumbers(fields);
+      if (!isQueued) this.#past.checkLoss();
       return await perform(call);
     } catch (failure) {
+      if (!isQueued) this.#past.noteTold(failure);
       throw call.error(failure);
     }
   }

@@ -8,7 +8,7 @@
 import { Failed, type Code } from "./errors.js";
 import type { Answer } from "./wire.js";
 import type { Node, Terms } from "./node.js";
-import { whole } from "./parts.js";
+import { joined, whole } from "./parts.js";
 import { NOTHING_SENT, type Carried, type Past } from "./past.js";
 import { Attempts, FINAL, FIRST_PAUSE_MS, LONGEST_PAUSE_MS, type Call, type Cluster } from "./retry.js";
 import type { Stream } from "./streams.js";
@@ -33,6 +33,8 @@ export class Watch<E extends Event> {
   #giveUpAt = Infinity;
   #overtakenSince = Infinity;
   #lastShown = "";
+  #isOfOutbox = false;
+  #also = "";
 
   constructor(
     readonly cluster: Cluster,
@@ -43,6 +45,12 @@ export class Watch<E extends Event> {
     readonly stop?: AbortSignal,
   ) {}
 
+  /** Its failures do not reach the caller. Its lists `also` cover a token that is not the session's. */
+  ofOutbox(also: string): this {
+    [this.#isOfOutbox, this.#also] = [true, also];
+    return this;
+  }
+
   /** The events of one stream after another. Each must be put to `shows` or `accepts`. `onOutage` hears of each failure that it outlasts. */
   async *candidates(onOutage?: (failure: unknown) => void): AsyncGenerator<E, void> {
     while (!this.stop?.aborted) {
@@ -50,7 +58,8 @@ export class Watch<E extends Event> {
       try {
         yield* this.#followOneNode(call);
       } catch (failure) {
-        if (failure instanceof Failed && failure.code === "session_lost") this.past.lose(this.#covers);
+        if (failure instanceof Failed && failure.code === "session_lost" && !this.#also) this.past.lose(this.#covers);
+        if (!this.#isOfOutbox) this.past.noteTold(failure);
         if (!this.#outlasts(failure)) throw call.error(failure);
         onOutage?.(failure);
         await sleep(LONGEST_PAUSE_MS, this.stop);
@@ -95,11 +104,12 @@ export class Watch<E extends Event> {
         this.#overtakenSince = Infinity;
         this.past.giveWatchATurn();
       }
+      if (!this.#isOfOutbox) this.past.checkLoss();
       const { token, sent } = await this.toSend(call);
       const terms = await attempts.terms();
       [this.#covers, this.#lastToken, this.#giveUpAt] = [sent, "", Infinity];
       try {
-        const events = this.opening(attempts.node, whole(token), terms).events<E>(terms, this.#patienceMs, this.stop);
+        const events = this.opening(attempts.node, whole(joined([token, this.#also])), terms).events<E>(terms, this.#patienceMs, this.stop);
         return yield* this.#untilOvertaken(events);
       } catch (failure) {
         const mayPass = failure instanceof Failed && (!FINAL.has(failure.code) || failure.code === "unauthenticated");

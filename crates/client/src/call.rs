@@ -36,13 +36,16 @@ pub(crate) enum Takes {
 }
 
 pub(crate) fn takes(call: &Call) -> Takes {
-    let is_increase = |part: &BatchEdit| matches!(part.op(), Op::Add | Op::Change) && part.by() >= 0;
     match call {
         Call::Remove(_) | Call::Set(_) | Call::Put(_) | Call::Unset(_) => Takes::All,
         Call::Batch(batch) if !batch.edits.iter().all(is_increase) => Takes::All,
         Call::Change(change) if change.by < 0 => Takes::Part,
         _ => Takes::Nothing,
     }
+}
+
+pub(crate) fn is_increase(part: &BatchEdit) -> bool {
+    matches!(part.op(), Op::Add | Op::Change) && part.by() >= 0
 }
 
 macro_rules! with_list_edit {

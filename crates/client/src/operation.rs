@@ -106,15 +106,25 @@ impl Operation<Edited> {
     ///
     /// The session's later edits of the item come after it, and send it if need be. So prepare only what you mean to send.
     ///
-    /// An edit that [`Self::try_prepare`] would refuse gives a text that every node refuses.
+    /// An edit that [`Self::try_prepare`] would refuse gives a text that `send` or every node refuses.
     pub fn prepare(self) -> String {
-        sending::prepare(&self.session, self.call).0
+        match self.check_prepare() {
+            Ok(()) => sending::prepare(&self.session, self.call).0,
+            Err(refusal) => refusal.to_string(),
+        }
     }
 
-    /// The same, but refused with `too_large` if over 1,000 of the session's edits of its items have no answer.
+    /// The same, but refused with `too_large` if over 1,000 of the session's edits of its items have no answer,
+    /// and with `behind` if it must take an edit that is pending in an outbox.
     pub fn try_prepare(self) -> Result<String, trellis_api::Error> {
+        self.check_prepare().inspect_err(|refusal| self.session.past.note_told(refusal))?;
         let (text, bound) = sending::prepare(&self.session, self.call);
         bound.map(|()| text)
+    }
+
+    fn check_prepare(&self) -> Result<(), trellis_api::Error> {
+        self.session.past.check_loss()?;
+        self.session.past.backlog(|it| it.check(&self.call))
     }
 }
 
@@ -177,8 +187,9 @@ macro_rules! awaits_to {
             type IntoFuture = Pin<Box<dyn Future<Output = Self::Output> + Send>>;
 
             fn into_future(self) -> Self::IntoFuture {
-                Box::pin(async {
-                    match perform(self.session, self.call).await? {
+                Box::pin(async move {
+                    let id = self.call.id().unwrap_or_default().to_owned();
+                    match self.session.unless_lost(&id, perform(self.session.clone(), self.call)).await? {
                         Answer::$kind(answer) => Ok(answer),
                         _ => unreachable!("the pipeline gives only answers that fit their calls"),
                     }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use trellis_api::request::Call;
 
+use crate::backlog::Backlog;
 use crate::edit::log::{Entry, Log};
 use crate::edit::order::{Order, Turn};
 use crate::edit::replays::Replays;
@@ -35,6 +36,9 @@ struct State {
     tokens: Tokens,
     /// The caller has been shown a list, or has given a token.
     has_seen: bool,
+    /// It has dropped tokens, as for its outbox's watch, and no call has failed for that.
+    has_untold_loss: bool,
+    backlog: Backlog,
     lists_given: u64,
     order: Order,
     replays: Replays,
@@ -122,6 +126,32 @@ impl Past {
         if self.state().lose(sent) {
             self.log().clear();
         }
+    }
+
+    pub fn check_loss(&self) -> Result<(), trellis_api::Error> {
+        let why = "no replica has all that this session had made or seen, so it starts afresh; read the list";
+        match self.state().has_untold_loss {
+            true => Err(trellis_api::Error::new(trellis_api::ErrorCode::SessionLost, why)),
+            false => Ok(()),
+        }
+    }
+
+    pub fn note_told(&self, error: &trellis_api::Error) {
+        self.state().has_untold_loss &= error.code() != trellis_api::ErrorCode::SessionLost;
+    }
+
+    /// By the caller's wish, so that no call need fail.
+    pub fn start_afresh(&self) {
+        let (mut log, mut state) = (self.log(), self.state());
+        let everything = state.tokens.mark();
+        state.lose(everything);
+        state.has_untold_loss = false;
+        log.clear();
+        log.times_forgotten += 1;
+    }
+
+    pub fn backlog<T>(&self, with: impl FnOnce(&mut Backlog) -> T) -> T {
+        with(&mut self.state().backlog)
     }
 
     /// A short text that covers all the answers so far. `join` asks a node for one token in place of many.
@@ -251,6 +281,7 @@ impl State {
         self.tokens.drop_sent(sent);
         let has_lost = self.tokens.count() < held;
         if has_lost {
+            self.has_untold_loss = true;
             (self.has_seen, self.replays) = Default::default();
         }
         has_lost

@@ -72,8 +72,7 @@ impl Session {
     /// Drops what the session has seen: the way on without edits that are out of reach.
     /// After `session_lost` it has done so by itself.
     pub fn forget(&self) {
-        self.past.forget();
-        self.past.log().times_forgotten += 1;
+        self.past.start_afresh();
     }
 
     /// Names the session to the observer. Unique in this process.
@@ -130,7 +129,9 @@ impl Session {
             return Err(Error::refused(ErrorCode::Invalid, why));
         };
         sending::unpack(self, &sealed);
-        match sending::perform(self.clone(), sealed.edit, sending::Kind::Sealed(sealed.cluster)).await? {
+        let id = sealed.edit.id().unwrap_or_default().to_owned();
+        let sending = sending::perform(self.clone(), sealed.edit, sending::Kind::Sealed(sealed.cluster));
+        match self.unless_lost(&id, sending).await? {
             Answer::Edited(edited) => Ok(edited),
             _ => unreachable!("the pipeline gives only answers that fit their calls"),
         }
@@ -216,6 +217,20 @@ impl Session {
 
     fn list(&self) -> String {
         self.list.to_string()
+    }
+
+    /// Makes a caller's call, unless that is the first since the session has lost its tokens.
+    pub(crate) async fn unless_lost(
+        &self,
+        given_id: &str,
+        call: impl Future<Output = Result<Answer, Error>>,
+    ) -> Result<Answer, Error> {
+        let result = match self.past.check_loss().map_err(Error::Refused) {
+            Ok(()) => call.await,
+            Err(error) if given_id.is_empty() => Err(error),
+            Err(error) => Err(error.under_given_id(given_id)),
+        };
+        result.inspect_err(|error| self.past.note_told(error.last()))
     }
 
     pub(crate) async fn submit(&self, terms: Terms, call: Call) -> Ended {

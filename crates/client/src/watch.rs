@@ -43,6 +43,8 @@ pub struct Watch {
     turn: Option<WatchTurn>,
     last_shown: Option<(Option<List>, bool)>,
     is_of_outbox: bool,
+    /// A token that its lists cover, though it is not the session's.
+    also: String,
 }
 
 /// The mark of the tokens that a stream was asked for with, and the node's answer.
@@ -123,12 +125,13 @@ impl Watch {
             turn: None,
             last_shown: None,
             is_of_outbox: false,
+            also: String::new(),
         }
     }
 
     /// Makes it give also a state that looks like the last, and let the session see none.
-    pub(crate) fn of_outbox(self) -> Self {
-        Self { is_of_outbox: true, ..self }
+    pub(crate) fn of_outbox(self, also: String) -> Self {
+        Self { is_of_outbox: true, also, ..self }
     }
 
     /// The next state of the list. It is never older than an answer that the session has had. Safe to cancel.
@@ -156,6 +159,9 @@ impl Watch {
             let is_final = retry::is_final(error.code()) && !may_pass;
             if is_final || self.last_shown.is_none() && since.elapsed() > client.deadline {
                 self.turn = None;
+                if !self.is_of_outbox {
+                    self.session.past.note_told(error.last());
+                }
                 return Err(refusal.filter(|_| !is_final).unwrap_or(error));
             }
             self.unserved = Some((since, refusal));
@@ -232,9 +238,14 @@ impl Watch {
             self.turn = Some(self.session.past.give_watch_a_turn());
         }
         let (session, began) = (self.session.clone(), Instant::now());
+        let (also, is_of_outbox) = (self.also.clone(), self.is_of_outbox);
         let task = tokio::spawn(async move {
             let (token, covers) = session.token_to_send(began + session.client.deadline).await?;
-            let request = WatchRequest { list: session.list.to_string(), token: parts::whole(&token) };
+            if !is_of_outbox {
+                session.past.check_loss().map_err(Error::Refused)?;
+            }
+            let token = parts::whole(&parts::joined([token, also]));
+            let request = WatchRequest { list: session.list.to_string(), token };
             Ok((covers, lists_client(channel).watch(request).await.map(|it| Latest::of(it.into_inner()))))
         });
         Opening { connection, began, task: Task(task) }
@@ -283,7 +294,7 @@ impl Watch {
 
     fn failed(&mut self, link: usize, sent: Sent, status: Status) -> Error {
         let error = trellis_api::Error::from(status);
-        if error.code() == ErrorCode::SessionLost {
+        if error.code() == ErrorCode::SessionLost && self.also.is_empty() {
             self.session.past.lose(sent);
         }
         if error.code() == ErrorCode::Unauthenticated {

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
+from .backlog import wait_for
 from .clock import plain_id
 from .errors import Failed, Oversize
 from .forks import PerProcess
@@ -53,6 +54,7 @@ class Editor:
     def prepare(self, edit: Edit) -> str:
         """Seals an edit with what the session has seen so far, and with its calls that are still under way."""
         past = self._past.get()
+        past.backlog.check(edit)
         self._see_repeat(past, edit)
         place = past.log.unanswered.next_place()
         calls = [call for call in past.under_way.values() if past.knows_of(call) and _must_follow(edit, call.edit)]
@@ -73,13 +75,18 @@ class Editor:
     async def perform(self, call: Call, is_sealed: bool) -> None:
         past = self._past.get()
         call.edit, call.is_sealed = self._unpack(call.edit) if is_sealed else call.edit, is_sealed
-        call.place, runs = past.log.unanswered.next_place(), past.order.join(call.edit)
+        call.place = past.log.unanswered.next_place()
+        runs = [] if call.is_queued and past.backlog.is_awaited() else past.order.join(call.edit)
         past.under_way[call.place] = call
         try:
-            # The earlier calls have earlier deadlines, so the wait needs none.
-            for run in runs:
-                if run.start:
-                    await run.start.wait()
+            with past.backlog.ahead_of(None if is_sealed else call.edit) as queued:
+                # The earlier calls have earlier deadlines, so the wait needs none.
+                for run in runs:
+                    if run.start:
+                        await run.start.wait()
+                if queued:
+                    call.own = past.token()
+                    await wait_for(queued, call.until)
             await self._send(past, call, is_sealed or self._recall(call))
         finally:
             del past.under_way[call.place]

@@ -5,6 +5,7 @@ Of all else that the outbox holds, the session has only the part of a token that
 
 from dataclasses import dataclass, replace
 
+from .backlog import Pending
 from .parts import edit_of, needs_of, sight_of
 from .past import NOTHING_SENT, Past
 from .queued import Entry, Queue
@@ -17,6 +18,7 @@ class Known:
     entry: Entry
     holder: Queue
     """The last state that had it, and so the entries that it names."""
+    pending: Pending
     token: str | None = None
     """By which the session has seen it, once it is answered. It is empty if the session can only name it."""
 
@@ -27,6 +29,24 @@ class Handover:
         self._viewed = Queue()
         self._known: dict[int, Known] = {}
         self._kept, self._times_forgotten = "", past.times_forgotten
+        self._forgotten = past.times_forgotten, ""
+        self._is_closed = False
+
+    def forgotten(self, state: Queue) -> str:
+        """What the store needs and the session has been made to forget. The store's next list must still cover that."""
+        if self._forgotten[0] != self._past.times_forgotten:
+            self._forgotten = self._past.times_forgotten, needs_of(state.session)
+        return self._forgotten[1]
+
+    def drop_forgotten(self) -> None:
+        """A list has covered it, or none ever will."""
+        self._forgotten = self._forgotten[0], ""
+
+    def close(self) -> None:
+        self._is_closed = True
+        for known in self._known.values():
+            known.pending.is_abandoned = known.token is None
+            self._past.backlog.end(known.pending)
 
     def note_found(self, session: str, edits: set[str] | None) -> None:
         """Another process has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself."""
@@ -36,24 +56,27 @@ class Handover:
                 self._kept = needs
             self._past.resent(NOTHING_SENT, needs)
 
-    def note_view(self, state: Queue) -> None:
+    def note_view(self, view: Queue, state: Queue) -> None:
         if self._times_forgotten != self._past.times_forgotten:
             self._times_forgotten, self._viewed = self._past.times_forgotten, Queue()
             for number in list(self._known):
                 self._drop(number)
-        if state is self._viewed:
+        if view is self._viewed:
             return
-        if state.token not in ("", self._viewed.token):
-            covered = [self._drop(number) for number in self._known.keys() - {entry.number for entry in state.entries}]
-            self._past.see(sight_of(state.token), [sight_of(self._viewed.token), *covered])
-            self._past.note_list(state.token)
-        self._viewed = state
-        for entry in state.entries:
-            self.note_entry(entry, state)
+        if view.token not in ("", self._viewed.token):
+            covered = [self._drop(number) for number in self._known.keys() - {it.number for it in view.entries + state.entries}]
+            self._past.see(sight_of(view.token), [sight_of(self._viewed.token), *covered])
+            self._past.note_list(view.token)
+        self._viewed = view
+        for entry in view.entries:
+            self.note_entry(entry, view)
         self.note_state(state)
 
     def note_entry(self, entry: Entry, state: Queue) -> None:
-        self._known.setdefault(entry.number, Known(entry, state))
+        if entry.number not in self._known:
+            known = self._known[entry.number] = Known(entry, state, self._past.backlog.add(entry.edit))
+            if self._is_closed:
+                self._past.backlog.end(known.pending)
 
     def note_state(self, state: Queue) -> None:
         ids = dict(state.done) | {entry.number: entry.id for entry in state.entries}
@@ -67,7 +90,9 @@ class Handover:
             elif known.token is None and ids[number]:
                 known.entry = replace(known.entry, id=ids[number])
                 self._past.known_queued.add(ids[number])
-                known.token = None if number in pending else self._hand_over(known, state)
+                if number not in pending:
+                    known.token = self._hand_over(known, state)
+                    self._past.backlog.end(known.pending)
 
     def _hand_over(self, known: Known, state: Queue) -> str:
         log, entry = self._past.log, known.entry
@@ -88,6 +113,7 @@ class Handover:
 
     def _drop(self, number: int) -> str:
         known = self._known.pop(number)
+        self._past.backlog.end(known.pending)
         self._past.known_queued.discard(known.entry.id)
         if known.token is not None:
             self._past.log.unanswered.pop(known.entry.id)

@@ -13,6 +13,7 @@ from functools import partial
 
 from .errors import Failed, Refused, TrellisError, Unknown
 from .handover import Handover
+from .parts import joined
 from .past import Past
 from .queued import Entry, Queue
 from .retry import FINAL, LONGEST_PAUSE_SECONDS, Cluster
@@ -85,6 +86,7 @@ class AsyncOutbox:
     async def open(name: str, carrier: Carrier, store: Store) -> "AsyncOutbox":
         outbox = AsyncOutbox(name, carrier, store)
         await outbox._update(None)
+        outbox._seen.resume(outbox._state)
         outbox._worker = spawn(outbox._run())
         return outbox
 
@@ -99,9 +101,9 @@ class AsyncOutbox:
 
     def view(self) -> View:
         """The caller's next edits take away only what this shows."""
-        self._seen.note_view(state := self._state, self._carrier.past.lists_given)
+        shown = self._seen.view_of(state := self._state, self._carrier.past.lists_given)
         pending = frozenset(item for entry in state.pending() for item in items_of(entry.edit))
-        return View(to_list(state.expected()), pending, [FailedEdit(**failure) for failure in state.failed], self._problem or self._read_problem)
+        return View(to_list(shown.expected()), pending, [FailedEdit(**failure) for failure in state.failed], self._problem or self._read_problem)
 
     async def watch(self) -> AsyncGenerator[View, None]:
         """The view now, and again whenever it changes, until the outbox is closed."""
@@ -136,6 +138,7 @@ class AsyncOutbox:
         """Stops sending. What is queued stays in the store."""
         if worker := self._worker:
             self._worker = None
+            self._handover.close()
             self._announce()
             worker.cancel()
             await asyncio.wait([worker])
@@ -185,7 +188,8 @@ class AsyncOutbox:
             return await self._note_failure(entry, Failed(error.last, error.reason))
         self._contact_until, self._problem = time.monotonic() + CONTACT_LASTS_SECONDS, None
         past = self._carrier.past
-        await self._update(partial(Queue.note_answer, id=entry.id, token=past.log.answer_to(entry.id), session=past.token()))
+        session = joined([self._handover.forgotten(self._state), past.token()])
+        await self._update(partial(Queue.note_answer, id=entry.id, token=past.log.answer_to(entry.id), session=session))
 
     async def _deliver(self, state: Queue, entry: Entry) -> None:
         async def send(entry: Entry) -> None:
@@ -231,24 +235,31 @@ class AsyncOutbox:
 
     async def _follow(self) -> None:
         is_replaced = await self._check_cluster()
+        forgotten = self._handover.forgotten(self._state)
         try:
-            await self._show_each_list()
-        except Refused as refusal:
+            await self._show_each_list(forgotten)
+        except (Refused, Failed) as refusal:
             # A cluster with another secret cannot tell the old one's tokens from forged ones.
-            if is_replaced and refusal.code == "invalid":
+            is_foreign = is_replaced and refusal.code == "invalid"
+            if forgotten and (is_foreign or refusal.code == "session_lost"):
+                self._handover.drop_forgotten()
+            elif is_foreign:
                 self._carrier.past.forget()
             raise
 
-    async def _show_each_list(self) -> None:
-        with closing(self._carrier.follow()) as watch:
+    async def _show_each_list(self, forgotten: str) -> None:
+        also = forgotten and await self._carrier.join(forgotten, time.monotonic() + self._carrier.cluster.deadline)
+        with closing(self._carrier.follow().of_outbox(also)) as watch:
             # Also a list that looks the same: an edit under the older token would not take what the view shows.
-            while True:
-                if watch.accepts(event := await watch.candidate(), is_given=False):
+            while (event := await watch.candidate()) and self._handover.forgotten(self._state) == forgotten:
+                if watch.accepts(event, is_given=False):
                     self._problem, cluster = None, self._carrier.cluster.discovery.current()
                     storing = self._update(partial(Queue.show, event=event, covered=self._state, cluster=cluster))
                     state = await asyncio.shield(spawn(self._tell_session(event["token"], storing)))
                     if state.token != event["token"] or state.entries:
                         return
+                    if forgotten:
+                        return self._handover.drop_forgotten()
 
     async def _tell_session(self, watched: str, storing: Awaitable[Queue]) -> Queue:
         self._carrier.past.note_stored(watched, (state := await storing).session)

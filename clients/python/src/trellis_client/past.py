@@ -10,6 +10,8 @@ from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterable
 from itertools import takewhile
 
+from .backlog import Backlog
+from .errors import Failed
 from .log import Log
 from .order import Order
 from .parts import edit_of, needs_nothing, needs_of, sees_nothing, whole
@@ -52,6 +54,9 @@ class Past:
         """The calls of edits that have not ended, by their places."""
         self.known_queued: set[str] = set()
         """The ids of an outbox's edits that the caller has queued or been shown. The session sees no others that it sends."""
+        self.backlog = Backlog()
+        self.has_untold_loss = False
+        """It has dropped tokens, as for its outbox's watch, and no call has failed for that."""
         self._joining: asyncio.Task[tuple[str, int]] | None = None
         self._watch_turn: asyncio.Task[None] | None = None
 
@@ -83,8 +88,16 @@ class Past:
         held = len(self._marks)
         _drop(self._marks, sent)
         if len(self._marks) < held:
+            self.has_untold_loss = True
             self.has_seen, self.replays = False, Replays("")
             self.log.clear()
+
+    def check_loss(self) -> None:
+        if self.has_untold_loss:
+            raise Failed("session_lost", "no replica has all that this session had made or seen, so it starts afresh; read the list")
+
+    def note_told(self, failure: Failed) -> None:
+        self.has_untold_loss &= failure.code != "session_lost"
 
     async def to_send(self, join: Join) -> tuple[str, int]:
         """A short text that covers all the answers so far, and its mark."""

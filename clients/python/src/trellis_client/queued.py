@@ -22,6 +22,10 @@ MAX_ANSWERS = 16
 OWED_MILLIS = 30 * 86_400_000
 # Earlier releases may share the store, and refuse an unknown field anywhere but in `shown`. So newer fields go there.
 MORE = "outbox"
+MORE_OF_ENTRY = ("unseen", "spared", "is_unclear")
+
+Place = tuple[str, str | None]
+"""An item, and one of its fields or else its quantity."""
 
 
 @dataclass
@@ -39,9 +43,13 @@ class Entry:
     unseen: list[int] = field(default_factory=list)
     """The numbers of its item's earlier entries that its view did not show."""
     spared: dict[str, int] = field(default_factory=dict)
-    """How much of an item that it replaces it is expected to leave, since its view did not show that."""
-    spared_texts: list[Json] = field(default_factory=list)
-    """The same of the texts that it removes, each as a `put`."""
+    """What those add to the items that it replaces."""
+    is_unclear: bool = False
+    """Others have changed what it takes since its view. A list does not say which edits make up a quantity, so only a node can tell its result."""
+
+    def as_queued(self) -> "Entry":
+        """As it bears on its own view."""
+        return replace(self, spared={}, is_unclear=False)
 
 
 @dataclass
@@ -81,29 +89,49 @@ class Queue:
     """How often `session` has come from one that may have made edits besides these."""
     answers: list[tuple[str, str]] = field(default_factory=list)
     """The latest ids and tokens, for a process whose edit another has sent."""
+    left: str = ""
+    """The text of the list that the unclear entries were queued on, with those of its entries that `shown` has replaced."""
 
     @staticmethod
     def parse(text: str | None) -> "Queue":
         stored = json.loads(text or "{}")
         more = stored.get("shown", {}).pop(MORE, {})
-        entries = [Entry(**_typed(it), **more.get("entries", {}).get(str(it["number"]), {})) for it in stored.get("entries", [])]
+        of_entries = {number: {name: it[name] for name in it.keys() & MORE_OF_ENTRY} for number, it in more.get("entries", {}).items()}
+        entries = [Entry(**_typed(it), **of_entries.get(str(it["number"]), {})) for it in stored.get("entries", [])]
         recalled = [Entry(**_typed(it)) for it in more.get("recalled", [])]
         former = [Former(**{**_typed(it), "owed": [Entry(**_typed(entry)) for entry in it["owed"]]}) for it in more.get("former", [])]
-        newer = {name: more[name] for name in more.keys() & {"done", "mixed", "answers"}} | {"recalled": recalled, "former": former}
+        newer = {name: more[name] for name in more.keys() & {"done", "mixed", "answers", "left"}} | {"recalled": recalled, "former": former}
         return Queue(**{**_typed(stored), "entries": entries, **newer})
 
     def text(self) -> str:
         stored, entries = dict(vars(self)), [dict(vars(entry)) for entry in self.entries]
-        of_entries = {entry["number"]: {name: entry.pop(name) for name in ("unseen", "spared", "spared_texts")} for entry in entries}
-        more = {name: stored.pop(name) for name in ("done", "recalled", "former", "mixed", "answers")} | {"entries": of_entries}
+        of_entries = {entry["number"]: {name: entry.pop(name) for name in MORE_OF_ENTRY} for entry in entries}
+        more = {name: stored.pop(name) for name in ("done", "recalled", "former", "mixed", "answers", "left")} | {"entries": of_entries}
         return json.dumps({**stored, "shown": {**self.shown, MORE: more}, "entries": entries}, default=vars, separators=(",", ":"))
 
     def pending(self) -> list[Entry]:
         return [entry for entry in self.entries if not entry.is_answered]
 
     def limited(self) -> list[Entry]:
-        """The entries that take less than the store shows. What is expected of their items is only an estimate."""
-        return [entry for entry in self.entries if takes(entry.edit) != "nothing" and (entry.token != self.token or entry.unseen)]
+        """The entries that take less than the store shows."""
+        return [it for it in self.entries if takes(it.edit) != "nothing" and (it.token != self.token or it.unseen or it.is_unclear)]
+
+    def unclear(self) -> list[Entry]:
+        return [entry for entry in self.entries if entry.is_unclear]
+
+    def without_unclear(self) -> "Queue":
+        return replace(self, entries=[it for it in self.entries if not it.is_unclear]) if self.unclear() else self
+
+    def without_failed(self, later: "Queue") -> "Queue":
+        standing = {it.number for it in later.entries} | dict(later.done).keys()
+        return replace(self, entries=[it for it in self.entries if it.is_answered or it.number in standing])
+
+    def as_left(self) -> "Queue | None":
+        """The view of the caller who has queued the unclear entries, if one that opens the store may go on from that."""
+        if not (self.left and self.unclear()):
+            return None
+        left = Queue.parse(self.left)
+        return replace(left, entries=left.entries + [it.as_queued() for it in self.entries], queued=self.queued)
 
     def answered_since(self, earlier: "Queue") -> set[str] | None:
         """The ids of all the edits that have been made under `session` since, if those are known."""
@@ -121,6 +149,7 @@ class Queue:
         entry = Entry(self.queued + 1, edit, self.token, [], self.cluster)
         if takes(edit) != "nothing" and (_about(edit, self.limited()) or _look(seen.expected(), edit) != _look(self.expected(), edit)):
             self._bind(entry, seen)
+        self.left = self._to_leave(seen.without_unclear()) if entry.is_unclear or self.unclear() else ""
         self.queued += 1
         self.entries.append(entry)
 
@@ -187,14 +216,15 @@ class Queue:
         self.done = [*self.done, *((entry.number, entry.id) for entry in self.entries)][-MAX_ENTRIES:]
         returned = self._move_to(cluster)
         self.shown, self.token, self.session, self.entries, self.recalled = event["list"], event["token"], event["token"], [], []
+        self.left = ""
         if returned:
             self._queue_again(returned)
 
     def expected(self) -> Json:
         """The list as it will be, if nobody else edits it."""
         expected = {"fields": {}, "item_fields": {}, **copy.deepcopy(self.shown)}
-        for entry in self.entries:
-            for part in parts_of(entry.edit) + entry.spared_texts:
+        for entry in self.without_unclear().entries:
+            for part in parts_of(entry.edit):
                 _apply(expected, part)
             for item, quantity in entry.spared.items():
                 _apply(expected, {"op": "add", "item": item, "quantity": quantity})
@@ -242,7 +272,8 @@ class Queue:
             raise Failed("stale_token", "too much has been queued since the last view; look at the view again")
         entry.token, entry.cluster, entry.after = seen.token, seen.cluster, [ids[it.number] for it in gone if it.number in ids]
         entry.unseen = sorted(present_numbers - shown_numbers)
-        entry.spared, entry.spared_texts = self._spared(entry, seen), _spared_texts(entry.edit, self.expected(), seen.expected())
+        entry.is_unclear = self._is_unclear(entry, seen)
+        entry.spared = self._spared(entry)
         self._recall(entry, seen, ids)
 
     def _recall(self, entry: Entry, seen: "Queue", ids: dict[int, str]) -> None:
@@ -254,14 +285,27 @@ class Queue:
                 self.recalled.append(replace(other, id=ids[other.number], after=after if takes(other.edit) != "nothing" else after[-1:]))
         self.recalled.sort(key=lambda it: it.number)
 
-    def _spared(self, entry: Entry, seen: "Queue") -> dict[str, int]:
-        unseen = [other for other in self.entries if other.number in entry.unseen]
-        now, then = replace(self, entries=[it for it in self.entries if it not in unseen]).expected()["items"], seen.expected()["items"]
+    def _is_unclear(self, entry: Entry, seen: "Queue") -> bool:
+        unseen = [part for it in self.entries if it.number in entry.unseen for part in parts_of(it.edit)]
+        now = _values(replace(self, entries=[it.as_queued() for it in self.entries if it.number not in entry.unseen]).expected())
+        then = _values(seen.expected()) if self.shown["round"] == seen.shown["round"] else {}
+        changed = [place for place, value in now.items() if then.get(place) != value]
+        taking = [part for part in parts_of(entry.edit) if takes(part) != "nothing"]
+        is_contested = any(_reaches(part, place) for part in taking for place in changed)
+        return is_contested or any(_vies(part, other, then) for part in taking for other in unseen) or bool(_about(entry.edit, self.unclear()))
+
+    def _to_leave(self, seen: "Queue") -> str:
+        """Nothing, if that view lacks an ordered operation or an entry. Another tab may have shown those."""
+        shown, present = ({it.number for it in queue.entries} for queue in (seen, self))
+        lacks_an_entry = present - shown or sum(number > seen.queued for number in shown) != self.queued - seen.queued
+        if lacks_an_entry or (seen.shown["position"], seen.cluster.id) != (self.shown["position"], self.cluster.id):
+            return ""
+        gone = [it for it in seen.without_failed(self).entries if it.number not in present]
+        return Queue(self.writer, seen.shown, seen.token, cluster=seen.cluster, entries=gone).text()
+
+    def _spared(self, entry: Entry) -> dict[str, int]:
         replaced = {part["item"] for part in parts_of(entry.edit) if part["op"] in ("set", "remove")}
-        # After a checkout or a fall, all of an item may be new. The next removal takes that, so the view must not hide it.
-        known = {item: it for item, it in then.items() if it <= now.get(item, 0) and self.shown["round"] == seen.shown["round"]}
-        added = {item: now.get(item, 0) - known.get(item, 0) for item in replaced}
-        left = Queue(shown={"items": added}, entries=unseen).expected()["items"]
+        left = Queue(entries=[it.as_queued() for it in self.entries if it.number in entry.unseen]).expected()["items"]
         return {item: left[item] for item in sorted(replaced & left.keys())}
 
     def _open(self, id: str) -> list[Entry]:
@@ -283,13 +327,23 @@ def _look(shown: Json, edit: Json) -> object:
     return shown["round"], {item: (shown["items"].get(item), fields.get(item)) for item in items_of(edit)}
 
 
-def _spared_texts(edit: Json, now: Json, then: Json) -> list[Json]:
-    def texts(shown: Json) -> dict[tuple[str, str], str]:
-        return {(item, name): text for item, fields in {**shown["item_fields"], "": shown["fields"]}.items() for name, text in fields.items()}
+def _values(shown: Json) -> dict[Place, object]:
+    texts = {(item, name): text for item, fields in {**shown["item_fields"], "": shown["fields"]}.items() for name, text in fields.items()}
+    return {**texts, **{(item, None): quantity for item, quantity in shown["items"].items()}}
 
-    seen, left = texts(then), texts(Queue(shown=now, entries=[Entry(0, edit, "", [], KnownCluster())]).expected())
-    spared = [(*key, text) for key, text in texts(now).items() if key not in left and seen.get(key) != text]
-    return [{"op": "put", "item": item or None, "field": name, "text": text} for item, name, text in spared]
+
+def _place_of(part: Json) -> Place:
+    return part.get("item", ""), part.get("field")
+
+
+def _reaches(part: Json, place: Place) -> bool:
+    return place == _place_of(part) or (part["op"] == "remove" and place[0] == part["item"])
+
+
+def _vies(part: Json, unseen: Json, seen: dict[Place, object]) -> bool:
+    """Whether the result of two edits that have not seen each other is more than a sum."""
+    is_sum = takes(unseen) == "nothing" and (takes(part) == "all" or (isinstance(had := seen.get(_place_of(part)), int) and had >= -part["by"]))
+    return not is_sum and (_reaches(part, _place_of(unseen)) or _reaches(unseen, _place_of(part)))
 
 
 def _apply(shown: Json, part: Json) -> None:

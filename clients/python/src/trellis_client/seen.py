@@ -1,4 +1,8 @@
-"""What an outbox's caller has been shown. The store may be ahead of that, but only this says what a queued edit takes away."""
+"""What an outbox's caller is shown. The store may be ahead of that, but only this says what a queued edit takes away.
+
+A view is one list, with edits whose results on that list are known. So the caller who has queued an unclear entry keeps
+the older list until the entry is answered, and any other is shown the store's without the entry.
+"""
 
 from dataclasses import replace
 
@@ -12,10 +16,15 @@ class Seen:
         self._viewed: Queue | None = None
         self._lists_given = 0
         self._own: list[Entry] = []
+        self._kept: Queue | None = None
 
-    def note_view(self, state: Queue, lists_given: int) -> None:
-        self._viewed, self._lists_given = state, lists_given
-        self._handover.note_view(state)
+    def resume(self, state: Queue) -> None:
+        self._kept = state.as_left()
+
+    def view_of(self, state: Queue, lists_given: int) -> Queue:
+        self._viewed, self._lists_given = self._kept or state.without_unclear(), lists_given
+        self._handover.note_view(self._viewed, state)
+        return self._viewed
 
     def last_view(self, lists_given: int) -> Queue | None:
         """Without one, or if the session has given it a list since, the caller acts on the outbox as it is."""
@@ -28,17 +37,18 @@ class Seen:
     def note_queued(self, state: Queue, viewed: Queue) -> None:
         """The last entry is the caller's."""
         self._handover.note_entry(entry := state.entries[-1], state)
-        # What it spares, the caller has not been shown.
-        self._own = [*self._since(viewed), replace(entry, spared={}, spared_texts=[])]
+        if kept := self._kept or (self.with_own(viewed) if entry.is_unclear else None):
+            self._kept = replace(kept, entries=[*kept.entries, entry.as_queued()], queued=entry.number)
+        self._own = [*self._since(viewed), entry.as_queued()]
         if len(self._own) >= MAX_ENTRIES:
             self._viewed = None
 
     def note_state(self, state: Queue) -> None:
         """Whoever has seen a list has seen every state that looks the same."""
         self._handover.note_state(state)
+        self._kept = self._kept.without_failed(state) if self._kept and state.unclear() else None
         if self._viewed and not state.limited() and self.with_own(self._viewed).expected() == state.expected():
-            self._viewed = state
-            self._handover.note_view(state)
+            self.view_of(state, self._lists_given)
 
     def _since(self, viewed: Queue) -> list[Entry]:
         return [entry for entry in self._own if entry.number > viewed.queued]

@@ -53,6 +53,7 @@ class Subject:
         """
         self._past.get().forget()
         self._past.get().times_forgotten += 1
+        self._past.get().has_untold_loss = False
 
     async def send(self, prepared: str) -> Edited:
         """Sends what `prepare` gave, in any process and any library.
@@ -64,7 +65,7 @@ class Subject:
     async def _send_sealed(self, prepared: str, is_queued: bool) -> Edited:
         if not (edit := self._own_edit(prepared)):
             raise Refused("invalid", f"this is no prepared edit of {self.name}; send the whole text that `prepare` gave")
-        with self._call("edit", edit["id"], {}) as call:
+        with self._call("edit", edit["id"], {}, is_queued) as call:
             call.edit, call.is_queued = edit, is_queued
             await self._editor().perform(call, is_sealed=True)
             return Edited(call.id)
@@ -122,13 +123,17 @@ class Subject:
         return Watch(self._cluster, self.name, self._past.get(), self._token_to_send, opening or alone)
 
     @contextmanager
-    def _call(self, kind: Kind, id: str | None, fields: Json) -> Iterator[Call]:
+    def _call(self, kind: Kind, id: str | None, fields: Json, is_queued: bool = False) -> Iterator[Call]:
         """However a call fails, what its caller is told depends on all its attempts, and on whose id it has."""
         call = self._cluster.begin(self.name, kind, id)
         try:
             check_amounts(fields)
+            if not is_queued:
+                self._past.get().check_loss()
             yield call
         except Failed as failure:
+            if not is_queued:
+                self._past.get().note_told(failure)
             raise call.error(failure) from failure.__cause__
 
     async def _ask(self, call: Call, request: Request, expected: str) -> Json:

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable
 
 from .errors import Failed
 from .node import Node
-from .parts import whole
+from .parts import joined, whole
 from .past import NOTHING_SENT, Past
 from .retry import (
     FINAL,
@@ -50,6 +50,12 @@ class Watch:
         self._was_served = False
         self._overtaken_since = math.inf
         self._last_shown: object = None
+        self._is_of_outbox, self._also = False, ""
+
+    def of_outbox(self, also: str) -> "Watch":
+        """Its failures do not reach the caller. Its lists `also` cover a token that is not the session's."""
+        self._is_of_outbox, self._also = True, also
+        return self
 
     async def next(self) -> Json:
         """The next list that looks different."""
@@ -65,8 +71,10 @@ class Watch:
                 if event := await self._from_one_stream(call):
                     return event
             except Failed as failure:
-                if failure.code == "session_lost":
+                if failure.code == "session_lost" and not self._also:
                     self._past.lose(self._covers)
+                if not self._is_of_outbox:
+                    self._past.note_told(failure)
                 if self._last_shown is None or self.is_final(failure.code):
                     raise call.error(failure) from None
                 await asyncio.sleep(LONGEST_PAUSE_SECONDS)
@@ -116,10 +124,12 @@ class Watch:
         if time.monotonic() - self._overtaken_since > MAX_OVERTAKEN_SECONDS:
             self._overtaken_since = math.inf
             self._past.give_watch_a_turn()
+        if not self._is_of_outbox:
+            self._past.check_loss()
         token, self._covers = await self._to_send(call)
         identity = await attempts.identity()
         self._last_token, self._was_served, self._may_leave = "", False, attempts.may_leave()
-        self._events = self._opening(attempts.node, whole(token), attempts.timeout(), identity)
+        self._events = self._opening(attempts.node, whole(joined([token, self._also])), attempts.timeout(), identity)
         return self._events
 
     async def _unless_overtaken(self, events: Stream) -> Json | None:

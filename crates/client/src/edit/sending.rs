@@ -15,6 +15,7 @@ use super::sealed::{self, Sealed};
 use super::unanswered::{MAX_AFTER, Unanswered};
 use super::under_way::UnderWay;
 use super::validity::is_valid;
+use crate::backlog::Ahead;
 use crate::call::{self, Takes};
 use crate::client::{Ended, stopped};
 use crate::parts::{edit_of, joined, needs_of};
@@ -180,7 +181,7 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
     let terms = Terms { caller: Some(Arc::downgrade(&caller)), cluster, ..terms };
     terms.name(&mut edit, &client.clock);
     let id = edit.id().unwrap_or_default().to_owned();
-    let (under_way, turn) = {
+    let (under_way, turn, ahead) = {
         let mut log = session.past.log();
         let under_way = Arc::new(UnderWay::new(
             edit.clone(),
@@ -189,13 +190,26 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
             is_queued.then(|| id.clone()),
         ));
         log.under_way.insert(under_way.place, under_way.clone());
-        (under_way, session.past.join_order(&edit))
+        let is_awaited = is_queued && session.past.backlog(|it| it.is_awaited());
+        let ahead = if is_sealed { Ahead::default() } else { session.past.backlog(|it| it.ahead_of(&edit)) };
+        (under_way, (!is_awaited).then(|| session.past.join_order(&edit)), ahead)
     };
     let (place, terms) = (under_way.place, Terms { under_way: Some(under_way.clone()), ..terms });
     // The session must learn what became of the edit even if the caller stops waiting for it.
     let task = client.runtime.spawn(async move {
-        turn.wait().await;
-        let result = send(&session, edit, is_sealed, terms, place).await;
+        if let Some(turn) = &turn {
+            turn.wait().await;
+        }
+        let result = match ahead.wait(terms.deadline).await.map_err(Error::Refused) {
+            Ok(()) => send(&session, edit, is_sealed, terms, place).await,
+            Err(error) if terms.is_given => Err(handing_over(
+                &session,
+                error.under_given_id(edit.id().unwrap_or_default()),
+                session.token(),
+                None,
+            )),
+            Err(error) => Err(error),
+        };
         let mut log = session.past.log();
         log.under_way.remove(&place);
         let result = result.map_err(|error| keep_if_named(&session, &mut log, &under_way, error));

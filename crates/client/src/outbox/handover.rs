@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use super::queue::{Entry, Queue};
 use crate::Session;
+use crate::backlog::Ticket;
 use crate::edit::log;
 use crate::edit::unanswered::Unanswered;
 use crate::parts::{edit_of, needs_of, sight_of};
@@ -16,6 +17,8 @@ struct Known {
     entry: Entry,
     /// The last state that had it, and so the entries that it names.
     holder: Arc<Queue>,
+    /// `None` once the outbox is closed.
+    ticket: Option<Ticket>,
     /// By which the session has seen it, once it is answered. It is empty if the session can only name it.
     token: Option<String>,
 }
@@ -26,17 +29,39 @@ pub(super) struct Handover {
     known: BTreeMap<u64, Known>,
     kept: String,
     times_forgotten: u64,
+    /// With the session's `times_forgotten` by then.
+    forgotten: (u64, String),
 }
 
 impl Handover {
     pub fn new(session: Session) -> Self {
+        let forgotten = (session.past.log().times_forgotten, String::new());
         Self {
+            forgotten,
             session,
             viewed: Arc::default(),
             known: BTreeMap::new(),
             kept: String::new(),
             times_forgotten: 0,
         }
+    }
+
+    /// What the store needs and the session has been made to forget. The store's next list must still cover that.
+    pub fn forgotten(&mut self, queue: &Queue) -> String {
+        let times_forgotten = self.session.past.log().times_forgotten;
+        if self.forgotten.0 != times_forgotten {
+            self.forgotten = (times_forgotten, needs_of(&queue.session));
+        }
+        self.forgotten.1.clone()
+    }
+
+    /// A list has covered it, or none ever will.
+    pub fn drop_forgotten(&mut self) {
+        self.forgotten.1.clear();
+    }
+
+    pub fn close(&mut self) {
+        self.known.values_mut().for_each(|it| it.ticket = None);
     }
 
     /// Another process has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself.
@@ -49,27 +74,28 @@ impl Handover {
         self.session.past.need(&needs);
     }
 
-    pub fn note_view(&mut self, queue: &Arc<Queue>) {
+    pub fn note_view(&mut self, view: &Arc<Queue>, queue: &Arc<Queue>) {
         let times_forgotten = self.session.past.log().times_forgotten;
         if std::mem::replace(&mut self.times_forgotten, times_forgotten) != times_forgotten {
             self.viewed = Arc::default();
             self.drop_unless(|_| false);
         }
-        if Arc::ptr_eq(queue, &self.viewed) {
+        if Arc::ptr_eq(view, &self.viewed) {
             return;
         }
-        let token = &queue.shown.token;
+        let token = &view.shown.token;
         if !token.is_empty() && *token != self.viewed.shown.token {
             let past = self.session.past.clone();
             past.see(&sight_of(token));
             past.note_list(token);
-            let present = HashSet::<u64>::from_iter(queue.entries.iter().map(|it| it.number));
+            let present =
+                HashSet::<u64>::from_iter(view.entries.iter().chain(&queue.entries).map(|it| it.number));
             let mut covered = self.drop_unless(|number| present.contains(number));
             covered.insert(sight_of(&self.viewed.shown.token));
             past.drop_sights(&covered);
         }
-        self.viewed = queue.clone();
-        queue.entries.iter().for_each(|entry| self.note_entry(entry, queue));
+        self.viewed = view.clone();
+        view.entries.iter().for_each(|entry| self.note_entry(entry, view));
         self.note_state(queue);
     }
 
@@ -77,6 +103,7 @@ impl Handover {
         self.known.entry(entry.number).or_insert_with(|| Known {
             entry: entry.clone(),
             holder: queue.clone(),
+            ticket: Some(self.session.past.backlog(|it| it.add(&entry.edits))),
             token: None,
         });
     }
@@ -95,14 +122,18 @@ impl Handover {
         {
             known.entry.id = ids[number].into();
             self.session.past.log().known_queued.insert(known.entry.id.clone());
-            known.token = (!pending.contains(number)).then(|| hand_over(&self.session, known, queue));
+            if !pending.contains(number) {
+                known.token = Some(hand_over(&self.session, known, queue));
+                known.ticket.iter().for_each(Ticket::settle);
+            }
         }
     }
 
     /// Gives their tokens.
     fn drop_unless(&mut self, stays: impl Fn(&u64) -> bool) -> HashSet<String> {
         let mut log = self.session.past.log();
-        let forget = |(_, Known { entry, token, .. })| {
+        let forget = |(_, Known { entry, token, ticket, .. })| {
+            ticket.iter().for_each(Ticket::settle);
             log.known_queued.remove(&entry.id);
             token.inspect(|_| _ = log.unanswered.remove(&entry.id))
         };

@@ -59,7 +59,18 @@ pub struct Outbox {
     changes: watch::Receiver<State>,
     /// What `next` gave last.
     last: Option<View>,
-    _tasks: Arc<JoinSet<()>>,
+    _tasks: Arc<Tasks>,
+}
+
+struct Tasks {
+    shared: Arc<Shared>,
+    _running: JoinSet<()>,
+}
+
+impl Drop for Tasks {
+    fn drop(&mut self) {
+        lock(&self.shared.seen).handover.close();
+    }
 }
 
 #[derive(Default)]
@@ -84,11 +95,13 @@ impl Outbox {
         let (store, tried) = (Arc::new(Mutex::new(store)), Default::default());
         let seen = Seen::new(Handover::new(session.clone())).into();
         let shared = Arc::new(Shared { session, store, state, seen, tried });
-        shared.update(|_| {}).await?;
+        let queue = shared.update(|_| {}).await?;
+        lock(&shared.seen).resume(&queue);
         changes.mark_changed();
         let mut tasks = JoinSet::new();
         tasks.spawn(sender::work(shared.clone()));
         tasks.spawn(shared.clone().keep_reading());
+        let tasks = Tasks { shared: shared.clone(), _running: tasks };
         Ok(Self { shared, changes, last: None, _tasks: tasks.into() })
     }
 
@@ -112,10 +125,10 @@ impl Outbox {
     /// The caller's next edits take away only what this shows.
     pub fn view(&self) -> View {
         let State { queue, problem, read_problem } = &*self.changes.borrow();
-        lock(&self.shared.seen).note_view(queue, self.shared.session.past.lists_given());
+        let shown = lock(&self.shared.seen).view_of(queue, self.shared.session.past.lists_given());
         let pending = queue.pending().flat_map(|entry| &entry.edits).map(|part| part.item().into()).collect();
         View {
-            list: queue.expected(),
+            list: shown.expected(),
             pending,
             failed: queue.failed.clone(),
             problem: problem.as_ref().or(read_problem.as_ref()).cloned(),
@@ -148,6 +161,11 @@ impl Outbox {
 impl Shared {
     fn queue(&self) -> Arc<Queue> {
         self.state.borrow().queue.clone()
+    }
+
+    fn forgotten(&self) -> String {
+        let queue = self.queue();
+        lock(&self.seen).handover.forgotten(&queue)
     }
 
     async fn until(&self, condition: impl Fn(&Queue) -> bool) {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use trellis_api::{BatchEdit, Field, Item, ItemField, List, Op, Shown};
 
 use super::queue::Entry;
+use crate::call::is_increase;
 use crate::edit;
 
 pub(super) fn expected(shown: &Shown, entries: &[Entry]) -> List {
@@ -15,9 +16,9 @@ pub(super) fn expected(shown: &Shown, entries: &[Entry]) -> List {
     let mut texts: BTreeMap<_, _> = own.chain(of_items).collect();
     let parts = |entry: &Entry| {
         let spared = entry.spared.iter().map(|it| edit::add(&it.name, it.quantity));
-        Vec::from_iter(entry.edits.iter().chain(&entry.spared_texts).cloned().chain(spared))
+        Vec::from_iter(entry.edits.iter().cloned().chain(spared))
     };
-    let parts = Vec::from_iter(entries.iter().flat_map(parts));
+    let parts = Vec::from_iter(entries.iter().filter(|it| !it.is_unclear).flat_map(parts));
     for part in &parts {
         let (quantity, key) = (items.entry(part.item()).or_default(), (part.item.as_deref(), part.field()));
         match part.op() {
@@ -46,19 +47,34 @@ pub(super) fn expected(shown: &Shown, entries: &[Entry]) -> List {
     List { items, fields, item_fields, ..list }
 }
 
-/// The texts that an entry would remove from the list as it is `now`, though they were not there `then`.
-pub(super) fn spared_texts(entry: &Entry, now: List, then: &List) -> Vec<BatchEdit> {
-    let texts = |list: &List| {
-        let own = list.fields.iter().map(|it| ((None, it.name.clone()), it.text.clone()));
-        let of_items =
-            list.item_fields.iter().map(|it| ((Some(it.item.clone()), it.name.clone()), it.text.clone()));
-        BTreeMap::from_iter(own.chain(of_items))
-    };
-    let (present, seen) = (texts(&now), texts(then));
-    let left = texts(&expected(&Shown { list: Some(now), ..Shown::default() }, std::slice::from_ref(entry)));
-    let spared =
-        present.into_iter().filter(|(key, text)| !left.contains_key(key) && seen.get(key) != Some(text));
-    spared.map(|((item, name), text)| edit::put(item.as_deref(), name, text)).collect()
+/// An item, and one of its fields or else its quantity.
+type Place<'a> = (&'a str, Option<&'a str>);
+
+/// Whether `edits` take something that is not as it was `then`, or that edits which they have not seen take too.
+pub(super) fn is_contested(edits: &[BatchEdit], now: &List, then: &List, unseen: &[Entry]) -> bool {
+    let (now, then) = (values(now), values(then));
+    let changed = Vec::from_iter(now.keys().filter(|place| now.get(place) != then.get(place)));
+    edits.iter().filter(|part| !is_increase(part)).any(|part| {
+        let is_covered = then.get(&place_of(part)).map_or(0, |it| it.0).saturating_add(part.by()) >= 0;
+        let mut rivals = unseen.iter().flat_map(|it| &it.edits).filter(|it| !(is_increase(it) && is_covered));
+        changed.iter().any(|place| reaches(part, **place))
+            || rivals.any(|other| reaches(part, place_of(other)) || reaches(other, place_of(part)))
+    })
+}
+
+fn values(list: &List) -> BTreeMap<Place<'_>, (i64, &str)> {
+    let quantities = list.items.iter().map(|it| ((&*it.name, None), (it.quantity, "")));
+    let own = list.fields.iter().map(|it| (("", Some(&*it.name)), (0, &*it.text)));
+    let of_items = list.item_fields.iter().map(|it| ((&*it.item, Some(&*it.name)), (0, &*it.text)));
+    quantities.chain(own).chain(of_items).collect()
+}
+
+fn place_of(part: &BatchEdit) -> Place<'_> {
+    (part.item(), part.field.as_deref())
+}
+
+fn reaches(part: &BatchEdit, place: Place<'_>) -> bool {
+    place == place_of(part) || part.op() == Op::Remove && place.0 == part.item()
 }
 
 /// All that a list shows of the items of these edits.

@@ -9,7 +9,7 @@ use prost::Message;
 use trellis_api::request::Call;
 use trellis_api::{BatchEdit, BatchRequest, ErrorCode, Item, List, Op, Shown};
 
-use super::preview::{expected, look, spared_texts};
+use super::preview::{expected, is_contested, look};
 use crate::call::{self, Takes};
 use crate::clock::{Clock, millis_of};
 use crate::discovery::KnownCluster;
@@ -43,12 +43,13 @@ pub(super) struct Entry {
     /// The numbers of its item's earlier entries that its view did not show.
     #[prost(uint64, repeated, tag = "8")]
     unseen: Vec<u64>,
-    /// How much of an item that it replaces it is expected to leave, since its view did not show that.
+    /// What those add to the items that it replaces.
     #[prost(message, repeated, tag = "9")]
     pub spared: Vec<Item>,
-    /// The same of the texts that it removes, each as a `put`.
-    #[prost(message, repeated, tag = "10")]
-    pub spared_texts: Vec<BatchEdit>,
+    /// Others have changed what it takes since its view. A list does not say which edits make up a quantity, so only a
+    /// node can tell its result.
+    #[prost(bool, tag = "11")]
+    pub is_unclear: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -60,6 +61,11 @@ struct Done {
 }
 
 impl Entry {
+    /// As it bears on its own view.
+    pub fn as_queued(&self) -> Entry {
+        Entry { spared: Vec::new(), is_unclear: false, ..self.clone() }
+    }
+
     fn to_call(&self, list: &str) -> BatchRequest {
         let Self { edits, token, id, after, .. } = self.clone();
         BatchRequest { list: list.into(), edits, id, token, after, ..Default::default() }
@@ -126,6 +132,9 @@ pub(super) struct Queue {
     /// The latest ids and tokens, for a process whose edit another has sent. Ids rise.
     #[prost(btree_map = "string, string", tag = "14")]
     pub answers: BTreeMap<String, String>,
+    /// The list that the unclear entries were queued on, with those of its entries that `shown` has replaced.
+    #[prost(message, optional, boxed, tag = "15")]
+    left: Option<Box<Queue>>,
 }
 
 /// A cluster that another seems to have replaced. That may be a rehearsal, and then this one returns.
@@ -159,11 +168,34 @@ impl Queue {
         self.entries.iter().filter(|entry| !entry.is_answered)
     }
 
-    /// The entries that take less than the store shows. What is expected of their items is only an estimate.
+    /// The entries that take less than the store shows.
     pub fn limited(&self) -> impl Iterator<Item = &Entry> {
-        self.entries
-            .iter()
-            .filter(|it| (it.token != self.shown.token || !it.unseen.is_empty()) && !it.takes_nothing())
+        let taking = self.entries.iter().filter(|it| !it.takes_nothing());
+        taking.filter(|it| it.token != self.shown.token || !it.unseen.is_empty() || it.is_unclear)
+    }
+
+    pub fn has_unclear(&self) -> bool {
+        self.entries.iter().any(|it| it.is_unclear)
+    }
+
+    pub fn without_unclear(&self) -> Queue {
+        let mut queue = self.clone();
+        queue.entries.retain(|it| !it.is_unclear);
+        queue
+    }
+
+    pub fn without_failed(&self, later: &Queue) -> Queue {
+        let (mut queue, standing) = (self.clone(), BTreeMap::from_iter(later.ids()));
+        queue.entries.retain(|it| it.is_answered || standing.contains_key(&it.number));
+        queue
+    }
+
+    /// The view of the caller who has queued the unclear entries, if one that opens the store may go on from that.
+    pub fn as_left(&self) -> Option<Queue> {
+        let mut left = *self.left.clone().filter(|_| self.has_unclear())?;
+        left.entries.extend(self.entries.iter().map(Entry::as_queued));
+        left.queued = self.queued;
+        Some(left)
     }
 
     /// The ids of all the edits that have been made under `session` since, if those are known.
@@ -204,6 +236,9 @@ impl Queue {
         {
             self.bind(&mut entry, seen)?;
         }
+        self.left = (entry.is_unclear || self.has_unclear())
+            .then(|| self.to_leave(&seen.without_unclear()))
+            .flatten();
         self.queued = number;
         self.entries.push(entry);
         Ok(())
@@ -230,8 +265,7 @@ impl Queue {
         }
         (entry.token, entry.cluster) = (seen.shown.token.clone(), seen.cluster.clone());
         entry.unseen = present.into_keys().filter(|number| !shown.contains_key(number)).collect();
-        entry.spared = self.spared(entry, seen);
-        entry.spared_texts = spared_texts(entry, self.expected(), &seen.expected());
+        self.foresee(entry, seen);
         self.recall(entry, seen);
         Ok(())
     }
@@ -254,23 +288,32 @@ impl Queue {
         self.recalled.sort_by_key(|it| it.number);
     }
 
-    fn spared(&self, entry: &Entry, seen: &Queue) -> Vec<Item> {
+    fn foresee(&self, entry: &mut Entry, seen: &Queue) {
         let (unseen, others): (Vec<_>, Vec<_>) =
-            self.entries.iter().cloned().partition(|it| entry.unseen.contains(&it.number));
+            self.entries.iter().map(Entry::as_queued).partition(|it| entry.unseen.contains(&it.number));
+        let now = expected(&self.shown, &others);
+        let then = Some(seen.expected()).filter(|it| it.round == now.round).unwrap_or_default();
+        entry.is_unclear = is_contested(&entry.edits, &now, &then, &unseen)
+            || self.entries.iter().any(|it| it.is_unclear && it.shares_an_item_with(&entry.edits));
         let is_replaced = |item: &Item| {
             entry.edits.iter().any(|it| matches!(it.op(), Op::Set | Op::Remove) && it.item() == item.name)
         };
-        let (mut added, then) = (expected(&self.shown, &others), seen.expected());
-        added.items.retain(is_replaced);
-        for item in &mut added.items {
-            let known = then.items.iter().find(|it| it.name == item.name).map_or(0, |it| it.quantity);
-            // After a checkout or a fall, all of an item may be new. The next removal takes that, so the view must not hide it.
-            if known <= item.quantity && added.round == then.round {
-                item.quantity -= known;
-            }
-        }
-        let left = expected(&Shown { list: Some(added), ..Shown::default() }, &unseen);
-        left.items.into_iter().filter(is_replaced).collect()
+        entry.spared = expected(&Shown::default(), &unseen).items.into_iter().filter(is_replaced).collect();
+    }
+
+    /// Nothing, if that view lacks an ordered operation or an entry. Another process may have shown those.
+    fn to_leave(&self, seen: &Queue) -> Option<Box<Queue>> {
+        let [shown, present] =
+            [seen, self].map(|it| BTreeSet::from_iter(it.entries.iter().map(|it| it.number)));
+        let has_every_entry = present.is_subset(&shown)
+            && seen.queued + shown.range(seen.queued + 1..).count() as u64 == self.queued;
+        let [then, now] =
+            [seen, self].map(|it| (it.shown.list.as_ref().map_or(0, |it| it.position), &it.cluster.id));
+        (has_every_entry && then == now).then(|| {
+            let Queue { shown, cluster, mut entries, .. } = seen.without_failed(self);
+            entries.retain(|it| !present.contains(&it.number));
+            Queue { shown, cluster, entries, ..Queue::default() }.into()
+        })
     }
 
     /// Carries on from the `last` state that a process knew, if the store has been emptied since. Its pending edits fail:
@@ -380,7 +423,7 @@ impl Queue {
     pub fn show(&mut self, shown: &Shown, covered: &Queue, cluster: &KnownCluster) {
         if self.is_idle_since(covered) && self.session == covered.session {
             let returned = self.move_to(cluster);
-            self.recalled.clear();
+            (self.recalled, self.left) = Default::default();
             self.done.extend(self.entries.drain(..).map(|Entry { number, id, .. }| Done { number, id }));
             self.done.drain(..self.done.len().saturating_sub(MAX_ENTRIES));
             (self.shown, self.session) = (shown.clone(), shown.token.clone());

@@ -1,4 +1,7 @@
-//! What an outbox's caller has been shown. The store may be ahead of that, but only this says what a queued edit takes away.
+//! What an outbox's caller is shown. The store may be ahead of that, but only this says what a queued edit takes away.
+//!
+//! A view is one list, with edits whose results on that list are known. So the caller who has queued an unclear entry keeps
+//! the older list until the entry is answered, and any other is shown the store's without the entry.
 
 use std::sync::Arc;
 
@@ -10,16 +13,27 @@ pub(super) struct Seen {
     viewed: Option<Arc<Queue>>,
     lists_given: u64,
     own: Vec<Entry>,
+    kept: Option<Arc<Queue>>,
 }
 
 impl Seen {
     pub fn new(handover: Handover) -> Self {
-        Self { handover, viewed: None, lists_given: 0, own: Vec::new() }
+        Self { handover, viewed: None, lists_given: 0, own: Vec::new(), kept: None }
     }
 
-    pub fn note_view(&mut self, queue: &Arc<Queue>, lists_given: u64) {
-        (self.viewed, self.lists_given) = (Some(queue.clone()), lists_given);
-        self.handover.note_view(queue);
+    pub fn resume(&mut self, queue: &Queue) {
+        self.kept = queue.as_left().map(Arc::new);
+    }
+
+    pub fn view_of(&mut self, queue: &Arc<Queue>, lists_given: u64) -> Arc<Queue> {
+        let view = match &self.kept {
+            Some(kept) => kept.clone(),
+            None if queue.has_unclear() => queue.without_unclear().into(),
+            None => queue.clone(),
+        };
+        (self.viewed, self.lists_given) = (Some(view.clone()), lists_given);
+        self.handover.note_view(&view, queue);
+        view
     }
 
     /// Without one, or if the session has given it a list since, the caller acts on the outbox as it is.
@@ -37,11 +51,16 @@ impl Seen {
     /// The last entry of `queue` is the caller's.
     pub fn note_queued(&mut self, queue: &Arc<Queue>, viewed: &Queue) {
         self.own.retain(|entry| entry.number > viewed.queued);
-        if let Some(mut entry) = queue.entries.last().cloned() {
-            self.handover.note_entry(&entry, queue);
-            // What it spares, the caller has not been shown.
-            (entry.spared, entry.spared_texts) = Default::default();
-            self.own.push(entry);
+        if let Some(entry) = queue.entries.last() {
+            self.handover.note_entry(entry, queue);
+            if self.kept.is_none() && entry.is_unclear {
+                self.kept = Some(self.with_own(viewed).into());
+            }
+            if let Some(kept) = self.kept.as_mut().map(Arc::make_mut) {
+                kept.entries.push(entry.as_queued());
+                kept.queued = entry.number;
+            }
+            self.own.push(entry.as_queued());
         }
         if self.own.len() >= MAX_ENTRIES {
             self.viewed = None;
@@ -51,10 +70,12 @@ impl Seen {
     /// Whoever has seen a list has seen every state that looks the same.
     pub fn note_state(&mut self, queue: &Arc<Queue>) {
         self.handover.note_state(queue);
+        self.kept =
+            self.kept.take().filter(|_| queue.has_unclear()).map(|it| it.without_failed(queue).into());
         if queue.limited().next().is_none()
             && self.viewed.as_ref().is_some_and(|viewed| self.with_own(viewed).expected() == queue.expected())
         {
-            self.note_view(queue, self.lists_given);
+            self.view_of(queue, self.lists_given);
         }
     }
 }

@@ -8,7 +8,7 @@ use trellis_api::ErrorCode;
 use super::queue::{Entry, Queue};
 use super::{Shared, lock};
 use crate::edit::sending;
-use crate::{Error, retry};
+use crate::{Error, parts, retry};
 
 /// An id is drawn only this soon after some answer, so that it has the nodes' time and seldom waits long.
 const CONTACT_LASTS: Duration = Duration::from_secs(10);
@@ -47,6 +47,7 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
     let Err(error) = result.map_err(|error| error.last().clone()) else {
         let answer = session.past.log().answer_to(&id).unwrap_or_default().to_owned();
         let token = session.token();
+        let token = parts::joined([shared.forgotten(), token]);
         shared.report(None);
         shared.update(move |queue| queue.note_answer(&id, &answer, &token)).await?;
         return Ok(());
@@ -103,14 +104,26 @@ async fn follow_until_queued(shared: &Arc<Shared>, began: &Queue) -> Result<(), 
         Err(error) if error.code() == ErrorCode::SessionLost => true,
         result => result.map(|()| false)?,
     };
-    // A cluster with another secret cannot tell the old one's tokens from forged ones.
-    let forget_if_foreign = |error: &Error| {
-        if is_replaced && error.code() == ErrorCode::Invalid {
+    let forgotten = shared.forgotten();
+    let note_refusal = |error: &Error| {
+        // A cluster with another secret cannot tell the old one's tokens from forged ones.
+        let is_foreign = is_replaced && error.code() == ErrorCode::Invalid;
+        if !forgotten.is_empty() && (is_foreign || error.code() == ErrorCode::SessionLost) {
+            lock(&shared.seen).handover.drop_forgotten();
+        } else if is_foreign {
             shared.session.past.forget();
         }
     };
+    let joining = shared.session.join(forgotten.clone(), Instant::now() + client.deadline);
+    let also = match forgotten.is_empty() {
+        true => String::new(),
+        false => tokio::select! {
+            joined = joining => joined.inspect_err(note_refusal)?,
+            () = shared.until(|queue| !queue.is_idle_since(began)) => return Ok(()),
+        },
+    };
     // Also a list that looks the same: an edit under the older token would not take what the view shows.
-    let mut watch = shared.session.watch().of_outbox();
+    let mut watch = shared.session.watch().of_outbox(also);
     let mut changes = shared.state.subscribe();
     loop {
         // The session has taken in this state before the watch compares a list with it.
@@ -119,14 +132,21 @@ async fn follow_until_queued(shared: &Arc<Shared>, began: &Queue) -> Result<(), 
             return Ok(());
         }
         let shown = tokio::select! {
-            shown = watch.next() => shown.inspect_err(forget_if_foreign)?,
+            shown = watch.next() => shown.inspect_err(note_refusal)?,
             _ = changes.changed() => continue,
         };
+        if shared.forgotten() != forgotten {
+            return Ok(());
+        }
         let (token, cluster) = (shown.token.clone(), client.cluster());
         let queue = shared.update(move |queue| queue.show(&shown, &covered, &cluster)).await?;
         shared.session.past.note_stored(&token, &queue.session);
         shared.report(None);
         if queue.shown.token != token || !queue.entries.is_empty() {
+            return Ok(());
+        }
+        if !forgotten.is_empty() {
+            lock(&shared.seen).handover.drop_forgotten();
             return Ok(());
         }
     }

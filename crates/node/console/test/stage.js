@@ -102,8 +102,9 @@ export async function losesHolder(page) {
     const { fetch } = window;
     window.fetch = async (...request) => {
       const response = await fetch(...request);
+      if (!/\/(watch|claim)/.test(response.url)) return response;
       const transform = (bytes, stream) => stream.enqueue(bytes.filter((byte) => byte !== lost));
-      return new Response(response.body?.pipeThrough(new TransformStream({ transform })), response);
+      return new Response(response.body.pipeThrough(new TransformStream({ transform })), response);
     };
   }, LOST_HOLDER.charCodeAt(0));
   await page.reload();

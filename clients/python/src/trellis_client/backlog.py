@@ -1,0 +1,73 @@
+"""The edits that the caller has queued or been shown, and that are still pending in an outbox.
+
+Those get their ids only when they are sent, so the session cannot name them. An edit that must take one waits for it.
+"""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+from .errors import Failed
+from .sealed import Edit, items_of, parts_of, takes
+
+STILL_QUEUED = "an edit of this item is still pending in the outbox; flush that first, or queue this edit too"
+
+
+@dataclass(eq=False)
+class Pending:
+    items: set[str]
+    """Those of which it leaves something to take."""
+    waiters: int = 0
+    ended: asyncio.Event = field(default_factory=asyncio.Event)
+    is_abandoned: bool = False
+    """Its outbox has been closed."""
+
+
+class Backlog:
+    def __init__(self) -> None:
+        self._pending: set[Pending] = set()
+
+    def add(self, edit: Edit) -> Pending:
+        self._pending.add(pending := Pending({part.get("item", "") for part in parts_of(edit) if part["op"] not in ("remove", "unset")}))
+        return pending
+
+    def end(self, pending: Pending) -> None:
+        self._pending.discard(pending)
+        pending.ended.set()
+
+    def is_awaited(self) -> bool:
+        """If so, an outbox's edits must not wait for the session's calls in turn."""
+        return any(it.waiters for it in self._pending)
+
+    @contextmanager
+    def ahead_of(self, edit: Edit | None) -> Iterator[list[Pending]]:
+        ahead = [it for it in self._pending if edit and _takes_from(edit, it)]
+        for it in ahead:
+            it.waiters += 1
+        try:
+            yield ahead
+        finally:
+            for it in ahead:
+                it.waiters -= 1
+
+    def check(self, prepared: Edit) -> None:
+        """`prepare` can neither wait, nor seal a call that waits."""
+        for it in self._pending:
+            if (it.waiters and it.items & items_of(prepared)) or _takes_from(prepared, it):
+                raise Failed("behind", STILL_QUEUED)
+
+
+async def wait_for(ahead: list[Pending], until: float) -> None:
+    for it in ahead:
+        try:
+            await asyncio.wait_for(it.ended.wait(), until - time.monotonic())
+        except asyncio.TimeoutError:
+            raise Failed("behind", STILL_QUEUED) from None
+        if it.is_abandoned:
+            raise Failed("behind", STILL_QUEUED)
+
+
+def _takes_from(edit: Edit, pending: Pending) -> bool:
+    return any(takes(part) != "nothing" and items_of(part) & pending.items for part in parts_of(edit))

@@ -1,0 +1,65 @@
+// The edits that the caller has queued or been shown, and that are still pending in an outbox.
+//
+// Those get their ids only when they are sent, so the session cannot name them. An edit that must take one waits for it.
+
+import { Failed } from "./errors.js";
+import { itemsOf, partsOf, takes, type Change } from "./sealed.js";
+import { settlesWithin } from "./waiting.js";
+
+const stillQueued = (): Failed => new Failed("behind", "an edit of this item is still pending in the outbox; flush that first, or queue this edit too");
+
+export class Pending {
+  /** Those of which it leaves something to take. */
+  readonly items: ReadonlySet<string>;
+  waiters = 0;
+  /** Its outbox has been closed. */
+  isAbandoned = false;
+  end = (): void => {};
+  readonly ended = new Promise<void>((resolve) => (this.end = resolve));
+
+  constructor(edit: Change) {
+    this.items = new Set(partsOf(edit).flatMap(({ op, item }) => (op === "remove" || op === "unset" ? [] : [item ?? ""])));
+  }
+
+  isTakenBy(edit: Change): boolean {
+    return partsOf(edit).some((part) => takes(part) !== "nothing" && this.items.has(part.item ?? ""));
+  }
+}
+
+export class Backlog {
+  readonly #pending = new Set<Pending>();
+
+  add(edit: Change): Pending {
+    const pending = new Pending(edit);
+    this.#pending.add(pending);
+    return pending;
+  }
+
+  end(pending: Pending): void {
+    this.#pending.delete(pending);
+    pending.end();
+  }
+
+  /** If so, an outbox's edits must not wait for the session's calls in turn. */
+  get isAwaited(): boolean {
+    return [...this.#pending].some(({ waiters }) => waiters > 0);
+  }
+
+  /** Begins to wait, if there is anything to wait for. The promise gives the failure, if any. */
+  waitFor(edit: Change, until: number): Promise<Failed | undefined> | undefined {
+    const ahead = [...this.#pending].filter((it) => it.isTakenBy(edit));
+    if (ahead.length === 0) return undefined;
+    for (const it of ahead) it.waiters += 1;
+    return settlesWithin(until - performance.now(), Promise.all(ahead.map(({ ended }) => ended))).then((haveEnded) => {
+      for (const it of ahead) it.waiters -= 1;
+      return haveEnded && !ahead.some(({ isAbandoned }) => isAbandoned) ? undefined : stillQueued();
+    });
+  }
+
+  /** `prepare` can neither wait, nor seal a call that waits. */
+  check(prepared: Change): void {
+    for (const it of this.#pending) {
+      if (it.isTakenBy(prepared) || (it.waiters > 0 && [...itemsOf(prepared)].some((item) => it.items.has(item)))) throw stillQueued();
+    }
+  }
+}
