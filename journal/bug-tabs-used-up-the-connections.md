@@ -17,8 +17,8 @@ Watches of one list share an entry with all their tokens. If that fails they par
 
 ## Test
 
-`reports-08:FRAMES=1` and `users-07`.
+`reports-08:FRAMES=1`, also with `HOST=shop.test`, and `users-07`.
 
 ## Cost
 
-Further tabs see changes up to a second late and fetch their lists each second, also over HTTP/2. A page that is neither on HTTPS nor on localhost has no locks, and can still be blocked.
+Further tabs see changes up to a second late and fetch their lists each second, also over HTTP/2. A page that is neither on HTTPS nor on localhost has no locks, so all its watches ask every second.

@@ -1,23 +1,40 @@
-# A view hid what a queued removal spared
+# A view guessed what a queued removal would leave
 
-Status: fixed in part, before any release. It was found by a model testing the libraries.
+Status: fixed before any release. Models testing the libraries found it, and then broke the first fix.
 
 ## How it showed
 
-A view showed milk 5. Another shopper checked out and added 3. After a queued `remove` the view showed no milk, and the next one took the 3.
+A view showed milk 5. Others changed the milk, the outbox stored that list, and the phone lost its signal. The user queued `remove milk`.
+
+| The view showed | Wrong when | Harm |
+|---|---|---|
+| The rise since the user's view | 5 was replaced by 3 or by 7 | The view hid some milk, and the next removal took it |
+| The same, but all of a lower quantity | 5 was decreased to 4 | The removed milk stayed in the view |
 
 ## Cause
 
-The view took the difference of the two quantities for what would stay.
+The removal is bound to the older list, and was applied to the newer. "5, less 1" and "5, replaced by 4" give the same list, and the removal leaves 0 of one and 4 of the other.
 
 ## Fix
 
-After a checkout or a fall, the view shows all of the newer quantity. If others have replaced 5 by 7 within a round, it still shows 2, and the next removal takes 7: a list does not say which adds make up a quantity.
+An entry is *unclear* if a quantity or text that it takes differs from its view, or if an entry that it has not seen takes the same. No view applies such an entry to the store's list.
+
+- Its author keeps the view that it was queued on, with its own later edits, as if the newer list had not come.
+- Other tabs show the store's list without it, and its item as pending.
+- The store keeps the author's list for a restart, unless that lacks an ordered operation or another tab's edit.
+
+So each view is one token and a set of named edits, and the next edit takes exactly that.
+
+| Rejected | Why |
+|---|---|
+| The older list for that item, and the newer for the rest | A batch has one token, and so has the session. Either would take what the view hid, or leave what it showed |
+| Put the store back to the older list | Other tabs' views would go back, even before an erase |
 
 ## Test
 
-`devices-07`.
+`afterfix-92`, also with `RESTART=1`, and `devices-07`, also with `REPLACED=7`. `libraries-31` now checks items under a queued removal too.
+`afterfix-92` marked the newer list by an item, which it then demanded in the view. No document promises that while an edit is pending, so the mark is now a text.
 
 ## Cost
 
-After another's decrease, a removed item shows until the outbox gets its next list.
+Until the entry is answered, its author sees no other tab's edits, and the store holds two lists.

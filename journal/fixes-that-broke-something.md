@@ -9,7 +9,6 @@ Each fix stays, since the bug that it ended lost an edit or gave a wrong answer.
 | `afterfix-97` | A session adopts the text in an `Unknown`'s token as its own, and takes its answer whole. The fix of `devices-19` missed that | Mark an adopted text as foreign if its token is not the one beside it |
 | `afterfix-95` | Since `devices-19`, the sender of another's decrease has seen it, but not the add beneath it | Let it not see a foreign decrease |
 | `afterfix-96` | Since `devices-02`, a call that ends with `stale_token` is sealed with `only_seen` and its blind token, and each repeat gets that copy | Keep no first copy after `stale_token` |
-| `afterfix-92` | Since `devices-07`, a view takes any fall for a wholly new item | Quantities cannot tell a decrease from a lower `set`. Bind the next removal to the older view in both |
 | `afterfix-91` | `prepare` adopts its edit before it builds the text, which can now fail | Adopt it last |
 | `afterfix-98` | Each carried call names all before it, and the bound of 64 is gone | Name only what the calls before it do not |
 | `afterfix-93` | Since `devices-06`, each foreign text keeps a token, and over 64 turn rescues off | Join them |

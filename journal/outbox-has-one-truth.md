@@ -20,12 +20,13 @@ None was timed. They were settled by the histories that each option gets wrong.
 
 **Which list is newer.** Tokens cannot be compared. So a list replaces only the very state that its watch was known to cover.
 
-**The view under a removal from an older view.** A list does not say which adds make up a quantity. The view keeps the rise since the older view, and the entries that that did not show. If others have both removed and added, this is only an estimate until the list comes.
+**The view under a removal from an older view.** A list does not say which adds make up a quantity. Two estimates failed, and [the view now makes none](bug-view-hid-what-a-removal-spared.md).
 
 ## The test that was missing
 
 `libraries-31` drives two stores of two outboxes, a device that prepares and a worker that sends, through kills, cuts, lost answers, a balancer and expired logins. Each add has its own power of four, so every view tells which adds it holds.
-On `0a842926` it failed for 12 seeds of 12: five with a view that lost an add, three with a `flush` that missed one, and four with a removal that left one. It has no sets, decreases or checkouts yet.
+On `0a842926` it failed for 12 seeds of 12: five with a view that lost an add, three with a `flush` that missed one, and four with a removal that left one.
+It has since gained sets, decreases, claims, checkouts, a handler that passes its token on and replays its calls, and tabs that edit through their sessions. It no longer excuses the view of an item under a queued removal.
 `libraries-32` opens stores and prepared texts which that build's libraries wrote.
 
 ## What it left open

@@ -14,7 +14,7 @@ export type Edit =
 /** Maps rather than objects, since an item may be named `constructor`. All are in the order of the names. */
 export interface Contents {
   items: Map<string, number>;
-  /** The shopper who holds each claimed item. */
+  /** The shopper who holds each claimed item. The name is empty if an accepted loss has left it unknown. */
   claims: Map<string, string>;
   fields: Map<string, string>;
   /** The fields of each item that has any, whatever its quantity. */

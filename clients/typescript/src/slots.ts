@@ -6,8 +6,9 @@ const SLOTS = 3;
 
 /** Says whether a stream may stay open at this address. If so, it has a slot until `stop` says so. */
 export async function takeSlot(url: string, stop: AbortSignal): Promise<boolean> {
-  // Only a secure page has locks.
-  if (!IS_BROWSER || !navigator.locks) return true;
+  if (!IS_BROWSER) return true;
+  // Only a secure page has locks. Any other cannot tell how many connections its tabs hold.
+  if (!navigator.locks) return globalThis.isSecureContext !== false;
   const stopped = new Promise((resolve) => stop.addEventListener("abort", resolve));
   for (let slot = 0; slot < SLOTS; slot++) {
     const isTaken = await new Promise<boolean>((resolve) => {
@@ -16,7 +17,7 @@ export async function takeSlot(url: string, stop: AbortSignal): Promise<boolean>
         return lock && stopped;
       };
       // Nor has a page that may store nothing.
-      navigator.locks.request(`trellis watch ${slot} at ${url}`, { ifAvailable: true }, hold).catch(() => resolve(true));
+      navigator.locks.request(`trellis watch ${slot} at ${url}`, { ifAvailable: true }, hold).catch(() => resolve(false));
     });
     if (isTaken) return true;
   }

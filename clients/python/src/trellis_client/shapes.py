@@ -13,7 +13,7 @@ Verdict = Literal["won", "lost", "absent", "released", "not_held", "erased"]
 class List:
     items: dict[str, int]
     claims: dict[str, str]
-    """The shopper who holds each claimed item."""
+    """The shopper who holds each claimed item. The name is empty if an accepted loss has left it unknown."""
     round: int
     position: int
     """How many ordered operations the list has taken."""

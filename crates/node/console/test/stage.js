@@ -96,15 +96,15 @@ export const doubleClicks = {
 /** The claims of this shopper pass for ones that an accepted loss has left in doubt, on a page that `losesHolder`. */
 export const LOST_HOLDER = "~";
 
-/** Loads the page anew, and takes that name out of all that nodes tell it. */
+/** Loads the page anew, and takes that name out of all that its watches get. */
 export async function losesHolder(page) {
   await page.addInitScript((lost) => {
     const { fetch } = window;
     window.fetch = async (...request) => {
       const response = await fetch(...request);
-      if (!/\/(watch|claim)/.test(response.url)) return response;
+      if (!response.url.includes("/watch")) return response;
       const transform = (bytes, stream) => stream.enqueue(bytes.filter((byte) => byte !== lost));
-      return new Response(response.body.pipeThrough(new TransformStream({ transform })), response);
+      return Object.defineProperty(response, "body", { value: response.body.pipeThrough(new TransformStream({ transform })) });
     };
   }, LOST_HOLDER.charCodeAt(0));
   await page.reload();

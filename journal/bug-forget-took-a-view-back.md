@@ -1,0 +1,13 @@
+# `forget` took a shared view back before an erase
+
+Status: fixed. It was found by a model testing the libraries.
+
+**How it showed.** A tab at a cut-off node called `forget`. Its outbox stored that node's old list, and every tab showed the erased items again.
+
+**Cause.** The outbox's watch covered the store's tokens only through the session, which had dropped them.
+
+**Fix.** After `forget`, the outbox keeps what the store needs, adds it to its own watch, and leaves it in the store beside new answers. It lets go once a list covers it, or a node says that it is lost.
+
+**Test.** `devices-18`.
+
+**Cost.** `forget` frees the session's calls, but not the view, which waits for a node that has its list.
