@@ -6,6 +6,10 @@ Found by a model testing the operator's tools.
 
 **Cause.** The same ids passed for the same steps, though the repeat had run on another state.
 
-**Fix.** The folder's steps must also lie within the position that the restore noted. **Still open** where an earlier build made the restore and noted none. A doubt there was tried, but it also refuses the counter that `imports-03:FORMAT=4` rightly imports. The cluster's own outcome at that position would tell for a day.
+**Fix.** The folder's steps must also lie within the position that the restore noted. A restore by format 4 noted none. There the cluster's own outcome at the folder's position must have the folder's stamp. Once that outcome is gone, after a day, the steps do not pass for shared.
 
-**Test.** `steward-06`.
+**Failed attempt.** A doubt after every such restore also refused the counter that `imports-03:FORMAT=4` rightly imports.
+
+**Cost.** One read of the store for each imported object that has had a step. A late import into a cluster that format 4 restored leaves more counters in doubt.
+
+**Test.** `steward-06`, also with `FORMAT=4`.

@@ -6,6 +6,11 @@ Found by a model testing the operator's tools.
 
 **Cause.** A list was named for erasing again only if it had taken a step.
 
-**Fix.** It is also named by the run that takes anything from it.
+**First fix.** It was also named by the run that took anything from it. A model testing that found two gaps: text that was unset before the backup, and a second run, which takes nothing.
 
-**Test.** `steward-08`.
+**Fix.** The first run that meets an erase decides whether the list has anything in common with the folder, and leaves a mark with the list's position. Every run names the list until it has an erase beyond that mark.
+No rule without a mark would do: after an import, a list that the backup never had shares all the folder's edits too.
+
+**Cost.** Two more origins in the vector of such a list.
+
+**Test.** `steward-08`, and `afterfix-81` with `AGAIN=1` and `LATE=1`.

@@ -12,6 +12,5 @@ Each fix stays, since the bug that it ended lost an edit or gave a wrong answer.
 | `afterfix-91` | `prepare` adopts its edit before it builds the text, which can now fail | Adopt it last |
 | `afterfix-98` | Each carried call names all before it, and the bound of 64 is gone | Name only what the calls before it do not |
 | `afterfix-93` | Since `devices-06`, each foreign text keeps a token, and over 64 turn rescues off | Join them |
-| `afterfix-81` | The fix of `steward-08` names a list only if this run takes something from it | Name it if it has any row that the folder had had |
 | `afterfix-71`, which depends on timing and so is only in the history | Since `edits-35`, an unverified disk takes a writer's old id, without the note that it was new. A watermark of format 4 then makes it a possible repeat | |
 | `afterfix-80` | Each refused id from ahead now adds an interval to the list's expired times, and past 64 the gaps are filled | Refuse such an id without a barrier |

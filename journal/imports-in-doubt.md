@@ -49,7 +49,3 @@ It sums after 2 edits in half its runs and uses the restored object freely, and 
 - An imported amount takes about 10 more bytes, and an imported list up to two more origins. From a cluster with a format 4 restore it may take one for each origin of its shard.
 - Each edit with a number or an id of its own makes one more lookup in its list.
 - An import reads each shard of the folder twice.
-
-## What is left
-
-- In a cluster that a build of format 4 restored, [a repeat can pass for the folder's own step](bug-import-took-a-repeat-for-the-step.md).

@@ -166,7 +166,7 @@ fn remarks(Sent { foreign: Foreign { key, .. }, imported }: &Sent) -> Vec<String
         format!("{object}: NOT IMPORTED in full, since the folder may have ended the claim of {item:?}; release it unless it is newer")
     });
     let erase = imported.lacks_erase.then(|| {
-        format!("{object}: NOT IMPORTED in full, since the folder has erased it, and its claims and receipts are still here; erase it again")
+        format!("{object}: NOT IMPORTED in full, since the folder has erased it, and its text, claims or receipts are still here; erase it again")
     });
     doubt.into_iter().chain(erase).chain(claims).chain(withheld).chain(taken).collect()
 }

@@ -31,11 +31,23 @@ pub struct Kinship {
     pub has_their_steps: bool,
     /// The other copy is known to have taken every step of the live object.
     pub they_have_own_steps: bool,
+    pub erases: Erases,
     pub migration: Migration,
     /// Every replica can take in what the other copy remembers of old ids. Those of format 4 cannot.
     pub may_bequeath: bool,
     /// An operator's word to take each edit for new of which only [`Doubt::Repeat`] is known.
     pub counts_possible_repeats: bool,
+}
+
+/// The positions of the two copies' last erases, or 0.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Erases {
+    /// Also 0 if the live object has taken that step.
+    pub theirs: u64,
+    pub own: u64,
+    /// Where the live object is now, and where it was at most when the two parted.
+    pub position: u64,
+    pub parted_at: u64,
 }
 
 /// Every migration gives its items the same few dots. This says what those have in common, if both copies have some.
@@ -68,6 +80,8 @@ pub struct Lacked {
     pub withheld: Vec<Vec<u8>>,
     /// The items whose live claims the other history may have ended. No delta can end one.
     pub still_claimed: Vec<Vec<u8>>,
+    /// The other history has erased what the live object still stores. No delta takes text off a disk.
+    pub lacks_erase: bool,
     /// Why it brings no edit. The delta then only notes that.
     pub doubt: Option<Doubt>,
     /// A later turn of the other history has been imported.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use trellis_lattice::import::{Kinship, Lacked, Remembered};
+use trellis_lattice::import::{Erases, Kinship, Lacked, Remembered};
 use trellis_lattice::list::{self, Edit, Operation};
 use trellis_lattice::{Dot, EditBytes, EditRequest, Object, Origin, Point, Seen, Token, Writer, counter};
 
@@ -27,6 +27,8 @@ struct Copy {
     /// The items that are held, with what their claims saw.
     claimed: BTreeMap<&'static str, (i64, BTreeSet<u64>)>,
     steps: Vec<u64>,
+    /// The position of its last erase.
+    erased: u64,
     /// The puts, with their items and texts.
     puts: BTreeMap<u64, &'static str>,
 }
@@ -73,6 +75,12 @@ impl Copy {
             has_their_turns: folder.replica.turn == 0,
             has_their_steps: folder.steps.is_empty() || folder.steps == backup.steps,
             they_have_own_steps: folder.steps.starts_with(&self.steps),
+            erases: Erases {
+                theirs: if folder.erased > backup.steps.len() as u64 { folder.erased } else { 0 },
+                own: self.erased,
+                position: self.steps.len() as u64,
+                parted_at: backup.steps.len() as u64,
+            },
             may_bequeath: true,
             ..Kinship::default()
         }
@@ -184,6 +192,9 @@ impl Run {
                     self.step(copy, operation.encode());
                     ITEMS.iter().for_each(|item| (copy.take_amounts(item), copy.take_puts(item)).0);
                     copy.claimed.clear();
+                    if matches!(operation, Operation::Erase) {
+                        copy.erased = copy.steps.len() as u64;
+                    }
                 }
                 6 => self.remove(copy, item),
                 7 if is_old => {
@@ -237,7 +248,8 @@ fn search(seed: u64, is_odd: bool) -> (u32, u32) {
     let first_origin = if is_odd { HIGH_ORIGIN + 2 } else { 2 };
     let replica = Replica::new(if is_counter { counter::KIND } else { list::KIND }, first_origin);
     let (amounts, taken, claimed, steps, puts) = Default::default();
-    let (mut old, mut folders) = (Copy { replica, amounts, taken, claimed, steps, puts }, Vec::new());
+    let (mut old, mut folders) =
+        (Copy { replica, amounts, taken, claimed, steps, erased: 0, puts }, Vec::new());
     let (backup_at, mut live) = (run.r.random_range(0..4), old.clone());
     for stage in 0..4 {
         if stage == backup_at {
@@ -266,7 +278,7 @@ fn search(seed: u64, is_odd: bool) -> (u32, u32) {
     turns.shuffle(&mut run.r);
 
     let (mut done, mut won, mut doubts) = (BTreeSet::new(), BTreeSet::new(), 0);
-    let (mut unsure, mut named, mut doubted, mut resolved) = (BTreeSet::new(), BTreeSet::new(), None, None);
+    let (mut unsure, mut named, mut doubted, mut resolved) = (BTreeMap::new(), BTreeSet::new(), None, None);
     for &at in &turns {
         if !is_idle && run.r.random_bool(0.5) {
             run.go_on(&mut live, 12, has_decreases || has_claims, false);
@@ -309,8 +321,14 @@ fn search(seed: u64, is_odd: bool) -> (u32, u32) {
                 "seed {seed}: a second run does not name {item}"
             );
             named.extend(is_withheld(item).then_some((at, item)));
-            unsure.extend(is_withheld(item).then_some(item));
+            if is_withheld(item) {
+                unsure.entry(item).or_insert_with(|| live.taken.clone());
+            }
         }
+        let is_erase_new = folder.erased > backup.steps.len() as u64;
+        let has_text = !(backup.amounts.is_empty() && backup.puts.is_empty()) && live.erased == backup.erased;
+        assert!(lacked.lacks_erase || !(is_erase_new && has_text), "seed {seed}: erased text stays unnamed");
+        assert!(is_erase_new || !lacked.lacks_erase, "seed {seed}: a needless erase");
         if lacked.doubt.is_some() {
             let is_needless = is_idle && is_exact && unsure.is_empty() && at + 1 == folders.len();
             assert!(!is_needless || is_odd, "seed {seed}: a needless doubt");
@@ -344,7 +362,19 @@ fn search(seed: u64, is_odd: bool) -> (u32, u32) {
             let _ = live.replica.submit(request, &Token::default());
         }
 
-        check(seed, &live, &backup, &won, &unsure, has_decreases);
+        check(seed, &live, &backup, &won, &unsure.keys().copied().collect(), has_decreases);
+        for (item, taken_before) in &unsure {
+            let adds = || live.amounts.iter().filter(|(_, it)| it.0 == *item && it.1 > 0);
+            let is_own = |serial| !has_decreases && folders.iter().all(|it| !it.amounts.contains_key(serial));
+            let least =
+                adds().filter(|it| is_own(it.0) && !live.taken.contains(it.0)).map(|it| it.1.1).sum::<i64>();
+            let most = adds().filter(|it| !taken_before.contains(it.0)).map(|it| it.1.1).sum();
+            let quantity = live.replica.shown().quantity(item);
+            assert!(
+                (least..=most).contains(&quantity),
+                "seed {seed}: withheld {item} is {quantity}, not {least} to {most}"
+            );
+        }
     }
     if is_plain && is_exact && doubts == 0 {
         backups.push(live.clone());

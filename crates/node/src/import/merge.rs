@@ -27,10 +27,11 @@ pub async fn merge(node: &Node, order: ImportOrder) -> Result<Vec<Imported>, Err
     if cluster_id != map.charter.id.to_string() || shard.0 >= shards {
         return Err(errors::invalid("the import is meant for another cluster"));
     }
+    let store = node.disk.store.clone();
     let decode = move |(foreign, last_loss): (Foreign, u64)| {
         let is_here = trellis_api::shard_of(foreign.key.name(), shards) == shard.0;
         let relation = Relation { counts_possible_repeats, ..relation(&map, shard, &folder, last_loss) };
-        Import::new(foreign, relation).ok().filter(|_| is_here)
+        Import::new(foreign, relation, shard, &*store).ok().filter(|_| is_here)
     };
     let decoded = tokio::task::spawn_blocking(move || objects.into_iter().map(decode).collect());
     let decoded: Option<Vec<_>> = decoded.await.expect("a panic ends the process");

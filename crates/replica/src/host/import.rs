@@ -10,14 +10,15 @@ use trellis_lattice::{Malformed, Object, Point, Seen, seen_of_delta};
 
 use super::Host;
 use super::foreign::Foreign;
-use super::kinship::{Descent, Memory, Relation};
+use super::kinship::{Memory, Relation};
+use crate::disk::job::{decode_outcome, is_readable_outcome_row, outcome_key};
 use crate::disk::record::Record;
 use crate::object::task::{Caller, Task};
 use crate::object::visit::Visit;
 use crate::order::lookup::Barrier;
-use crate::repair::lineage::lineage_of;
 use crate::spread::fetch::{Body, Echo, Fetched};
-use crate::{BatchId, Refusal, ShardId, Ticket, Token};
+use crate::store::{Store, Table};
+use crate::{BatchId, Outcome, Refusal, ShardId, Ticket, Token};
 
 /// An object to import. Decoding a long one takes a while, so it is done before the host is asked.
 pub struct Import<O> {
@@ -25,13 +26,28 @@ pub struct Import<O> {
     object: O,
     logged: Option<O>,
     relation: Relation,
+    /// What the live store has at the positions of the folder's last steps.
+    live_outcomes: Vec<Outcome>,
 }
 
 impl<O: Object> Import<O> {
-    pub fn new(foreign: Foreign, relation: Relation) -> Result<Self, Malformed> {
+    /// `store` is the live host's. An outcome that cannot be read from it can only leave the object in doubt.
+    pub fn new(
+        foreign: Foreign,
+        relation: Relation,
+        shard: ShardId,
+        store: &impl Store,
+    ) -> Result<Self, Malformed> {
         let decode = |it: &Foreign| O::decode(&foreign.key, &it.object);
         let (object, logged) = (decode(&foreign)?, foreign.logged.as_deref().map(decode).transpose()?);
-        Ok(Self { foreign, object, logged, relation })
+        let read = |it: &Foreign| {
+            let key = (it.head.position > 0).then(|| outcome_key(shard, &it.key, it.head.position))?;
+            let row = store.get(Table::Outcomes, &key).ok()??;
+            is_readable_outcome_row(&key, &row).then(|| decode_outcome(&row).outcome)
+        };
+        let live_outcomes =
+            foreign.logged.as_deref().into_iter().chain([&foreign]).filter_map(read).collect();
+        Ok(Self { foreign, object, logged, relation, live_outcomes })
     }
 }
 
@@ -43,7 +59,6 @@ pub struct Imported {
     pub taken: Vec<Vec<u8>>,
     pub withheld: Vec<Vec<u8>>,
     pub still_claimed: Vec<Vec<u8>>,
-    /// The folder has erased it, and it still has claims or outcomes that may be from before that.
     pub lacks_erase: bool,
     /// What the folder had only [logged](Foreign::logged) is of no account.
     pub is_log_outdated: bool,
@@ -98,31 +113,24 @@ impl<O: Object> Visit<'_, O> {
             return Err(Refusal::Damaged);
         }
         let Import { foreign, relation, .. } = import;
-        if !self.expire_ids_of(foreign.logged.as_deref().unwrap_or(foreign), *relation) {
+        if !self.expire_ids_of(foreign.logged.as_deref().unwrap_or(foreign), import) {
             return Ok(None);
         }
         let own = &self.slot.head;
-        let compare = |foreign: &Foreign, other: &O| {
-            let kinship = self.kinship(foreign, *relation);
-            let lacked = self.slot.object.lacked_of(other, &kinship);
-            // The text of a row that an import takes stays on the disk.
-            let may_have_text = own.erased < own.position || !lacked.taken.is_empty();
-            (lacked, !kinship.has_their_steps && own.erased < foreign.head.erased && may_have_text)
-        };
+        let compare =
+            |foreign: &Foreign, other: &O| self.slot.object.lacked_of(other, &self.kinship(foreign, import));
         let (mut result, mut other) = (compare(foreign, &import.object), &import.object);
         // An entry that was only logged may have been replaced. Whoever has a later turn of that history knows better.
-        let is_log_outdated = relation.is_same_history || result.0.is_outdated;
+        let is_log_outdated = relation.is_same_history || result.is_outdated;
         // Steps since a restore or a new lineage are not of that history.
-        let has_parted =
-            relation.descent != Descent::Same || lineage_of(own.turn) > lineage_of(foreign.head.turn);
-        let shared = if has_parted { own.lineage_position } else { own.position };
+        let shared = relation.parted_at(own, &foreign.head);
         if let (Some(logged), Some(object)) = (&foreign.logged, &import.logged)
             && !is_log_outdated
             && (shared <= foreign.head.position || own.stamp < logged.head.stamp)
         {
             (result, other) = (compare(logged, object), object);
         }
-        let (Lacked { delta, edits, taken, withheld, still_claimed, doubt, .. }, lacks_erase) = result;
+        let Lacked { delta, edits, taken, withheld, still_claimed, lacks_erase, doubt, .. } = result;
         if !delta.is_empty() {
             self.check_room()?;
             let fetched = Fetched {
@@ -158,19 +166,21 @@ impl<O: Object> Visit<'_, O> {
         }))
     }
 
-    fn kinship(&self, foreign: &Foreign, relation: Relation) -> Kinship {
+    fn kinship(&self, foreign: &Foreign, import: &Import<O>) -> Kinship {
         let memory = Memory::of(self.replica, &self.slot.key, self.slot.unspoken.as_deref());
-        relation.kinship(&self.slot.head, memory, foreign, self.cx.format())
+        let mut outcomes = self.slot.history.recent.iter().map(|it| &it.outcome).chain(&import.live_outcomes);
+        let stamp = outcomes.find(|it| it.position == foreign.head.position).map(|it| it.stamp);
+        import.relation.kinship(&self.slot.head, stamp, memory, foreign, self.cx.format())
     }
 
     /// A step's effect comes without its outcome, so its repeat would run again. Says whether none can any more.
-    fn expire_ids_of(&mut self, foreign: &Foreign, relation: Relation) -> bool {
-        if relation.is_same_history {
+    fn expire_ids_of(&mut self, foreign: &Foreign, import: &Import<O>) -> bool {
+        if import.relation.is_same_history {
             return true;
         }
         // Those may be of steps that the folder has imported.
         let mut all = foreign.head.expired.clone();
-        if !self.kinship(foreign, relation).has_their_steps {
+        if !self.kinship(foreign, import).has_their_steps {
             all.join(&foreign.id_times);
         }
         let may_run =

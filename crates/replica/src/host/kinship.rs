@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_format::{FORMAT_5, Format};
-use trellis_lattice::import::{Kinship, Migration, Remembered};
+use trellis_lattice::import::{Erases, Kinship, Migration, Remembered};
 use trellis_lattice::{Dot, Key, Seen};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -78,17 +78,30 @@ pub struct Relation {
 }
 
 impl Relation {
-    pub(super) fn kinship(self, own: &Head, memory: Memory, foreign: &Foreign, format: Format) -> Kinship {
+    /// `stamp` is that of the live object's step at the folder's position, if it still has that outcome.
+    pub(super) fn kinship(
+        self,
+        own: &Head,
+        stamp: Option<u64>,
+        memory: Memory,
+        foreign: &Foreign,
+        format: Format,
+    ) -> Kinship {
         let theirs = &foreign.head;
         let is_one_sequence = self.is_same_history && lineage_of(own.turn) == lineage_of(theirs.turn);
         let has_their_turns = theirs.turn == 0 || is_one_sequence && theirs.turn <= own.turn;
         let is_earlier = own.position < theirs.position && self.has_folder_taken_steps_of(own, foreign);
         let is_level = (own.position, own.stamp) == (theirs.position, theirs.stamp);
-        // After a restore, a repeat runs under the same id on another state. A restore by format 4 left no mark to tell by.
-        let is_unmarked = !self.is_own_have_exact && own.restored_position() == 0;
+        // After a restore, a repeat runs under the same id on another state. A restore by format 4 noted no position.
+        let is_shared = theirs.position <= own.restored_position() || stamp == Some(theirs.stamp);
         let is_later = theirs.position < own.position
             && own.used_ids.surely_includes(&theirs.used_ids)
-            && (self.descent == Descent::Same || is_unmarked || theirs.position <= own.restored_position());
+            && (self.descent == Descent::Same || is_shared);
+        let has_their_steps = has_their_turns || theirs.position == 0 || is_level || is_later;
+        let is_parting_noted = matches!(self.descent, Descent::Same | Descent::Parent)
+            && (self.is_own_have_exact || own.lineage_position > 0);
+        let parted_at = if is_parting_noted { self.parted_at(own, theirs) } else { own.position };
+        let is_erase_shared = theirs.erased <= own.erased.min(parted_at);
         let they_have_own_steps = own.position == 0 || is_level || is_earlier;
         Kinship {
             own: memory.remembered(self.is_own_have_exact),
@@ -98,12 +111,24 @@ impl Relation {
             won: foreign.won.clone(),
             may_have_released: foreign.last_release > if they_have_own_steps { own.position } else { 0 },
             has_their_turns,
-            has_their_steps: has_their_turns || theirs.position == 0 || is_level || is_later,
+            has_their_steps,
             they_have_own_steps,
+            erases: Erases {
+                theirs: if has_their_steps || is_erase_shared { 0 } else { theirs.erased },
+                own: own.erased,
+                position: own.position,
+                parted_at,
+            },
             migration: self.migration,
             may_bequeath: format >= FORMAT_5,
             counts_possible_repeats: self.counts_possible_repeats,
         }
+    }
+
+    /// The live object's position when it left the folder's history, by a restore or a new lineage.
+    pub(super) fn parted_at(self, own: &Head, theirs: &Head) -> u64 {
+        let has_parted = self.descent != Descent::Same || lineage_of(own.turn) > lineage_of(theirs.turn);
+        if has_parted { own.lineage_position } else { own.position }
     }
 
     /// Both clusters may have served at once, so that the folder's last step is the later says nothing by itself.
@@ -138,7 +163,13 @@ mod tests {
         head
     }
 
-    fn kinship(own: &Head, theirs: &[u64], descent: Descent, has_record: bool, is_exact: bool) -> Kinship {
+    fn kinship(
+        own: &Head,
+        theirs: &[u64],
+        descent: Descent,
+        has_record: bool,
+        stamp: Option<u64>,
+    ) -> Kinship {
         let foreign = Foreign {
             key: Key::new(trellis_lattice::counter::KIND, "points"),
             object: Vec::new(),
@@ -154,12 +185,12 @@ mod tests {
             history: 1,
             is_same_history: false,
             descent,
-            is_own_have_exact: is_exact,
+            is_own_have_exact: false,
             is_their_have_exact: true,
             migration: Migration::Same,
             counts_possible_repeats: false,
         };
-        relation.kinship(own, Memory::default(), &foreign, FORMAT_5)
+        relation.kinship(own, stamp, Memory::default(), &foreign, FORMAT_5)
     }
 
     #[test]
@@ -167,7 +198,7 @@ mod tests {
         for has_record in [true, false] {
             for descent in [Descent::Parent, Descent::Child, Descent::Sibling, Descent::Unknown] {
                 let are_shared = |own| {
-                    kinship(&own, &[10, 20, 1000, 2000, 3000], descent, has_record, true).they_have_own_steps
+                    kinship(&own, &[10, 20, 1000, 2000, 3000], descent, has_record, None).they_have_own_steps
                 };
                 assert!(!are_shared(head(&[15], 0)), "{descent:?}");
                 let is_known = has_record || descent == Descent::Parent;
@@ -177,11 +208,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "after a restore by format 4")]
-    fn known_issue_a_repeat_passes_for_the_folders_step() {
-        let passes =
-            |is_exact| kinship(&head(&[10, 20], 500), &[10], Descent::Parent, true, is_exact).has_their_steps;
-        assert!(!passes(true));
-        assert!(!passes(false), "after a restore by format 4");
+    fn a_step_under_the_folders_id_is_the_folders_only_by_its_stamp() {
+        let own = head(&[10, 20], 500);
+        let passes = |stamp| kinship(&own, &[10], Descent::Parent, true, stamp).has_their_steps;
+        assert_eq!([None, Some(510_000), Some(10_000)].map(passes), [false, false, true]);
     }
 }

@@ -81,9 +81,10 @@ impl World {
     }
 
     fn import(&mut self, foreign: &Foreign, relation: Relation) -> Checked<Imported> {
-        let import = Import::new(foreign.clone(), relation).expect("a host wrote it");
         let (shard, deadline) = (self.shard_of(&foreign.key), self.now() + TIME_TO_RECOVER);
         let node = self.replicas_of(&foreign.key)[0];
+        let store = &self.machine(node).process().expect("a restored node runs").store;
+        let import = Import::new(foreign.clone(), relation, shard, store).expect("a host wrote it");
         loop {
             match self.with_host(node, shard, |host| host.import(shard, &import)).flatten() {
                 Some(Ok(imported)) => return Ok(imported),

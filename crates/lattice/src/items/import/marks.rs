@@ -1,10 +1,11 @@
 //! What an object remembers of the imports from one history that were not whole.
 //!
 //! A copy that was left out may have bought what an older one still shows. And a copy whose claim kept some edits out may
-//! be followed by one that has released them. So each of those leaves a dot with no row.
+//! be followed by one that has released them. Once an erase is imported, nothing else tells whether it found anything here.
+//! So each of those leaves a dot with no row.
 
 use super::{Draft, Pair};
-use crate::import::{Doubt, Lacked};
+use crate::import::{Doubt, Erases, Lacked};
 use crate::{Dot, Origin};
 
 pub struct Marks {
@@ -12,6 +13,16 @@ pub struct Marks {
     pub doubted: Origin,
     /// Its number is that of the first marker whose claims kept edits out.
     pub left_out: Origin,
+    /// Its number is the position of the latest erase that was imported.
+    pub erased: Origin,
+    /// The live object needs an erase of its own, at this position or later.
+    pub erase_due: Origin,
+}
+
+impl Marks {
+    pub fn all(&self) -> [Origin; 4] {
+        [self.doubted, self.left_out, self.erased, self.erase_due]
+    }
 }
 
 impl Pair<'_> {
@@ -24,6 +35,7 @@ impl Pair<'_> {
         let is_behind = doubted % 2 == 1
             && (doubted > in_doubt.number
                 || doubted == in_doubt.number && !self.kinship.counts_possible_repeats);
+        let erase_due = self.erase_due(drafted.as_ref().is_ok_and(|(_, it)| !it.taken.is_empty()));
         let lacked = match drafted {
             Err(doubt) if doubted >= in_doubt.number => Lacked { doubt: Some(doubt), ..Lacked::default() },
             Err(doubt) => Lacked { doubt: Some(doubt), delta: Draft::of_mark(in_doubt), ..Lacked::default() },
@@ -34,10 +46,24 @@ impl Pair<'_> {
                 if doubted % 2 == 1 {
                     draft.mark(resolved);
                 }
+                let erased = Dot { origin: self.marks.erased, number: self.kinship.erases.theirs };
+                for mark in [erased, erase_due].into_iter().filter(|it| !self.own.certain.has(*it)) {
+                    draft.mark(mark);
+                }
                 Lacked { delta: draft.finish(), ..lacked }
             }
         };
-        Lacked { is_outdated: self.is_outdated(), ..lacked }
+        let lacks_erase = self.kinship.erases.theirs > 0 && self.kinship.erases.own < erase_due.number;
+        Lacked { is_outdated: self.is_outdated(), lacks_erase, ..lacked }
+    }
+
+    /// The mark of that name, after an import that `takes` from the live object or does not.
+    fn erase_due(&self, takes: bool) -> Dot {
+        let Erases { theirs, own, position, parted_at } = self.kinship.erases;
+        let has_old_text = || own <= parted_at && (own < position || !self.has_nothing_in_common());
+        let is_due = theirs > self.own.certain.get(self.marks.erased) && (takes || has_old_text());
+        let origin = self.marks.erase_due;
+        Dot { origin, number: if is_due { position + 1 } else { self.own.certain.get(origin) } }
     }
 
     /// Whether a later turn of the other history has been imported.

@@ -122,9 +122,9 @@ impl<'a> Pair<'a> {
         let seen = if may_hide_news { &theirs.certain } else { &theirs.named };
         let news = seen.iter().filter(|name| !own.is_certain_of(*name)).collect();
         let marker = Dot { origin: made(2), number: kinship.turn.saturating_add(1) };
-        let marks = Marks { doubted: made(4), left_out: made(5) };
+        let marks = Marks { doubted: made(4), left_out: made(5), erased: made(6), erase_due: made(7) };
         // No other object has those origins, so the shard cannot claim too much of them.
-        for origin in [marker.origin, marks.doubted, marks.left_out] {
+        for origin in marks.all().into_iter().chain([marker.origin]) {
             own.certain.add(Dot { origin, number: kinship.own.claimed.get(origin) });
         }
         Self { own, theirs, kinship, maker: made(1), marker, marks, news, repeats: OnceCell::new() }
@@ -253,7 +253,8 @@ impl<'a> Pair<'a> {
 
     fn are_all_theirs(&self, dots: &Seen) -> bool {
         let is_theirs = |dot: Dot| {
-            [self.maker, self.marker.origin, self.marks.doubted, self.marks.left_out].contains(&dot.origin)
+            [self.maker, self.marker.origin].contains(&dot.origin)
+                || self.marks.all().contains(&dot.origin)
                 || self.theirs.is_certain_of(self.own.name(dot))
         };
         dots.iter().filter(Dot::is_edit).all(is_theirs)
