@@ -294,7 +294,10 @@ impl Ordered for Round {
             Some(_) if old.terms_of(item) == live.terms_of(item) => Claimed::HereToo,
             Some(_) => Claimed::OnlyThere,
         };
-        let mut lacked = own.items.lacked_of_list(&other.items, kinship, old.round > live.round, is_claimed);
+        // The live round may have risen by the list's own checkouts, which are not the other's.
+        let shared_round = if kinship.they_have_own_steps { live.round } else { 0 };
+        let mut lacked =
+            own.items.lacked_of_list(&other.items, kinship, old.round > shared_round, is_claimed);
         if !kinship.has_their_steps
             && (old.round > live.round || old.round == live.round && kinship.may_have_released)
         {

@@ -41,6 +41,8 @@ struct Run {
     requests: Vec<(u64, EditRequest)>,
     is_counter: bool,
     unsummed: u32,
+    /// Short histories meet in other ways than long ones.
+    brevity: u32,
     /// Small amounts come to the same sums in many ways.
     max_amount: i64,
     has_claims: bool,
@@ -169,7 +171,7 @@ impl Run {
     }
 
     fn go_on(&mut self, copy: &mut Copy, most: u32, only_adds: bool, is_old: bool) {
-        for _ in 0..self.r.random_range(0..=most) {
+        for _ in 0..self.r.random_range(0..=most / self.brevity) {
             let item = ITEMS[if self.is_counter { 0 } else { self.r.random_range(0..2) }];
             let amount = self.r.random_range(1..=self.max_amount);
             match self.r.random_range(0..40) {
@@ -228,7 +230,7 @@ impl Run {
 /// Gives how many imports there were, and how many of them were in doubt.
 ///
 /// In an odd run the first origin is the highest, and folders end with removes that no other has.
-fn search(seed: u64, is_odd: bool) -> (u32, u32) {
+fn search(seed: u64, is_odd: bool, brevity: u32) -> (u32, u32) {
     let mut r = SmallRng::seed_from_u64(seed);
     let (is_counter, has_claims, has_decreases) =
         (r.random_bool(0.3), r.random_bool(0.3), r.random_bool(0.3));
@@ -242,6 +244,7 @@ fn search(seed: u64, is_odd: bool) -> (u32, u32) {
         requests: Vec::new(),
         is_counter,
         unsummed,
+        brevity,
         has_claims,
         has_decreases,
     };
@@ -438,8 +441,8 @@ fn check(
 fn every_edit_counts_once_or_was_taken_or_the_import_is_in_doubt() {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let seeds = number("FIRST_SEED", 0)..number("FIRST_SEED", 0) + number("IMPORT_SEEDS", 3000);
-    for is_odd in [false, true] {
-        let results = seeds.clone().map(|seed| search(seed, is_odd));
+    for (is_odd, brevity) in [(false, 1), (true, 1), (true, 3)] {
+        let results = seeds.clone().map(|seed| search(seed, is_odd, brevity));
         let (imports, doubts) = results.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         assert!(doubts < imports / 5, "{doubts} of {imports} imports are in doubt");
     }
@@ -447,7 +450,8 @@ fn every_edit_counts_once_or_was_taken_or_the_import_is_in_doubt() {
 
 #[test]
 fn seeds_that_once_miscounted() {
-    for seed in [4886, 4935, 7349, 12_811, 12_924, 16_167, 19_944] {
-        [false, true].into_iter().for_each(|is_odd| _ = search(seed, is_odd));
+    for seed in [4886, 4935, 7349, 12_811, 12_924, 16_167, 19_944, 34_887, 1_006_058] {
+        [false, true].into_iter().for_each(|is_odd| _ = search(seed, is_odd, 1));
     }
+    [4_017_756, 5_025_991, 5_040_666].into_iter().for_each(|seed| _ = search(seed, true, 3));
 }

@@ -59,8 +59,8 @@ impl<'a> Pair<'a> {
                 () if self.kinship.has_their_steps => their_taken,
                 () => return Err(Doubt::Steps),
             };
-            if theirs.iter().any(|it| is_of_sum(&it.0)) {
-                self.check_repeats_in_their_sum(&own, &theirs)?;
+            if theirs.iter().chain(&own).any(|it| is_of_sum(&it.0)) {
+                self.check_repeats_in_sums(&own, &theirs)?;
             }
             let shared = self.shared_total(&draft.trial()?.judged(ITEM), &theirs, is_apart, migrated)?;
             let value = self.theirs.items.total(ITEM, Point::Merged).saturating_sub(their_taken);

@@ -175,8 +175,8 @@ impl<'a> Pair<'a> {
         had.map(|it| it.0.id).filter(|id| *id > EditId::SUM).collect()
     }
 
-    /// For the rows of one item, if the other copy's sum is to come. A live edit, taken or not, may repeat one that is in it.
-    fn check_repeats_in_their_sum(&self, own: &[(Row, Fate)], theirs: &[(Row, Fate)]) -> Result<(), Doubt> {
+    /// For the rows of one item, if the two copies' sums differ. An edit of either, taken or not, may repeat one in the other's sum.
+    fn check_repeats_in_sums(&self, own: &[(Row, Fate)], theirs: &[(Row, Fate)]) -> Result<(), Doubt> {
         let may_be_gone = (own.iter().any(|it| is_of_sum(&it.0))
             || !self.repeats().are_all_rows_of(&self.own))
             && !self.are_migrated_apart()
@@ -233,6 +233,9 @@ impl<'a> Pair<'a> {
                 row.id > EditId::SUM && ids.contains(&row.id) || self.theirs.has_dropped_edit_of(&row)
             };
             has_repeat |= pile.rows().any(is_repeat);
+        });
+        theirs.piles.visit(theirs.context(), None, |_, pile| {
+            has_repeat |= pile.rows().any(|row| self.own.has_dropped_edit_of(&row));
         });
         !has_repeat
             && self.own.possible.meet(&self.theirs.possible).is_empty()

@@ -270,8 +270,8 @@ impl<'a> Item<'a> {
         let by_id = BTreeMap::from_iter(by_id.filter(|((id, _), _)| *id > EditId::SUM));
         let their_migrated = self.theirs.iter().find(|it| it.0.id == EditId::NONE && it.0.part == 0);
 
-        if self.has_their_sum && matches!(self.sums, Sums::Apart | Sums::Later) {
-            self.pair.check_repeats_in_their_sum(&self.own, &self.theirs)?;
+        if matches!(self.sums, Sums::Apart | Sums::Later) {
+            self.pair.check_repeats_in_sums(&self.own, &self.theirs)?;
         }
         let mut taken = BTreeSet::new();
         for (row, fate) in self.own.iter().filter(|it| stands(it) && !is_carried(&it.0)) {
@@ -396,7 +396,7 @@ impl<'a> Item<'a> {
         let standing = Vec::from_iter(self.own.iter().copied().filter(stands));
         let theirs = total(&self.theirs, |row| is_of_sum(row) && sum::is_subtotal(row) || is_stand_in(row));
         matches!(self.sums, Sums::Alike | Sums::Known)
-            && total(&standing, is_stand_in).is_some_and(|own| Some(own) != theirs)
+            && total(&standing, is_stand_in).is_some_and(|own| Some(own) != theirs || self.pair.is_outdated())
     }
 
     /// Gives the ids of the rows that stand in for the other copy's sum.
