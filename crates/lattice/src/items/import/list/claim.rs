@@ -58,10 +58,10 @@ impl Item<'_> {
                 && !self.stays(row)
                 && !is_removed_by_a_client(row)
         };
-        // An older copy is of no account, unless it would take what the newer one has left as it is.
+        // A copy that is no newer is of no account, unless it would take what the other has left as it is.
         let takes_any =
             self.own.iter().any(|(row, _)| row.kind.has_amount() && self.taken.contains(&place(row)));
-        let matters = |first: u64| if self.pair.is_outdated() { takes_any } else { first < marker.number };
+        let matters = |first: u64| takes_any || !self.pair.is_outdated() && first < marker.number;
         self.pair.first_left_out().is_some_and(matters) && amounts(&self.theirs).any(is_missing)
     }
 
@@ -71,7 +71,8 @@ impl Item<'_> {
         let was_withheld = self.won.is_none() && self.pair.first_left_out().is_some();
         // A collection empties a set's binding, which would tell.
         let may_be_emptied = row.kind == Kind::Set && row.binding.is_empty() && !own.has_every_row();
-        let may_have_come = is_imported(row) || may_be_emptied && !self.is_held_here;
+        let may_be_summed = is_of_sum(row) && self.sums != Sums::Alike;
+        let may_have_come = is_imported(row) || (may_be_emptied || may_be_summed) && !self.is_held_here;
         may_have_come && own.certain.get(marker.origin) > 0 && (self.pair.has_later_turns() || was_withheld)
     }
 
