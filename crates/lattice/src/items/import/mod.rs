@@ -188,7 +188,12 @@ impl<'a> Pair<'a> {
                 && !ids.contains(&row.id)
                 && self.theirs.has_dropped(self.own.name(row.dot), row) == Had::No
         };
-        own.iter().map(|it| &it.0).filter(is_own).try_for_each(|row| self.check_repeat(&self.theirs, row))
+        let masks = self.own.masks();
+        own.iter()
+            .map(|it| &it.0)
+            .chain(&masks)
+            .filter(is_own)
+            .try_for_each(|row| self.check_repeat(&self.theirs, row))
     }
 
     fn check_repeat(&self, of: &Side, row: &Row) -> Result<(), Doubt> {

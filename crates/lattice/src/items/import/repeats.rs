@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use super::side::Side;
 use crate::EditId;
+use crate::items::erased::is_mask;
 use crate::items::forgotten::{Forgotten, Memory};
 use crate::items::ids::Ids;
 use crate::items::row::{Age, Row};
@@ -58,8 +59,16 @@ impl Repeats {
             || self.possible.contains(&Ids::mark_of(row.id))
     }
 
+    /// A mask does not count, since it does not say of which item it is.
     pub fn are_all_rows_of(&self, side: &Side) -> bool {
-        self.certain.iter().all(|id| side.items.has_row_with(*id))
+        let mut lacked: BTreeSet<_> = self.certain.iter().map(|id| Ids::mark_of(*id)).collect();
+        lacked.extend(&self.possible);
+        side.items.piles.visit(side.items.context(), None, |item, pile| {
+            if !is_mask(item) && !lacked.is_empty() {
+                pile.rows().for_each(|row| _ = lacked.remove(&Ids::mark_of(row.id)));
+            }
+        });
+        lacked.is_empty()
     }
 
     pub fn is_empty(&self) -> bool {

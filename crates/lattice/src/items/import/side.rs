@@ -57,12 +57,8 @@ impl<'a> Side<'a> {
 
     /// A mask does not say of which item it is, so it cannot come as a row. Its edit counts as dropped.
     pub fn with_erased_ids(mut self) -> Self {
-        let mut erased = Vec::new();
-        self.items.piles.visit(self.items.context(), None, |item, pile| {
-            if is_mask(item) {
-                erased.extend(pile.rows().filter(|row| row.age != LONG_AGO).map(|row| (row.id, row.age)));
-            }
-        });
+        let dated = self.masks().into_iter().filter(|row| row.age != LONG_AGO);
+        let erased = Vec::from_iter(dated.map(|row| (row.id, row.age)));
         if !erased.is_empty() {
             self.forgotten.to_mut().note_exactly(&erased);
         }
@@ -71,15 +67,21 @@ impl<'a> Side<'a> {
 
     /// Whether an erased removal has seen an edit that is elsewhere. Its mask cannot come, so that edit would count.
     pub fn has_waiting_mask(&self) -> bool {
-        let mut waits = false;
+        self.masks().into_iter().any(|Row { binding, .. }| {
+            binding.awaits().any(|dot| dot.is_edit() && !self.is_certain_of(self.name(dot)))
+                || binding.names().take(binding.order().awaited).any(|id| !self.items.has_row_with(id))
+        })
+    }
+
+    /// The rows of erased edits.
+    pub fn masks(&self) -> Vec<Row<'a>> {
+        let mut masks = Vec::new();
         self.items.piles.visit(self.items.context(), None, |item, pile| {
-            let is_waiting = |Row { binding, .. }: Row| {
-                binding.awaits().any(|dot| dot.is_edit() && !self.is_certain_of(self.name(dot)))
-                    || binding.names().take(binding.order().awaited).any(|id| !self.items.has_row_with(id))
-            };
-            waits |= is_mask(item) && pile.rows().any(is_waiting);
+            if is_mask(item) {
+                masks.extend(pile.rows());
+            }
         });
-        waits
+        masks
     }
 
     /// Whether no collection has dropped any.
