@@ -19,9 +19,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         counts_possible_repeats: flag(3),
         migration: [Migration::Same, Migration::Repeated, Migration::Unknown][usize::from(flags >> 4) % 3],
     };
-    let Ok(import) = Import::new(foreign, relation) else { return };
     let (mut cluster, calls) = (Cluster::new(1), story::calls());
     story::tell(&mut cluster, &calls[..4]);
+    let Ok(import) = Import::new(foreign, relation, SHARD, &cluster.machines[0].store) else { return };
     let _ = cluster.hosts[0].import(SHARD, &import);
     cluster.answers.clear();
     door::serve_at(cluster, &calls[4..]);

@@ -454,5 +454,5 @@ fn seeds_that_once_miscounted() {
         [false, true].into_iter().for_each(|is_odd| _ = search(seed, is_odd, 1));
     }
     [2_046_274, 2_298_437, 3_075_967].into_iter().for_each(|seed| _ = search(seed, true, 2));
-    [4_017_756, 5_025_991, 5_040_666].into_iter().for_each(|seed| _ = search(seed, true, 3));
+    [4_017_756, 4_519_003, 5_025_991, 5_040_666].into_iter().for_each(|seed| _ = search(seed, true, 3));
 }

@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use super::Pair;
 use super::side::LONG_AGO;
 use super::stand_ins::made_id;
@@ -17,6 +19,8 @@ use crate::{Dot, EditId, MAX_AMOUNT, Origin, Point, Seen, Span};
 
 /// No row holds more than [`MAX_AMOUNT`], so a larger sum takes several.
 const MAX_ROWS_OF_A_SUM: u64 = 1 << 16;
+/// Between the numbers of the rows that two imports make.
+const MAX_GAP: u64 = 1 << 27;
 
 pub struct Draft<'a> {
     pair: &'a Pair<'a>,
@@ -48,8 +52,11 @@ impl<'a> Draft<'a> {
             }
         }
         seen.join(&pair.news.iter().map(|name| Dot { origin: origins[&name.origin], ..name }).collect());
-        let made =
-            Dot { origin: pair.maker, number: own.certain.get(pair.maker).max(claimed.get(pair.maker)) };
+        // Two clusters may import from one history. Their numbers must differ unless they have made the same rows.
+        let inputs = own.named.iter().chain(pair.news.iter()).chain([pair.marker]);
+        let gap = inputs.fold(0, |sum, dot| xxh3_64_with_seed(&dot.number.to_le_bytes(), sum ^ dot.origin.0));
+        let last = own.certain.get(pair.maker).max(claimed.get(pair.maker));
+        let made = Dot { origin: pair.maker, number: last.saturating_add(gap % MAX_GAP) };
         Self { pair, origins, seen, made, piles: BTreeMap::new() }
     }
 
