@@ -9,18 +9,9 @@ The simulator's operator looked only at nodes with the latest map, and so never 
 
 `words_end_the_wait_though_the_latest_map_is_only_in_its_register`
 
-## 92003583 on `93e9cec9`: open
+## 92003583 on `93e9cec9`: fixed
 
-A seat passed from A to B while A was down. B died before it had A's log, and the seat passed back to A. Two other regions restarted meanwhile.
-A's log is then of an earlier tenancy, and B's never was the seat's. So the seat counts as an empty disk, and the shard [waits for a word](waiting-beside-one-harmed-disk.md), though no disk is harmed.
-The `harm` model counts such a move as a fault. The simulator does not, so about one seed in 5,000 fails.
-
-Two fixes were weighed, and neither was built:
-
-- Believe A's log if no replica knows that B ever counted. That is unsafe. B may have counted by A's promises alone, decided a claim with two disks that were then put back, and been emptied.
-- Have B say that it still has the files on which it was given the seat, and take A's promises too. That looks sound. But B may never have learnt of its seat, so the map must keep a chain of successions, and both disks must store more when they leave.
-
-`known_issue_sound_disks_order_though_a_seat_has_passed_twice_beside_two_restarts`, and `words_end_the_wait_beside_a_seat_that_has_passed_twice` for the way out.
+See [a seat that passed twice](bug-seat-that-passed-twice-counted-as-empty.md).
 
 ## 91012942 on `0a842926`: a majority in doubt
 

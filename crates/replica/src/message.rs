@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::claims::offer::{Offer, Poll, Report, Verdict};
 use crate::host::paging::{Paging, Topic};
+use crate::life::earlier_tenants::{EarlierLog, Forerunner};
 use crate::life::lives::{Digest, Life};
 use crate::life::rejoin::Rejoined;
 use crate::life::succession::Promises;
@@ -90,6 +91,10 @@ pub enum Message<'a> {
     /// Since format 5. Each with the asker's uptime. See [`proof`](crate::feed::proof).
     AskLogEnd(Duration),
     LogEnd(Digest, Duration, LogEnd),
+
+    /// Since format 5. From a seat's tenant to an [earlier one](crate::life::earlier_tenants), and back. Each with the asker's `since`.
+    AskEarlierLog(u64, Forerunner, Vec<Life>),
+    EarlierLog(u64, Forerunner, Option<Box<EarlierLog>>),
 }
 
 impl Message<'_> {

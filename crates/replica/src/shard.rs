@@ -161,6 +161,10 @@ impl<O: Object> Shard<O> {
             (Message::Rejoined(answer), _) => replica.on_rejoined(cx, from, *answer),
             (Message::AskPromises(since, lives), _) => replica.on_ask_promises(cx, from, since, &lives),
             (Message::Promises(since, promises), _) => replica.on_promises(cx, from, since, promises),
+            (Message::AskEarlierLog(since, of, lives), _) => {
+                replica.on_ask_earlier_log(cx, from, since, of, &lives)
+            }
+            (Message::EarlierLog(since, of, log), _) => replica.on_earlier_log(cx, from, since, of, log),
             (Message::Lives(lives), _) => replica.on_lives(cx, from, &lives),
 
             (Message::Raft(lives, message), _) => replica.on_raft(cx, from, lives, message),

@@ -29,6 +29,8 @@ pub enum Mistake {
     CreditAnOutrunLog,
     /// An heir counts as empty if its last tenant's sound log was short of its bar.
     CreditNoBarredLog,
+    /// Or only if that tenant had yet to be a full member.
+    AskNoEarlierTenant,
     /// An heir counts at once, though its last tenant had yet to rejoin.
     InheritFromARestartedTenant,
 
@@ -50,6 +52,7 @@ impl Mistake {
         let (faults, moves) = match self {
             TakeNoLateWordForALastTenant => (2, 1),
             CreditNoBarredLog => (0, 1),
+            AskNoEarlierTenant => (0, 2),
             CountNewcomersAsHarmed | LowerNoBarOnAWord | WaitBesideAnyHole => (2, 0),
             InheritFromARestartedTenant | OneWordForTwoDisks => (1, 1),
             OverlookOutrunNewcomers

@@ -1,4 +1,4 @@
-//! When harmed disks stop a shard. Follows `replica/src/life/{doubt,rejoin,succession,vouch}.rs`.
+//! When harmed disks stop a shard. Follows `replica/src/life/{doubt,earlier_tenants,rejoin,succession,vouch}.rs`.
 //!
 //! `rejoin` and `tentative` have messages, terms and rivals. This one has a single entry, and every kind of disk, move
 //! and word. A seat reads its peers' answers in one step, and an heir gets its log in one.

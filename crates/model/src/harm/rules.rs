@@ -65,17 +65,18 @@ impl Harm {
         cannot_tell.len() >= least && unproven.len() >= MAJORITY
     }
 
-    /// The heir counts at once if the last tenant did. It gets the credit for a log only if that is whole, and meets its bar or is a full member's.
+    /// The heir counts at once if the last tenant did. It gets the credit for a log only if no tenant's disk shows harm, back to the last full member's.
     pub(super) fn pass_on(&self, state: &mut State, at: u8) {
         state.moves += 1;
         let seat = state.at_mut(at);
         if seat.counts && !seat.is_barred {
             return;
         }
-        let is_short = seat.is_barred && (seat.is_new || self.errs(Mistake::CreditNoBarredLog));
+        let is_short = seat.is_barred
+            && (seat.is_new && self.errs(Mistake::AskNoEarlierTenant)
+                || self.errs(Mistake::CreditNoBarredLog));
         let is_whole = matches!(seat.disk, Disk::Sound | Disk::Old) && !is_short;
-        let loses_credit = seat.disk == Disk::Sound && seat.is_barred && seat.is_new;
-        seat.takes_no_word |= seat.is_barred && seat.disk == Disk::Sound && !loses_credit;
+        seat.takes_no_word |= seat.is_barred && seat.disk == Disk::Sound;
         (seat.is_new, seat.lacks_last_tenants_word) = (true, is_whole);
         if !is_whole {
             let is_credited = self.errs(Mistake::CreditAnyInheritedLog)
@@ -85,7 +86,6 @@ impl Harm {
         if self.errs(Mistake::InheritFromARestartedTenant) {
             seat.take_up(seat.is_barred);
         }
-        state.faults += u8::from(loses_credit);
     }
 
     /// With no peer in reach, which leaves the lowest bar.

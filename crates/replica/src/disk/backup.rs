@@ -346,6 +346,7 @@ impl Founding {
                     first_disk_of: None,
                     may_lack_earlier_edits: false,
                     accepted: None,
+                    seat_past: Default::default(),
                 };
                 let base = Base { shard: self.shard, generation: 1, forgotten, state: Some(state) };
                 Ok(vec![base_row(self.shard, wire::encode(&base))])

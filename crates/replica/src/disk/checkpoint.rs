@@ -13,6 +13,7 @@ use super::recover::Chain;
 use super::salvage::{Remains, Salvage};
 use crate::host::context::Context;
 use crate::host::prefetch::prefetch_objects;
+use crate::life::earlier_tenants::SeatPast;
 use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
 use crate::object::cache::Evicted;
@@ -96,6 +97,9 @@ pub struct State {
     #[serde(deserialize_with = "wire::unless_ended")]
     pub may_lack_earlier_edits: bool,
     pub accepted: Option<Accepted>,
+    /// A base of format 4 ends before this field.
+    #[serde(deserialize_with = "wire::unless_ended", skip_serializing_if = "SeatPast::is_empty")]
+    pub seat_past: SeatPast,
 }
 
 impl Base {
@@ -490,6 +494,7 @@ impl<O: Object> Shard<O> {
             first_disk_of: replica.standing.first_disk_of,
             may_lack_earlier_edits: replica.standing.may_lack_earlier_edits,
             accepted: replica.acceptance_to_store(cx),
+            seat_past: replica.standing.past.clone(),
         };
         let base = Base {
             shard: id,

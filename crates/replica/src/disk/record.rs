@@ -7,6 +7,7 @@ use trellis_lattice::{Dot, Key, Origin, Seen};
 
 use super::acknowledged::Acknowledged;
 use crate::Seats;
+use crate::life::earlier_tenants::SeatPast;
 use crate::life::lives::Life;
 use crate::life::rejoin::DiskState;
 use crate::order::raft_log::{Hard, LogEnd, Logged};
@@ -66,4 +67,6 @@ pub enum Record<'a> {
     Acknowledged(Acknowledged),
     /// See [`earlier_edits`](crate::life::earlier_edits).
     MayLackEarlierEdits(bool),
+    /// Since format 5.
+    SeatPast(SeatPast),
 }

@@ -57,6 +57,7 @@ impl Replica {
         self.lives.restore(&state.lives);
         (self.standing.disk, self.standing.first_disk_of) = (state.disk, state.first_disk_of);
         self.standing.may_lack_earlier_edits = state.may_lack_earlier_edits;
+        self.standing.past = state.seat_past;
         self.checkpoints.was_base_lost = state.was_base_lost;
         self.checkpoints.salvage.gaps = state.gaps;
         (self.checkpoints.tag, self.checkpoints.latest_tag) = (state.tag, state.tag);
@@ -185,6 +186,7 @@ impl<O: Object> Shard<O> {
             Record::Disk(state) => replica.standing.disk = state,
             Record::MayLackEarlierEdits(may_lack) => replica.standing.may_lack_earlier_edits = may_lack,
             Record::FirstDiskOf(tenancy) => replica.standing.first_disk_of = tenancy,
+            Record::SeatPast(past) => replica.standing.past = past,
         }
         Ok(())
     }

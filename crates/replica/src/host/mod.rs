@@ -19,6 +19,7 @@ pub mod outbox;
 pub mod paging;
 mod passed_time;
 pub mod prefetch;
+mod probe_loss;
 pub mod queues;
 mod replay_window;
 pub mod settings;

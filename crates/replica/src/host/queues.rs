@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use trellis_mesh::{Health, Lane, NodeId, Peers};
 
+use super::probe_loss::ProbeLoss;
+
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 /// A busy machine delays everything a little. Only a full link or a swamped peer delays it this much.
 pub const JAMMED: Duration = Duration::from_millis(150);
@@ -31,7 +33,7 @@ pub fn poll_after(waited: Duration, round_trip: Duration) -> Duration {
 #[derive(Default)]
 pub struct Queues {
     gauges: BTreeMap<(NodeId, Lane), Gauge>,
-    /// The peers whose order lane is too slow for any claim, or carries nothing at all, each with its delay.
+    /// The peers whose order lane is too slow for any claim, or loses most frames, each with its delay.
     blocked: Vec<(NodeId, Duration)>,
     /// Those of them that a request, an election or a rejoin has waited for.
     to_go_round: Vec<NodeId>,
@@ -52,6 +54,9 @@ struct Gauge {
     jammed_since: Option<Duration>,
     /// The peer has just come back, and nothing has gone there and back by this lane yet.
     is_untried: bool,
+    /// Only the order lane's is counted.
+    loss: ProbeLoss,
+    round_trip: Duration,
 }
 
 impl Gauge {
@@ -113,6 +118,7 @@ impl Queues {
             let delay = gauge.delay(now, link.round_trip);
             // A full link is cured by refusing claims. Elections and ways round would add to it.
             let delay = delay.saturating_sub((2 * peers.backlog(node)).min(2 * BLOCKED));
+            let delay = gauge.loss.lossy_since().map_or(delay, |since| delay.max(BLOCKED + (now - since)));
             if lane == Lane::Order && delay > BLOCKED {
                 self.blocked.push((node, delay));
             } else {
@@ -124,13 +130,17 @@ impl Queues {
                 Lane::Bulk => (gauge.wait(now, link.round_trip) / 2).clamp(PROBE_EVERY, LASTING),
                 Lane::Order | Lane::Live => PROBE_EVERY,
             };
-            if (is_busy || is_jammed && gauge.awaited.is_some()) && now >= gauge.last_probe + pause {
+            let is_suspect = is_jammed && gauge.awaited.is_some() || gauge.loss.is_counting();
+            if (is_busy || is_suspect) && now >= gauge.last_probe + pause {
                 if is_busy {
                     let oldest = gauge.awaited.take().map_or(now, |sent| *sent.start());
                     (gauge.bytes_since_probe, gauge.awaited) = (0, Some(oldest..=now));
                     gauge.is_doubted = false;
                 }
-                gauge.last_probe = now;
+                (gauge.last_probe, gauge.round_trip) = (now, link.round_trip);
+                if lane == Lane::Order {
+                    gauge.loss.note_sent(now);
+                }
                 due.push((node, lane));
                 self.to_go_round.extend(gauge.needs_way_round.then_some(node));
             }
@@ -141,6 +151,7 @@ impl Queues {
 
     pub fn came_back(&mut self, node: NodeId, lane: Lane, sent: Duration, now: Duration) {
         let Some(gauge) = self.gauges.get_mut(&(node, lane)) else { return };
+        gauge.loss.note_return(sent, now.saturating_sub(sent) > gauge.round_trip + JAMMED, now);
         // Otherwise it was overtaken, or is from before a restart.
         let Some(awaited) = gauge.awaited.take_if(|it| (*it.start()..=gauge.last_probe).contains(&sent))
         else {
@@ -157,9 +168,12 @@ impl Queues {
 
     /// Whether some lane has yet to be seen clear, so that the host must not doze.
     pub fn is_watching(&self) -> bool {
-        self.gauges
-            .values()
-            .any(|gauge| gauge.awaited.is_some() || gauge.jammed_since.is_some() || gauge.is_untried)
+        self.gauges.values().any(|gauge| {
+            gauge.awaited.is_some()
+                || gauge.jammed_since.is_some()
+                || gauge.is_untried
+                || gauge.loss.is_counting()
+        })
     }
 
     /// There and back, beyond the round trip.

@@ -58,6 +58,10 @@ impl LastRejoined {
         self
     }
 
+    pub fn of(&self, seat: Seat) -> (u64, u64) {
+        self.0[seat.index()]
+    }
+
     pub fn has_tenancy(&self, seat: Seat, since: u64) -> bool {
         self.0[seat.index()] >= (since, 1)
     }

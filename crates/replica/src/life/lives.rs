@@ -168,6 +168,9 @@ impl Replica {
         if Some(seat) == self.tenancy.seat {
             // This disk is older than it knew, or another node has the seat. `reseat` tells which.
             self.note_superseded(cx);
+            if self.lives.of(seat).since == self.tenancy.since(seat) {
+                self.drop_seat_past(cx);
+            }
             self.set_disk_state(cx, DiskState { branch: None, ..self.standing.disk });
             return self.begin_life(cx, Some(seat));
         }

@@ -8,6 +8,7 @@
 
 pub mod doubt;
 pub mod earlier_edits;
+pub mod earlier_tenants;
 pub mod lives;
 pub mod rejoin;
 pub mod succession;

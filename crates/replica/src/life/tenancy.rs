@@ -155,6 +155,7 @@ impl Replica {
             _ => self.tenancy.presence = Presence::Open,
         }
         self.reseat(cx);
+        self.note_forerunner(cx);
         self.sources.speak_soon();
         self.tick_rejoin(cx, Seats::NONE);
     }
@@ -210,6 +211,7 @@ impl Replica {
                 let forgot =
                     forgot.filter(|_| is_over && self.checkpoints.salvage.reaches_tenancy(seat, since));
                 let is_open_ended = is_open_ended && forgot.is_some();
+                self.keep_seat_past(cx, seat);
                 self.set_disk_state(cx, DiskState { filled, forgot, is_open_ended, ..DiskState::default() });
             }
             Some(_) => {}

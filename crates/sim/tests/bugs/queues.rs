@@ -121,9 +121,8 @@ fn a_leader_that_loses_all_frames_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "but it was: unknown")]
-fn known_issue_a_leader_that_loses_most_frames_is_replaced() {
-    claims_beside_a_leader_that_loses_frames(70);
+fn a_leader_that_loses_most_frames_is_replaced() {
+    [55, 70, 90].into_iter().for_each(claims_beside_a_leader_that_loses_frames);
 }
 
 /// A node that is short of CPU reads and sends everything late, its heartbeats too.
