@@ -12,6 +12,8 @@ That very edit must also be reported as missing, or it may just lie in a sound r
 
 **Left.** It goes by the last edit of each life, so a lost list is missed if a later edit of another survives. A restart between the repair and the verdict forgets the suspicion. In both, `status` still says that edits may be lost.
 If the spare note is gone too, nothing says that any edit was made. That disk is like an emptied one, but for the report that edits may be lost. To refuse every empty list then would let one dead disk, with nothing lost, stop new lists' reads in all regions.
+That refusal was then built, by taking the gap at the log's open end for a nameless edit. The story passed. But 1 of the 24 seeds of `holes_in_logs_and_stores_together_cost_nothing_that_has_a_whole_copy` had a loss reported where no list was lost, and it was undone.
+The two histories leave the same bytes on every disk, so nothing narrower can tell them apart.
 
 **Test.** `a_list_that_never_left_its_node_does_not_read_as_empty_though_the_log_has_lost_its_name_too`.
 

@@ -20,7 +20,7 @@ Taking the edit is right in both if the others recognise the late copy when it m
 Such a request may repeat one that had no writer, or one of format 4. The others then [dispute the item](bug-returning-disk-miscounted.md), and count nothing twice.
 An id without a writer is promised only for a minute, and would always end in a dispute on an old disk. It is still refused, and so is a counter's.
 
-Under a new secret a replica refuses all edits until it has met a peer, since its folder may be [another cluster's](bug-foreign-folder-took-edits.md).
+Under a new secret and at a new address, a replica refuses all edits until it has met a peer, since its folder may be [another cluster's](bug-foreign-folder-took-edits.md).
 
 ## Test
 

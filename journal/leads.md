@@ -43,7 +43,6 @@ The first four lists are from before [the present lattice and claims](README.md#
 - By reading, `node add` and `node remove` could act on another cluster whose node has a member's address, and `accept-loss` could take its list of destroyed disks from there.
 - **Seen once each:** after an upgrade, `status` called a sound disk copied or old. With a restored folder's shard file and catalog deleted, `/readyz/ordered` said 200 while claims got `no_majority`.
 - In 23 of 63 states with rot in both a log and a store, mostly aimed at the log's end, a backup passed for whole over a true loss. That looks like [a known issue](bug-loss-without-a-trace.md), but was not traced.
-- A leaving node counts peers towards its majority although they say that they are damaged.
 - On ZFS or compressed btrfs, one rotten bit fails a whole record of 128 KiB, which would stop the node.
 - A page that is still in memory can pass for a sound neighbour of one that cannot be read.
 - `accepted.state` has no copy.

@@ -20,12 +20,12 @@ Two disks of three show that they may have forgotten, so the shard waits for `ac
 
 `limit_it_takes_an_accepted_loss_if_a_copy_of_that_heirs_folder_has_run_too`. Its control needs only words.
 
-## 91030698 on `0a842926`: open
+## 91030698 on `0a842926`: fixed
 
-Three nodes of five had damage, but only two in each shard. Damage in one shard refuses a word for all of a node's, so each shard waited for the other. `accept-loss` ends that, and costs no claim.
-A fix would let a node take a word for its sound shards if all that it shows is rot, which is no sign of an old disk. It was not tried.
+Three nodes of five had damage, but only two in each shard. Damage in one shard refused a word for all of a node's, so each shard waited for the other.
+A node now takes a word if a sound shard waits, and all that the others show is rot in the store, which is no sign of an old disk (`ShardStatus::take_a_word`). A hole in the log still refuses it, since all shards share that.
 
-`known_issue_words_are_enough_beside_damage_in_different_shards`
+`words_are_enough_beside_damage_in_different_shards`
 
 ## 8635506 on `0a842926`: open
 

@@ -40,7 +40,3 @@ The simulator's operator gives those words (`demands/doubts.rs`), only in a shar
 
 `order-13`, `a_shard_stops_if_the_leaders_hole_or_empty_disk_and_two_old_disks_take_a_claim_together` and `a_shard_stops_if_an_heirs_early_snapshot_meets_two_empty_disks`.
 The `harm` model now demands safety whenever one disk that had the entry shows any sign, and that true words are enough after two faults. `believe-restarted-disks` and `overlook-one-hole` are the old rules.
-
-## Left
-
-A word is for all of a node's shards, and damage in one refuses it for all. So holes in different shards of three nodes need `accept-loss`, though each shard has three sound disks. [Seed 91030698](seeds-that-did-not-settle.md) ended so.

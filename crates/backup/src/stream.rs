@@ -129,7 +129,11 @@ pub fn read(input: impl Read, to: Destination, mut store: impl FnMut(Row) -> Res
             Item::Object(key, ..) | Item::Outcome(key, _) if !belongs(key) => bail!("it is of another shard"),
             Item::Object(..) => contents.objects += 1,
             Item::Outcome(..) => contents.outcomes += 1,
-            Item::Retired(_) | Item::Have(_) | Item::Unspoken(..) | Item::Horizon(_) => {}
+            Item::Retired(_)
+            | Item::Have(_)
+            | Item::Unspoken(..)
+            | Item::GivenUpIds(_)
+            | Item::Horizon(_) => {}
         }
         let rows = founding.rows::<AnyObject>(item).context("an object cannot be read")?;
         if is_last {

@@ -178,7 +178,8 @@ pub enum Refusal {
     /// This disk has lost the object, and has not got it back from a peer.
     Damaged,
     TokenTooOld,
-    /// The id of an ordered operation is from so far ahead that its outcome would have to be kept for too long.
+    /// The id of an ordered operation is from so far ahead that its outcome would have to be kept for too long, or
+    /// that it may have run in a turn which was given up.
     IdAhead,
     /// This object would take more than its share of the node's memory.
     ListMemory,

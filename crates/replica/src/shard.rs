@@ -476,6 +476,11 @@ impl<O: Object> Shard<O> {
                 || replica.is_outrun()
                 || replica.awaits_acceptance(cx)
                 || replica.casts_doubt_on_restarted_disks(cx),
+            has_only_rot: (replica.damage.exists() || replica.checkpoints.was_base_lost)
+                && (replica.checkpoints.was_base_lost
+                    || replica.standing.disk.forgot.is_none() && !replica.is_refilling())
+                && !cx.log_had_a_hole
+                && !replica.is_outrun(),
             has_lost_entries: replica.fragments.end() > replica.group.log().end(),
             log_end: replica.group.log().end(),
             log_lost_through: replica.log_lost_through(cx).max(replica.fragments.end()),

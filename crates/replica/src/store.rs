@@ -157,6 +157,9 @@ pub trait Store {
         self.scrub(shard)
     }
 
+    /// Start-up: puts the shard's base and objects beneath holes, as if that base had rotted. Only a store on a disk has holes.
+    fn distrust_base(&self, _shard: u32) {}
+
     /// Replaces the holes with this id by `rest`, since all their other keys are now known to read rightly.
     /// Returns the holes that the shard then has. On a full disk they may be the same as before.
     fn narrow(&self, shard: u32, id: u64, rest: Vec<Hole>) -> Result<Vec<Hole>, Self::Error>;

@@ -56,7 +56,7 @@
 //! | `lose-spare NODE` | takes the spare copy of its log's end too |
 //! | `founding NODE` | a crashed node had yet to note in its folder that its shards are founded |
 //! | `checkpoint NODE…`, `rot-rows TEXT NODE…` | they write their stores; crashed nodes lose the blocks of their stores that have that text |
-//! | `garble TEXT NODE…` | running nodes store the outcomes that have that text again, cut short but with good checksums. `garble-heads` does so to lists |
+//! | `garble TEXT NODE…` | running nodes store the outcomes that have that text again, cut short but with good checksums. `garble-heads` does so to lists, and `garble-bases *` to the first shard's record of progress |
 //! | `rot-bases\|rot-second-bases NODE` | a crashed node loses the first or second shard's record of progress, the older ones too, and no list |
 //! | `backup [falls short]` | takes one, which must have all that was acknowledged, or must say that it has not |
 //! | `restore` | another cluster is founded from that backup, imports this one's replicas, and must show their lists and take claims |
@@ -389,8 +389,12 @@ impl Teller {
                 }
                 return Ok(());
             }
-            [verb @ ("garble" | "garble-heads"), text, nodes @ ..] => {
-                let table = if *verb == "garble" { Table::Outcomes } else { Table::Objects };
+            [verb @ ("garble" | "garble-heads" | "garble-bases"), text, nodes @ ..] => {
+                let table = match *verb {
+                    "garble" => Table::Outcomes,
+                    "garble-heads" => Table::Objects,
+                    _ => Table::Bases,
+                };
                 for name in nodes {
                     let is_garbled = self.world.garble_rows(self.node(name)?, table, text)?;
                     demand!(is_garbled, "the story went otherwise", "{name} has not stored {text}");

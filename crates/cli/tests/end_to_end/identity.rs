@@ -613,19 +613,26 @@ fn a_folder_of_another_cluster_with_the_same_name_and_secret_is_refused_or_stops
 }
 
 #[test]
-fn a_folder_under_a_new_secret_takes_edits_behind_a_cut_only_once_it_has_met_its_cluster() {
+fn a_folder_under_a_new_secret_takes_edits_behind_a_cut() {
     let cluster = Cluster::of(three_regions());
-    let east = cluster.node(EAST).unwrap();
     cluster.kill_all();
     fs::write(cluster.dir().join("secret"), "quite another secret, and a long one").unwrap();
     start_waiting(&cluster, &[EAST]);
-    eventually("it runs", || when(get(&cluster.url(EAST, "/v1/status")), Reply::is_ok));
-    add_at(east, "picnic").expect_error("no_replica");
-    start_waiting(&cluster, &[WEST]);
-    eventually("it has met another", || when(add_at(east, "picnic"), Reply::is_ok));
+    eventually("it serves alone", || when(add_at(cluster.node(EAST).unwrap(), "picnic"), Reply::is_ok));
+}
+
+/// So looks another cluster's folder on this node's machine.
+#[test]
+fn limit_a_folder_under_a_new_secret_and_at_a_new_address_takes_edits_only_once_it_has_met_its_cluster() {
+    let cluster = Cluster::of(three_regions());
     cluster.kill_all();
-    start_waiting(&cluster, &[EAST]);
-    eventually("it serves alone", || when(add_at(east, "picnic"), Reply::is_ok));
+    fs::write(cluster.dir().join("secret"), "quite another secret, and a long one").unwrap();
+    let moved = Node { data: cluster.node(EAST).unwrap().data.clone(), ..cluster.elsewhere(EAST).unwrap() };
+    let stray = cluster.start_stray(moved, cluster.founders(), &[]).unwrap();
+    await_probe(&stray, "/v1/status", true);
+    add_at(&stray.node, "picnic").expect_error("no_replica");
+    start_waiting(&cluster, &[WEST]);
+    eventually("it has met another", || when(add_at(&stray.node, "picnic"), Reply::is_ok));
 }
 
 /// To the folder this looks just like any start behind a cut.

@@ -143,7 +143,8 @@ impl Items {
         });
 
         let last_mark = old_seen.agreed.retirements();
-        let mark = Dot { origin: Origin::RETIRED, number: last_mark.saturating_add(1) };
+        let mark =
+            Dot { origin: Origin::RETIRED, number: last_mark.saturating_add(1).max(last_dots.retirements()) };
         let mut elders = old_retired.elders().to_vec();
         let is_due = |dot: &Dot| dot.is_edit() && old_seen.agreed.has(*dot);
         elders.extend(last_dots.iter().filter(is_due).map(|dot| (dot, mark.number)));

@@ -59,7 +59,7 @@ const ASTRAY: &str = "the nodes around this one are of another cluster than its 
                           takes no requests; ask another, and have an operator give it its own folder or an empty one";
 const UNCONFIRMED: &str = "this node runs on a copy of its folder, at a new address, and the original may be running too; \
                            it takes requests once it reaches most regions. Ask another";
-const UNMET: &str = "this node's secret is new to its data folder, which may be another cluster's; \
+const UNMET: &str = "this node's secret and address are new to its data folder, which may be another cluster's; \
                      it takes requests once it has met a node of that folder's cluster. Ask another";
 
 pub type Mailbox = mpsc::Receiver<(NodeId, Message)>;
@@ -105,7 +105,8 @@ impl Membership {
     ) -> (Self, Mailbox) {
         let has_moved = map.member(*node).is_some_and(|it| !is_in_place_of(reception.config().me(), it));
         let is_unconfirmed = AtomicBool::new(has_moved && !disk::has_served_on(&folder, files));
-        let may_be_foreign = disk::has_served_under_other_secret(&folder, &reception.secret_digest);
+        let may_be_foreign =
+            has_moved && disk::has_served_under_other_secret(&folder, &reception.secret_digest);
         let announced_loss = AtomicU64::new(disk::notices(&folder, map).announced);
         let (sender, mailbox) = mpsc::channel(QUEUED_MESSAGES);
         let replace_after = Duration::from_secs(reception.config().replace_after_s);

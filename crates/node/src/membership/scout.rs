@@ -96,7 +96,8 @@ pub async fn confirm_copy(node: &Node) {
 }
 
 /// Edits that another cluster's folder takes never reach the cluster that the clients mean. Behind a cut nobody can say
-/// whose the folder is. So one that last served under another secret takes no requests until a node of its own cluster is heard.
+/// whose the folder is. So one that last served under another secret and at another address takes no requests until a node of
+/// its own cluster is heard. Either change alone is routine, and must not cost a replica its edits.
 pub async fn confirm_cluster(node: &Node) {
     let Membership { is_unmet, reception, folder, answered_at, .. } = &node.membership;
     while is_unmet.load(Relaxed) && lock(answered_at).keys().all(|other| *other == node.id) {

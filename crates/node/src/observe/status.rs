@@ -51,6 +51,9 @@ pub struct NodeStatus {
     pub in_doubt: usize,
     /// They cannot order until more regions answer them, or an operator vouches for the disk.
     pub awaiting_word: usize,
+    /// Some of those are sound, and the node has lost nothing in its other shards but by rot.
+    #[serde(default)]
+    pub takes_a_word: bool,
     /// They began on an empty disk, and have yet to get every object.
     pub refilling: usize,
     /// Those of them whose seats have just passed to this node, which casts no doubt on its disk.
@@ -130,7 +133,7 @@ pub struct PeerStatus {
 }
 
 impl NodeStatus {
-    /// Why nobody can vouch for this node's disk, if so. What one shard has found out goes for all.
+    /// Why nobody can vouch for this node's disk, if so. What one shard has found out goes for all, unless it is rot.
     pub fn obstacle_to_vouching(&self) -> Option<String> {
         let losses = [
             (
@@ -143,7 +146,7 @@ impl NodeStatus {
             ),
             (self.damaged, "it has lost rows that are not yet repaired"),
         ];
-        let (shards, why) = losses.into_iter().find(|(shards, _)| *shards > 0)?;
+        let (shards, why) = losses.into_iter().find(|(shards, _)| *shards > 0 && !self.takes_a_word)?;
         Some(format!("in {shards} shards {why}"))
     }
 
@@ -186,6 +189,7 @@ impl NodeStatus {
             forgetful: seated(|shard| shard.has_forgotten),
             in_doubt: seated(|shard| shard.is_in_doubt),
             awaiting_word: held().filter(|shard| shard.awaits_word).count(),
+            takes_a_word: ShardStatus::take_a_word(held()),
             refilling: seated(|shard| shard.refilling),
             filling_new_seats: seated(|shard| shard.filling_new_seat),
             sound_shards: if seated(has_forgotten) > 0 {

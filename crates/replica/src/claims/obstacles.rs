@@ -97,6 +97,9 @@ impl<O: Object> Visit<'_, O> {
                 (reached >= self.replica.majority(), reached > self.replica.majority());
             return wait_until(match () {
                 _ if self.cx.is_greeting() && can_rejoin || ask.offers > 0 && in_reach => ELECTION_TIMEOUT,
+                _ if in_reach && self.replica.tenancy.has_just_passed(self.cx, ELECTION_TIMEOUT) => {
+                    ELECTION_TIMEOUT
+                }
                 _ if self.cx.is_greeting() || in_reach => REJOIN_TIMEOUT,
                 _ => Duration::ZERO,
             });

@@ -25,7 +25,7 @@ use crate::object::slot::{decode_row, decode_unspoken, encode_row_front};
 use crate::object::task::Task;
 pub use crate::object::used_ids::UsedIds;
 use crate::order::raft_log::{LogEnd, RaftLog};
-use crate::repair::losses::Losses;
+use crate::repair::losses::{Horizon, LossDetails, Losses};
 use crate::shard::Shard;
 use crate::spread::baseline::BaselineId;
 use crate::store::{Row, Store, Table};
@@ -122,6 +122,8 @@ pub enum Item<'a> {
     Have(Seen),
     /// What the next object has retired beyond that.
     Unspoken(Key, Seen),
+    /// From format 5 on, before the horizon: an accepted loss may have taken the outcome of any id before this Unix millisecond.
+    GivenUpIds(u64),
 }
 
 /// Is in the `have` of a shard that was restored from one which had lost edits, and went on counting them.
@@ -129,8 +131,12 @@ pub const AFTER_A_LOSS: Dot = Dot { origin: Origin(0xfffd << 48), number: 1 };
 
 const WRITTEN: &str = "the store returns what was written to it";
 
+/// One that cannot be decoded reads as a tombstone, so the export is not whole.
 fn read_base<S: Store>(store: &S, shard: ShardId) -> Result<Option<Base>, S::Error> {
-    Ok(store.get(Table::Bases, &object_key(shard, &[]))?.map(|row| wire::decode(&row).expect(WRITTEN)))
+    let tombstone = |_| Base::tombstone(shard, 0, IdTimes::default());
+    Ok(store
+        .get(Table::Bases, &object_key(shard, &[]))?
+        .map(|row| wire::decode(&row).unwrap_or_else(tombstone)))
 }
 
 /// Shows `take` the objects of one checkpoint, each with that checkpoint's state.
@@ -228,6 +234,10 @@ pub fn export<S: Store>(
     if flow.is_continue() && !retired.is_empty() {
         flow = take(Item::Retired(retired));
     }
+    let given_up = base.iter().flat_map(|it| &it.state).map(|it| it.loss_details.horizon(Horizon::Ids));
+    if let Some(millis) = given_up.max().filter(|it| *it > 0 && flow.is_continue() && format >= FORMAT_5) {
+        flow = take(Item::GivenUpIds(millis));
+    }
     let is_whole = |state: &State| !state.damage.has_provisional_objects();
     if flow.is_continue() && base.as_ref().is_none_or(|base| base.state.as_ref().is_some_and(is_whole)) {
         let _ = take(Item::Horizon(base.map(|base| base.forgotten).unwrap_or_default()));
@@ -255,6 +265,7 @@ pub struct Founding {
     /// Of a backup of format 4: how many receipts have come. The builds of that format number them so, and any of them may
     /// restore it for another seat.
     receipts: Option<u64>,
+    loss_details: LossDetails,
 }
 
 impl Founding {
@@ -268,6 +279,7 @@ impl Founding {
             unspoken: None,
             deadlines: Vec::new(),
             receipts: (format < FORMAT_5).then_some(0),
+            loss_details: LossDetails::default(),
         }
     }
 
@@ -317,6 +329,10 @@ impl Founding {
                 self.unspoken = Some((key, dots));
                 Ok(Vec::new())
             }
+            Item::GivenUpIds(millis) => {
+                self.loss_details.raise_horizon(Horizon::Ids, millis);
+                Ok(Vec::new())
+            }
             Item::Horizon(forgotten) => {
                 let mut raft = RaftLog::default();
                 raft.skip_to(LogEnd { term: 1, index: self.index }, 0);
@@ -339,7 +355,7 @@ impl Founding {
                     deadlines: std::mem::take(&mut self.deadlines),
                     losses: Default::default(),
                     passed_edits: 0,
-                    loss_details: Default::default(),
+                    loss_details: std::mem::take(&mut self.loss_details),
                     former_have: Seen::default(),
                     was_base_lost: false,
                     gaps: Vec::new(),

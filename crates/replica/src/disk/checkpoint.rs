@@ -489,7 +489,8 @@ impl<O: Object> Shard<O> {
             passed_edits: replica.stability.passed_edits(),
             loss_details: replica.losses.details().clone(),
             former_have: replica.damage.former_have().clone(),
-            was_base_lost: replica.checkpoints.was_base_lost && replica.is_refilling(),
+            was_base_lost: replica.checkpoints.was_base_lost
+                && (replica.is_refilling() || replica.damage.exists()),
             gaps: replica.checkpoints.salvage.gaps.clone(),
             first_disk_of: replica.standing.first_disk_of,
             may_lack_earlier_edits: replica.standing.may_lack_earlier_edits,

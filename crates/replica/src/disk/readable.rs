@@ -10,6 +10,7 @@ use std::ops::{ControlFlow, Range};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::checkpoint::Base;
 use super::job::{is_readable_outcome_row, object_key, shard_end};
 use crate::object::slot::decode_row;
 use crate::store::{Hole, Row, ScrubCursor, Scrubbed, Store, Table, Visitor, fingerprint};
@@ -42,6 +43,19 @@ fn hole_at(table: Table, key: &[u8], value: &[u8]) -> Option<Hole> {
         // It shows that there was such an object, even if no peer has heard of it.
         fingerprints: (table == Table::Objects).then(|| vec![fingerprint(key)]),
     })
+}
+
+/// Start-up. A base speaks for all of its shard's objects, so the store itself must hide those with it.
+pub fn distrust_unreadable_bases<S: Store>(store: &S) -> Result<(), S::Error> {
+    let mut shards = Vec::new();
+    let scanned = store.scan(Table::Bases, &[0; 4][..]..&[0xff; 4][..], false, &mut |key, row| {
+        let shard = key.first_chunk().copied().map(u32::from_be_bytes);
+        shards.extend(shard.filter(|_| crate::wire::decode::<Base>(row).is_err()));
+        ControlFlow::Continue(())
+    });
+    scanned.map(|()| Vec::new()).or_else(S::holes_behind)?;
+    shards.into_iter().for_each(|shard| store.distrust_base(shard));
+    Ok(())
 }
 
 /// Runs a scan whose visitor sees only the readable rows, and returns the holes of the others too.

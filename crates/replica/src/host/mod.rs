@@ -133,6 +133,7 @@ impl<O: Object> Host<O> {
 
     /// Start-up, first: takes its shards' bases from the store, and notes what the store has lost of them.
     pub fn open<S: Store>(&mut self, store: &S) -> Result<Result<(), Malformed>, S::Error> {
+        crate::disk::readable::distrust_unreadable_bases(store)?;
         let mut restored = Ok(());
         let scanned = store.scan(Table::Bases, &[0; 4][..]..&[0xff; 4][..], false, &mut |_, row| {
             restored = restored.and(self.restore(row));

@@ -10,8 +10,9 @@ use std::time::Duration;
 const COUNTED: usize = 32;
 /// A lane whose probes have stayed away for longer is blocked anyway.
 const MAX_PENDING: usize = 64;
-/// An outage that has ended has lost many probes in a row, and says nothing of the next ones.
+/// An outage that has ended says little of the next probes. So only so many of its losses count, and a long one begins no count.
 const MAX_LOST_IN_A_ROW: usize = 4;
+const LONG_OUTAGE: usize = 16;
 
 #[derive(Default)]
 pub struct ProbeLoss {
@@ -33,7 +34,8 @@ impl ProbeLoss {
     pub fn note_return(&mut self, sent: Duration, has_queued: bool, now: Duration) {
         let Some(overtaken) = self.pending.iter().position(|it| *it == sent) else { return };
         self.pending.drain(..=overtaken);
-        let lost = if has_queued { 0 } else { overtaken.min(MAX_LOST_IN_A_ROW) };
+        let was_outage = overtaken >= LONG_OUTAGE && !self.is_counting();
+        let lost = if has_queued || was_outage { 0 } else { overtaken.min(MAX_LOST_IN_A_ROW) };
         self.fates.extend(std::iter::repeat_n(true, lost).chain([false]));
         self.fates.drain(..self.fates.len().saturating_sub(COUNTED));
         let lost = self.fates.iter().filter(|it| **it).count();

@@ -230,6 +230,8 @@ pub struct ShardStatus {
     pub damage: DamageStatus,
     /// Its log was damaged or is known to be an old one, or its store is older than its log, and it has not yet made up for that.
     pub has_forgotten: bool,
+    /// Rot in the store explains all that it lacks, and is no sign of an old disk.
+    pub has_only_rot: bool,
     /// Its Raft log once went further than it does now.
     pub has_lost_entries: bool,
     /// Where its Raft log ends, and how far one that its seat has lost may have gone.
@@ -250,6 +252,21 @@ pub struct ShardStatus {
     pub given_up: Seats,
     /// Undecided entries, parked tasks and objects on which something waits. Zero when all is quiet.
     pub pending: usize,
+}
+
+impl ShardStatus {
+    /// Whether it is known to lack something that its disk once had.
+    pub fn has_lost_something(&self) -> bool {
+        self.seat.is_some() && (self.has_forgotten || self.refilling && !self.filling_new_seat)
+            || self.damage.holes + self.damage.objects > 0
+            || self.damage.is_lost
+    }
+
+    /// Whether a node with these shards may be vouched for. A sign of an old or empty disk in one shard goes for all.
+    pub fn take_a_word<'a>(mut shards: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        shards.clone().all(|it| it.has_only_rot || !it.has_lost_something())
+            && shards.any(|it| it.awaits_word && !it.has_lost_something())
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

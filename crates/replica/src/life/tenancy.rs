@@ -70,6 +70,13 @@ impl Tenancy {
         cx.since(self.seated_at)
     }
 
+    /// Whether some seat has an heir that may still await its first answers.
+    pub fn has_just_passed(&self, cx: &Context, within: Duration) -> bool {
+        !self.ahead_of_map.is_empty()
+            || self.tenants.iter().any(|it| it.succession.is_some())
+                && cx.since(self.changed_at) < PREDECESSOR_PATIENCE + within
+    }
+
     pub fn node(&self, seat: Seat) -> NodeId {
         self.tenants[seat.index()].node
     }
@@ -335,7 +342,7 @@ impl Replica {
         };
         let has_all = |seat: &Seat| {
             let theirs = self.sources.get(self.tenancy.node(*seat)).map(|source| &source.progress);
-            theirs.is_some_and(|it| it.seated && it.have.covers(&have) && has_heard(it))
+            theirs.is_some_and(|it| it.seated && !it.damaged && it.have.covers(&have) && has_heard(it))
         };
         self.strays.len() == 0
             && !self.damage.withholds_progress(self.id)
@@ -538,7 +545,8 @@ mod tests {
 
     #[test]
     fn a_copy_is_erased_only_when_a_majority_has_all_that_is_in_it() {
-        let obstacles: [fn(&mut Rig); 6] = [
+        let obstacles: [fn(&mut Rig); 7] = [
+            |rig| rig.hear(NodeId(2), |it| it.damaged = true),
             |rig| rig.hear(NodeId(2), |it| it.have = Seen::default()),
             |rig| rig.hear(NodeId(2), |it| it.seated = false),
             |rig| rig.replica().strays.insert(Duration::ZERO, key(), edits(NodeId(3), 2)),

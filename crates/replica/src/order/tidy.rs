@@ -366,7 +366,7 @@ impl<O: Object> Visit<'_, O> {
             return Some(Seen::default());
         };
         self.cx.counters.retired_origins += dots.iter().len() as u64;
-        dots.add(Dot { origin: Origin::RETIRED, number: self.slot.seen().retirements() + 1 });
+        dots.add(Dot { origin: Origin::RETIRED, number: self.next_retirement() });
         Some(dots)
     }
 }

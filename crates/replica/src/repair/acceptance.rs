@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::losses::Horizon;
 use crate::FilesId;
 use crate::host::context::Context;
 use crate::replica::Replica;
@@ -66,6 +67,7 @@ impl Replica {
     /// If there is anything to accept, it returns the first generation whose checkpoint keeps that.
     pub fn accept_loss(&mut self, cx: &mut Context) -> Option<u64> {
         self.damage.stored_acceptance.given_at = Some(cx.now());
+        let has_forgotten = self.awaits_acceptance(cx) || self.doubts_restarted_disks(cx);
         self.give_up_lost_entries(cx);
         self.give_up_names_in_gaps();
         let has_lost_edits = self.losses.is_unaccepted();
@@ -74,6 +76,13 @@ impl Replica {
         }
         self.accept_damage(cx);
         self.damage.stored_acceptance.is_suspended = false;
+        let now = cx.expiry.stamp(&cx.clock) / 1000;
+        if has_forgotten || self.fragments.is_accepted() {
+            self.note_given_up(cx, Horizon::Ids, now);
+        }
+        if has_forgotten || self.is_giving_up(cx) {
+            self.note_given_up(cx, Horizon::Retirements, now);
+        }
         (has_lost_edits || self.is_giving_up(cx) && self.is_open()).then(|| {
             self.checkpoints.repaired_by = self.want_checkpoint(cx);
             self.checkpoints.repaired_by

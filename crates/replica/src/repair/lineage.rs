@@ -50,9 +50,7 @@ impl<O: Object> Visit<'_, O> {
     /// The row may be from before an earlier loss. What builds on a `named` turn of that loss's lineage must be old too.
     pub(super) fn begin_lineage(&mut self, named: u64) {
         // Nothing names the ids of the lost turns, so a repeat of any earlier id might run a second time.
-        let lost_ago = self.cx.since(self.replica.damage.lost_by().unwrap_or(self.cx.now()));
-        let lost_by =
-            (self.cx.expiry.stamp(&self.cx.clock) / 1000).saturating_sub(lost_ago.as_millis() as u64);
+        let lost_by = self.replica.lost_by_millis(self.cx);
         let head = &mut self.slot.head;
         head.expired.join(&IdTimes::of(0..lost_by));
         head.turn = head.turn.max(lineage_of(named) * TURNS_PER_LINEAGE);
@@ -72,6 +70,11 @@ impl<O: Object> Visit<'_, O> {
             && Duration::from_millis(millis.saturating_sub(head.expired.first_gap()))
                 <= self.cx.settings.limits.max_id_lead
             && millis.abs_diff(self.cx.expiry.stamp(&self.cx.clock) / 1000) > PUNCTUAL_MILLIS
+    }
+
+    /// Whether such an id is from ahead. To expire it would also expire the right ids that are still to come from its time.
+    pub fn is_ahead_of_a_lost_turn(&self, id: RequestId) -> bool {
+        self.may_be_of_a_lost_turn(id) && id.unix_millis() > self.cx.expiry.stamp(&self.cx.clock) / 1000
     }
 
     /// Whether the object's lineage began here, and is not on disk yet. No answer or turn may build on it until it is, here or at a peer.

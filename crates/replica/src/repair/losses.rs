@@ -121,7 +121,23 @@ pub struct LossDetails {
 
 const ANY_OBJECT: u64 = 0;
 
+/// The Unix millisecond before which these may have been [given up](super::given_up) without a trace. Each is kept under
+/// its number in [`LossDetails::found_through`], which is merged in the same way.
+#[derive(Clone, Copy)]
+pub enum Horizon {
+    Ids = 0,
+    Retirements = 1,
+}
+
 impl LossDetails {
+    pub fn horizon(&self, horizon: Horizon) -> u64 {
+        self.found_through.get(&(horizon as u64)).copied().unwrap_or(0)
+    }
+
+    pub fn raise_horizon(&mut self, horizon: Horizon, millis: u64) {
+        self.note_found(horizon as u64, millis);
+    }
+
     fn note_lost(&mut self, name: u64, after: u64) {
         self.lost_after.entry(name).and_modify(|it| *it = after.min(*it)).or_insert(after);
     }
@@ -141,18 +157,29 @@ pub struct Losses {
     /// The objects of which an edit was found, and the spans that are doubted.
     turned_up: BTreeSet<Key>,
     doubted: BTreeMap<Origin, Span>,
+    is_empty: bool,
     digest: u64,
 }
 
 impl Losses {
     pub fn new(shard: ShardId) -> Self {
         let (record, details, by_key, turned_up, doubted) = Default::default();
-        Self { shard, record, details, lacks_edits: false, by_key, turned_up, doubted, digest: 0 }
+        Self {
+            shard,
+            record,
+            details,
+            lacks_edits: false,
+            by_key,
+            turned_up,
+            doubted,
+            is_empty: true,
+            digest: 0,
+        }
     }
 
     /// For [`Self::is_empty`].
     pub fn prefetch(&self) {
-        trellis_lattice::prefetch(&self.digest);
+        trellis_lattice::prefetch(&self.is_empty);
     }
 
     pub fn details(&self) -> &LossDetails {
@@ -168,9 +195,19 @@ impl Losses {
         self.digest
     }
 
+    /// Apart from its horizons.
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.digest == 0
+        self.is_empty
+    }
+
+    pub fn horizon(&self, horizon: Horizon) -> u64 {
+        self.details.horizon(horizon)
+    }
+
+    pub(super) fn raise_horizon(&mut self, horizon: Horizon, millis: u64) {
+        self.details.raise_horizon(horizon, millis);
+        self.reindex();
     }
 
     /// Returns the objects of which there is news.
@@ -411,7 +448,7 @@ impl Losses {
         }
         let missing = &self.details.missing;
         self.lacks_edits = missing.values().any(|is_settled| !is_settled);
-        let is_empty = notes.is_empty() && orphans.is_empty() && *outcomes_before == 0 && missing.is_empty();
+        self.is_empty = notes.is_empty() && orphans.is_empty() && *outcomes_before == 0 && missing.is_empty();
         let has_turned_up = |it: &Orphans| !it.is_accepted && self.have_all_turned_up(&it.hole);
         let turned_up = self.record.orphans.iter().filter(|(_, it)| has_turned_up(it)).map(|(id, _)| *id);
         for id in turned_up.collect::<Vec<_>>() {
@@ -425,7 +462,11 @@ impl Losses {
         };
         let hashed = (sum(&self.details.lost_after), sum(&self.details.found_through));
         let all = (&self.record, &self.details.missing, hashed);
-        self.digest = if is_empty { 0 } else { xxh3_64(&wire::encode(&all)).max(1) };
+        self.digest = if self.is_empty && self.details.found_through.is_empty() {
+            0
+        } else {
+            xxh3_64(&wire::encode(&all)).max(1)
+        };
     }
 }
 

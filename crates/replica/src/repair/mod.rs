@@ -22,6 +22,7 @@
 pub mod acceptance;
 mod census;
 pub mod compare;
+mod given_up;
 pub mod lineage;
 mod log_copy;
 mod logged_outcomes;

@@ -322,6 +322,14 @@ impl<O: Object> Shard<O> {
         }
         let mut ids: Vec<u64> = search.holes.iter().map(|hole| hole.id).collect();
         ids.dedup();
+        if is_given_up
+            && search.stored_by.is_none()
+            && ids.iter().any(|id| !search.rest_of(*id, true).0.is_empty())
+        {
+            // Objects that nobody can name begin no lineage.
+            let lost_by = self.replica.lost_by_millis(cx);
+            self.replica.note_given_up(cx, super::losses::Horizon::Ids, lost_by);
+        }
         let rest_of = |id| {
             if is_given_up { (id, (Vec::new(), false)) } else { (id, search.rest_of(id, has_heard_all)) }
         };

@@ -693,7 +693,9 @@ impl<O: Object> Visit<'_, O> {
         self.replica.sources.speak_soon();
         // An older row may have had edits that no peer has.
         self.note_strays();
-        if self.replica.damage.is_accepted && self.slot.frontier(Point::Merged) != Frontier::default() {
+        if self.replica.damage.is_accepted && self.slot.frontier(Point::Merged) != Frontier::default()
+            || self.is_uncounted()
+        {
             // The progress that spoke of it may have been lost with it, and then no catch-up would bring it.
             self.touch();
         }
@@ -818,8 +820,7 @@ fn a_lost_row_keeps_every_entry_that_the_log_had_for_it() {
 
 /// See journal/bug-surviving-list-reached-no-empty-disk.md.
 #[test]
-#[should_panic(expected = "no catch-up would bring it")]
-fn known_issue_a_list_that_outlives_every_base_is_touched_though_new_damage_has_ended_the_acceptance() {
+fn a_list_that_outlives_every_base_is_touched_though_new_damage_has_ended_the_acceptance() {
     let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
     (rig.slot.head.turn, rig.slot.head.index, rig.replica().checkpoints.was_base_lost) = (11, 62, true);
     rig.visit().doubt(false);

@@ -384,8 +384,9 @@ impl<O: Object> Visit<'_, O> {
     /// Whether an id that has no outcome here may have lost it by an operator's word, and so must not run again.
     /// It makes no allowance for a device's clock, or every busy list would refuse new ids for that long.
     pub fn may_have_given_up(&self, id: RequestId) -> bool {
-        self.replica.losses.record().given_up_id_times().contains(&id.unix_millis())
-            && self.slot.head.may_have_run(id)
+        let (losses, millis) = (&self.replica.losses, id.unix_millis());
+        losses.record().given_up_id_times().contains(&millis) && self.slot.head.may_have_run(id)
+            || millis < losses.horizon(super::losses::Horizon::Ids)
     }
 
     /// An object that has lost outcomes makes that allowance itself, as far as its ids have been ahead.

@@ -56,7 +56,7 @@ pub struct Scan {
     found: BTreeSet<Key>,
 }
 
-fn exceeds(head: &Head, seen: &Seen, mark: &Mark) -> bool {
+pub(super) fn exceeds(head: &Head, seen: &Seen, mark: &Mark) -> bool {
     head.least_index() > mark.index || seen.iter().filter(Dot::is_edit).any(|dot| !mark.have.has(dot))
 }
 

@@ -8,7 +8,7 @@
 
 use trellis_lattice::Object;
 
-use super::sweep::Sweep;
+use super::sweep::{Sweep, exceeds};
 use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
@@ -29,6 +29,11 @@ impl Replica {
         recount.is_wanted = self.checkpoints.was_base_lost;
         !recount.is_wanted || recount.sweep.as_ref().is_some_and(|it| it.is_done())
     }
+
+    /// A Raft log that has begun again has new entries at the old indexes, so only a catch-up's index tells.
+    fn counted(&self) -> Mark {
+        Mark { index: self.sources.copied, ..self.mark() }
+    }
 }
 
 impl<O: Object> Shard<O> {
@@ -37,15 +42,20 @@ impl<O: Object> Shard<O> {
         if let Some(sweep) = &mut replica.standing.recount.sweep {
             replica.tasks.extend(sweep.next(cx).into_iter().map(|key| (key, Task::Recount)));
         } else if replica.standing.recount.is_wanted && replica.checkpoints.replaying == 0 {
-            // A Raft log that has begun again has new entries at the old indexes, so only a catch-up's index tells.
-            let counted = Mark { index: replica.sources.copied, ..replica.mark() };
+            let counted = replica.counted();
             self.replica.standing.recount.sweep = Some(Box::new(self.begin_sweep(cx, counted)));
         }
     }
 }
 
 impl<O: Object> Visit<'_, O> {
-    /// A provisional object is left to its repair. That gets it from a peer which counts it, or touches it after an accepted loss.
+    /// Whether its shard's base was lost, and it has more than the progress since then counts.
+    pub(super) fn is_uncounted(&self) -> bool {
+        self.replica.checkpoints.was_base_lost
+            && exceeds(&self.slot.head, self.slot.seen(), &self.replica.counted())
+    }
+
+    /// A provisional object is left to the end of its repair.
     pub fn recount(&mut self) {
         let (key, sweep) = (&self.slot.key, self.replica.standing.recount.sweep.as_mut());
         if sweep.is_some_and(|it| it.note_visit(key)) && !self.replica.damage.is_provisional(key) {

@@ -74,7 +74,12 @@ pub struct MergedCopy {
 impl<O: Object> Visit<'_, O> {
     /// Whether a peer that has seen this may lack so much that a job must write the answer.
     pub fn is_backlog_for(&self, theirs: &Seen) -> bool {
-        let lacking = self.slot.seen().iter().map(|dot| dot.number.saturating_sub(theirs.get(dot.origin)));
+        let lacking = self
+            .slot
+            .seen()
+            .iter()
+            .filter(trellis_lattice::Dot::is_edit)
+            .map(|dot| dot.number.saturating_sub(theirs.get(dot.origin)));
         self.is_too_large_to_collect_here()
             && lacking.fold(0, u64::saturating_add) >= self.cx.settings.limits.backlog_edits as u64
             && self.may_be_copied()

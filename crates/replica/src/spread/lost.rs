@@ -95,6 +95,9 @@ impl<O: Object> Visit<'_, O> {
         {
             return Some(out_of_reach);
         }
+        if self.lacks_retirement_before_loss(&caller.token.frontier.seen) {
+            return Some(Refusal::SessionLost);
+        }
         for Dot { origin, .. } in missing {
             // The seats must have answered after it was disowned, or its node may have handed over in between.
             if self.has_lost_its_disk(origin, caller.arrived)

@@ -31,14 +31,26 @@ impl World {
     /// Whether the object has given up turns, the id is from before that, and no replica has stored its outcome.
     /// None can then know what became of it.
     pub fn may_be_of_a_lost_turn(&self, key: &Key, id: RequestId) -> bool {
-        let (lineage, name) = (self.lineage_of(key), (key.clone(), id));
+        let lineage = self.lineage_of(key);
         let accepted = self.accepted_millis_of.get(&(key.clone(), lineage)).unwrap_or(&self.accepted_millis);
+        lineage > 0 && self.has_no_outcome_from_before(key, id, *accepted)
+    }
+
+    /// The same, or its whole shard has gone on without what its disks may have lost.
+    pub fn may_be_given_up(&self, key: &Key, id: RequestId) -> bool {
+        let accepted = self.given_up_millis.get(&self.shard_of(key));
+        self.may_be_of_a_lost_turn(key, id)
+            || accepted.is_some_and(|it| self.has_no_outcome_from_before(key, id, *it))
+    }
+
+    fn has_no_outcome_from_before(&self, key: &Key, id: RequestId, unix_millis: u64) -> bool {
+        let name = (key.clone(), id);
         let has_outcome = |node| {
             self.is_running(node)
                 && self.read_store(node, self.shard_of(key)).is_ok_and(|it| it.outcomes.contains_key(&name))
         };
         let made = self.misled.sent_early.get(&id).copied().unwrap_or(id.unix_millis());
-        lineage > 0 && made <= *accepted && !self.replicas_of(key).into_iter().any(has_outcome)
+        made <= unix_millis && !self.replicas_of(key).into_iter().any(has_outcome)
     }
 
     fn lineage_of(&self, key: &Key) -> u64 {
@@ -53,6 +65,16 @@ impl World {
             self.accepted_millis_of.entry((key, lineage)).or_insert(self.accepted_millis);
         }
         self.accepted_millis = unix_millis;
+        let statuses =
+            Vec::from_iter(self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards));
+        for shard in self.map.shard_ids() {
+            let replicas = || statuses.iter().filter(|it| it.shard == shard);
+            let has_stopped = replicas().any(|it| it.seat.is_some() && !it.ordering)
+                && replicas().any(|it| it.has_forgotten || it.has_lost_entries);
+            if has_stopped || self.keys_of(shard).iter().any(|key| self.has_no_whole_copy(key)) {
+                self.given_up_millis.insert(shard, unix_millis);
+            }
+        }
     }
 
     /// A claim without an outcome that lay behind a lost turn reserves its items under no name. So the history goes on as if

@@ -116,13 +116,11 @@ impl World {
     /// None if `trellis vouch` would refuse, since the node knows better.
     pub(super) fn shards_awaiting_word(&self, node: NodeId) -> impl Iterator<Item = ShardId> + use<> {
         let shards: Vec<_> = self.statuses(node).flat_map(|it| it.shards).collect();
-        let is_obstacle = |it: &ShardStatus| {
-            it.seat.is_some() && (it.has_forgotten || it.refilling && !it.filling_new_seat)
-                || it.damage.holes + it.damage.objects > 0
-                || it.damage.is_lost
-        };
-        let is_refused = shards.iter().any(is_obstacle);
-        shards.into_iter().filter(move |it| it.awaits_word && !is_refused).map(|it| it.shard)
+        let is_taken = ShardStatus::take_a_word(shards.iter());
+        shards
+            .into_iter()
+            .filter(move |it| is_taken && it.awaits_word && !it.has_lost_something())
+            .map(|it| it.shard)
     }
 
     /// Whether a tenant is gone, or the last tenant of a moving seat is, and has not been declared destroyed.

@@ -78,6 +78,7 @@ impl World {
         let mut rows = Vec::new();
         let mut garble = |key: &[u8], value: &[u8]| {
             let at = value.windows(text.len()).position(|it| it == text.as_bytes());
+            let at = at.or((text == "*").then_some(1));
             let length = at.map(|at| if table == Table::Objects { 1 } else { at });
             rows.extend(length.map(|it| Row { table, key: key.to_vec(), value: Some(value[..it].to_vec()) }));
             ControlFlow::Continue(())

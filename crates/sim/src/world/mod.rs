@@ -120,6 +120,8 @@ pub struct World {
     agreed_states: AgreedStates,
     leaders: Leaders,
     has_given_up_turns: bool,
+    /// When a loss was last accepted for each shard that harmed disks had stopped, or that had lost an object.
+    pub given_up_millis: BTreeMap<ShardId, u64>,
     controller: Controller,
     tenancies: Tenancies,
     longest_frame: usize,
@@ -197,6 +199,7 @@ impl World {
             agreed_states: AgreedStates::default(),
             leaders: Leaders::default(),
             has_given_up_turns: false,
+            given_up_millis: BTreeMap::new(),
             controller: Controller::default(),
             newcomers: Vec::new(),
             tenancies: Tenancies::default(),

@@ -1434,8 +1434,7 @@ fn one_that_no_replica_can_decode_is_given_up_only_on_a_word_and_does_not_run_ag
     with_an_outcome_that_cannot_be_decoded("west central north south east", &(repeats.concat() + then));
 }
 
-/// Seed 91030698 in journal/seeds-that-did-not-settle.md. Each shard has two sound disks of three, but damage in one
-/// shard refuses a word for all of a node's.
+/// Seed 91030698 in journal/seeds-that-did-not-settle.md. Each shard has two sound disks of three.
 fn two_nodes_restart_with_damage_in_different_shards(word: &str) {
     tell(&format!(
         "
@@ -1459,8 +1458,7 @@ fn two_nodes_restart_with_damage_in_different_shards(word: &str) {
 }
 
 #[test]
-#[should_panic(expected = "but it was: no_majority")]
-fn known_issue_words_are_enough_beside_damage_in_different_shards() {
+fn words_are_enough_beside_damage_in_different_shards() {
     two_nodes_restart_with_damage_in_different_shards("vouch-truly");
 }
 
@@ -1532,6 +1530,27 @@ fn a_head_that_cannot_be_decoded_stops_no_scan_and_is_repaired() {
         wait 20000
         bob@east read           -> milk 1, ann has milk
         cat@south read          -> milk 1, ann has milk
+    ",
+    );
+}
+
+#[test]
+fn a_base_that_cannot_be_decoded_stops_no_start_and_is_repaired() {
+    tell(
+        "
+        ann@west add milk 1     -> ok
+        ann@west claim milk     -> won 1
+        wait 3000
+        cut east
+        bob@east add tea 1      -> ok
+        checkpoint east
+        garble-bases * east
+        crash east
+        heal
+        settle
+        rest
+        cat@east read           -> milk 1, tea 1, ann has milk
+        cat@south read          -> milk 1, tea 1, ann has milk
     ",
     );
 }

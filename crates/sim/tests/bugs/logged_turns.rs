@@ -752,6 +752,7 @@ fn a_given_up_claim_is_repeated(lead_s: u32, pause: u32) {
 }
 
 fn a_given_up_claim_is_repeated_after(lead_s: u32, line: &str) {
+    let refusal = if lead_s > 60 { "invalid" } else { "id_expired" };
     tell(&format!(
         "
         with log holes
@@ -770,8 +771,8 @@ fn a_given_up_claim_is_repeated_after(lead_s: u32, line: &str) {
         {ACCEPT}
         cat@west add eggs 2      -> ok
         {line}
-        bobby@west again         -> id_expired
-        cat@east outcome bobby   -> id_expired
+        bobby@west again         -> {refusal}
+        cat@east outcome bobby   -> {refusal}
         dan@south claim tea      -> absent
         given-up annie bobby
     "

@@ -597,6 +597,12 @@ impl Store for ObjectStore {
         Ok(Scrubbed { bytes, holes: shard.holes().filter(|_| next.is_none()).cloned().collect(), next })
     }
 
+    fn distrust_base(&self, number: u32) {
+        if let Some(shard) = self.shards.write().unwrap_or_else(PoisonError::into_inner).get_mut(&number) {
+            [Table::Bases, Table::Objects].into_iter().for_each(|table| Arc::make_mut(shard).distrust(table));
+        }
+    }
+
     fn narrow(&self, number: u32, id: u64, rest: Vec<Hole>) -> Result<Vec<Hole>, StoreError> {
         self.in_turn(number, || {
             // A loss is recorded, and its file set aside, before any of it is called repaired.

@@ -1,0 +1,44 @@
+//! Ids and tokens from a history that an operator has given up.
+//!
+//! Such a loss may leave no trace in an object, or no object at all. So from format 5 on the shard keeps the times of its latest
+//! acceptances, in the record of [`losses`](super::losses), and judges by those:
+//!
+//! - An earlier id that has no outcome may have run, and must not run again.
+//! - A token names all retired edits by the number of a retirement, and the count of those goes back in a loss. So later
+//!   retirements are numbered from that time. A lower number that no copy has reached is then of the lost history.
+
+use trellis_format::FORMAT_5;
+use trellis_lattice::{Object, Seen};
+
+use super::losses::Horizon;
+use crate::host::context::Context;
+use crate::object::visit::Visit;
+use crate::replica::Replica;
+
+impl Replica {
+    /// A Unix millisecond by which all that is being given up had been lost.
+    pub(super) fn lost_by_millis(&self, cx: &Context) -> u64 {
+        let lost_ago = cx.since(self.damage.lost_by().unwrap_or(cx.now()));
+        (cx.expiry.stamp(&cx.clock) / 1000).saturating_sub(lost_ago.as_millis() as u64)
+    }
+
+    pub(super) fn note_given_up(&mut self, cx: &mut Context, horizon: Horizon, millis: u64) {
+        if cx.format() >= FORMAT_5 && self.is_open() && millis > self.losses.horizon(horizon) {
+            self.losses.raise_horizon(horizon, millis);
+            self.checkpoints.repaired_by = self.want_checkpoint(cx);
+            self.sources.speak_soon();
+        }
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    pub fn next_retirement(&self) -> u64 {
+        (self.slot.seen().retirements() + 1).max(self.replica.losses.horizon(Horizon::Retirements))
+    }
+
+    /// Whether a token names a retirement from before an accepted loss, which the object lacks. It is lost if every peer does too.
+    pub fn lacks_retirement_before_loss(&self, token: &Seen) -> bool {
+        let horizon = self.replica.losses.horizon(Horizon::Retirements);
+        horizon > 0 && (self.slot.seen().retirements() + 1..horizon).contains(&token.retirements())
+    }
+}

@@ -1,0 +1,14 @@
+# After a loss of most disks, given-up operations ran again
+
+Found by a model testing the operator's tools.
+
+**How it showed.** East was cut off while a list was erased and another checked out. The other two disks were lost, and the loss was accepted. Repeats under the same ids then ran again, and took adds from after the loss.
+
+**Cause.** Only a list that began a new lineage barred earlier ids, and only a list that is known to be damaged does. With most disks empty, none is.
+
+**Fix.** In format 5 the shard stores when it gave up disks, log entries or nameless lists (`repair/given_up.rs`). Any earlier id without an outcome then expires. The time spreads with the record of losses, and a backup carries it.
+
+**Test.** `runbook-01`.
+
+**Cost.** An operation that was in doubt at such a loss gets `id_expired` even if it never ran, and a lookup says that in place of `not_found`.
+The simulator allowed that answer only on lists with a new lineage, so its allowance had to be widened to such shards.
