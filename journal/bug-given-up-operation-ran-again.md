@@ -11,4 +11,4 @@ Found by a model testing the operator's tools.
 **Test.** `runbook-01`.
 
 **Cost.** An operation that was in doubt at such a loss gets `id_expired` even if it never ran, and a lookup says that in place of `not_found`.
-The simulator allowed that answer only on lists with a new lineage, so its allowance had to be widened to such shards.
+The simulator allowed that answer only on lists with a new lineage, so its allowance had to be widened to such shards. `members-08` retried ids from before its loss, and now takes new ones when told to.

@@ -143,7 +143,7 @@ impl<'a> Reader<'a> {
                      since; send the last one of this part, or none to start at the oldest receipt",
                 )
             })?;
-            if map.given_up_since(knew_of).iter().any(|shard| is_of_part(&shard.0)) {
+            if knew_of.is_none_or(|it| map.given_up_since(it).iter().any(|shard| is_of_part(&shard.0))) {
                 return Err(errors::cursor_from_before_a_loss());
             }
         }
@@ -228,13 +228,15 @@ impl<'a> Reader<'a> {
         xxh3_64_with_seed(&[&encode(cursor), last_loss].concat(), self.scope)
     }
 
-    /// Gives the epoch up to which the cursor knows of losses.
-    fn resume(&mut self, text: &str) -> Option<u64> {
+    /// Gives the epoch up to which the cursor knows of losses, unless it names one that the map lacks.
+    fn resume(&mut self, text: &str) -> Option<Option<u64>> {
         let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
         let ((sum, cursor), rest): ((u64, Cursor), _) = postcard::take_from_bytes(&bytes).ok()?;
         let fits = cursor.shards.len() == self.shards.len() && cursor.next < self.shards.len().max(1);
         (fits && sum == self.sum(&cursor, rest)).then_some(())?;
         let knew_of = match postcard::from_bytes(rest) {
+            // It is of a side of a cut whose acceptance has been undone, or this node's map lags. Either way its indexes are not of this history.
+            Ok(last_loss) if last_loss > self.last_loss => return Some(None),
             Ok(last_loss) => last_loss,
             Err(_) if self.format < FORMAT_5 => u64::MAX,
             // A cursor of format 4 names none, but the epoch of a loss is its Unix microsecond.
@@ -245,7 +247,7 @@ impl<'a> Reader<'a> {
             *own = FeedCursor { index, unix_millis };
         }
         self.next = cursor.next;
-        Some(knew_of)
+        Some(Some(knew_of))
     }
 }
 
