@@ -476,9 +476,10 @@ impl<O: Object> Shard<O> {
                 || replica.is_outrun()
                 || replica.awaits_acceptance(cx)
                 || replica.casts_doubt_on_restarted_disks(cx),
-            has_only_rot: (replica.damage.exists() || replica.checkpoints.was_base_lost)
-                && (replica.checkpoints.was_base_lost
-                    || replica.standing.disk.forgot.is_none() && !replica.is_refilling())
+            has_only_rot: (replica.checkpoints.was_base_lost
+                || replica.damage.exists()
+                    && replica.standing.disk.forgot.is_none()
+                    && !replica.is_refilling())
                 && !cx.log_had_a_hole
                 && !replica.is_outrun(),
             has_lost_entries: replica.fragments.end() > replica.group.log().end(),
