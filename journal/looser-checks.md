@@ -17,7 +17,7 @@ Found by two models that wrote none of the changes, and ran nothing. The first w
   - `an_heir_counts_by_the_log_of_a_tenant_that_has_left_and_then_restarted` now has no harm and no word. `all_five_rejoin_though_two_seats_are_changing_hands` needs a destroyed disk, so it accepts that loss. Its author saw it fail again without its fix. **Justified in part:** it tests the heirs again, but for one lost disk the guarantees name only `vouch`, and no twin shows that a word is enough there.
 - **The benchmark's operator** (`crates/bench/src/faults/vouching.rs`) vouches for every node that is rejoining, once a spoiled node has been forgetful for 2 to 4 s. It does not ask whether a majority was down, or whether a shard has stopped. It could hide a sound node that fails to rejoin. **Wider than the guarantees.**
 - **The audit's operator** (`tests/audit/cluster.py`) vouches after 15 s if a harmed disk was among three regions that were down or may have been rejoining at once. Each sound disk gets one word. **Justified,** but from outside it cannot tell which harm may hide an entry.
-- **`majority_orders` allows that wait** (`tests/audit/rules_of_service.py`, `timeline.py`). Without that, one run of `power_disks` had 1,014 false alarms. But a harmed disk passes for rejoining until the next rest, even if it has long caught up. Two later restarts then end the demand on five connected regions, and bring the operator's word. It could hide a repaired disk that stops its shards again. **Justified in part:** the guarantees allow the wait, but only while the disk does not count.
+- **`majority_orders` allows that wait** (`tests/audit/rules_of_service.py`, `timeline.py`). Without that, one run of `power_disks` had 1,014 false alarms. At first a harmed disk passed for rejoining until the next rest, which could hide a repaired disk that stops its shards again. The audit now asks it every second, and the excuse and the operator's word end once it has met all peers and has nothing left to make up. A disk with rot gets them back when it restarts, since rot may lie unread. **Justified:** the guarantees allow the wait while the disk does not count.
 - **The simulator's operator acts in two more cases,** each after [a seed had failed](seeds-that-did-not-settle.md).
   - It gives words though the nodes lack the latest map (`status_in_seat` in `doubts_restarted_disks`). **Justified:** that map may be only in the shard that waits. The other conditions hold, and a story shows it.
   - It forgets a name's old addresses after a late `LeftBehind` (`crates/sim/src/world/folders.rs`). It takes the refusal on trust, so it could hide a needless one, and it has no story. **Justified:** the refusal asks for that, and the name's last machine must be silent.
@@ -38,7 +38,7 @@ Found by two models that wrote none of the changes, and ran nothing. The first w
 - **A decrease may count after an erase** (the same file), in any part, if it may have seen an add that the erase lacked. It could hide a miscount up to that decrease, or an erase that swallows it again. **Justified:** an erase has no receipt to go by, and `changes_add_up_over_erases` demands the exact sum.
 - **`scenarios/slow-node.toml`** has a tenth of the lists. It could hide a catch-up that is slow for misses of the cache. No promise bears on it, but its figures cannot be compared with earlier ones.
 - **Two tests in `crates/lattice/tests/lattice/imports.rs`** give their adds ids of a client, since ids that a node made now bring a doubt. They no longer show that plain, collected edits are imported without one. **Justified** as the safe answer, at the price of more lists for an operator.
-- **`callers-06:REQUEST=1`** (`tests/cases`), itself new, now leaves out Python and TypeScript, and gives Rust a link half as fast. It could hide that those two give up a slow request. **Justified in part:** a node waits only 10 s for a body over HTTP, but they could be held to a shorter one.
+- **`callers-06:REQUEST=1`** (`tests/cases`), itself new, left out Python and TypeScript, since a node waits only 10 s for a body over HTTP. **Taken back:** both now send the same 16 s request as Rust, through a gateway that buffers it, and passed ten runs of ten. A first gateway dialled the node at once, and was dropped as an idle stranger.
 
 ## Promises that are weaker than on eae3ed30
 

@@ -1,6 +1,7 @@
 """What the faults were at each moment, and what they excuse."""
 
 import bisect, dataclasses, functools
+from typing import Any
 from record import NEVER
 
 COPIED_WITHIN_S = 3  # Two running nodes that have had a link for this long are taken to have copied each other's new edits.
@@ -41,6 +42,22 @@ def region(node):
 def rotten(harm):
     """The nodes whose disks rotted in this harm. Its others got old or empty ones."""
     return harm["nodes"] if harm["kind"].startswith("rot") else harm.get("rotten", [])
+
+
+def unrepaired(events: list[dict[str, Any]]) -> set[str]:
+    """The nodes whose disks were harmed since the last rest, and have not been seen to make up for it. Rot may show only at a later start."""
+    nodes: set[str] = set()
+    rotted: set[str] = set()
+    for event in events:
+        if event["what"] == "rest":
+            nodes, rotted = set(), set()
+        elif event["what"] == "disk":
+            nodes, rotted = nodes | set(event["nodes"]), rotted | set(rotten(event))
+        elif event["what"] == "repaired":
+            nodes -= set(event["nodes"])
+        elif event["what"] in ("kill", "stop", "exit"):
+            nodes |= rotted & set(event["nodes"])
+    return nodes
 
 
 @dataclasses.dataclass(frozen=True)
@@ -163,9 +180,9 @@ class Timeline:
         """For each state, the nodes that have restarted and may not count yet as it begins.
 
         The rule: such a node counts again once it has heard from three other regions that count, or from all four, or has been vouched for.
-        A harmed disk has more to make up, so here it counts only after the next rest, and nobody relies on it before.
+        A harmed disk has more to make up, so here it counts only once it is seen to be repaired, and nobody relies on it before the next rest.
         """
-        rejoining, words, last = {}, self.of("start", "vouch", "rejoined", "rest"), 0  # Each node, with since when it has had enough in reach.
+        rejoining, words, last = {}, self.of("start", "vouch", "rejoined", "repaired", "rest"), 0  # Each node, with since when it has had enough in reach.
         for state in self.states:
             for event in (event for event in words if last < event["done"] <= state.start):
                 if event["what"] == "start":
@@ -189,8 +206,8 @@ class Timeline:
         return self.rejoining[state.start] - {node for word in words for node in word["nodes"]}
 
     def is_outage_beside_harm(self, uncounted, time):
-        """Whether these nodes, which do not count, are of three regions and have a harmed disk among them. Claims may then wait for a word."""
-        return len(set(map(region, uncounted))) >= 3 and bool(uncounted & self.touched_since_rest(time, "disk"))
+        """Whether these nodes, which do not count, are of three regions and have an unrepaired disk among them. Claims may then wait for a word."""
+        return len(set(map(region, uncounted))) >= 3 and bool(uncounted & unrepaired([event for event in self.events if event["at"] <= time]))
 
     def may_need_words(self, time):
         """Whether that has been so at any one moment since the last rest."""
