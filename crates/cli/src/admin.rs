@@ -88,7 +88,12 @@ impl Admin {
 
     /// As the first node that answers has it.
     pub fn cluster(&self) -> Result<ClusterStatus> {
-        self.members().find_map(|member| self.get(member, "/v1/cluster").ok()).context("no node answers")
+        let mut failure = None;
+        let found =
+            self.members().find_map(|it| self.get(it, "/v1/cluster").map_err(|why| failure = Some(why)).ok());
+        found.with_context(|| {
+            failure.map_or("no node answers".into(), |why| format!("no node answers: {why}"))
+        })
     }
 
     /// The awaited nodes that are no members any more, and run. One stays awaited while it has a folder to import.

@@ -8,6 +8,7 @@ use std::io::{ErrorKind, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -45,7 +46,13 @@ pub fn run(args: &ReceiptsArgs) -> Result<()> {
     let mut request =
         FeedRequest { cursor, part: args.part.clone(), wait_s: if args.follow { WAIT_SECONDS } else { 0 } };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let (client, route) = args.target.connect(&addresses, access, None).await?;
+        let (client, route) = loop {
+            match args.target.connect(&addresses, access.clone(), None).await {
+                Err(error) if args.follow && !error.is_final() => remark!("trying again: {error}"),
+                connected => break connected?,
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
         loop {
             let page = match client.receipts_via(&route, &request).await {
                 Err(error) if args.follow && !error.is_final() => {

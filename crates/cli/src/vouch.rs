@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use trellis_node::NodeStatus;
 
 use crate::admin::{self, Admin};
@@ -34,8 +34,9 @@ pub fn run(args: VouchArgs) -> Result<ExitCode> {
     let mut admin = Admin::connect(&args.target)?;
     admin.follow_named_nodes(&args.target)?;
     let ask = |member| (member, admin.status(member));
-    let mut waiting = Vec::new();
+    let (mut waiting, mut is_any_known) = (Vec::new(), false);
     for (member, status) in admin::in_parallel(admin.members().collect(), ASKED_AT_ONCE, ask) {
+        is_any_known |= status.is_ok();
         match status.as_ref().map(|status| (status, status.obstacle_to_vouching())) {
             Err(error) => say!("{}: left out, with no answer: {error}", member.name),
             Ok((_, Some(why))) => say!("{}: left out, since {why}", member.name),
@@ -51,6 +52,7 @@ pub fn run(args: VouchArgs) -> Result<ExitCode> {
             Ok(_) => {}
         }
     }
+    ensure!(is_any_known, "no node has said whether it waits, so nothing has been changed");
     if waiting.is_empty() {
         say!("No node waits for a word that it could take.");
         return Ok(ExitCode::SUCCESS);

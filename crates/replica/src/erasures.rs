@@ -16,7 +16,7 @@ use crate::store::{Hole, Store};
 use crate::{Outcome, ShardId};
 
 /// A hot list has millions of outcomes, so they are rewritten in parts.
-const BYTES_AT_ONCE: usize = 4 << 20;
+pub const BYTES_AT_ONCE: usize = 4 << 20;
 
 /// The objects whose stored rows may have erased text, each with the position of its last erase.
 #[derive(Default)]

@@ -453,6 +453,7 @@ fn seeds_that_once_miscounted() {
     for seed in [4886, 4935, 7349, 12_811, 12_924, 16_167, 19_944, 34_887, 1_006_058] {
         [false, true].into_iter().for_each(|is_odd| _ = search(seed, is_odd, 1));
     }
-    [2_046_274, 2_298_437, 3_075_967].into_iter().for_each(|seed| _ = search(seed, true, 2));
+    [2_046_274, 2_298_437, 3_075_967, 3_706_172].into_iter().for_each(|seed| _ = search(seed, true, 2));
     [4_017_756, 4_519_003, 5_025_991, 5_040_666].into_iter().for_each(|seed| _ = search(seed, true, 3));
+    search(6_782_352, true, 4);
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trellis_format::{ClusterFormat, Formats};
+use trellis_map::Standing;
 use trellis_mesh::Health;
 use trellis_replica::{Counters, ShardId, ShardStatus};
 
@@ -75,7 +76,7 @@ pub struct NodeStatus {
     /// The objects that are known to be affected, and the names of the first few.
     pub damaged_objects: usize,
     pub damaged_names: Vec<String>,
-    /// The shards that it is copying in or handing over.
+    /// The shards that it is copying in or handing over. If it is to leave, each folder to import counts as one more.
     pub moving: usize,
     /// Edits that peers in reach have and this node still lacks.
     pub edits_behind: u64,
@@ -152,6 +153,8 @@ impl NodeStatus {
 
     pub(crate) fn of(node: &Node, reports: &[Report]) -> Self {
         let map = node.map.borrow().clone();
+        let (folders_to_import, is_active) =
+            (node.set_aside.paths(), map.standing(node.id) == Standing::Active);
         let me = map.member(node.id);
         let held = || reports.iter().flat_map(|report| &report.host.shards);
         let seated = |test: fn(&ShardStatus) -> bool| {
@@ -209,7 +212,7 @@ impl NodeStatus {
                 .map(|key| key.name().into())
                 .take(MAX_NAMES)
                 .collect(),
-            moving: held().count() - shards,
+            moving: held().count() - shards + if is_active { 0 } else { folders_to_import.len() },
             edits_behind: held().map(|shard| shard.edits_behind).sum(),
             objects_to_copy: held().map(|shard| shard.objects_to_copy).sum(),
             catch_up_stalled_s: held()
@@ -221,7 +224,7 @@ impl NodeStatus {
             remembered_share: held().map(|shard| shard.remembered_share).sum::<f64>()
                 / held().count().max(1) as f64,
             given_up: seated(|shard| !shard.given_up.is_empty()),
-            folders_to_import: node.set_aside.paths(),
+            folders_to_import,
             requests_under_way: sum(|report| report.queued + report.under_way),
             cached_objects: sum(|report| report.host.cached_objects),
             cached_bytes: sum(|report| report.host.cached_bytes),

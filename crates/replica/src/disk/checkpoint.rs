@@ -21,6 +21,7 @@ use crate::order::fragments::Link;
 use crate::order::raft_log::{LogEnd, RaftLog};
 use crate::repair::StoredDamage;
 use crate::repair::acceptance::Accepted;
+use crate::repair::given_up_outcomes::GivenUpOutcomes;
 use crate::repair::losses::{LossDetails, LossRecord};
 use crate::replica::Replica;
 use crate::shard::Shard;
@@ -168,6 +169,7 @@ struct Draft {
     rows: Vec<Row>,
     /// Of the objects that would take too long to encode on this thread.
     copies: Vec<CopiedRow>,
+    given_up: Vec<GivenUpOutcomes>,
     histories: Vec<(Key, u64)>,
     slice: usize,
 }
@@ -427,6 +429,9 @@ impl<O: Object> Shard<O> {
                     });
                 }
                 draft.rows.extend(slot.history.recent.iter().flat_map(|kept| outcome_rows(id, key, kept)));
+                if slot.head.position > 0 && self.replica.may_have_given_up_outcomes(cx, &slot.head) {
+                    draft.given_up.push(GivenUpOutcomes::of(slot));
+                }
                 if !slot.history.recent.is_empty() {
                     draft.histories.push((key.clone(), slot.head.position));
                 }
@@ -450,7 +455,11 @@ impl<O: Object> Shard<O> {
         }
     }
 
-    fn cut_checkpoint(&mut self, cx: &mut Context, Draft { mut rows, copies, histories, .. }: Draft) {
+    fn cut_checkpoint(
+        &mut self,
+        cx: &mut Context,
+        Draft { mut rows, copies, given_up, histories, .. }: Draft,
+    ) {
         let (id, replica) = (self.replica.id, &mut self.replica);
         // Or a log that begins with the next generation would not show that it can continue this one.
         replica.open_generation(cx);
@@ -506,7 +515,8 @@ impl<O: Object> Shard<O> {
         rows.push(base_row(id, wire::encode(&base)));
         let expired = cx.expiry.droppable();
         cx.checkpoint_pace.note_cut(rows.iter().flat_map(|row| &row.value).map(Vec::len).sum());
-        cx.outbox.run(Job { shard: id, work: Work::Checkpoint { rows, copies, expired, erasures } });
+        cx.outbox
+            .run(Job { shard: id, work: Work::Checkpoint { rows, copies, expired, erasures, given_up } });
         replica.log_bookmark_again(cx);
         replica.log_unspread_edits(cx);
         replica.log_unspread_again(cx);

@@ -15,6 +15,7 @@ use crate::object::decoding::Decoded;
 use crate::object::history::Kept;
 use crate::object::task::Task;
 use crate::order::collecting::TidiedCopy;
+use crate::repair::given_up_outcomes::GivenUpOutcomes;
 use crate::repair::outcomes::read_stretch;
 use crate::repair::{RepairResult, RepairWork};
 use crate::spread::backlog::Finished;
@@ -78,6 +79,7 @@ pub enum Work {
         expired: IdTimes,
         /// The objects whose outcomes before these positions are to be [redacted](crate::erasures).
         erasures: BTreeMap<Key, u64>,
+        given_up: Vec<GivenUpOutcomes>,
     },
     Repair(Box<RepairWork>),
     /// Replaces the shard by this tombstone, in one step, so that no crash can leave a part of it behind.
@@ -339,7 +341,8 @@ impl Job {
                 store.write(outcomes.iter().flat_map(|kept| outcome_rows(shard, &key, kept)).collect())?;
                 JobResult::Continue(key, Task::Staged(from, through))
             }
-            Work::Checkpoint { mut rows, copies, expired, erasures } => {
+            Work::Checkpoint { mut rows, copies, expired, erasures, given_up } => {
+                given_up.iter().try_for_each(|it| it.look_after(store, shard, &mut holes))?;
                 for (key, erased) in &erasures {
                     redact_stored(store, shard, (key, *erased), &mut holes)?;
                 }

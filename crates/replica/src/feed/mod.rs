@@ -69,6 +69,8 @@ type Place = (u64, u64, Key);
 pub struct Feed {
     /// Each with the generation of the checkpoint that will store it.
     unstored: BTreeMap<Place, (Outcome, u64)>,
+    /// Likewise, the stamps of the erases of objects that have lost turns. Their given-up receipts may have any position.
+    unstored_erases: BTreeMap<Key, (u64, u64)>,
     /// The store is known to have no receipt beyond this index. That spares nearly every poll its scan.
     stored_through: Option<u64>,
     /// Counts the jobs that may have stored one.
@@ -80,6 +82,7 @@ impl Feed {
     /// The store may have changed, and has the checkpoint of this generation.
     pub fn note_write(&mut self, stored: u64) {
         self.unstored.retain(|_, (_, generation)| *generation > stored);
+        self.unstored_erases.retain(|_, (_, generation)| *generation > stored);
         (self.stored_through, self.writes) = (None, self.writes + 1);
     }
 }
@@ -109,6 +112,7 @@ pub struct FeedScan {
     has_more: bool,
     receipts: BTreeMap<Place, Outcome>,
     erasures: BTreeMap<Key, u64>,
+    unstored_erases: BTreeMap<Key, (u64, u64)>,
     max_bytes: usize,
     read_bytes: usize,
     /// No receipt that the scan has left unread is dated before this, nor any that is yet to come.
@@ -157,11 +161,14 @@ impl FeedScan {
             let Ok(value) = value.transpose().map_err(|error| failure = Some(error)) else {
                 return ControlFlow::Break(());
             };
-            // If its turn was lost and given up, another operation may have its position now.
+            // If its turn was lost and given up, another operation may have its position now. It then has a second row.
             let kept = value.flatten().map(|value| decode_outcome(&value));
-            if let Some(kept) = kept.filter(|it| it.index == index && it.outcome.alias(&key).is_some()) {
-                self.read_bytes += kept.outcome.bytes.len();
-                self.receipts.insert((index, position, key), kept.outcome);
+            if let Some(Kept { outcome, .. }) =
+                kept.filter(|it| it.index == index && it.outcome.alias(&key).is_some())
+            {
+                self.read_bytes += outcome.bytes.len();
+                let position = outcome.first_position();
+                self.receipts.insert((index, position, key), Outcome { position, ..outcome });
             }
             ControlFlow::Continue(())
         })?;
@@ -193,6 +200,9 @@ impl FeedScan {
                 continue;
             }
             outcome.redact_before(self.erasures.get(&key).copied().unwrap_or(0));
+            if self.unstored_erases.get(&key).is_some_and(|(stamp, _)| outcome.stamp < *stamp) {
+                outcome.redact_before(u64::MAX);
+            }
             (last, bytes) = (index, bytes + RECEIPT_BYTES + outcome.bytes.len());
             receipts.push((key, outcome));
         }
@@ -230,6 +240,7 @@ impl Replica {
             has_more: false,
             receipts: BTreeMap::new(),
             erasures: self.erasures.unstored(),
+            unstored_erases: self.feed.unstored_erases.clone(),
             max_bytes: cx.settings.limits.listing_bytes,
             read_bytes: 0,
             unread_since: proven_millis,
@@ -282,6 +293,11 @@ impl<O: Object> Visit<'_, O> {
     pub fn feed_newest(&mut self, count: usize) {
         let (key, generation) = (&self.slot.key, self.replica.checkpoints.generation + 1);
         for Kept { index, outcome, .. } in self.slot.history.recent.iter().rev().take(count) {
+            if outcome.position == self.slot.head.erased
+                && self.replica.may_have_given_up_outcomes(self.cx, &self.slot.head)
+            {
+                self.replica.feed.unstored_erases.insert(key.clone(), (outcome.stamp, generation));
+            }
             if outcome.alias(key).is_some() {
                 self.replica
                     .feed

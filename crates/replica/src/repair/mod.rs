@@ -23,6 +23,7 @@ pub mod acceptance;
 mod census;
 pub mod compare;
 mod given_up;
+pub mod given_up_outcomes;
 pub mod lineage;
 mod log_copy;
 mod logged_outcomes;

@@ -71,8 +71,8 @@ impl Pair<'_> {
         self.own.certain.get(self.marker.origin) > self.marker.number
     }
 
-    /// The number of the first marker whose claims kept edits out.
-    pub(super) fn first_left_out(&self) -> Option<u64> {
-        Some(self.own.certain.get(self.marks.left_out)).filter(|number| *number > 0)
+    /// Whether the claims of some imported copy have kept edits out.
+    pub(super) fn has_left_out_edits(&self) -> bool {
+        self.own.certain.get(self.marks.left_out) > 0
     }
 }

@@ -182,6 +182,11 @@ impl<'a> Pair<'a> {
             && !self.are_migrated_apart()
             && self.has_nothing_in_common();
         self.doubt_repeat_if(may_be_gone && !self.repeats().is_empty())?;
+        if own.iter().any(|it| is_of_sum(&it.0)) {
+            let is_new = |row: &&Row| !is_of_sum(row) && !self.own.is_certain_of(self.theirs.name(row.dot));
+            let spent = theirs.iter().filter(|it| it.1 == Fate::Spent && it.0.kind.has_amount());
+            spent.map(|it| &it.0).filter(is_new).try_for_each(|row| self.check_repeat(&self.own, row))?;
+        }
         let ids = BTreeSet::from_iter(theirs.iter().map(|it| it.0.id));
         let is_own = |row: &&Row| {
             row.kind.has_amount()

@@ -25,7 +25,7 @@ impl Item<'_> {
     pub(super) fn must_be_withheld(&self, takes_back: bool) -> bool {
         let Pair { own, theirs, .. } = self.pair;
         let is_new = |row: &Row| !own.is_certain_of(theirs.name(row.dot));
-        let was_withheld = self.pair.first_left_out().is_some();
+        let was_withheld = self.pair.has_left_out_edits();
         let (won, mut later): (Vec<_>, Vec<_>) = amounts(&self.theirs).partition(|row| self.is_won(row));
         if self.won.is_none() {
             let has_new_sum = self.has_their_sum && matches!(self.sums, Sums::Apart | Sums::Later);
@@ -43,7 +43,7 @@ impl Item<'_> {
 
     /// Whether another copy's claim may have kept out an edit that is free in this one. It cannot come a second time.
     pub(super) fn may_lack_released_edits(&self) -> bool {
-        let Pair { own, theirs, marker, maker, .. } = self.pair;
+        let Pair { own, theirs, maker, .. } = self.pair;
         let is_removed_by_a_client = |row: &Row| {
             let takes = |by: &Row, it: &Row| {
                 by.dot.origin != *maker
@@ -58,17 +58,17 @@ impl Item<'_> {
                 && !self.stays(row)
                 && !is_removed_by_a_client(row)
         };
-        // A copy that is no newer is of no account, unless it would take what the other has left as it is.
+        // An older copy is of no account, unless it would take what the newer one has left as it is.
         let takes_any =
             self.own.iter().any(|(row, _)| row.kind.has_amount() && self.taken.contains(&place(row)));
-        let matters = |first: u64| takes_any || !self.pair.is_outdated() && first < marker.number;
-        self.pair.first_left_out().is_some_and(matters) && amounts(&self.theirs).any(is_missing)
+        let matters = takes_any || !self.pair.is_outdated();
+        self.pair.has_left_out_edits() && matters && amounts(&self.theirs).any(is_missing)
     }
 
     /// Whether the claim may take this live row. It leaves what the cluster had by itself, or its holder could not make it again.
     pub(super) fn may_take_back(&self, row: &Row) -> bool {
         let Pair { own, marker, .. } = self.pair;
-        let was_withheld = self.won.is_none() && self.pair.first_left_out().is_some();
+        let was_withheld = self.won.is_none() && self.pair.has_left_out_edits();
         // A collection empties a set's binding, which would tell.
         let may_be_emptied = row.kind == Kind::Set && row.binding.is_empty() && !own.has_every_row();
         let may_be_summed = is_of_sum(row) && self.sums != Sums::Alike;

@@ -111,7 +111,7 @@ impl<'a> Pair<'a> {
         let trial = draft.trial()?;
         items.iter().try_for_each(|item| item.check(&trial.judged(item.name)))?;
         draft.bequeath(bequests);
-        if leaves_out && self.first_left_out().is_none() {
+        if leaves_out && !self.has_left_out_edits() {
             draft.mark(Dot { origin: self.marks.left_out, ..self.marker });
         }
         draft.note_turn(false);
