@@ -1,27 +1,20 @@
-"""Random users of one list through one library, and a model of what each was shown and did.
-
-Each add of an item has a power of four of its own, so a quantity tells just which adds it is made of.
-"""
+"""Random users of one list through one library. `ledger.py` has the model that each of their lists is held against."""
 import random
 import tempfile
 from dataclasses import dataclass, field
 
-from apps_kit import add, remove
+from ledger import Ledger, Sight
 from rig import need, within
 
-
-def adds_in(items):
-    return {(item, 1 << bit) for item, quantity in items.items() for bit in range(quantity.bit_length()) if quantity >> bit & 1}
+STEPS_OF_TABS = {"queue": 9, "look": 5, "kill": 1, "tab_prepares": 3, "tab_calls": 1, "tab_reads": 0.3}
+OTHER_STEPS = {"prepare": 4, "send": 3, "send_itself": 1, "device_looks": 2, "call": 2, "handler_looks": 2, "hand_over": 1, "replay": 1, "check_out": 0.5}
 
 
 @dataclass
 class User:
     app: object
-    knows: set = field(default_factory=set)
-    """The adds that its next removal must take: those that it was shown or has made."""
-    session_knows: set = field(default_factory=set)
-    """Of a tab: those that a removal must take which it prepares through its session."""
-    saw_go: set = field(default_factory=set)
+    session: Sight = field(default_factory=Sight)
+    outbox: Sight = field(default_factory=Sight)
 
 
 @dataclass
@@ -29,124 +22,235 @@ class Store:
     folder: str
     tabs: list = field(default_factory=list)
     queued: set = field(default_factory=set)
-    removed: set = field(default_factory=set)
-    """Items. Under a queued removal, a view only estimates what that will leave."""
+
+
+@dataclass
+class Edit:
+    parts: list = field(default_factory=list)
+    made: set = field(default_factory=set)
+    takes: set = field(default_factory=set)
+
+    def has_counted_for(self, sight):
+        sight.needs |= self.made
+        sight.saw_go |= self.takes
+
+
+def parts_of(choices):
+    def amount(op, mark):
+        return {} if op == "remove" else {"by": -mark.amount} if op == "change" else {"quantity": mark.amount}
+    return [{"op": op, "item": item, **amount(op, mark)} for item, op, mark in choices]
 
 
 class Household:
-    """`open_app` starts a process. In a secured cluster, that has a method `log_in`, without which its credential expires."""
+    """`open_app` starts a process, which has a method `open_anew` for a new client and session.
+
+    In a secured cluster it also has `log_in`, without which its credential expires.
+    """
 
     def __init__(self, name, seed, folder, open_app):
         self.name, self.random, self.open_app = name, random.Random(seed), open_app
-        self.added, self.taken, self.unsent, self.sent, self.steps = set(), set(), [], [], []
+        self.ledger, self.steps = Ledger(self.check), []
+        self.prepared, self.unsent, self.sent, self.stored_calls = {}, [], [], []
+        self.adds = self.round = 0
         self.stores = [Store(tempfile.mkdtemp(dir=folder)) for _ in range(2)]
         for store in self.stores:
             store.tabs = [self.open_tab(store) for _ in range(2)]
-        self.device, self.worker = User(open_app(name, credential_lasts_s=2)), open_app(name)
+        self.device, self.handler, self.worker = User(open_app(name, credential_lasts_s=2)), User(open_app(name)), open_app(name)
 
     def check(self, holds, why):
         need(holds, f"{self.name}: {why}, after {self.steps}")
 
+    def note(self, *words):
+        self.steps[-1] += "".join(f" {word}" for word in words)
+
+    def step(self):
+        weights = STEPS_OF_TABS | OTHER_STEPS
+        kind = self.random.choices(list(weights), list(weights.values()))[0]
+        if kind in STEPS_OF_TABS:
+            store, number = self.random.choice(self.stores), self.random.randrange(2)
+            self.steps.append(f"{self.stores.index(store)}.{number} {kind}")
+            getattr(self, kind)(store, store.tabs[number])
+        else:
+            self.steps.append(kind)
+            getattr(self, kind)()
+
+    def choose(self, sight):
+        """An add, an edit that takes something, or both in a batch, as for a rename."""
+        choices = []
+        if sight.items() and self.random.random() < 0.6:
+            item, op = self.random.choice(sight.items()[-3:]), self.random.choice(["remove", "remove", "set", "change"])
+            mark = op != "remove" and self.ledger.new_mark(item, op)
+            choices.append((item, op if mark else "remove", mark))
+        while not choices or (len(choices) == 1 and choices[0][1] != "add" and self.random.random() < 0.5):
+            self.adds += 1
+            item = f"item-{self.adds // 4 + self.random.randrange(2):02}"
+            if (mark := self.ledger.new_mark(item, "add")) and (item, "set") not in [it[:2] for it in choices]:
+                choices.append((item, "add", mark))
+        return choices
+
+    def make(self, sight, choices):
+        edit = Edit(parts_of(choices), {mark for _, _, mark in choices if mark})
+        for choice in choices:
+            edit.takes |= self.ledger.edit(sight, *choice)
+        self.note([tuple(part.values()) for part in edit.parts])
+        return edit
+
+    def settle(self, app, op, *args, **options):
+        """Makes a call until it is answered."""
+        last = {}
+
+        def is_answered():
+            last.clear()
+            last.update(app.call(op, *args, **options))
+            if "unknown" in last:
+                options["id"] = last["unknown"]
+            return "answer" in last
+
+        self.check(within(90, is_answered), f"a {op} is never answered: {last}")
+        return last["answer"]
+
     def open_tab(self, store):
         tab = User(self.open_app(self.name))
         tab.app.must("outbox", store.folder)
+        self.steps = self.steps or ["open"]
         self.look(store, tab)
         return tab
 
-    def step(self):
-        store = self.random.choice(self.stores)
-        tab = store.tabs[number := self.random.randrange(2)]
-        kind = self.random.choices(["queue", "look", "kill", "prepare", "read", "send", "send itself", "tab prepares", "claim"], [8, 5, 1, 4, 1, 3, 1, 3, 1])[0]
-        self.steps.append(f"{self.stores.index(store)}.{number} {kind}" if kind in ("queue", "look", "kill", "tab prepares") else kind)
-        match kind:
-            case "queue":
-                if self.random.random() < .7:
-                    self.look(store, tab)
-                before = set(self.added)
-                tab.app.must("queue", parts := self.edit(tab, store.removed))
-                if [part["op"] for part in parts] == ["remove"] and self.random.random() < .5:
-                    # A double click.
-                    tab.app.must("queue", parts)
-                store.queued |= self.added - before
-                tab.session_knows |= self.added - before
-            case "tab prepares":
-                self.prepare_in(store, tab)
-            case "look":
-                self.look(store, tab)
-            case "kill":
-                tab.app.close()
-                store.tabs[number] = self.open_tab(store)
-            case "prepare":
-                self.unsent.append(self.device.app.must("prepare", self.edit(self.device, set()), writer="device"))
-            case "read" | "claim":
-                if self.device.app.log_in:
-                    self.device.app.log_in()
-                if shown := self.device.app.call(kind, *["jam", "device"] * (kind == "claim")).get("answer"):
-                    self.device.knows |= adds_in(shown["list"]["items"])
-            case "send" if self.unsent:
-                self.send(self.random.choice(self.unsent + self.sent[-2:]))
-            case "send itself" if self.unsent:
-                self.device.app.call("send", self.unsent[-1])
+    def kill(self, store, tab):
+        tab.app.close()
+        store.tabs[store.tabs.index(tab)] = self.open_tab(store)
 
-    def prepare_in(self, store, tab):
-        """Without another look. What it has queued is the session's only after a flush."""
-        shown = sorted({item for item, _ in tab.session_knows - self.taken} - store.removed)
-        if shown and "answer" in tab.app.call("flush", seconds=1):
-            self.unsent.append(tab.app.must("prepare", remove(shown[-1]), writer="tab"))
-            self.taken |= {it for it in tab.session_knows if it[0] == shown[-1]}
-            self.steps[-1] += f" remove {shown[-1]}"
-
-    def edit(self, user, removed):
-        """An add, a removal, or both in a batch, as for a rename."""
-        shown = sorted({item for item, _ in user.knows - self.taken} - removed)
-        parts = []
-        if shown and self.random.random() < .5:
-            parts.append(remove(item := self.random.choice(shown[-3:])))
-            removed.add(item)
-            self.taken |= {it for it in user.knows if it[0] == item}
-        if not parts or self.random.random() < .6:
-            item = f"item-{len(self.added) // 4 + self.random.randrange(2):02}"
-            parts.append(add(item, 4 ** sum(it[0] == item for it in self.added)))
-            user.knows.add(new := (item, parts[-1]["quantity"]))
-            self.added.add(new)
-        self.steps[-1] += f" {[tuple(part.values()) for part in parts]}"
-        return parts
-
-    def look(self, store, tab):
+    def look(self, _, tab):
         view = tab.app.must("view")
-        shown, known = ({it for it in adds if it[0] not in store.removed} for adds in (adds_in(view["list"]["items"]), tab.knows))
+        self.note(list(view["list"]["items"].items())[-4:])
         self.check(not view["failed"], f"queued edits have failed: {view['failed']}")
-        self.check(shown <= self.added, f"a view shows {shown - self.added}, which nobody has added")
-        self.check(known - shown <= self.taken, f"a view has lost {known - shown - self.taken}, which nobody has removed")
-        self.check(not shown & tab.saw_go, f"{shown & tab.saw_go} has come back into a view")
-        tab.knows, tab.saw_go = shown, tab.saw_go | known - shown
-        tab.session_knows |= shown
+        tab.outbox.knows = self.ledger.show("a view", tab.outbox, view["list"]["items"])
+        tab.session.knows |= tab.outbox.knows
+        tab.session.may_know |= tab.outbox.may_know
 
-    def send(self, text):
+    def queue(self, store, tab):
+        if self.random.random() < 0.6:
+            self.look(store, tab)
+        edit = self.make(tab.outbox, self.choose(tab.outbox))
+        is_double_click = not edit.made and self.random.random() < 0.5
+        for _ in range(1 + is_double_click):
+            tab.app.must("queue", edit.parts)
+        edit.has_counted_for(tab.outbox)
+        store.queued |= edit.made
+        tab.session.knows |= edit.made
+
+    def tab_prepares(self, _, tab):
+        """Without another look."""
+        has_flushed = self.random.random() < 0.7 and "answer" in tab.app.call("flush", seconds=1)
+        report = self.prepare_in(tab, "tab")
+        self.check("answer" in report or (report.get("refused") == "behind" and not has_flushed), f"`prepare` gave {report}")
+
+    def tab_calls(self, _, tab):
+        edit = self.make(tab.session, self.choose(tab.session))
+        self.settle(tab.app, "batch", edit.parts, id=tab.app.must("new_id"), only_seen=True)
+        edit.has_counted_for(tab.session)
+
+    def tab_reads(self, store, tab):
+        self.read_or_claim(tab)
+        self.look(store, tab)
+
+    def prepare_in(self, user, writer):
+        choices = self.choose(user.session)
+        report = user.app.call("prepare", parts_of(choices), writer=writer)
+        if text := report.get("answer"):
+            self.prepared[text] = self.make(user.session, choices)
+            self.unsent.append(text)
+        return report
+
+    def prepare(self):
+        report = self.prepare_in(self.device, "device")
+        self.check("answer" in report, f"`prepare` gave {report}")
+
+    def send(self):
+        if self.unsent:
+            self.send_by_worker(self.random.choice(self.unsent + self.sent[-2:]))
+
+    def send_by_worker(self, text):
         if "answer" in self.worker.call("send", text) and text in self.unsent:
+            self.note(self.prepared[text].parts)
             self.unsent.remove(text)
             self.sent.append(text)
 
+    def send_itself(self):
+        """The text may be a tab's."""
+        for text in self.unsent[-1:]:
+            self.note(self.prepared[text].parts, list(self.device.app.call("send", text))[:1])
+            self.device.session.may_know |= self.prepared[text].made
+
+    def device_looks(self):
+        if self.device.app.log_in:
+            self.device.app.log_in()
+        self.read_or_claim(self.device)
+
+    def handler_looks(self):
+        self.read_or_claim(self.handler)
+
+    def read_or_claim(self, user):
+        kind, item = self.random.choice(["read", "read", "claim", "brief"]), f"item-{self.adds // 4:02}"
+        if kind == "read":
+            answer = user.app.call("read").get("answer")
+        else:
+            answer = user.app.call("claim", item, "ann", brief=kind == "brief", for_s=1).get("answer")
+        if answer and kind != "brief":
+            self.note(kind, list(answer["list"]["items"].items())[-4:])
+            user.session.knows |= self.ledger.show(f"a {kind}", user.session, answer["list"]["items"])
+        elif answer and answer["outcome"]["verdict"] == "won":
+            self.note(kind, told := {item: answer["outcome"]["quantity"]})
+            user.session.knows |= self.ledger.show("a brief claim", user.session, told, only=item)
+
+    def call(self):
+        """The handler stores each call's id and token first. It may crash before it learns the result."""
+        app, edit = self.handler.app, self.make(self.handler.session, self.choose(self.handler.session))
+        id, token = app.must("new_id"), app.must("token")
+        self.stored_calls.append((edit.parts, id, token))
+        if self.random.random() < 0.4:
+            first = app.call("batch", edit.parts, id=id, only_seen=True)
+            self.note("crash", list(first)[:1])
+            app.open_anew(self.random.choice([token, first.get("token", token)]))
+        self.settle(app, "batch", edit.parts, id=id, only_seen=True)
+        edit.has_counted_for(self.handler.session)
+
+    def hand_over(self):
+        self.handler.app.open_anew(self.handler.app.must("token"))
+
+    def replay(self):
+        """A call that has counted must change nothing, however it ends."""
+        if self.stored_calls:
+            parts, id, token = self.random.choice(self.stored_calls[-3:])
+            self.worker.open_anew(token, session=2)
+            if self.random.random() < 0.5:
+                self.note("read", list(self.worker.call("read", session=2))[:1])
+            self.note(parts, list(self.worker.call("batch", parts, session=2, id=id, only_seen=True))[:1])
+
+    def check_out(self):
+        answer = self.settle(self.handler.app, "checkout", "ann", self.round, brief=True)
+        self.check(answer["outcome"]["verdict"] == "won", f"the only checkout of its round has lost: {answer}")
+        self.note(receipt := answer["outcome"]["receipt"]["items"])
+        self.ledger.buy(self.handler.session, receipt)
+        self.round += 1
+
     def sends_the_rest(self):
         for text in list(self.unsent):
-            self.send(text)
+            self.send_by_worker(text)
         return not self.unsent
 
     def finish(self):
         """For when all faults are over."""
+        self.steps.append("finish")
         for store in self.stores:
             store.tabs.pop().app.close()
             app = store.tabs[0].app
             app.must("flush", seconds=90)
-            shown = within(30, lambda app=app: app.call("read").get("answer"))
-            self.check(shown, "no read is answered")
-            missing = store.queued - self.taken - adds_in(shown["list"]["items"])
-            self.check(not missing, f"after a flush the session does not show the queued {missing}")
+            self.ledger.show("a read after a flush", Sight(needs=set(store.queued)), self.settle(app, "read")["list"]["items"])
         self.check(within(60, self.sends_the_rest), "prepared edits are never answered")
-        due = self.added - self.taken
         for store in self.stores:
             tab = store.tabs[0]
-            within(30, lambda tab=tab: adds_in(tab.app.viewed()) == due)
-            shown = adds_in(tab.app.viewed())
-            self.check(shown == due, f"in the end a view lacks {due - shown or 'nothing'}, and has {shown - due or 'nothing'} too many")
+            within(30, lambda tab=tab: not any(self.ledger.faults_of_last(tab.app.viewed())))
+            lacking, extra = self.ledger.faults_of_last(last := tab.app.viewed())
+            self.check(not (lacking or extra), f"in the end a view lacks {lacking or 'nothing'}, and has {extra or 'nothing'} too many: {last}")
             self.look(store, tab)
