@@ -21,16 +21,10 @@ The first four lists are from before [the present lattice and claims](README.md#
 
 ## Clients
 
-- Rust's `Pipeline` and `Client::call` have no session, so a late decrease under a given id leaves without `only_seen` unless the caller sets it.
-- The console dates its ids by the node that answered last, so one wrong clock could get its claims refused.
-- The console can say "Refused" for a browser's second copy while the first takes effect.
 - A fork, or a session that is opened with another's token, forgets that it has replayed a call.
-- A late plain `remove` can get `token_too_old` though it has just read the list.
-- TypeScript rounds a counter above 2^53.
-- Rust stamps a copy when it leaves, but judges its age when it is queued. A client that is paused in between could send it late.
-- A node that is paused while a decrease waits for its list may take it [after the library's 3 s](bug-late-first-copy-of-a-decrease.md).
-- Over HTTP, an `unknown` for an answer that there was no room to send names no id.
-- A `trellis checkout` that ends in doubt does not name the round that its repeat needs.
+- Over HTTP, an `unknown` names no id if a step's long answer doubles as JSON and its household has no room left (`to_json` in `node/src/http/lists.rs`). That matters only to a caller who left the id to the node, which no library does.
+- **Seen:** with 1,000 lists in Python's or TypeScript's `client.watch` on busy cores, a session that edits five times a second was shown nothing for 5 to 20 s. That was before [a like fault](bug-busy-sessions-starved-a-watch-of-many.md) was fixed.
+- Without `--json`, `trellis lists` prints a line break and a backslash with an `n` alike.
 - After a session has settled another's edit, many concurrent reads could make a repeat's token too long for a request.
 
 ## Disks and operating

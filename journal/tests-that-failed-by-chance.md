@@ -55,3 +55,7 @@ Four cases were then repeated with a random delay in every sync, on four busy co
 | `disks-12` | 800 ms | 1 of 6 with "no loss is reported" | Probably a checkpoint that came a second after a claim, at a node that had not taken it. The case now waits for the claim. Another run failed since every claim took over 5 s | 0 of 8, at 700 ms |
 | `operators-17` | 150 ms | 1 of 8 | The backup named east too, as above. How east came by an undecided entry was not traced | |
 | `operators-09` | None | 0 of 12 | Not shown. Its earlier failures lost all links at once, which a stall of the one proxy would do. A case that fails now says how long that has stalled | |
+
+## `clients-07` on a starved machine
+
+It ended in a `KeyError`. Six copies on one core repeated that five times. Each time the case's own ordered read, which learns the true holder, had got `unknown`, as starved nodes are known to answer. It now asks until it is answered, and checks the same.

@@ -15,6 +15,9 @@ class User:
     app: object
     session: Sight = field(default_factory=Sight)
     outbox: Sight = field(default_factory=Sight)
+    has_edited: bool = False
+    called: set = field(default_factory=set)
+    """Of a tab: what it has made through its session."""
 
 
 @dataclass
@@ -124,13 +127,15 @@ class Household:
         view = tab.app.must("view")
         self.note(list(view["list"]["items"].items())[-4:])
         self.check(not view["failed"], f"queued edits have failed: {view['failed']}")
-        tab.outbox.knows = self.ledger.show("a view", tab.outbox, view["list"]["items"])
+        tab.outbox.knows = self.ledger.show("a view", tab.outbox, view["list"]["items"]) | tab.called
         tab.session.knows |= tab.outbox.knows
         tab.session.may_know |= tab.outbox.may_know
 
     def queue(self, store, tab):
         if self.random.random() < 0.6:
             self.look(store, tab)
+        if tab.has_edited:
+            tab.outbox.may_know |= tab.session.knows | tab.session.may_know
         edit = self.make(tab.outbox, self.choose(tab.outbox))
         is_double_click = not edit.made and self.random.random() < 0.5
         for _ in range(1 + is_double_click):
@@ -149,13 +154,16 @@ class Household:
         edit = self.make(tab.session, self.choose(tab.session))
         self.settle(tab.app, "batch", edit.parts, id=tab.app.must("new_id"), only_seen=True)
         edit.has_counted_for(tab.session)
+        tab.has_edited = True
+        tab.called |= edit.made
+        tab.outbox.knows |= edit.made
 
     def tab_reads(self, store, tab):
         self.read_or_claim(tab)
         self.look(store, tab)
 
     def prepare_in(self, user, writer):
-        choices = self.choose(user.session)
+        choices, user.has_edited = self.choose(user.session), True
         report = user.app.call("prepare", parts_of(choices), writer=writer)
         if text := report.get("answer"):
             self.prepared[text] = self.make(user.session, choices)

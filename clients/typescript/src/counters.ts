@@ -50,15 +50,26 @@ export class Counter extends Subject {
   // when a stale answer will not do. No journal entry covers it.
   async read({ ordered = false } = {}): Promise<CounterShown> {
     const answer = await this.show<Partial<CounterShown> & Pick<CounterShown, "counter">>(ordered);
-    return { counter: answer.counter, unheard: answer.unheard ?? [], unverified: answer.unverified ?? false };
+    return { counter: exact(answer.counter), unheard: answer.unheard ?? [], unverified: answer.unverified ?? false };
   }
 
   outcome(id: string): Promise<CounterOutcome> {
-    return this.lookUp<CounterOutcome>(id);
+    return this.lookUp<CounterOutcome>(id).then(exact);
   }
 
   async #order(verb: string, fields: object, { id, sync }: OrderOptions): Promise<CounterDecided> {
     const answer = await this.decide<CounterDecided>(verb, { ...fields, sync }, id);
-    return { id: answer.id, outcome: answer.outcome, unheard: answer.unheard };
+    return { id: answer.id, outcome: exact(answer.outcome), unheard: answer.unheard };
   }
+}
+
+/** An amount beyond 2^53 has been rounded, so reading it throws. The call has had its effect, and the rest of its answer holds. */
+function exact<T extends object>(told: T): T {
+  for (const [name, amount] of Object.entries(told)) {
+    const get = () => {
+      throw new RangeError(`\`${name}\` is about ${amount}, which a number cannot hold exactly; ask for it with the command or another library`);
+    };
+    if (typeof amount === "number" && !Number.isSafeInteger(amount)) Object.defineProperty(told, name, { get });
+  }
+  return told;
 }

@@ -75,8 +75,14 @@ export class Handover {
       this.past.noteList(view.token);
     }
     this.#viewed = view;
+    this.past.unshown.noteView(view.token);
     for (const entry of view.entries) this.noteEntry(entry, view);
     this.noteState(state);
+  }
+
+  /** What the session has seen, if it has made edits that the view may lack. */
+  sightBeyond(view: Queue): string {
+    return this.past.unshown.noteView(view.token) ? sightOf(this.past.token) : "";
   }
 
   noteEntry(entry: Entry, holder: Queue): void {

@@ -74,7 +74,8 @@ export class Outbox {
     try {
       const [fields, viewed] = [spelledOut(oneOrBatch(edit)), this.#seen.lastView(this.#carrier.past.listsGiven) ?? this.#state];
       checkShape(fields);
-      return (await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed)), viewed)).queued;
+      const sight = this.#handover.sightBeyond(viewed);
+      return (await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight), viewed)).queued;
     } catch (error) {
       throw error instanceof Failed ? new Refused(error.code as RefusalCode, error.message) : error;
     }

@@ -12,6 +12,7 @@ import { editOf, needsNothing, needsOf, seesNothing, whole } from "./parts.js";
 import { Replays } from "./replays.js";
 import type { EditCall } from "./retry.js";
 import type { Entry } from "./unanswered.js";
+import { Unshown } from "./unshown.js";
 
 export const NOTHING_SENT = 0;
 /**
@@ -39,6 +40,7 @@ export class Past {
   /** The ids of an outbox's edits that the caller has queued or been shown. The session sees no others that it sends. */
   readonly knownQueued = new Set<string>();
   readonly backlog = new Backlog();
+  readonly unshown = new Unshown();
   /** It has dropped tokens, as for its outbox's watch, and no call has failed for that. */
   hasUntoldLoss = false;
   replays: Replays;

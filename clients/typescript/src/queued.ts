@@ -6,6 +6,7 @@
 import { randomHex, unixMsOf, type Clock } from "./clock.js";
 import { NO_CLUSTER, type KnownCluster } from "./discovery.js";
 import { Failed, type Code } from "./errors.js";
+import { joined } from "./parts.js";
 import { MAX_AFTER, isAbout, itemsOf, limitedToSeen, partsOf, takes, type Change, type Part, type Sealed } from "./sealed.js";
 import { inOrder, toList, type JsonList, type List } from "./shapes.js";
 
@@ -30,6 +31,8 @@ export interface Entry {
   unseen?: number[];
   /** What those add to the items that it replaces. */
   spared?: [item: string, quantity: number][];
+  /** Tokens by which it has seen the edits that its session has made besides. */
+  sight?: string;
   /** Others have changed what it takes since its view. A list does not say which edits make up a quantity, so only a node can tell its result. */
   isUnclear?: boolean;
 }
@@ -130,11 +133,12 @@ export class Queue {
     return Object.assign(new Queue(), this, { entries });
   }
 
-  /** `seen` is the state that the caller was last shown. It alone says what the edit takes away. */
-  push(edit: Change, seen: Queue): void {
+  /** `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away. */
+  push(edit: Change, seen: Queue, sight: string): void {
     if (this.entries.length >= MAX_ENTRIES) throw new Failed("too_large", `the outbox holds ${MAX_ENTRIES} edits; wait until it has sent them`);
     if (this.failed.length >= MAX_FAILURES) throw new Failed("too_large", `the outbox holds ${MAX_FAILURES} failed edits; dismiss them`);
     const entry: Entry = { number: this.queued + 1, edit, token: this.token, after: [], cluster: this.cluster, id: "", isAnswered: false };
+    if (sight && takes(edit) !== "nothing") entry.sight = sight;
     const isAsSeen = () => about(edit, this.limited).length === 0 && looksAlike(look(seen.expected(), edit), look(this.expected(), edit));
     if (takes(edit) !== "nothing" && !isAsSeen()) this.#bind(entry, seen);
     this.left = entry.isUnclear || this.unclear.length > 0 ? this.#toLeave(seen.withoutUnclear()) : "";
@@ -178,7 +182,7 @@ export class Queue {
 
   sealed(list: string, entry: Entry): Sealed {
     const after = [...entry.after, ...this.before(entry).map(({ id }) => id)].slice(-MAX_AFTER);
-    return limitedToSeen({ list, ...entry.edit, id: entry.id, token: entry.token, after, writer: this.writer, cluster: entry.cluster.id });
+    return limitedToSeen({ list, ...entry.edit, id: entry.id, token: joined([entry.token, entry.sight ?? ""]), after, writer: this.writer, cluster: entry.cluster.id });
   }
 
   noteAnswer(id: string, token: string, session: string): void {

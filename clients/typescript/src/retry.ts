@@ -45,6 +45,8 @@ const ATTEMPTS_WHEN_OVERLOADED = 3;
 const UNSEEN_STAY_MS = 1000;
 /** An attempt that the deadline cuts short would turn a refusal into a doubt. */
 const LAST_ATTEMPT_MS = 1000;
+/** A poll may outlive several credentials. One that is refused sooner than this was never good. */
+const RENEWAL_MS = 1000;
 export const FIRST_PAUSE_MS = 50;
 export const LONGEST_PAUSE_MS = 1000;
 
@@ -217,7 +219,7 @@ export class Attempts {
   readonly #tried = new Set<Node>();
   #count = 0;
   #credential = "";
-  #hasRenewed = false;
+  #renewedAt = -Infinity;
   #hasStayed = false;
   #missesReplica = false;
   #redrawnAt?: Node;
@@ -257,9 +259,9 @@ export class Attempts {
     const doubtsClock = this.#doubtsClock(code);
     if (performance.now() >= call.until) throw failure;
     if (this.#followAdvice(failure)) return;
-    if (code === "unauthenticated" && this.cluster.credentials.canRenew && !this.#hasRenewed) {
-      this.#hasRenewed = true;
+    if (code === "unauthenticated" && this.cluster.credentials.canRenew && performance.now() > this.#renewedAt + RENEWAL_MS) {
       await this.cluster.credentials.renew(this.#credential, call.until);
+      this.#renewedAt = call.waitsUntil ? performance.now() : Infinity;
     } else if (doubtsClock && !this.#redrawnAt && this.#renewId()) {
       this.#beginAgain();
     } else if (doubtsClock && untried.length > 0) {

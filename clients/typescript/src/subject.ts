@@ -186,6 +186,8 @@ export abstract class Subject {
     } catch (failure) {
       if (!isQueued) this.#past.noteTold(failure);
       throw call.error(failure);
+    } finally {
+      if (kind === "edit" && !isQueued) this.#past.unshown.made += 1;
     }
   }
 

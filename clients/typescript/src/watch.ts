@@ -82,6 +82,7 @@ export class Watch<E extends Event> {
     if (covers === undefined) return false;
     [this.#covers, this.#lastToken, this.#lastShown] = [covers, event.token, shown];
     this.#giveUpAt = this.#overtakenSince = Infinity;
+    if (this.#isOfOutbox) this.past.unshown.noteWatched(event.token);
     return true;
   }
 

@@ -171,6 +171,10 @@ impl Client {
         self.inspect(move |pipeline| pipeline.locate(&list, &route, &avoid)).await?.map_err(Error::Refused)
     }
 
+    pub(crate) async fn is_down(&self, link: usize) -> bool {
+        self.inspect(move |pipeline| pipeline.is_down(link)).await.unwrap_or(true)
+    }
+
     /// If the client is too busy to hear this, the watch that says it will say it again.
     pub(crate) fn renew_credential(&self, link: usize) {
         let _ = self.commands.try_send(Command::Inspect(Box::new(move |it| it.renew_credential(link))));

@@ -46,6 +46,7 @@ mod session;
 mod surveys;
 mod terms;
 mod tokens;
+mod unshown;
 mod watch;
 mod watches;
 

@@ -12,6 +12,7 @@ use crate::edit::log::{Entry, Log};
 use crate::edit::order::{Order, Turn};
 use crate::edit::replays::Replays;
 use crate::parts::{edit_of, needs_nothing, needs_of, sees_nothing};
+use crate::unshown::Unshown;
 use crate::{CallExt, Error, Sent, Tokens};
 
 /// Every concurrent answer leaves a token, and every later request would carry them all: after a stall, the square
@@ -39,6 +40,7 @@ struct State {
     /// It has dropped tokens, as for its outbox's watch, and no call has failed for that.
     has_untold_loss: bool,
     backlog: Backlog,
+    unshown: Unshown,
     lists_given: u64,
     order: Order,
     replays: Replays,
@@ -148,6 +150,10 @@ impl Past {
         state.has_untold_loss = false;
         log.clear();
         log.times_forgotten += 1;
+    }
+
+    pub fn unshown<T>(&self, with: impl FnOnce(&mut Unshown) -> T) -> T {
+        with(&mut self.state().unshown)
     }
 
     pub fn backlog<T>(&self, with: impl FnOnce(&mut Backlog) -> T) -> T {

@@ -230,6 +230,9 @@ impl Session {
             Err(error) if given_id.is_empty() => Err(error),
             Err(error) => Err(error.under_given_id(given_id)),
         };
+        if let Ok(Answer::Edited(_)) = result {
+            self.past.unshown(|it| it.made += 1);
+        }
         result.inspect_err(|error| self.past.note_told(error.last()))
     }
 

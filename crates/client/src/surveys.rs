@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use tonic::{Response, Status};
 use trellis_api::{ErrorCode, Feed, FeedRequest, Names, NamesRequest};
 
 use crate::dial::Channel;
-use crate::link::lists_client;
+use crate::link::{Connection, lists_client};
 use crate::{Client, Error, Route, retry};
 
 /// A node answers within five seconds of the end of a wait, and a page of the feed takes two more at most.
@@ -46,6 +46,19 @@ impl Client {
         self.ask_any_node(route, &request.part, wait, ask).await
     }
 
+    /// Ends once a node has fallen silent, and there is another to ask.
+    async fn until_deserted(&self, Connection { link, .. }: Connection, route: &Route, near: &str) {
+        loop {
+            sleep(PAUSE).await;
+            if self.is_down(link).await
+                && let Ok(Some((other, _))) = self.locate(&near.into(), route, vec![link]).await
+                && other.link != link
+            {
+                return;
+            }
+        }
+    }
+
     /// It begins where a list of the name `near` would be served.
     async fn ask_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
@@ -58,8 +71,12 @@ impl Client {
         let mut error = trellis_api::Error::new(ErrorCode::NoReplica, "no node is in reach; try again later");
         loop {
             if let Some((connection, channel)) = self.locate(&near.into(), route, failed.clone()).await? {
-                let answer = timeout(wait + ANSWER_TIMEOUT, ask(channel)).await;
-                match answer.unwrap_or_else(|_| Err(Status::unavailable("the node did not answer"))) {
+                let answer = tokio::select! {
+                    answer = ask(channel) => Some(answer),
+                    () = sleep_until(deadline.min(Instant::now() + wait + ANSWER_TIMEOUT)) => None,
+                    () = self.until_deserted(connection, route, near) => None,
+                };
+                match answer.unwrap_or_else(|| Err(Status::unavailable("the node did not answer"))) {
                     Ok(page) => return Ok(page.into_inner()),
                     Err(status) => error = status.into(),
                 }
@@ -73,7 +90,7 @@ impl Client {
                 failed.clear();
             }
             if Instant::now() + PAUSE >= deadline {
-                return Err(Error::Refused(error));
+                return Err(Error::without_effect(error));
             }
             sleep(PAUSE).await;
         }

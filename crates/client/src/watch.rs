@@ -155,8 +155,7 @@ impl Watch {
             let (since, refusal) = self.unserved.take().unwrap_or((began, None));
             let refusal = if is_of_a_node { Some(error.clone()) } else { refusal };
             let client = &self.session.client;
-            let may_pass = error.code() == ErrorCode::Unauthenticated && client.renews_credential;
-            let is_final = retry::is_final(error.code()) && !may_pass;
+            let is_final = self.is_final(&error);
             if is_final || self.last_shown.is_none() && since.elapsed() > client.deadline {
                 self.turn = None;
                 if !self.is_of_outbox {
@@ -170,6 +169,12 @@ impl Watch {
                 tokio::time::sleep(RECHECK).await;
             }
         }
+    }
+
+    /// The source of credentials may be out of reach for the same reason as the nodes.
+    pub(crate) fn is_final(&self, error: &Error) -> bool {
+        let may_pass = error.code() == ErrorCode::Unauthenticated && self.session.client.renews_credential;
+        retry::is_final(error.code()) && !may_pass
     }
 
     async fn step(&mut self) -> Result<Option<Shown>, Error> {
@@ -276,6 +281,7 @@ impl Watch {
         };
         let is_news =
             self.last_shown.as_ref().is_none_or(|last| (&last.0, last.1) != (&shown.list, shown.unverified));
+        let made = past.unshown(|it| it.made);
         let Some(covers) =
             past.watched(open.covers, &open.last_token, &shown.token, is_news, !self.is_of_outbox)
         else {
@@ -283,7 +289,9 @@ impl Watch {
         };
         (open.covers, open.last_token, open.overtaken_at) = (covers, shown.token.clone(), None);
         self.overtaken_since = None;
-        if is_news && !self.is_of_outbox {
+        if self.is_of_outbox {
+            past.unshown(|it| it.note_watched(&shown.token, made));
+        } else if is_news {
             past.note_list_given();
         }
         Ok((is_news || self.is_of_outbox).then(|| {

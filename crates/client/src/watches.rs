@@ -21,7 +21,7 @@ impl Watches {
             loop {
                 match watch.next().await {
                     Ok(shown) => return Some((Ok(shown), Some(watch))),
-                    Err(error) if error.is_final() => return Some((Err(error), None)),
+                    Err(error) if watch.is_final(&error) => return Some((Err(error), None)),
                     Err(_) => {}
                 }
             }

@@ -68,9 +68,14 @@ class Handover:
             self._past.see(sight_of(view.token), [sight_of(self._viewed.token), *covered])
             self._past.note_list(view.token)
         self._viewed = view
+        self._past.unshown.note_view(view.token)
         for entry in view.entries:
             self.note_entry(entry, view)
         self.note_state(state)
+
+    def sight_beyond(self, view: Queue) -> str:
+        """What the session has seen, if it has made edits that the view may lack."""
+        return sight_of(self._past.token()) if self._past.unshown.note_view(view.token) else ""
 
     def note_entry(self, entry: Entry, state: Queue) -> None:
         if entry.number not in self._known:

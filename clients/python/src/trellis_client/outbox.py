@@ -93,9 +93,10 @@ class AsyncOutbox:
     async def queue(self, edit: Json | Iterable[Json]) -> int:
         """Stores an edit such as `{"op": "add", "item": "milk"}`, or a batch of them. Gives its number."""
         viewed = self._seen.last_view(self._carrier.past.lists_given) or self._state
+        sight = self._handover.sight_beyond(viewed)
         try:
             check_shape(fields := spelled_out(one_or_batch(edit)))
-            return (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed)), viewed)).queued
+            return (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed), sight), viewed)).queued
         except Failed as failure:
             raise Refused(failure.code, failure.message) from None
 

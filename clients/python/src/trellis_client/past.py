@@ -19,6 +19,7 @@ from .replays import Replays
 from .retry import Call
 from .sealed import Edit
 from .tasks import spawn
+from .unshown import Unshown
 
 NOTHING_SENT = 0
 # Every concurrent answer leaves a token, and every later request would carry them all. Beyond this many, a node is
@@ -54,7 +55,7 @@ class Past:
         """The calls of edits that have not ended, by their places."""
         self.known_queued: set[str] = set()
         """The ids of an outbox's edits that the caller has queued or been shown. The session sees no others that it sends."""
-        self.backlog = Backlog()
+        self.backlog, self.unshown = Backlog(), Unshown()
         self.has_untold_loss = False
         """It has dropped tokens, as for its outbox's watch, and no call has failed for that."""
         self._joining: asyncio.Task[tuple[str, int]] | None = None

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field, replace
 from .clock import Clock, millis_of
 from .discovery import KnownCluster
 from .errors import Failed
+from .parts import joined
 from .sealed import MAX_AFTER, Edit, items_of, limited_to_seen, parts_of, takes
 from .wire import Json
 
@@ -22,7 +23,7 @@ MAX_ANSWERS = 16
 OWED_MILLIS = 30 * 86_400_000
 # Earlier releases may share the store, and refuse an unknown field anywhere but in `shown`. So newer fields go there.
 MORE = "outbox"
-MORE_OF_ENTRY = ("unseen", "spared", "is_unclear")
+MORE_OF_ENTRY = ("unseen", "spared", "is_unclear", "sight")
 
 Place = tuple[str, str | None]
 """An item, and one of its fields or else its quantity."""
@@ -44,6 +45,8 @@ class Entry:
     """The numbers of its item's earlier entries that its view did not show."""
     spared: dict[str, int] = field(default_factory=dict)
     """What those add to the items that it replaces."""
+    sight: str = ""
+    """Tokens by which it has seen the edits that its session has made besides."""
     is_unclear: bool = False
     """Others have changed what it takes since its view. A list does not say which edits make up a quantity, so only a node can tell its result."""
 
@@ -140,13 +143,13 @@ class Queue:
         now, then = ({id for _, id in it.done} | {entry.id for entry in it.entries if entry.is_answered} for it in (self, earlier))
         return now - then
 
-    def push(self, edit: Json, seen: "Queue") -> None:
-        """`seen` is the state that the caller was last shown. It alone says what the edit takes away."""
+    def push(self, edit: Json, seen: "Queue", sight: str) -> None:
+        """`seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away."""
         if len(self.entries) >= MAX_ENTRIES:
             raise Failed("too_large", f"the outbox holds {MAX_ENTRIES} edits; wait until it has sent them")
         if len(self.failed) >= MAX_FAILURES:
             raise Failed("too_large", f"the outbox holds {MAX_FAILURES} failed edits; dismiss them")
-        entry = Entry(self.queued + 1, edit, self.token, [], self.cluster)
+        entry = Entry(self.queued + 1, edit, self.token, [], self.cluster, sight=sight if takes(edit) != "nothing" else "")
         if takes(edit) != "nothing" and (_about(edit, self.limited()) or _look(seen.expected(), edit) != _look(self.expected(), edit)):
             self._bind(entry, seen)
         self.left = self._to_leave(seen.without_unclear()) if entry.is_unclear or self.unclear() else ""
@@ -186,7 +189,7 @@ class Queue:
 
     def sealed(self, name: str, entry: Entry) -> Edit:
         after = (entry.after + [earlier.id for earlier in self.before(entry)])[-MAX_AFTER:]
-        terms = {"id": entry.id, "token": entry.token, "after": after, "writer": self.writer, "cluster": entry.cluster.id}
+        terms = {"id": entry.id, "token": joined([entry.token, entry.sight]), "after": after, "writer": self.writer, "cluster": entry.cluster.id}
         return limited_to_seen({"list": name, **entry.edit, **terms})
 
     def note_answer(self, id: str, token: str, session: str) -> None:

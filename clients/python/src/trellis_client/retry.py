@@ -49,6 +49,8 @@ ATTEMPTS_WHEN_OVERLOADED = 3
 UNSEEN_STAY_SECONDS = 1.0
 # An attempt that the deadline cuts short would turn a refusal into a doubt.
 LAST_ATTEMPT_SECONDS = 1.0
+# A poll may outlive several credentials. One that is refused sooner than this was never good.
+RENEWAL_SECONDS = 1.0
 FIRST_PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
 
@@ -177,7 +179,7 @@ class Attempts:
     def __init__(self, cluster: Cluster, call: Call) -> None:
         self._nodes, self._clock, self._call = cluster.nodes, cluster.clock, call
         self._cluster, self._count = cluster, 0
-        self._credential, self._has_renewed = "", False
+        self._credential, self._renewed_at = "", -math.inf
         self._tried: set[Node] = set()
         self._has_stayed = self._misses_replica = False
         self._redrawn_at: Node | None = None
@@ -224,9 +226,9 @@ class Attempts:
             raise failure
         if self._follow_advice(failure):
             return
-        if code == "unauthenticated" and self._cluster.credentials.can_renew() and not self._has_renewed:
-            self._has_renewed = True
+        if code == "unauthenticated" and self._cluster.credentials.can_renew() and time.monotonic() > self._renewed_at + RENEWAL_SECONDS:
             await self._cluster.credentials.renew(self._credential, call.until)
+            self._renewed_at = time.monotonic() if call.waits_until else math.inf
         elif doubts_clock and not self._redrawn_at and self._renew_id():
             self._begin_again()
         elif doubts_clock and untried:

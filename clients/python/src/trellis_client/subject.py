@@ -135,6 +135,8 @@ class Subject:
             if not is_queued:
                 self._past.get().note_told(failure)
             raise call.error(failure) from failure.__cause__
+        finally:
+            self._past.get().unshown.made += kind == "edit" and not is_queued
 
     async def _ask(self, call: Call, request: Request, expected: str) -> Json:
         try:

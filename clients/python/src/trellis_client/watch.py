@@ -97,6 +97,8 @@ class Watch:
             return False
         self._covers, self._last_token, self._last_shown = covers, event["token"], shown
         self._overtaken_since = math.inf
+        if self._is_of_outbox:
+            self._past.unshown.note_watched(event["token"])
         return True
 
     def close(self) -> None:

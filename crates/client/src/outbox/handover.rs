@@ -95,8 +95,17 @@ impl Handover {
             past.drop_sights(&covered);
         }
         self.viewed = view.clone();
+        self.session.past.unshown(|it| it.note_view(token));
         view.entries.iter().for_each(|entry| self.note_entry(entry, view));
         self.note_state(queue);
+    }
+
+    /// What the session has seen, if it has made edits that the view may lack.
+    pub fn sight_beyond(&self, view: &Queue) -> String {
+        match self.session.past.unshown(|it| it.note_view(&view.shown.token)) {
+            true => sight_of(&self.session.past.token()),
+            false => String::new(),
+        }
     }
 
     pub fn note_entry(&mut self, entry: &Entry, queue: &Arc<Queue>) {

@@ -111,10 +111,11 @@ impl Outbox {
     pub async fn queue(&self, edits: impl IntoIterator<Item = BatchEdit>) -> io::Result<u64> {
         let viewed = lock(&self.shared.seen).last_view(self.shared.session.past.lists_given());
         let viewed = viewed.unwrap_or_else(|| self.shared.queue());
+        let sight = lock(&self.shared.seen).handover.sight_beyond(&viewed);
         let (edits, shared, queued_on) = (Vec::from_iter(edits), self.shared.clone(), Some(viewed.clone()));
         let push = move |queue: &mut Queue| {
             let seen = lock(&shared.seen).with_own(&viewed);
-            queue.push(&edits, &seen).map_err(|error| match error.code() {
+            queue.push(&edits, &seen, &sight).map_err(|error| match error.code() {
                 ErrorCode::TooLarge => io::Error::new(io::ErrorKind::QuotaExceeded, error),
                 _ => io::Error::new(io::ErrorKind::InvalidInput, error),
             })

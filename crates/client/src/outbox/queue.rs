@@ -14,6 +14,7 @@ use crate::call::{self, Takes};
 use crate::clock::{Clock, millis_of};
 use crate::discovery::KnownCluster;
 use crate::edit::unanswered::MAX_AFTER;
+use crate::parts::joined;
 
 pub(super) const MAX_ENTRIES: usize = MAX_AFTER;
 const MAX_FAILURES: usize = 1000;
@@ -50,6 +51,9 @@ pub(super) struct Entry {
     /// node can tell its result.
     #[prost(bool, tag = "11")]
     pub is_unclear: bool,
+    /// Tokens by which it has seen the edits that its session has made besides.
+    #[prost(string, tag = "12")]
+    sight: String,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -67,7 +71,8 @@ impl Entry {
     }
 
     fn to_call(&self, list: &str) -> BatchRequest {
-        let Self { edits, token, id, after, .. } = self.clone();
+        let Self { edits, token, id, after, sight, .. } = self.clone();
+        let token = joined([token, sight]);
         BatchRequest { list: list.into(), edits, id, token, after, ..Default::default() }
     }
 
@@ -218,8 +223,8 @@ impl Queue {
             .chain(self.entries.iter().map(|it| (it.number, &*it.id)))
     }
 
-    /// `seen` is the state that the caller was last shown. It alone says what the edit takes away.
-    pub fn push(&mut self, edits: &[BatchEdit], seen: &Queue) -> Result<(), trellis_api::Error> {
+    /// `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away.
+    pub fn push(&mut self, edits: &[BatchEdit], seen: &Queue, sight: &str) -> Result<(), trellis_api::Error> {
         if self.entries.len() >= MAX_ENTRIES {
             let why = format!("the outbox holds {MAX_ENTRIES} edits; wait until it has sent them");
             return Err(trellis_api::Error::new(ErrorCode::TooLarge, why));
@@ -230,9 +235,12 @@ impl Queue {
         }
         let (number, token, cluster) = (self.queued + 1, self.shown.token.clone(), self.cluster.clone());
         let mut entry = Entry { number, edits: edits.into(), token, cluster, ..Entry::default() };
-        let is_estimate = self.limited().any(|it| it.shares_an_item_with(edits));
+        if !entry.takes_nothing() {
+            entry.sight = sight.into();
+        }
+        let is_limited = self.limited().any(|it| it.shares_an_item_with(edits));
         if !entry.takes_nothing()
-            && (is_estimate || look(seen.expected(), edits) != look(self.expected(), edits))
+            && (is_limited || look(seen.expected(), edits) != look(self.expected(), edits))
         {
             self.bind(&mut entry, seen)?;
         }

@@ -209,6 +209,10 @@ impl<T> Pipeline<T> {
         }))
     }
 
+    pub(crate) fn is_down(&self, link: usize) -> bool {
+        matches!(self.router.links[link].state(), State::Down)
+    }
+
     /// The node at this link has refused the credential of its connection.
     pub(crate) fn renew_credential(&mut self, link: usize) {
         if !self.router.links[link].is_outdated {
