@@ -7,10 +7,9 @@ Status: fixed. No release had it. Found by a model testing the core.
 **Cause.** [The enclosed token](bug-retried-claim-showed-the-unseen.md) saw today's `agreed`, though the outcome told of its own step. It also saw all that the request's token needed.
 
 **Fix.** It is built from the answer alone, and then joined to the request's. An outcome does not record which edits it saw, so each host keeps that in memory for its last 8,192 brief steps.
-For an older one the token sees today's edits only if the quantities that it tells are still the agreed ones.
-Otherwise those edits are blurred, and a removal that depends on them is refused. The leader sends no such outcome to a coordinator that lags, which then gets the step from Raft.
+For an older one, today's edits of its items are blurred, and a removal that depends on them is refused. The leader sends no such outcome to a coordinator that lags, which then gets the step from Raft.
 To record a version vector with each outcome would be exact, but would double its size.
 
 **Test.** `tests/cases/quorum-01`, and `quorum-10` for the libraries.
 
-**Cost.** About 1 MiB for each worker. After a blurred repeat, a removal of the item gets `stale_token` or `token_too_old` until the session reads. Edits that left the quantity as it was count as seen.
+**Cost.** About 1 MiB for each worker. After a blurred repeat, a removal of the item gets `stale_token` or `token_too_old` until the session reads.

@@ -270,10 +270,6 @@ impl Object for AnyObject {
         dispatch!(self, object => object.step(operation, outcome), Self::Unknown(_) => Err(Malformed))
     }
 
-    fn is_up_to_date(&self, operation: &[u8], outcome: &[u8]) -> bool {
-        dispatch!(self, object => object.is_up_to_date(operation, outcome), Self::Unknown(_) => true)
-    }
-
     fn is_futile(&self, operation: &[u8]) -> bool {
         dispatch!(self, object => object.is_futile(operation), Self::Unknown(_) => false)
     }

@@ -32,9 +32,6 @@ pub(crate) trait Ordered: Clone + Default + Send + 'static {
     fn is_futile(_: &Items, _operation: &[u8]) -> bool {
         false
     }
-    fn is_up_to_date(_: &Items, _operation: &[u8], _outcome: &[u8]) -> bool {
-        true
-    }
 
     fn lacked_of(own: &Edited<Self>, other: &Edited<Self>, kinship: &Kinship) -> Lacked;
     /// Whether what the item shows can change the operation's outcome.
@@ -271,10 +268,6 @@ impl<T: Ordered> Object for Edited<T> {
 
     fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed> {
         self.ordered.step(&mut self.items, operation, outcome)
-    }
-
-    fn is_up_to_date(&self, operation: &[u8], outcome: &[u8]) -> bool {
-        T::is_up_to_date(&self.items, operation, outcome)
     }
 
     fn is_futile(&self, operation: &[u8]) -> bool {

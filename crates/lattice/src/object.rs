@@ -190,10 +190,6 @@ pub trait Object: Clone + Send + 'static {
     }
     /// Takes an ordered operation on `agreed`, and joins the result into `merged`.
     fn step(&mut self, operation: &[u8], outcome: &mut Vec<u8>) -> Result<(), Malformed>;
-    /// Whether a recorded outcome tells of its items what it would tell if its step were the last.
-    fn is_up_to_date(&self, _operation: &[u8], _outcome: &[u8]) -> bool {
-        true
-    }
 
     /// Gives the time of the next step, from which any deadline that it sets is counted.
     fn set_time(&mut self, _unix_micros: u64) {}

@@ -269,24 +269,6 @@ impl Ordered for Round {
             .is_ok_and(|it| it.claimed().any(|item| !items.has_agreed_increase(item.as_bytes())))
     }
 
-    fn is_up_to_date(items: &items::Items, operation: &[u8], outcome: &[u8]) -> bool {
-        let (Ok(operation), Ok(outcome)) = (Operation::decode(operation), Outcome::decode(outcome)) else {
-            return false;
-        };
-        let quantity = |item: &str| items.quantity(item.as_bytes(), Point::Agreed);
-        match (outcome.verdict, operation) {
-            (Verdict::Won, Operation::Claim { item, .. }) => outcome.quantity == Some(quantity(item)),
-            (Verdict::Won, Operation::ClaimAll { .. }) => {
-                outcome.quantities.into_iter().all(|(item, won)| won == quantity(item))
-            }
-            (Verdict::Won | Verdict::Erased, _) => !items.shows_any() && items.unagreed_edits() == 0,
-            (Verdict::Absent, _) => {
-                outcome.item.or(operation.claimed().next()).is_some_and(|item| quantity(item) == 0)
-            }
-            _ => true,
-        }
-    }
-
     fn lacked_of(own: &List, other: &List, kinship: &Kinship) -> Lacked {
         let (live, old) = (&own.ordered, &other.ordered);
         let is_claimed = |item: &[u8]| match old.claims.get(item) {

@@ -197,12 +197,10 @@ impl<O: Object> Visit<'_, O> {
         let view = self.view_of_ask(ask);
         let unheard = outcome.unheard;
         let agreed = self.slot.frontier(Point::Agreed);
-        let sight = ask.brief.then(|| self.cx.sights.of(&self.slot.key, &outcome)).flatten();
-        let is_blurred = |step: &&Bytes| {
-            ask.brief && sight.is_none() && !self.slot.object.is_up_to_date(step, &outcome.bytes)
-        };
+        let brief_step = ask.step.as_ref().filter(|_| ask.brief);
+        let sight = brief_step.and_then(|step| self.sight_of(step, &outcome));
         // The session may be beyond `agreed` by now, and has not been shown all that it needs.
-        let shown = match ask.step.as_ref().filter(is_blurred) {
+        let shown = match brief_step.filter(|_| sight.is_none()) {
             Some(step) => Token::blurred(
                 &trellis_lattice::items_left_by(&self.slot.key, step, &outcome.bytes),
                 &agreed.seen,

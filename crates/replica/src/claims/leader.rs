@@ -269,16 +269,12 @@ impl<O: Object> Visit<'_, O> {
         if unproposed.operations.iter().any(|it| it.id == id) {
             return None;
         }
-        let Some(step) = &offer.operation.step else { return Some(true) };
+        if offer.operation.step.is_none() {
+            return Some(true);
+        }
         match self.recorded(id) {
             Recorded::NotKnownYet => None,
             Recorded::Yes(_) if self.slot.head.withholds(id) => Some(false),
-            // Its token would see edits that the outcome does not tell of. Raft brings its coordinator the step itself.
-            Recorded::Yes(outcome)
-                if offer.operation.brief && !self.slot.object.is_up_to_date(step, &outcome.bytes) =>
-            {
-                Some(false)
-            }
             Recorded::Yes(outcome) => {
                 let operation = Operation { unheard: outcome.unheard, ..offer.operation.clone() };
                 self.send_verdict(&operation, Some(outcome), false);

@@ -424,6 +424,12 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn send_verdict(&mut self, operation: &Operation, outcome: Option<Outcome>, exact: bool) {
+        let agreed = match operation.step.as_ref().zip(outcome.as_ref()) {
+            Some((step, outcome)) if operation.brief && !exact => self.sight_of(step, outcome),
+            _ => Some(self.slot.frontier(Point::Agreed)),
+        };
+        // Its token would see edits that the outcome does not tell of. Raft brings its coordinator the step itself.
+        let Some(agreed) = agreed else { return };
         let verdict = Verdict {
             id: operation.id,
             outcome,
@@ -431,7 +437,7 @@ impl<O: Object> Visit<'_, O> {
             // The asker's room is no room here. Without a view, it waits until it has the step itself.
             view: if operation.brief { None } else { self.agreed_view(0) },
             exact: exact.then_some(operation.attempt),
-            agreed: self.slot.frontier(Point::Agreed),
+            agreed,
             clock: self.slot.object.clock(),
         };
         if Some(operation.asker) == self.replica.tenancy.seat {

@@ -49,7 +49,7 @@ impl<O: Object> Visit<'_, O> {
     ) -> Token {
         let mut token = caller.token.clone();
         token.cover(agreed, clock.max(self.slot.object.clock()));
-        if let Some(shown) = shown.filter(Token::is_extended) {
+        if let Some(shown) = shown.filter(|_| self.cx.format() >= FORMAT_5) {
             let mut both = token.clone();
             both.join(&shown);
             token.enclose(both);
