@@ -32,4 +32,4 @@ To let a marked row speak whatever its place would raise the edit when the copie
 ## Cost
 
 Such an id has 42 random bits for each millisecond, where it had 74. After a jump, a list's places take 9 bytes where they took 4.
-The repeat still speaks if, during one cut, the first copy's side has jumped for an id that is later, or under a quarter of a second earlier.
+Jumps have since gone [by the replica's time](bug-jumps-overtook-a-repeat.md).

@@ -1,6 +1,6 @@
 # A replica that restarts behind a cut refuses old ids
 
-Status: fixed from format 5 on, for a list's edit with a writer.
+Status: fixed from format 5 on, for an edit with a writer.
 
 ## Who found it
 
@@ -18,7 +18,7 @@ In one history the disk is sound, and the edit never counted. In the other the d
 
 Taking the edit is right in both if the others recognise the late copy when it merges. They do so for numbers, and for ids that were first sent with a writer. So a writer's id of up to 30 days ago is now taken.
 Such a request may repeat one that had no writer, or one of format 4. The others then [dispute the item](bug-returning-disk-miscounted.md), and count nothing twice.
-An id without a writer is promised only for a minute, and would always end in a dispute on an old disk. It is still refused, and so is a counter's.
+An id without a writer is promised only for a minute, and would always end in a dispute on an old disk. It is still refused.
 
 Under a new secret and at a new address, a replica refuses all edits until it has met a peer, since its folder may be [another cluster's](bug-foreign-folder-took-edits.md).
 

@@ -255,7 +255,7 @@ impl<T: Ordered> Object for Edited<T> {
     }
 
     fn is_erasing(&self) -> bool {
-        self.items.is_erasing()
+        self.items.may_have_erased_text()
     }
 
     fn has_contents(&self) -> bool {

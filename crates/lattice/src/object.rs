@@ -180,7 +180,7 @@ pub trait Object: Clone + Send + 'static {
         0
     }
     /// From an erase until every replica has passed it. Meanwhile a late copy of an erased edit may bring its text back,
-    /// unseen, and the next entry takes that out again.
+    /// unseen, and the next entry takes that out again. Also while it has a copy that came later still, which takes a collection.
     fn is_erasing(&self) -> bool {
         false
     }
@@ -256,6 +256,8 @@ pub struct Submission<'a> {
     pub unsalvaged: &'a [EditId],
     /// The replica has lost its disk and could not get the object, so a removal takes only what its token covers.
     pub lacks_object: bool,
+    /// The replica's time. It only chooses the place of an edit that must go above one which is not here.
+    pub unix_millis: u64,
     /// Ids from before this Unix millisecond are so old that a collection may have forgotten them.
     pub old_ids_before: u64,
     /// The disk may be an old one, which cannot tell whether an old id is forgotten.

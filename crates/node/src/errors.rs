@@ -197,6 +197,11 @@ pub fn refused(refusal: Refusal) -> Error {
             );
             return Error::new(ErrorCode::Behind, message);
         }
+        Refusal::CounterDisputed => (
+            ErrorCode::Behind,
+            "an addition has come from an old disk, too late to tell whether it has counted before; \
+             add 0 to let it count, and then check the value; additions still work",
+        ),
         Refusal::Damaged => (
             ErrorCode::Behind,
             "this node's copy of the list is damaged, and no replica in reach has made up for it; try another \

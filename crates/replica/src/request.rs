@@ -205,6 +205,8 @@ pub enum Refusal {
     Disputed {
         item: [u8; 32],
     },
+    /// Nobody can tell whether one of its additions has counted before.
+    CounterDisputed,
 }
 
 impl Refusal {
@@ -227,6 +229,7 @@ impl Refusal {
                 | Self::Behind
                 | Self::CopiesApart
                 | Self::Disputed { .. }
+                | Self::CounterDisputed
                 | Self::UnverifiedId { .. }
                 | Self::LacksEarlierEdit
                 | Self::DiskFull

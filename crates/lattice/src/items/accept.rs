@@ -51,12 +51,11 @@ impl Submission<'_> {
 
 impl Terms<'_> {
     /// If a writer's edit has counted, the other replicas spend its new copy. Should they have kept less than its whole id,
-    /// they [dispute] its item, which they cannot do for a counter.
-    fn would_be_known_elsewhere(&self, parts: &[Part]) -> bool {
+    /// they [dispute] its item.
+    fn would_be_known_elsewhere(&self) -> bool {
         const WRITERS_MILLIS: u64 = 30 * 86_400_000;
         let Submission { token, old_ids_before, .. } = self.submission;
         token.is_extended()
-            && parts[0].kind != Kind::Count
             && matches!(self.age, Age::DatedBy(_, millis) if millis + WRITERS_MILLIS >= *old_ids_before)
     }
 }
@@ -172,7 +171,7 @@ impl Items {
             return Ok(None);
         }
         let judged = match self.judge_unknown(terms.submission, terms.id, terms.age) {
-            Err(Rejected::UnverifiedId) if terms.would_be_known_elsewhere(parts) => Ok(false),
+            Err(Rejected::UnverifiedId) if terms.would_be_known_elsewhere() => Ok(false),
             judged => judged,
         };
         let named = token.names().find(|it| it.id == terms.id && request.answered.is_none());
@@ -252,8 +251,12 @@ impl Items {
             let needs_binding = takes || terms.may_hold_others();
             let pile = (needs_binding || may_overflow).then(|| self.pile_to_bind(item));
             let bound = pile.filter(|_| needs_binding).map(|pile| self.bind(terms, item, pile, &takers));
+            let consent = self.consent(&parts[first]);
             let (rebound, mut rows);
             rows = terms.rows(parts, item, bound.as_ref());
+            if let Some(consent) = &consent {
+                rows[0].binding = consent.get();
+            }
             if let Some(pile) = pile {
                 // The replica of a resend's first copy has found nothing of the item among the blurred dots.
                 if takes && !terms.accepted.is_resent {

@@ -23,11 +23,16 @@ use crate::{Accepted, Dot, EditId, Point, Rejected, RequestId, Seen, Submission}
 /// An edit goes this much higher for each earlier one whose place nobody here knows. That one then seldom has to move.
 const ROOM_FOR_UNKNOWN_EDIT: u64 = 1 << 24;
 
-/// That one's replica may have made such room too. So the edit goes no lower than this, which is above the room that
-/// earlier ids have made. A wrong clock only takes that help away.
-fn place_of_time(age: Age) -> u64 {
-    const PLACES_PER_MILLI: u64 = 1 << 16;
-    age.millis().map_or(0, |millis| millis.saturating_mul(PLACES_PER_MILLI).min(MAX_PLACE / 2))
+const PLACES_PER_MILLI: u64 = 1 << 16;
+/// Places that are further ahead of the time than this come of a wrong clock.
+const MAX_LEAD: u64 = 1000 * PLACES_PER_MILLI;
+
+/// From format 5 on. The unknown edit's replica may have made room too, any number of times. So room is made by going
+/// up to the time, which no earlier room has passed.
+fn above_unknown_edits(base: u64, edits: u64, unix_millis: u64) -> u64 {
+    let now = unix_millis.saturating_add(1).saturating_mul(PLACES_PER_MILLI).min(MAX_PLACE / 2);
+    let room = if base > now + MAX_LEAD { edits * ROOM_FOR_UNKNOWN_EDIT } else { PLACES_PER_MILLI >> 6 };
+    base.saturating_add(room).clamp(now, MAX_PLACE)
 }
 
 /// What the rows of one request share.
@@ -94,8 +99,12 @@ impl Items {
         clock = clock.max(later_add.unwrap_or(0).saturating_sub(1));
         if let unknown @ 1.. = request.after.iter().filter(is_unknown).count() as u64 + u64::from(goes_higher)
         {
-            let floor = if token.is_extended() { place_of_time(age) } else { 0 };
-            base = base.saturating_add(unknown * ROOM_FOR_UNKNOWN_EDIT).clamp(floor, MAX_PLACE);
+            // A caller's id may have any time.
+            let made_at = age.millis().filter(|_| goes_higher).unwrap_or(0);
+            base = match token.is_extended() {
+                true => above_unknown_edits(base, unknown, submission.unix_millis.max(made_at)),
+                false => base.saturating_add(unknown * ROOM_FOR_UNKNOWN_EDIT).min(MAX_PLACE),
+            };
             clock = base;
         }
         let mut own = token.own();
@@ -110,6 +119,11 @@ impl Items {
             if first.saw_all {
                 (clock, saw, own) = (base, answered.saw.clone(), answered.own());
             }
+        }
+        // The disk may lack decreases that every replica has shown.
+        let may_lack_earlier = submission.is_unverified && token.is_extended() && request.answered.is_none();
+        if may_lack_earlier && later_add.is_none() && parts.iter().any(|it| it.kind.takes_new_place()) {
+            base = above_unknown_edits(base, 0, submission.unix_millis);
         }
         let saw = self.bindable(saw, ahead);
 

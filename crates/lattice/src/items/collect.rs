@@ -36,7 +36,7 @@ impl Items {
         let rows = self.young.saturating_add(left.bought);
         let may_drop_any = rows > 0 || left.young_id.is_some();
         if rows > MANY_ROWS
-            || may_drop_any && (self.piles.has_long() || self.is_erasing())
+            || may_drop_any && (self.piles.has_long() || self.may_have_erased_text())
             || left.sealed_in.is_some()
             || self.settled().keeps_masks()
             || self.needs_mending
@@ -115,7 +115,7 @@ impl Items {
             let rows = pile.packed().filter(|it| is_mask(item) || !it.is_old_add() && passed.has(it.dot));
             for row in unpack(rows).filter(|row| is_old(row, passed, cut)) {
                 erased.extend(is_mask(item).then_some(row.id));
-                old.extend(Passed::of(&row));
+                old.extend(Passed::of(&row, is_of_format_5));
             }
         });
         forgotten.note(&mut old, cut);
@@ -132,6 +132,7 @@ impl Items {
             left,
             has_seal: false,
             has_suspects: false,
+            has_late_copy: false,
             young: 0,
             in_use,
             last_young_id: 0,
@@ -142,6 +143,7 @@ impl Items {
         pass.left.idle_origins =
             self.retired.idle_elders(&self.seen.agreed, &pass.in_use).iter().len() as u32;
         let has_suspects = pass.has_suspects;
+        self.has_late_copy = pass.has_late_copy;
         (settled.left, settled.has_seal, self.young) = (pass.left, pass.has_seal, pass.young);
         (self.settled, self.index) = (Some(settled), None);
         if has_suspects {
@@ -198,6 +200,7 @@ struct Pass<'a> {
     has_seal: bool,
     /// Among the rows that are not agreed.
     has_suspects: bool,
+    has_late_copy: bool,
     young: u32,
     /// Has the origins of the agreed rows that stay.
     in_use: Seen,
@@ -233,7 +236,7 @@ impl Pass<'_> {
             let waits = (row.kind.is_removal() || idle.contains(&edit_of(&row))) && self.waits(pile, &row);
             let is_evidence = is_cut && (row.id <= EditId::SUM || row.kind.is_removal() && is_suspect(&row));
             let notes = row.binding.notes()
-                & (Notes::MAY_REPEAT
+                & (Notes::MAY_REPEAT.when(is_disputed || row.kind != Kind::Count)
                     | Notes::MAY_CUT_INTO_SUM.when(is_cut)
                     | Notes::REPEATS_A_NODES_ID.when(!is_old));
             if is_old && (waits || is_evidence || self.keeps_masks && self.erased.contains(&row.id)) {
@@ -245,6 +248,7 @@ impl Pass<'_> {
                 row.binding = Binding::default();
             }
             (row.is_spent, row.age) = (fate == Fate::Spent, if is_old { Age::Old } else { row.age });
+            self.has_late_copy |= self.forgotten.is_late_copy(&row);
             kept.extend(
                 (has_repeats && !row.is_spent && !notes.contains(Notes::MAY_REPEAT))
                     .then_some(((row.id, row.part), row)),
@@ -283,6 +287,7 @@ impl Pass<'_> {
                 // As if it had come after this collection.
                 let (is_spent, notes) =
                     remains.judge(&row, || kept.range((row.id, 0)..=(row.id, u8::MAX)).map(|it| *it.1));
+                self.has_late_copy |= is_spent;
                 self.has_suspects |= notes.intersects(Notes::SUSPICIONS);
                 Row { is_spent, ..row }.write_with_notes(notes, &mut unagreed, origins);
             }

@@ -123,6 +123,7 @@ impl Items {
                 if notes.intersects(Notes::SUSPICIONS) {
                     self.doubts.get_or_insert_default().disputes.note(item);
                 }
+                self.has_late_copy |= is_late;
                 let weight = weight_of(out.len() - start, || row.binding.awaits().count());
                 self.young = self.young.saturating_add(weight);
                 self.unagreed = self.unagreed.saturating_add(1);

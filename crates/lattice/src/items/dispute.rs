@@ -3,17 +3,19 @@
 //! Only a disk that was old, emptied, copied or given up brings such an edit. It may be another copy of one whose id is
 //! [forgotten](super::forgotten), or have seen a part of a [sum](super::sum). Its row is kept, with a [note](Notes) that
 //! every replica makes alike. The item is then [in doubt](super::doubt) until it is set or removed. No note changes a count.
+//!
+//! A counter has no such edits. An addition of 0 ends its dispute, and lets the suspect rows count.
 
 use std::collections::BTreeMap;
 
-use super::Items;
 use super::bind::Terms;
-use super::binding::Notes;
+use super::binding::{NewBinding, Notes, Order};
 use super::count::{Context, Fate};
 use super::forgotten::{Forgotten, Memory, stands_for};
 use super::pile::{Counted, Pile};
 use super::row::{Age, Kind, Row};
 use super::sum::Sum;
+use super::{Items, Part};
 use crate::{EditId, Point, Seen, Span};
 
 /// Each item with suspect rows. With it, whether it was disputed, and what `merged` was then.
@@ -65,6 +67,17 @@ impl Terms<'_> {
     }
 }
 
+impl Items {
+    /// The binding of an edit that ends a counter's dispute, if this is one.
+    pub(super) fn consent(&self, Part { item, kind, amount, .. }: &Part) -> Option<NewBinding> {
+        let ends_dispute = (*kind, *amount) == (Kind::Count, 0)
+            && self.may_be_in_doubt()
+            && is_disputed(self.piles.get(self.context(), item), Point::Merged);
+        let saw = self.seen(Point::Merged).iter();
+        ends_dispute.then(|| NewBinding::new(saw, [].into_iter(), [].into_iter(), Order::default()))
+    }
+}
+
 #[inline]
 pub(super) fn is_suspect(row: &Row) -> bool {
     row.binding.notes().intersects(Notes::SUSPICIONS)
@@ -88,8 +101,7 @@ impl Remains<'_> {
         let has_mark = || self.forgotten.has_mark(row.id, row.age);
         let is_spent =
             (memory == Memory::Taken || notes.contains(Notes::FOLLOWS_A_COPY) && has_mark()) && is_alone();
-        // No edit could end a counter's dispute.
-        if !row.is_listed || notes.contains(Notes::IMPORTED) || row.kind == Kind::Count {
+        if !row.is_listed || notes.contains(Notes::IMPORTED) {
             return (is_spent, notes);
         }
         let may_repeat = matches!(memory, Memory::Expired(_))
@@ -125,8 +137,12 @@ pub(super) fn may_count_twice(pile: Pile, point: Point) -> bool {
     let has_sure_copy = |row: &Row| {
         pile.rows_with(row.id).any(|it| seen.has(it.dot) && it.is_copy_of(row) && !may_repeat(&it))
     };
-    pile.rows().any(|row| {
-        seen.has(row.dot) && may_repeat(&row) && counted.fate(&row) == Fate::Counts && !has_sure_copy(&row)
+    let rows = || pile.rows().filter(|row| seen.has(row.dot));
+    let consents =
+        Vec::from_iter(rows().filter(|row| row.kind == Kind::Count && row.binding.saw().next().is_some()));
+    let has_consent = |row: &Row| consents.iter().any(|it| pile.cx.covers(it.binding, row));
+    rows().any(|row| {
+        may_repeat(&row) && counted.fate(&row) == Fate::Counts && !has_sure_copy(&row) && !has_consent(&row)
     })
 }
 

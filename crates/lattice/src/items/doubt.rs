@@ -13,9 +13,13 @@ use super::erased::{Masks, is_mask};
 use super::pile::Counted;
 use super::row::{Age, Kind, Row, unpack};
 use super::{Items, OWN_FIELDS};
-use crate::token::{IdBound, Unnamed};
+use crate::token::{IdBound, IdFilter, Unnamed};
 use crate::wire::{Origins, Reader};
 use crate::{Dot, EditId, Point, Seen};
+
+/// How many later rows are held against each row, and beside those against all. A row that needs more is in doubt.
+const TRIES_PER_ROW: usize = 16;
+const FREE_TRIES: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Doubts {
@@ -183,30 +187,71 @@ impl Items {
         later.retain(|(by, unnamed, _)| {
             seen.has(by.dot) && unnamed.dots.iter().any(|dot| !seen.has(dot) && !is_lost(dot))
         });
-        let mut all = <(Unnamed, IdBound)>::default();
-        for (_, unnamed, ids) in &later {
-            all.0.join(unnamed);
-            all.1.join(*ids);
-        }
-        let fits = |row: &Row, unnamed: &Unnamed, ids: IdBound| {
-            ids.covers(row.age.bound()) && unnamed.ids.may_have(row.id)
-        };
+        let is_masked = |by: &Row| masked.contains(&(by.dot, by.part));
+        let [over_decreases, over_others] = [Kind::Decrease, Kind::Add].map(|unable| {
+            let able = later.iter().filter(|it| it.0.kind != unable);
+            Lookers::new(able.filter_map(|it| Some((lowest_place_reached(&counted, &it.0)?, it))))
+        });
+        let mut tries_left = FREE_TRIES;
         let is_in_doubt = |row: &Row| {
+            let lookers = if row.kind == Kind::Decrease { &over_decreases } else { &over_others };
+            tries_left += TRIES_PER_ROW;
             row.id > EditId::SUM
                 && seen.has(row.dot)
-                && fits(row, &all.0, all.1)
                 && counted.fate(row) != Fate::Spent
-                && later.iter().any(|(by, unnamed, ids)| {
-                    by.id != row.id
-                        && fits(row, unnamed, *ids)
-                        && !pile.cx.covers(by.binding, row)
-                        && match masked.contains(&(by.dot, by.part)) {
-                            true => Masks::reaches(by, row),
-                            false => would_change(&counted, by, row),
-                        }
+                && lookers.that_may_have_seen(row, counted.place(row)).any(|(by, unnamed, ids)| {
+                    tries_left -= 1;
+                    tries_left == 0
+                        || by.id != row.id
+                            && fits(row, unnamed.ids, *ids)
+                            && !pile.cx.covers(by.binding, row)
+                            && match is_masked(by) {
+                                true => Masks::reaches(by, row),
+                                false => would_change(&counted, by, row),
+                            }
                 })
         };
         Some(unpack(pile.beyond(everywhere)).filter(is_in_doubt).collect())
+    }
+}
+
+fn fits(row: &Row, filter: IdFilter, ids: IdBound) -> bool {
+    ids.covers(row.age.bound()) && filter.may_have(row.id)
+}
+
+/// A row that has seen unnamed edits, with what is known of those.
+type Looker<'a> = (Row<'a>, Unnamed, IdBound);
+
+/// In the order of the lowest places that they reach. Each comes with what it and all before it know together.
+struct Lookers<'l, 'a>(Vec<(u64, &'l Looker<'a>, IdFilter, IdBound)>);
+
+impl<'l, 'a> Lookers<'l, 'a> {
+    fn new(lookers: impl Iterator<Item = (u64, &'l Looker<'a>)>) -> Self {
+        let (mut lookers, mut filter, mut ids) =
+            (Vec::from_iter(lookers), IdFilter::default(), IdBound::default());
+        lookers.sort_by_key(|it| it.0);
+        let with_earlier = |(place, looker): (u64, &'l Looker<'a>)| {
+            filter.join(looker.1.ids);
+            ids.join(looker.2);
+            (place, looker, filter, ids)
+        };
+        Self(lookers.into_iter().map(with_earlier).collect())
+    }
+
+    fn that_may_have_seen(&self, row: &Row, place: u64) -> impl Iterator<Item = &'l Looker<'a>> {
+        let reaching = &self.0[..self.0.partition_point(|it| it.0 <= place)];
+        reaching.iter().rev().take_while(|it| fits(row, it.2, it.3)).map(|it| it.1)
+    }
+}
+
+/// Below this, no row [would change](would_change) anything by having been seen. None if none would.
+fn lowest_place_reached(counted: &Counted, later: &Row) -> Option<u64> {
+    match (later.kind, counted.fate(later)) {
+        (Kind::Add | Kind::Decrease, Fate::Spent) => None,
+        (Kind::Decrease, Fate::Idle) => Some(0),
+        (Kind::Decrease, _) if counted.effect().take == 0 => None,
+        (Kind::Add | Kind::Decrease, _) => Some(counted.place(later)),
+        _ => Some(0),
     }
 }
 

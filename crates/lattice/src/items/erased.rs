@@ -95,6 +95,11 @@ impl Items {
         self.settled().is_erasing
     }
 
+    /// A copy may come long after the last mask has gone. Only a collection takes its text away.
+    pub fn may_have_erased_text(&self) -> bool {
+        self.is_erasing() || self.has_late_copy
+    }
+
     pub fn erase(&mut self) {
         if self.turn.is_some() && !self.carry().is_empty() {
             self.check_out();

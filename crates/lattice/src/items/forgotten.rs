@@ -2,7 +2,7 @@
 //!
 //! [`Ids`] lists them, and a writer's numbers are kept as runs.
 //!
-//! The ids of rows from format 4 have only *watermarks*. An unknown id from before one is refused, but for two [`Gaps`].
+//! The ids that were collected in format 4 have only *watermarks*. An unknown id from before one is refused, but for two [`Gaps`].
 //! There is one for each writer, and one for the ids without a writer.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use super::MAX_WRITERS;
 use super::binding::Notes;
 use super::gaps::Gaps;
 use super::ids::{Ids, Kept};
-use super::row::{Age, Row};
+use super::row::{Age, Kind, Row};
 use crate::wire::{Put, Reader};
 use crate::{Cut, EditId, Malformed, Writer};
 
@@ -39,10 +39,13 @@ pub(super) struct Passed {
     age: Age,
     id: EditId,
     is_listed: bool,
+    is_a_counters: bool,
 }
 
 impl Passed {
-    pub fn of(&Row { age, id, is_listed, binding, .. }: &Row) -> Option<Self> {
+    /// A collection of format 5 raises no watermark, which would also cover ids that are yet to come.
+    pub fn of(&Row { age, id, is_listed, binding, kind, .. }: &Row, is_of_format_5: bool) -> Option<Self> {
+        let is_listed = is_listed || is_of_format_5 && age.millis() > Some(0);
         let age = match age {
             // Its first copy may yet come from a disk that was given up.
             Age::DatedByANode(millis) if binding.notes().contains(Notes::REPEATS_A_NODES_ID) => {
@@ -50,7 +53,7 @@ impl Passed {
             }
             age => age,
         };
-        (age != Age::Old).then_some(Self { age, id, is_listed })
+        (age != Age::Old).then_some(Self { age, id, is_listed, is_a_counters: kind == Kind::Count })
     }
 }
 
@@ -115,6 +118,12 @@ impl Forgotten {
             None | Some(Memory::New) => self.recall_unlisted(age),
             Some(memory) => memory,
         }
+    }
+
+    /// Whether the row has come after its edit was forgotten. It may have text that was erased.
+    #[inline]
+    pub fn is_late_copy(&self, row: &Row) -> bool {
+        row.is_spent && row.age != Age::Old && self.recall(row.id, row.age) != Memory::New
     }
 
     /// Whether an edit was taken whose id had this time, and the same 16 bits.
@@ -239,8 +248,10 @@ impl Forgotten {
     pub fn note(&mut self, passed: &mut [Passed], cut: &Cut) {
         let (today, mut listed) = (cut.days.1, Vec::new());
         passed.sort_unstable();
-        for &Passed { age, id, is_listed } in &*passed {
+        for &Passed { age, id, is_listed, is_a_counters } in &*passed {
             match age {
+                // A counter cannot be set right as an item can, so it pays more to be spared a dispute.
+                Age::Dated(millis) if is_listed && is_a_counters => listed.push((id, millis, Kept::Whole)),
                 Age::Dated(millis) if is_listed => listed.push((id, millis, Kept::Marked)),
                 Age::DatedByANode(millis) => listed.push((id, millis, Kept::ByWatermark)),
                 Age::DatedBy(_, millis) if is_listed => listed.push((id, millis, Kept::Whole)),

@@ -117,6 +117,8 @@ pub(crate) struct Items {
     young: u32,
     /// Some copy may have its parts out of order.
     needs_mending: bool,
+    /// Some row is a [late copy](forgotten::Forgotten::is_late_copy).
+    has_late_copy: bool,
     /// Of the entry that is being taken, if that is of format 5. It is not stored.
     turn: Option<NonZeroU64>,
     work: Work,
@@ -134,7 +136,7 @@ impl Items {
         let settled = Settled::read(&mut reader, seen.origins())?;
         let mut items = Self { seen, clock, retired, settled, ..Self::default() };
         let (mut unagreed, mut young, mut retirements, mut needs_mending) = (0, 0, 0, false);
-        let mut may_have_doubts = false;
+        let (mut may_have_doubts, mut has_late_copy) = (false, false);
         items.piles = Piles::decode(reader, items.context(), |packed, row, is_in_order| {
             needs_mending |= !is_in_order;
             if !items.seen.agreed.has(row.dot) {
@@ -142,9 +144,11 @@ impl Items {
                 retirements = retirements.max(row.binding.retirements());
             }
             may_have_doubts |= !row.binding.unnamed().is_empty() || dispute::is_suspect(row);
+            has_late_copy |= items.settled().forgotten.is_late_copy(row);
             young += if items.settled().passed.has(row.dot) { 0 } else { packed.weight() };
         })?;
         (items.unagreed, items.young, items.needs_mending) = (unagreed, young, needs_mending);
+        items.has_late_copy = has_late_copy;
         items.retired.note_named(retirements, &items.seen);
         if may_have_doubts {
             items.find_doubts();

@@ -17,7 +17,7 @@ pub use names::{Recent, RecentEdits};
 pub use own::ItemKey;
 pub(crate) use own::{ItemFilter, OwnEdits, SeenWhole};
 use serde::{Deserialize, Serialize};
-pub(crate) use unnamed::{IdBound, Unnamed};
+pub(crate) use unnamed::{IdBound, IdFilter, Unnamed};
 
 use crate::items::{MAX_PLACE, recent_of_change};
 use crate::{Accepted, Dot, EditId, Frontier, Seen, Span};
@@ -435,7 +435,12 @@ impl Token {
         }
         self.answer.iter_mut().for_each(|answer| answer.saw_all &= !has_grown);
         self.trim_names();
-        let adds_nothing = self.saw == other.saw && self.own_names().eq(other.own_names());
+        let is_theirs = |it: &SeenWhole| {
+            other.saw.covers(&it.seen) || other.own().is_some_and(|own| own.whole.contains(it))
+        };
+        let adds_nothing = self.saw == other.saw
+            && self.own().is_none_or(|own| own.whole.iter().all(is_theirs))
+            && self.own_names().eq(other.own_names());
         self.undisturbed = if adds_nothing { other.undisturbed } else { 0 };
     }
 

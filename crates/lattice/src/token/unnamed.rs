@@ -31,7 +31,7 @@ impl Unnamed {
     pub fn join(&mut self, other: &Self) {
         self.dots.join(&other.dots);
         self.items.join(other.items);
-        self.ids.0.iter_mut().zip(other.ids.0).for_each(|(ours, theirs)| *ours |= theirs);
+        self.ids.join(other.ids);
     }
 
     pub fn write(&self, out: &mut impl Put, origins: Origins) {
@@ -61,6 +61,10 @@ impl IdFilter {
 
     pub fn add(&mut self, id: EditId) {
         Self::bits(id).into_iter().for_each(|(word, bit)| self.0[word] |= bit);
+    }
+
+    pub fn join(&mut self, other: Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours |= theirs);
     }
 
     pub fn may_have(&self, id: EditId) -> bool {

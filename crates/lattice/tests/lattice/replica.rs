@@ -18,6 +18,8 @@ pub struct Replica {
     pub have: Seen,
     /// What it knows that all replicas have.
     pub everywhere: Seen,
+    /// Without it, the time is that of each request's id.
+    pub unix_millis: Option<u64>,
     pub old_ids_before: u64,
     pub is_unverified: bool,
     pub is_of_format_4: bool,
@@ -101,6 +103,7 @@ impl Replica {
             turn: 0,
             have: none.clone(),
             everywhere: none,
+            unix_millis: None,
             old_ids_before: 0,
             is_unverified: false,
             is_of_format_4: false,
@@ -170,6 +173,7 @@ impl Replica {
             hidden: &Default::default(),
             unsalvaged: &[],
             lacks_object: false,
+            unix_millis: self.unix_millis.or(request.id.map(RequestId::unix_millis)).unwrap_or(0),
             old_ids_before,
             is_unverified,
         };

@@ -378,6 +378,46 @@ fn the_repeat_of_a_decrease_that_had_no_id_goes_above_the_room_that_other_repeat
     assert_eq!(west.shown().quantity("milk"), 2);
 }
 
+const NOON: u64 = 1_800_000_000_000;
+
+/// East takes these requests by a clock that is so far ahead. At noon it takes milk 5 and a decrease by 3, which is repeated at west.
+fn milk_after_a_repeat_behind(earlier: &[EditRequest], lead_millis: u64) -> i64 {
+    let mut west = Replica { unix_millis: Some(NOON + 5000), ..Replica::list(1) };
+    let mut east = Replica { unix_millis: Some(NOON + lead_millis), ..Replica::list(2) };
+    (east.is_unverified, east.old_ids_before) = (true, 1000);
+    let token = Token::default();
+    earlier.iter().for_each(|request| _ = east.submit(request, &token).unwrap());
+    east.unix_millis = Some(NOON);
+    east.plain(add("milk", 5));
+    let again = EditRequest {
+        id: Some(id(NOON - 2000, 0).made_by_a_node()),
+        ..sealed(0, &[Edit::Change { item: "milk", by: -3 }])
+    };
+    east.submit(&EditRequest { is_first_copy: true, only_seen: false, ..again.clone() }, &token).unwrap();
+    west.submit(&again, &token).unwrap();
+    west.merge(&east);
+    west.shown().quantity("milk")
+}
+
+fn repeat_from(unix_millis: u64) -> EditRequest {
+    EditRequest { id: Some(id(unix_millis, 1 << 32).made_by_a_node()), ..sealed(0, &[add("eggs", 1)]) }
+}
+
+#[test]
+fn the_repeat_of_a_decrease_that_had_no_id_takes_as_much_whatever_ids_came_before_its_first_copy() {
+    let many = Vec::from_iter((NOON - 4000..NOON - 3000).map(repeat_from));
+    let of_a_fast_device = EditRequest { after: vec![id(1, 1)], ..sealed(NOON + 600_000, &[add("eggs", 1)]) };
+    for earlier in [vec![repeat_from(NOON - 1)], many, vec![of_a_fast_device]] {
+        assert_eq!(milk_after_a_repeat_behind(&earlier, 0), 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it takes less")]
+fn known_issue_the_repeat_of_a_decrease_takes_as_much_after_a_clock_went_back() {
+    assert_eq!(milk_after_a_repeat_behind(&[repeat_from(NOON - 3000)], 60_000), 2, "it takes less");
+}
+
 #[test]
 fn the_repeat_of_a_decrease_that_had_no_id_is_never_shown_to_take_its_sessions_later_add() {
     for between in [0, 9, 30, 2000] {

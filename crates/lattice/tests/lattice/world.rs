@@ -498,6 +498,7 @@ impl World {
     ) -> Result<Option<Rejected>, String> {
         (self.replicas[at].old_ids_before, self.replicas[at].is_unverified) =
             (self.aged, self.is_unverified[at]);
+        self.replicas[at].unix_millis = Some(self.facts.len() as u64);
         let (Request { request, parts, then, .. }, before) = (sent, self.replicas[at].clone());
         let is_fresh = Sight::of(&then.token).saw.covers(&before.frontier().seen);
         let due = plain_result(before.shown(), parts);
@@ -592,8 +593,12 @@ impl World {
             let index = self.requests.iter().position(|it| it.request.edit_id() == **id).unwrap();
             !self.has_row_of(index, replica) && sight.names().all(|it| it != **id)
         };
+        let now = (replica.unix_millis.unwrap() + 1) << 16;
+        let with_room = |base: u64, edits: u64| {
+            now.max(base + if base > now + (1000 << 16) { edits << 24 } else { 1024 })
+        };
         if let unknown @ 1.. = after.iter().filter(is_unknown).count() as u64 {
-            base += unknown << 24;
+            base = with_room(base, unknown);
             clock = base;
         }
         if request.is_first_copy {
@@ -611,6 +616,10 @@ impl World {
         if let Some(answered) = &request.answered {
             base = answered.base_of_its_edit().unwrap();
             clock = clock.min(base);
+        } else if replica.is_unverified
+            && parts.iter().any(|it| it.1.is_increase() || matches!(it.1, Op::Put(..)))
+        {
+            base = with_room(base, 0);
         }
         let of_part = |part: &Part| {
             let mut saw = Seen::from_iter(saw.iter().chain(seen_of(&then.token, part.0).iter()));

@@ -228,17 +228,57 @@ fn an_unverified_disk_takes_a_writers_old_id_which_counts_once() {
     assert_eq!(send(&mut old, &add(8, Some(1))), Err(Rejected::UnverifiedId));
 }
 
-#[test]
-#[should_panic(expected = "it counts twice")]
-fn known_issue_a_counters_add_counts_once_though_a_returning_disk_has_its_repeat() {
+/// The counter has taken 10, and an addition of 1 that the old disk has again.
+fn counter_with_a_late_copy(first: &EditRequest, days: u32) -> Replica {
     let [mut counter, mut old] = [1, 2].map(|origin| Replica::new(counter::KIND, origin));
-    let request = EditRequest { edit: counter::Edit::Add(1).encode(), ..add(5, None) };
-    assert_eq!([send(&mut counter, &request), send(&mut old, &request)], [Ok(true); 2]);
+    let first = EditRequest { edit: counter::Edit::Add(1).encode(), ..first.clone() };
+    let repeat = EditRequest { is_first_copy: false, ..first.clone() };
+    assert_eq!([send(&mut counter, &first), send(&mut old, &repeat)], [Ok(true); 2]);
     counter.try_plain(&counter::Edit::Add(10).encode()).unwrap();
-    counter.collect(256);
+    let mut entry = counter.collect(256);
+    entry.cut.as_mut().unwrap().days = (days, days);
+    counter.take(&entry);
     counter.merge(&old);
-    assert!(
-        counter.object.disputed_item().is_some() || counter.shown().quantity("milk") == 11,
-        "it counts twice"
-    );
+    counter
+}
+
+#[test]
+fn a_counters_add_counts_once_though_a_returning_disk_has_its_repeat() {
+    let mut counter = counter_with_a_late_copy(&add(5, None), 30);
+    assert_eq!((counter.object.disputed_item(), counter.shown().quantity("milk")), (None, 11));
+}
+
+#[test]
+fn a_counter_that_cannot_recognise_a_late_copy_is_disputed_until_0_is_added() {
+    let of_a_node = EditRequest { id: Some(id(5, 0).made_by_a_node()), is_first_copy: true, ..add(0, None) };
+    for (first, days) in [(of_a_node, 0), (add(5, None), 40)] {
+        let mut counter = counter_with_a_late_copy(&first, days);
+        counter.apply(&Replica::new(counter::KIND, 3).try_plain(&counter::Edit::Add(0).encode()).unwrap());
+        for (amount, is_disputed) in [(100, true), (0, false)] {
+            counter.try_plain(&counter::Edit::Add(amount).encode()).unwrap();
+            for _ in 0..3 {
+                assert_eq!(counter.object.is_in_doubt(&Default::default(), None), is_disputed);
+                // No cut passes the old disk's edit.
+                let mut entry = counter.clone().collect(256);
+                entry.cut.as_mut().unwrap().seen.retain(|dot| dot.origin.0 != 2);
+                counter.take(&entry);
+                counter.reload();
+            }
+        }
+        assert_eq!(counter.shown().quantity("milk"), 112);
+    }
+}
+
+#[test]
+fn a_collection_after_an_upgrade_disputes_no_id_that_never_counted() {
+    let mut list = Replica { is_of_format_4: true, ..Replica::list(1) };
+    [10_000, 20_000, 30_000, 38_000, 40_000]
+        .into_iter()
+        .for_each(|it| _ = send(&mut list, &add(it, Some(1))));
+    let mut restarted = Replica { is_unverified: true, old_ids_before: 100_000, ..Replica::list(2) };
+    let entry = list.clone().collect(256);
+    list.take(&Entry { is_of_format_5: true, ..entry });
+    assert_eq!([39_000, 40_000].map(|it| send(&mut restarted, &add(it, Some(1)))), [Ok(true); 2]);
+    list.merge(&restarted);
+    assert_eq!((list.object.disputed_item(), list.shown().quantity("milk")), (None, 6));
 }

@@ -332,6 +332,7 @@ mod tests {
                 hidden: &Default::default(),
                 unsalvaged: &[],
                 lacks_object: false,
+                unix_millis: 0,
                 old_ids_before: 0,
                 is_unverified: false,
             };

@@ -99,6 +99,11 @@ impl Ask {
         self.given_up.iter().any(|it| it.offer.operation.time <= outcome.stamp)
     }
 
+    fn offer_of(&self, attempt: Option<Attempt>) -> Option<&Offered> {
+        let mut offers = self.offered.as_deref().into_iter().chain(&self.given_up);
+        offers.find(|it| Some(it.offer.operation.attempt) == attempt)
+    }
+
     pub fn next_look(&self, term: u64) -> Duration {
         let underway = self.offered.as_ref().filter(|offered| offered.offer.term == term);
         underway.map_or(Duration::ZERO, |offered| self.caller.deadline().min(offered.at + OFFER_AGAIN))
@@ -373,7 +378,7 @@ impl<O: Object> Visit<'_, O> {
             }
             let view = self.view_of_ask(&ask);
             let agreed = self.slot.frontier(Point::Agreed);
-            let token = self.show_answer_to(ask.caller.token.clone(), &ask, outcome.as_ref(), &agreed, 0);
+            let token = self.token_of_step(&ask, Some(operation.attempt), outcome.as_ref(), &agreed, 0);
             self.conclude(
                 ask,
                 outcome.clone(),
@@ -398,12 +403,12 @@ impl<O: Object> Visit<'_, O> {
             let view = verdict.view.clone().filter(|_| !ask.brief);
             let may_be_own = verdict.outcome.as_ref().is_some_and(|it| ask.may_have_caused(it));
             let is_first = verdict.exact.is_some() || verdict.outcome.is_none() || may_be_own;
-            let token = if is_first { ask.caller.token.clone() } else { Token::default() };
-            let shown =
-                self.show_answer_to(token, &ask, verdict.outcome.as_ref(), &verdict.agreed, verdict.clock);
-            let token = match is_first {
-                true => shown,
-                false => self.token_of_repeat(&ask.caller, &verdict.agreed, verdict.clock, Some(shown)),
+            let Verdict { outcome, exact, agreed, clock, .. } = &verdict;
+            let token = if is_first {
+                self.token_of_step(&ask, *exact, outcome.as_ref(), agreed, *clock)
+            } else {
+                let shown = self.show_answer_to(Token::default(), &ask, outcome.as_ref(), agreed, *clock);
+                self.token_of_repeat(&ask.caller, agreed, *clock, Some(shown))
             };
             self.conclude(
                 ask,
@@ -414,6 +419,24 @@ impl<O: Object> Visit<'_, O> {
                 token,
             );
         }
+    }
+
+    /// Only the ask's own attempt is sure to have all that its session needs. Another's may be of an earlier token.
+    fn token_of_step(
+        &mut self,
+        ask: &Ask,
+        attempt: Option<Attempt>,
+        outcome: Option<&Outcome>,
+        agreed: &Frontier,
+        clock: u64,
+    ) -> Token {
+        let mut token = ask.caller.token.clone();
+        if ask.offer_of(attempt).is_some() {
+            return self.show_answer_to(token, ask, outcome, agreed, clock);
+        }
+        token.cover(agreed, clock);
+        token.join(&self.show_answer_to(Token::default(), ask, outcome, agreed, clock));
+        token
     }
 
     /// It has seen what the answer shows, and no more.
@@ -447,8 +470,7 @@ impl<O: Object> Visit<'_, O> {
         let heard = |it: &Offered| {
             it.gather.heard(|dot| self.includes(&agreed.seen, dot)).minus(it.offer.operation.unheard)
         };
-        let mut offers = ask.offered.as_deref().into_iter().chain(&ask.given_up);
-        let own = offers.find(|it| Some(it.offer.operation.attempt) == attempt);
+        let own = ask.offer_of(attempt);
         let recorded = outcome.as_ref().map_or(unheard, |it| it.unheard);
         let unheard = own.map_or(recorded, |it| it.offer.operation.named_beside(unheard.minus(heard(it))));
         match ask.barrier {
@@ -466,9 +488,10 @@ impl<O: Object> Visit<'_, O> {
         if ask.brief { None } else { self.agreed_view(ask.caller.view_bytes) }
     }
 
+    /// One that was never offered is a repeat, whose session may be far beyond the step. The record answers it.
     fn take_ask(&mut self, wanted: impl Fn(&Ask) -> bool) -> Option<Ask> {
         let asks = &mut self.slot.busy.as_mut()?.asks;
-        asks.remove(asks.iter().position(wanted)?)
+        asks.remove(asks.iter().position(|ask| ask.offers > 0 && wanted(ask))?)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_lattice::{Object, Point, Seen};
+use trellis_lattice::{Object, Point, Seen, counter};
 
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -54,9 +54,13 @@ impl<O: Object> Visit<'_, O> {
         let (in_reach, since) = (self.replica.peers_in_reach(self.cx), self.slot.busy().sought_copies.since);
         let heard = self.hear_from(in_reach, since.max(caller.arrived));
         self.when_all_are_heard(caller, in_reach, heard)?;
-        Some(self.slot.object.disputed_item().map_or(Refusal::CopiesApart, |name| Refusal::Disputed {
-            item: std::array::from_fn(|at| name.get(at).copied().unwrap_or(0)),
-        }))
+        Some(match self.slot.object.disputed_item() {
+            None => Refusal::CopiesApart,
+            Some(_) if self.slot.key.kind() == Some(counter::KIND) => Refusal::CounterDisputed,
+            Some(name) => {
+                Refusal::Disputed { item: std::array::from_fn(|at| name.get(at).copied().unwrap_or(0)) }
+            }
+        })
     }
 
     pub fn is_agreed_in_doubt(&self) -> bool {

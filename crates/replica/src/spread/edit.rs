@@ -196,6 +196,7 @@ impl<O: Object> Visit<'_, O> {
             hidden: &hidden,
             unsalvaged: &unsalvaged,
             lacks_object: *lacks_object && !is_in_hole,
+            unix_millis: now / 1000,
             old_ids_before: self.old_ids_before(now),
             is_unverified: may_be_old,
         };

@@ -158,6 +158,7 @@ pub fn code_from(refusal: Refusal) -> ErrorCode {
         Refusal::Behind
         | Refusal::CopiesApart
         | Refusal::Disputed { .. }
+        | Refusal::CounterDisputed
         | Refusal::Damaged
         | Refusal::UnverifiedId { .. }
         | Refusal::LacksEarlierEdit => ErrorCode::Behind,

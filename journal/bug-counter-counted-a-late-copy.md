@@ -1,0 +1,15 @@
+# A counter counted an addition twice
+
+Status: fixed from format 5 on. Found by [a model that tried to refute the limits](limits-tried-again.md).
+
+**How it showed.** A destroyed or copied disk returned with the repeat of an addition that the others had totalled.
+
+**Cause.** A list [disputes](bug-returning-disk-miscounted.md) such a row's item. Counters were left out, since they have no `set` that would end that.
+
+**Fix.** A counter keeps its callers' ids whole, so a merge spends the copy. That leaves ids that a node made, and those that are over 30 days or 262,144 additions old.
+Such a copy disputes the counter: reads, takes and resets get `behind`. An addition of 0 at a replica that has the dispute ends it, and lets the copy count.
+A reset could not end it, since its outcome tells the value.
+
+**Test.** `a_counters_add_counts_once`, and `a_counter_that_cannot_recognise_a_late_copy`.
+
+**Cost.** 11 bytes for each id of the last 30 days, where it took 4.
