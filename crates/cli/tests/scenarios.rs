@@ -105,8 +105,7 @@ fn a_long_past_adds_nothing_to_a_claim_or_to_the_disk() {
     // This one includes whatever else the heal brings.
     expect(&report, "healed_claim_bytes_in_a_shard", 1.0..16_384.0);
     expect(&report, "stored_vs_fresh", ..2.0);
-    // 16 KiB do for 256 unsummed edits. By when the last cut fell, up to 512 stay: `known_issue_512_unsummed_changes`.
-    expect(&report, "stored_bytes_of_changes", ..=36_864.0);
+    expect(&report, "stored_bytes_of_changes", ..=16_384.0);
 }
 
 #[test]

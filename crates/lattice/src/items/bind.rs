@@ -80,6 +80,8 @@ impl Items {
         let Submission { request, token, ahead, hidden, lacks_object, .. } = *submission;
         let (id, merged) = (request.edit_id(), self.seen(Point::Merged));
         let age = match (request.id, request.writer) {
+            // Only its repeats must be held against the watermark of the nodes' ids.
+            (Some(id), Some(writer)) if request.is_first_copy => Age::DatedBy(writer, id.unix_millis()),
             (Some(id), writer) => Age::of_id(id, writer, token),
             (None, Some(writer)) if request.number > 0 => Age::Numbered(writer, request.number),
             (None, _) => return Err(Rejected::Malformed),

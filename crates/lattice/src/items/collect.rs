@@ -13,13 +13,14 @@ use super::count::{Context, Fate};
 use super::dispute::{Remains, is_sum_cut, is_suspect, may_count_twice};
 use super::erased::is_mask;
 use super::forgotten::{Forgotten, Memory, Passed};
+use super::increases::Increases;
 use super::pile::{Judged, Pile};
 use super::row::{Age, Edit, Kind, Packed, Row, Rows, edit_of, unpack};
 use super::settled::{Left, Settled};
 use super::sum::Sum;
 use super::{Items, sum};
 use crate::migrated::Past;
-use crate::{Cut, Dot, EditId, Garbage, Malformed, Point, Seen, Span};
+use crate::{Cut, Dot, EditId, Garbage, Malformed, Point, Seen};
 
 /// Up to this many rows are not worth a pass over the whole object.
 const FEW_ROWS: u32 = 32;
@@ -228,9 +229,8 @@ impl Pass<'_> {
         let has_unagreed = pile.unagreed_rows() > 0;
         let (has_repeats, mut kept) =
             (has_unagreed && unpack(pile.beyond(agreed)).any(may_have_counted), BTreeMap::new());
-        let stands = |it: &&(Row, Fate)| it.0.kind.is_increase() && it.1 != Fate::Spent;
-        let increases = (self.is_of_format_5 && summed.has_increases())
-            .then(|| BTreeSet::from_iter(rows.iter().filter(stands).map(|it| it.0.dot)));
+        let has_sum = summed.has_increases() || pile.long.is_some() && Sum::of(pile).is_some();
+        let increases = (self.is_of_format_5 && has_sum).then(|| Increases::of(&rows));
         for &(mut row, fate) in &rows {
             let is_old = is_old(&row, self.passed, self.cut);
             let waits = (row.kind.is_removal() || idle.contains(&edit_of(&row))) && self.waits(pile, &row);
@@ -254,7 +254,12 @@ impl Pass<'_> {
                     .then_some(((row.id, row.part), row)),
             );
             let order = row.binding.order();
-            if order.awaited == 0 && !summed.has_increases() && row.binding.awaits().next().is_none() {
+            let increases = increases.as_ref().filter(|_| row.kind == Kind::Decrease && !is_disputed);
+            if order.awaited == 0
+                && !summed.has_increases()
+                && increases.is_none()
+                && row.binding.awaits().next().is_none()
+            {
                 row.write_with_notes(notes, out, origins);
                 continue;
             }
@@ -264,18 +269,11 @@ impl Pass<'_> {
                 (row.binding.names().skip(order.awaited), Order { awaited: lacking.len(), ..order });
             let names = lacking.into_iter().chain(came).chain(rest).filter(|id| *id != EditId::SUM);
             let names = names.chain(summed.is_named_by(pile.cx, &row).then_some(EditId::SUM));
-            // The sum's name stands for the increases that are gone.
-            let is_needed = |span: &Span| {
-                let has_any = |dots: &BTreeSet<Dot>| {
-                    span.with_shadows()
-                        .any(|it| dots.range(..=it.last_dot()).next_back().is_some_and(|dot| it.has(*dot)))
-                };
-                row.kind != Kind::Decrease
-                    || !agreed.has(span.last_dot())
-                    || increases.as_ref().is_none_or(has_any)
-            };
-            let seen = (row.binding.saw(), row.binding.spans().filter(is_needed));
-            let binding = row.binding.with_all(seen, names, self.awaited(&row, agreed), order, notes);
+            let seen = (row.binding.saw(), row.binding.spans());
+            let mut binding = row.binding.with_all(seen, names, self.awaited(&row, agreed), order, notes);
+            if let Some(increases) = increases {
+                binding = increases.shorten(&Row { binding: binding.get(), ..row }, agreed);
+            }
             Row { binding: binding.get(), ..row }.write(out, origins);
         }
         summed.merge_into(out, origins);

@@ -22,6 +22,13 @@ use crate::{Dot, Malformed, Origin, Point, Seen};
 /// Each part's item and row, and the bytes of that row's content.
 type Change<'a> = SmallVec<[(&'a [u8], Row<'a>, &'a [u8]); 1]>;
 
+/// Whether a row is [dead](super::erased), and whether what is [carried](carry) of it is.
+#[derive(Default)]
+struct Dead {
+    row: bool,
+    remainder: bool,
+}
+
 /// A change has a sized item, and a sized row without its dot, for each part.
 #[inline]
 pub(super) fn put_part(change: &mut Vec<u8>, item: &[u8], row: &Row, origins: &[Origin]) {
@@ -84,23 +91,30 @@ impl Items {
         if self.is_erasing() {
             let mut doubts = self.doubts.take();
             let masks = Masks::of(&self.piles, self.context(), item);
-            masks.rows().for_each(|mask| Doubts::note(&mut doubts, item, &mask));
-            let rows = Vec::from_iter(rows.map(|(row, content)| (row, content, masks.kill(&row))));
-            let may_be_carried = rows.iter().any(|(row, _, is_dead)| *is_dead && row.kind == Kind::Decrease);
+            // A mask does not name its item, so a start finds its doubts only beside a row.
+            if self.piles.get(self.context(), item).packed().next().is_none() {
+                masks.rows().for_each(|mask| Doubts::note(&mut doubts, item, &mask));
+            }
+            let mut rows = Vec::from_iter(
+                rows.map(|(row, content)| (row, content, Dead { row: masks.kill(&row), remainder: false })),
+            );
             self.doubts = doubts;
             self.wake(item);
-            self.store_rows(item, rows.into_iter());
-            if may_be_carried {
-                self.spend_dead_rows(item);
+            let cx = self.context();
+            let (masks, pile) = (Masks::of(&self.piles, cx, item), self.piles.get(cx, item));
+            for (row, _, dead) in rows.iter_mut().filter(|it| it.2.row && it.0.kind == Kind::Decrease) {
+                let agreed = pile.rows_with(row.id).filter(|it| cx.seen.agreed.has(it.dot));
+                dead.remainder = carry::remainder_of(item, row, agreed).is_some_and(|it| masks.kill(&it));
             }
+            self.store_rows(item, rows.into_iter());
         } else {
-            self.store_rows(item, rows.map(|(row, content)| (row, content, false)));
+            self.store_rows(item, rows.map(|(row, content)| (row, content, Dead::default())));
         }
     }
 
-    /// Each row comes with its content's bytes, and whether it is [dead](super::erased).
+    /// Each row comes with its content's bytes.
     #[inline]
-    fn store_rows<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = (Row<'a>, &'a [u8], bool)>) {
+    fn store_rows<'a>(&mut self, item: &[u8], rows: impl Iterator<Item = (Row<'a>, &'a [u8], Dead)>) {
         let (settled, mut retirements) = (Settled::or_nothing(&self.settled), 0);
         let cx =
             Context { seen: &self.seen, retired: &self.retired, bought: &settled.bought, work: &self.work };
@@ -110,12 +124,12 @@ impl Items {
             let remains = Remains { cx, forgotten: &settled.forgotten, sum };
             let (mut rows, mut remainders) =
                 (rows.filter(|it| !carry::is_carried(&it.0)).peekable(), Vec::new());
-            while let Some((row, content, is_dead)) = rows.next() {
+            while let Some((row, content, dead)) = rows.next() {
                 // A replica on an old or empty disk cannot refuse the repeat of an edit whose row is long gone.
                 // Nor can one that has been away for long.
                 let agreed_copies = || pile.rows_with(row.id).filter(|it| cx.seen.agreed.has(it.dot));
                 let (is_late, notes) = remains.judge(&row, agreed_copies);
-                let (start, is_spent) = (out.len(), is_late || is_dead);
+                let (start, is_spent) = (out.len(), is_late || dead.row);
                 match (row.is_spent, row.binding.notes()) == (is_spent, notes) {
                     true => row.copy(content, out, cx.seen.origins()),
                     false => Row { is_spent, ..row }.write_with_notes(notes, out, cx.seen.origins()),
@@ -135,7 +149,8 @@ impl Items {
                 self.index.iter_mut().for_each(|index| index.note(item, &row));
                 self.unreplicated.take_if(|record| !record.note(item, &row));
                 if row.kind == Kind::Decrease && !settled.bought.is_empty() {
-                    remainders.extend(carry::remainder_of(item, &row, agreed_copies()));
+                    let remainder = carry::remainder_of(item, &row, agreed_copies());
+                    remainders.extend(remainder.map(|it| Row { is_spent: dead.remainder, ..it }));
                 }
                 // They have the last parts of their dot.
                 if !remainders.is_empty() && rows.peek().is_none_or(|next| next.0.dot != row.dot) {

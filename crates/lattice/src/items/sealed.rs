@@ -9,7 +9,7 @@ use super::binding::{NewBinding, Notes};
 use super::count::Fate;
 use super::pile::Pile;
 use super::row::{Kind, Row};
-use super::sum::Sum;
+use super::sum::last_place_of;
 use super::work::ROW_READ;
 use crate::{EditId, Point, Seen, Span};
 
@@ -43,8 +43,8 @@ pub(super) fn rebind(pile: Pile, rows: &[Row]) -> Result<Vec<Option<NewBinding>>
     let mut copies = increases.flat_map(|row| pile.rows_with(row.id));
     let has_seen_one = copies.any(|it| pile.cx.covers(first.binding, &it) && stands(&it));
     let has_sum = pile.rows_with(EditId::SUM).any(|it| stands(&it));
-    // The increases that it has used up have no rows.
-    if has_sum && first.is_listed && Sum::of(pile).is_some_and(|sum| first.place < sum.last_place()) {
+    // The increases that it has used up have no rows, and those that it spares are not sealed.
+    if first.is_listed && counted.seals().any(|seal| first.place < last_place_of(&seal)) {
         return Err(CutsIntoSum);
     }
     // It may have seen an increase that the sum has used up. That does not matter while it counts anyway, since whatever

@@ -4,6 +4,9 @@
 //! them: from then on a replica accepts no edit that would [cut into](super::sealed) them. The second *sums* them, once
 //! every replica has had the seal and all that was accepted before is agreed.
 //!
+//! From format 5 on, a seal [spares](super::spared) each origin's last edits, wherever they go. Those keep their rows, and the
+//! sum makes up the difference. Whatever takes one of them must take the whole sum, so that difference never changes.
+//!
 //! A sum is made of ordinary rows, so the [rule](super::count) knows nothing of it. Only a disk that was old, empty or given
 //! up can bring an edit that cuts into one. That then takes the subtotals that it covers, and may [dispute](super::dispute) the item.
 
@@ -13,6 +16,7 @@ use super::binding::{NewBinding, Order};
 use super::count::{self, Context, Fate};
 use super::pile::{Counted, Pile};
 use super::row::{Kind, Packed, Row, Rows};
+use super::spared;
 use crate::wire::Origins;
 use crate::{Cut, Dot, EditId, Origin, Point, Seen, Span};
 
@@ -32,6 +36,8 @@ enum Role {
     Seal,
     /// Stays for as long as the sum does.
     SummedSeal,
+    /// What its decreases have taken from the increases that were spared.
+    Debt,
 }
 
 /// What is known of the edits in a sum. It is kept in the row that seals it.
@@ -74,7 +80,7 @@ impl<'a> Sum<'a> {
 
     /// Of its increases.
     pub fn last_place(self) -> u64 {
-        self.0.binding.order().clock
+        last_place_of(&self.0)
     }
 
     /// Whether one of its decreases found too little to take, and may have seen that edit.
@@ -113,7 +119,14 @@ pub(super) fn step(
         || rows.iter().filter(|(row, fate)| row.kind == Kind::Seal && *fate == Fate::Counts).map(|it| &it.0);
     let (mut sealed, sealed_in): (Seen, _) =
         (seals().flat_map(|seal| seal.binding.saw()).collect(), seals().map(|seal| seal.place).max());
-    if sealed_in > Some(cut.turn) || sealed_in <= Some(0) && rows.len() <= 2 * unsummed {
+    let last_place = seals().map(last_place_of).max().unwrap_or(0);
+    // Only an item's first sum waits for twice so many.
+    let max_edits = if is_of_format_5 && Sum::of(pile).is_some() && sealed_in.is_some() {
+        unsummed
+    } else {
+        2 * unsummed
+    };
+    if sealed_in > Some(cut.turn) || sealed_in <= Some(0) && rows.len() <= max_edits {
         return summed;
     }
     let mut line: Vec<usize> =
@@ -124,22 +137,46 @@ pub(super) fn step(
         (count::slot(counted.place(row), row.amount), row.dot, row.part)
     });
     if sealed_in > Some(0) {
-        let end = line.iter().take_while(|at| sealed.has(rows[**at].0.dot)).count();
+        let is_announced =
+            |row: &&Row| sealed.has(row.dot) || !row.kind.is_increase() || counted.place(row) <= last_place;
+        let in_order = || line.iter().map(|at| &rows[*at].0);
+        let span = spared::end_of_sum(pile.cx, in_order().take_while(is_announced), &sealed, passed);
+        let has_anchor = in_order().take(span).any(|row| row.kind.is_increase() && sealed.has(row.dot));
+        let end = if is_of_format_5 && has_anchor {
+            span
+        } else {
+            in_order().take_while(|row| sealed.has(row.dot)).count()
+        };
         summed.sum_up(pile, &counted, rows, &line[..end], &sealed, is_of_format_5.then_some(unsummed));
-        line.drain(..end);
+        line.retain(|at| rows[*at].1 == Fate::Counts);
     }
-    let edits = |line: &[usize]| line.iter().filter(|at| rows[**at].0.part < Role::Subtotal as u8).count();
-    let older = line[..line.len().saturating_sub(unsummed)]
-        .iter()
-        .take_while(|at| passed.has(rows[**at].0.dot))
-        .count();
-    if edits(&line) > 2 * unsummed && edits(&line[..older]) > 0 {
-        line[..older].iter().for_each(|at| _ = sealed.add(rows[*at].0.dot));
-        summed
-            .rows
-            .push((made(Role::Seal, rows[line[0]].0.dot, Kind::Seal, turn, 0), Some(sealing(&sealed))));
+    let line = Vec::from_iter(line.iter().map(|at| &rows[*at].0));
+    let edits = |line: &[&Row]| line.iter().filter(|row| row.part < Role::Subtotal as u8).count();
+    if edits(&line) <= max_edits {
+        return summed;
+    }
+    let older = line[..line.len() - unsummed].iter().take_while(|row| passed.has(row.dot)).count();
+    let (chosen, too_few) = match is_of_format_5 {
+        true => (spared::rows_to_seal(pile.cx, &counted, &line, older, &sealed, unsummed), unsummed / 8),
+        false => (line[..older].to_vec(), 0),
+    };
+    if edits(&chosen) > too_few {
+        chosen.iter().for_each(|row| _ = sealed.add(row.dot));
+        let end = spared::end_of_sum(pile.cx, line.iter().copied(), &sealed, passed);
+        let increases = line[..end].iter().filter(|row| is_of_format_5 && row.kind.is_increase());
+        let binding = sealing(&sealed, increases.map(|row| counted.place(row)).max());
+        summed.rows.push((made(Role::Seal, chosen[0].dot, Kind::Seal, turn, 0), Some(binding)));
     }
     summed
+}
+
+/// No decrease may go below this, since the seal's sum will have moved the increases up to there.
+pub(super) fn last_place_of(seal: &Row) -> u64 {
+    seal.binding.order().clock
+}
+
+pub(super) fn is_debt(row: &Row) -> bool {
+    row.part == Role::Debt as u8
 }
 
 /// Whether it has a share of what a sum, or a migrated item, comes to.
@@ -167,7 +204,7 @@ impl Summed {
         self.rows.push((row, None));
     }
 
-    /// `start` is the start of the replay. Format 4 has no `max_retired_origins`.
+    /// Sums the sealed rows in `start`, which is the start of the replay. Format 4 has no `max_retired_origins`.
     fn sum_up(
         &mut self,
         pile: Pile,
@@ -177,24 +214,36 @@ impl Summed {
         sealed: &Seen,
         max_retired_origins: Option<usize>,
     ) {
+        let whole =
+            Vec::from_iter(start.iter().map(|at| Row { place: counted.place(&rows[*at].0), ..rows[*at].0 }));
+        // A row that has held it down may be summed.
+        start.iter().zip(&whole).filter(|it| !sealed.has(it.1.dot)).for_each(|(at, row)| rows[*at].0 = *row);
+        let (edits, spared): (Vec<Row>, Vec<Row>) = whole.iter().partition(|row| sealed.has(row.dot));
+        let start = &Vec::from_iter(start.iter().copied().filter(|at| sealed.has(rows[*at].0.dot)));
         let replay = || start.iter().map(|at| &rows[*at].0);
         let (cx, first) = (pile.cx, replay().find(|row| row.kind.is_increase()).copied());
         if let Some(first) = first {
             self.add(Row { id: EditId::SUM, ..made(Role::Anchor, first.dot, Kind::Add, 0, 0) });
-            self.rows.push((made(Role::SummedSeal, first.dot, Kind::Seal, 0, 0), Some(sealing(sealed))));
+            self.rows
+                .push((made(Role::SummedSeal, first.dot, Kind::Seal, 0, 0), Some(sealing(sealed, None))));
         }
         if let Some(set) = replay().filter(|row| row.kind == Kind::Set).max_by_key(|row| row.amount) {
             self.add(made(Role::LargestSet, set.dot, Kind::Set, 0, set.amount));
             self.add(made(Role::TakenBack, set.dot, Kind::Count, 0, -set.amount));
         }
+        let due = spared::due_of_sum(&whole, sealed, self.rows.iter().map(|it| &it.0));
+        if let Some(first) = first.filter(|_| due.amount < 0) {
+            self.add(made(Role::Debt, first.dot, Kind::Count, due.last_place, due.amount));
+        }
+        let lowest = if due.follows_a_decrease { due.last_place } else { 1 };
         // Decreases have taken the oldest first. A removal that saw only the older part then leaves all that it may.
-        let (mut left, mut shares) = (count::replay(replay()).give, BTreeMap::<_, Vec<_>>::new());
+        let (mut left, mut shares) = (due.amount.max(0), BTreeMap::<_, Vec<_>>::new());
         for row in replay().rev().filter(|row| row.amount > 0) {
             let share = row.amount.min(left);
             left -= share;
             if share > 0 {
                 let key = (cx.retired.has(row.dot), row.dot.origin);
-                shares.entry(key).or_default().push((row.dot, counted.place(row).max(1), share));
+                shares.entry(key).or_default().push((row.dot, counted.place(row).max(lowest), share));
             }
         }
         let retired = shares.split_off(&(true, Origin(0))).into_values();
@@ -210,9 +259,6 @@ impl Summed {
         }
 
         let earlier = rows.iter().filter(|it| it.1 != Fate::Spent).find_map(|it| Sum::sealed_by(it.0));
-        let edits = Vec::from_iter(
-            start.iter().map(|at| rows[*at].0).map(|row| Row { place: counted.place(&row), ..row }),
-        );
         let (mut numbers, mut ids) = (Numbers::new(), BTreeSet::new());
         spend(rows, start, |row| {
             if row.kind.is_increase() {
@@ -228,11 +274,11 @@ impl Summed {
             };
             let has_no_copies = numbers.values().map(BTreeSet::len).sum::<usize>()
                 == BTreeSet::from_iter(edits.iter().map(|it| it.dot)).len();
-            let has_only_adds = !is_crowd && has_no_copies && edits.iter().all(is_whole_add);
+            let has_only_adds = !is_crowd && has_no_copies && whole.iter().all(is_whole_add);
             let ends = totals.iter().map(|it| it.0).filter(|_| has_only_adds).collect();
-            let blocks = blocks(&edits, &numbers, earlier, &ends);
+            let blocks = blocks(&edits, &numbers, if has_only_adds { &[] } else { &spared }, earlier, &ends);
             (seal.batch, *binding) =
-                (has_only_adds.into(), Some(describing(cx, sealed, &edits, earlier, blocks)));
+                (has_only_adds.into(), Some(describing(cx, sealed, &whole, earlier, blocks)));
         }
         self.increases = Some((numbers, ids));
     }
@@ -270,8 +316,18 @@ impl Summed {
     }
 }
 
-fn sealing(sealed: &Seen) -> NewBinding {
-    NewBinding::new(sealed.iter(), [].into_iter(), [].into_iter(), Order::default())
+fn sealing(sealed: &Seen, last_place: Option<u64>) -> NewBinding {
+    NewBinding::new(
+        sealed.iter(),
+        [].into_iter(),
+        [].into_iter(),
+        last_place.map(telling).unwrap_or_default(),
+    )
+}
+
+/// An order is stored only if it holds some name.
+fn telling(last_place: u64) -> Order {
+    Order { held: 1, clock: last_place, ..Order::default() }
 }
 
 /// The binding from which a [`Sum`] of these edits is read.
@@ -290,20 +346,24 @@ fn describing(
     let awaits =
         Seen::from_iter(waiting.flat_map(|it| it.binding.awaits()).filter(|dot| !cx.seen.agreed.has(*dot)));
     let clock = edits.iter().filter(|it| it.kind.is_increase()).map(|it| it.place).max().unwrap_or(0);
-    // An order is stored only if it holds some name.
-    let order = Order { held: 1, clock, ..Order::default() };
     NewBinding::with_spans(
         sealed.iter(),
         [].into_iter(),
         awaits.iter(),
-        order,
+        telling(clock),
         blocks.into_iter().filter(|it| cx.seen.agreed.get(it.origin) > 0),
         &[],
     )
 }
 
-/// Spans with the dots of the summed increases: one for each origin, divided at these `ends`.
-fn blocks(edits: &[Row], increases: &Numbers, earlier: Option<Sum>, ends: &BTreeSet<Dot>) -> Vec<Span> {
+/// Spans with the dots of the summed increases, and of the `spared` rows that the sum depends on: one for each origin, divided at these `ends`.
+fn blocks(
+    edits: &[Row],
+    increases: &Numbers,
+    spared: &[Row],
+    earlier: Option<Sum>,
+    ends: &BTreeSet<Dot>,
+) -> Vec<Span> {
     let dots =
         increases.iter().flat_map(|(&origin, it)| it.iter().map(move |&number| Dot { origin, number }));
     // A subtotal may have outlived its seal.
@@ -311,8 +371,12 @@ fn blocks(edits: &[Row], increases: &Numbers, earlier: Option<Sum>, ends: &BTree
         .iter()
         .filter(|it| is_subtotal(it) && earlier.is_none())
         .map(|it| Span { after: 0, ..Span::of(it.dot) });
-    let mut blocks =
-        Vec::from_iter(dots.map(Span::of).chain(unsealed).chain(earlier.into_iter().flat_map(Sum::blocks)));
+    let mut blocks = Vec::from_iter(
+        dots.chain(spared.iter().map(|it| it.dot))
+            .map(Span::of)
+            .chain(unsealed)
+            .chain(earlier.into_iter().flat_map(Sum::blocks)),
+    );
     blocks.sort_unstable();
     blocks.dedup_by(|next, kept| {
         let joins =

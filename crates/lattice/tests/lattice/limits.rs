@@ -256,3 +256,92 @@ fn an_old_disks_removal_takes_no_summed_add_of_a_retired_origin_that_it_never_sa
     list.apply(&removal);
     assert_eq!(list.shown().quantity("milk"), 600);
 }
+
+/// East makes so many changes behind a cut, and west 3,000. Then the item is summed, and a removal has seen only west's.
+fn removal_that_lacks(easts: usize, amounts: &[i64]) -> Result<(), Rejected> {
+    let [mut west, mut east] = [1, 2].map(Replica::list);
+    let changes = || amounts.iter().cycle().map(|by| Edit::Change { item: "milk", by: *by });
+    changes().take(easts).for_each(|edit| _ = east.plain(edit));
+    changes().take(3000).for_each(|edit| _ = west.plain(edit));
+    west.everywhere = west.have.clone();
+    let token = west.read(Token::default()).unwrap();
+    west.merge(&east);
+    let mut never_collected = west.clone();
+    for _ in 0..3 {
+        let entry = west.clone().collect(256);
+        west.take(&Entry { is_of_format_5: true, ..entry });
+    }
+    assert_eq!((west.shown(), west.object.garbage()), (never_collected.shown(), Garbage::None));
+    assert!(west.bytes().len() < 16 << 10, "{} bytes", west.bytes().len());
+    for list in [&mut never_collected, &mut west] {
+        list.submit(&sealed(9, &[Edit::Remove { item: "milk" }]), &token)?;
+    }
+    assert_eq!(west.shown(), never_collected.shown());
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_lacks_a_cut_off_replicas_few_edits_leaves_just_those() {
+    for (easts, amounts) in [(1, &[1][..]), (255, &[1]), (1, &[2, -9]), (120, &[2, -9]), (121, &[3, -1])] {
+        assert_eq!(removal_that_lacks(easts, amounts), Ok(()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "TokenTooOld")]
+fn known_issue_a_removal_that_lacks_200_changes_is_taken() {
+    removal_that_lacks(200, &[3, -1]).unwrap();
+}
+
+#[test]
+fn an_item_that_replicas_change_apart_is_summed_as_a_twin_counts_it() {
+    let mut taken = 0;
+    for seed in 0..400 {
+        let (r, mut replicas) = (&mut SmallRng::seed_from_u64(seed), [1, 2, 3].map(Replica::list));
+        let (mut twin, unsummed, bias) = (Replica::list(9), r.random_range(1..12), r.random_range(-2..=2));
+        for round in 0..6 {
+            let counts = [(); 3].map(|()| *[0, 1, 3, 40].choose(r).unwrap());
+            let mut sent = Vec::new();
+            for (replica, count) in replicas.iter_mut().zip(counts) {
+                let set = (round == 0 && r.random())
+                    .then(|| Edit::Set { item: "milk", quantity: r.random_range(1..20) });
+                let changes =
+                    (0..count).map(|_| Edit::Change { item: "milk", by: r.random_range(-3..=3) + bias });
+                sent.extend(set.into_iter().chain(changes).map(|edit| replica.plain(edit)));
+            }
+            let tokens = replicas.each_mut().map(|it| it.read(Token::default()).unwrap());
+            for replica in replicas.iter_mut().chain([&mut twin]) {
+                sent.iter().for_each(|sent| replica.apply(sent));
+            }
+            for _ in 0..r.random_range(1..4) {
+                let (before, entry) = (
+                    replicas[0].clone(),
+                    Entry { is_of_format_5: true, ..replicas[0].clone().collect(unsummed) },
+                );
+                replicas.iter_mut().for_each(|replica| _ = replica.take(&entry));
+                assert_eq!(replicas[0].shown(), twin.shown(), "seed {seed}");
+                let edits = [
+                    Edit::Remove { item: "milk" },
+                    Edit::Set { item: "milk", quantity: 4 },
+                    Edit::Change { item: "milk", by: -5 },
+                ];
+                for (token, edit) in tokens.iter().flat_map(|token| edits.map(|edit| (token, edit))) {
+                    // Its replica has yet to take the entry.
+                    let Ok((_, Some(late))) = before.clone().submit(&sealed(9, &[edit]), token) else {
+                        continue;
+                    };
+                    let [mut summed, mut twin] = [replicas[1].clone(), twin.clone()];
+                    [&mut summed, &mut twin].into_iter().for_each(|it| it.apply(&late));
+                    assert_eq!(
+                        (summed.shown(), summed.object.disputed_item()),
+                        (twin.shown(), None),
+                        "seed {seed}: {edit:?}"
+                    );
+                    taken += 1;
+                }
+            }
+        }
+        assert!(replicas[0].bytes().len() < 8 << 10, "seed {seed}: {} bytes", replicas[0].bytes().len());
+    }
+    assert!(taken > 10_000, "too tame: {taken}");
+}

@@ -495,11 +495,6 @@ fn a_session_that_keeps_editing_an_item_has_not_seen_its_retired_edits() {
 #[test]
 fn an_item_that_many_sessions_keep_changing_stores_under_16_kib_beside_its_ids() {
     changes_take_under_16_kib(256);
-}
-
-#[test]
-#[should_panic(expected = "bytes with its ids")]
-fn known_issue_512_unsummed_changes_take_under_16_kib() {
     changes_take_under_16_kib(512);
 }
 

@@ -24,9 +24,11 @@ pub struct Edit {
 impl<O: Object> Visit<'_, O> {
     /// Without a token or the object, a removal would be acknowledged and take nothing. At a disk that may be an old one,
     /// it could take only a part of what the others have since summed. So it first waits a little for the object.
+    /// So does one with a token at an empty disk, which could not tell that the token is stale.
     pub fn submit(&mut self, caller: Caller, edit: Edit) {
         let is_blind = (self.replica.is_refilling() || edit.lacks_object || !self.is_verified(&caller))
-            && caller.token.frontier == Frontier::default()
+            && (caller.token.frontier == Frontier::default()
+                || self.replica.is_refilling() && self.lacks_object())
             && !edit.request.only_seen
             && edit.request.answered.is_none()
             && self.slot.object.takes_away(&edit.request.edit);

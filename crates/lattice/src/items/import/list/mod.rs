@@ -413,7 +413,7 @@ impl<'a> Item<'a> {
         let is_rival =
             |it: &(Row, Fate)| it.0.kind == Kind::Set && stands(it) && !self.taken.contains(&place(&it.0));
         let mut others = self.own.iter().chain(self.theirs.iter().filter(|it| !is_of_sum(&it.0)));
-        if parts().any(|row| row.kind == Kind::Set) && others.any(is_rival) {
+        if parts().any(|row| row.kind == Kind::Set) && others.any(is_rival) || parts().any(sum::is_debt) {
             return Err(Doubt::Sum);
         }
         let subtotals = || parts().filter(|row| sum::is_subtotal(row));
