@@ -1,6 +1,6 @@
 # Decreases kept the spans of adds that were summed
 
-Status: fixed in part. Found by the scenario `tombstones`.
+Status: fixed. Found by the scenario `tombstones`.
 
 **How it showed.** An item that 32 sessions kept changing stored about 25 KB, where 16 are allowed.
 
@@ -10,5 +10,7 @@ Status: fixed in part. Found by the scenario `tombstones`.
 
 **Test.** `an_item_that_many_sessions_keep_changing_stores_under_16_kib`.
 
-**What stays.** With four origins, 256 unsummed edits now take 13,481 bytes. But up to 512 stay, by when the last cut fell, and those take 28,419 (`known_issue_512_unsummed_changes`).
-The scenario passed its first limit of 16,384 once, and would fail it now and then. Its limit is 36,864, where it was 52,480. To seal a summed item again at 288 edits would keep it under the first, at the cost of more collections.
+**The rest.** That left 13,481 bytes for 256 unsummed edits, and 28,419 for 512, so the scenario's limit was raised for a while. Most of it was the names of each session's last eight edits.
+An old decrease now keeps only those of standing increases, as spans (`items/increases.rs`). And an item that has a sum is sealed again after 33 further edits, and not 256. The limit is 16,384 again.
+
+**Cost.** An item that is edited slowly takes up to eight times as many sums.

@@ -1,6 +1,6 @@
 # `token_too_old` for a token that lacked one edit
 
-Status: fixed for decreases. Open for `remove` and `set`.
+Status: fixed for decreases, and from format 5 on for `remove` and `set` while there is room.
 
 ## Who found it
 
@@ -19,23 +19,32 @@ Rows are sealed by their places, and a cut-off replica's add has a low one howev
 A decrease needs only to go after the sealed increases, and to know whether it saw one. It is now taken if both hold, and names the sum (`items/sealed.rs`).
 Our first form looked only at sealed dots. The search found a decrease that had seen an increase through its other copy.
 
-## What stays
+## Removals
 
 A removal would have to leave the one add, and a sum cannot say how much of that is left.
 
 | Option | |
 |---|---|
 | Seal only what 256 later edits of its origin follow | A sum is a prefix of the replay, so one stray add would keep a whole backlog from being summed |
-| The same, with sums between the rows that stay | Exact, but five origins keep 1,280 rows, where the bound is 512. It is the one to try next |
+| The same, with sums between the rows that stay | Exact, but five origins keep 1,280 rows, where the bound is 512. |
+| **The same, as far as a bound on room allows** | Built |
 | The same, for each origin's last 16 | Only moves the refusal to a token that lacks 17 |
 | Take whole origins' subtotals of a sum of adds | A concurrent decrease names the whole sum, so it would live or die with the wrong adds |
 | Take the subtotals that it covers | A guess |
 
+A seal now spares each origin's last 256 edits, the newest first (`items/spared.rs`). An increase weighs 1 and a decrease 3, and all that stays weighs 768, or at most 896 if nearly all are decreases.
+The spared rows keep their places. The sum has the difference between the whole replay and theirs, which may be negative. That is exact, since no removal can take a spared row and leave the sum.
+
+So beside one other origin, a token may lack 255 adds, or about 128 mixed changes. More origins share that room. It is less than is promised (`known_issue_a_removal_that_lacks_200`).
+Without the bound, an item that four regions change would keep about 30 KB, where the scenario `tombstones` allows 16. If some rows said what their replica had, connected origins would need none of the room.
+
 ## Tests
 
-`merges-05`, and the oracle of `tests/lattice/search.rs`. `merges-05:REMOVE=1` is expected to fail.
+`merges-05`, also with `REMOVE=1`. `a_removal_that_lacks_a_cut_off_replicas_few_edits`, `an_item_that_replicas_change_apart`, and the oracle of `tests/lattice/search.rs`.
 
 ## What it costs
 
 Such a decrease reads the item's sealed rows. With over 2,048 of those it is still refused until they are summed.
 At first there was no bound, and a model testing the fix once saw plain edits of a hot item get `list_work`. That this was the cause is a guess.
+
+An item that several regions add to keeps up to 800 rows, where it kept up to 512. An import leaves a list as it is, and says so, if it would have to bring a negative sum.

@@ -141,21 +141,45 @@ impl Expected {
     }
 }
 
+/// Each displaced decrease expects what the first few do that have taken from the receipt, and those that have taken its
+/// share. If each expected what all do, the rows would grow with the square of their number.
+fn expected_by_displaced(
+    pile: Pile,
+    agreed: &Judged,
+    left: &BTreeMap<Edit, Remainder>,
+) -> BTreeMap<Edit, Expected> {
+    const FIRST_TAKERS: usize = 16;
+    let taken = |row: &Row| -row.amount - left[&edit_of(row)].amount;
+    let mut copies = Vec::from_iter(waiting(pile, agreed).filter(|row| taken(row) > 0));
+    copies.sort_by_key(|row| (edit_of(row), row.place, row.dot));
+    let mut takers = Vec::from_iter(copies.chunk_by(|a, b| edit_of(a) == edit_of(b)));
+    takers.sort_by_key(|it| (it[0].place, it[0].dot));
+    let (mut next, mut spare) = (0, 0);
+    let displaced = left.iter().filter(|(_, left)| left.is_displaced).map(|(edit, left)| {
+        let first = next - usize::from(spare > 0);
+        spare -= left.amount;
+        while let Some(taker) = takers.get(next).filter(|_| spare < 0) {
+            (next, spare) = (next + 1, spare + taken(taker[0]));
+        }
+        let others = takers.iter().take(FIRST_TAKERS).chain(&takers[first..next]);
+        (*edit, Expected::by(pile, others.flat_map(|it| it.iter().copied())))
+    });
+    displaced.collect()
+}
+
 fn rows_after_checkout(item: &[u8], pile: Pile) -> Vec<u8> {
     let mut agreed = Judged::new();
     pile.judge_agreed(&mut agreed);
     let (left, mut rows) = (remainders(pile, &agreed), Vec::new());
-    let has_taken = |row: &&Row| left[&edit_of(row)].amount < -row.amount;
-    let expected = Expected::by(pile, waiting(pile, &agreed).filter(has_taken));
+    let expected = expected_by_displaced(pile, &agreed, &left);
     // A displaced decrease has only the others' sight. They stay, with nothing to take, to hold those adds down or doubt them.
     let may_rely_on_others = waiting(pile, &agreed).any(|row| {
         let left = &left[&edit_of(row)];
         left.is_displaced || left.amount > 0 && is_carried(row)
     });
     let left_of = |row: &Row| left.get(&edit_of(row)).filter(|it| it.amount > 0 || may_rely_on_others);
-    let bindings = Vec::from_iter(
-        agreed.iter().map(|it| left_of(&it.0)?.is_displaced.then(|| expected.beside(it.0.binding))),
-    );
+    let bindings =
+        Vec::from_iter(agreed.iter().map(|(row, _)| Some(expected.get(&edit_of(row))?.beside(row.binding))));
     for (&(row, fate), binding) in agreed.iter().zip(&bindings) {
         rows.extend((!is_carried(&row)).then_some(row));
         if let Some(left) = left_of(&row).filter(|_| fate != Fate::Spent) {

@@ -15,8 +15,8 @@ pub(super) struct BySpan {
     removed: Tree<Block>,
     /// No block has as many bits.
     bits: u8,
-    /// Each idle decrease, under the last dot of each of its spans.
-    idle: Tree<Only<(Dot, Dot, u8)>>,
+    /// Each idle decrease, under each of its spans.
+    idle: Tree<Only<(Span, Dot, u8)>>,
 }
 
 /// The dots that differ from its first only in so many low bits.
@@ -101,18 +101,20 @@ impl Update<'_, '_> {
             (first.kind.is_increase() && first.dot <= span.last_dot()).then_some(first.dot)
         });
         if backer.is_none() {
-            spans().for_each(|span| self.tally.by_span.idle.insert(Only((span.last_dot(), dot, part))));
+            spans().for_each(|span| self.tally.by_span.idle.insert(Only((span, dot, part))));
         }
         backer
     }
 
-    /// Has the decreases judged again that may have waited for this row.
+    /// Has the decreases judged again that may have waited for this row. An origin's rows come in order, so none need
+    /// go on waiting for a span that this has passed.
     pub(super) fn wake_by_span(&mut self, row: &Row) {
         let idle = &mut self.tally.by_span.idle;
-        let is_due = |it: &Only<(Dot, Dot, u8)>| row.kind.is_increase() && it.0.0.origin == row.dot.origin;
-        while let Some(Only(key)) = idle.first_from((row.dot, FIRST_DOT, 0)).filter(is_due) {
+        let start = (Span { after: 0, last: 0, ..Span::of(row.dot) }, FIRST_DOT, 0);
+        let is_due = |it: &Only<(Span, Dot, u8)>| row.kind.is_increase() && first_dot(it.0.0) <= row.dot;
+        while let Some(Only(key @ (span, dot, part))) = idle.first_from(start).filter(is_due) {
             idle.remove(key);
-            self.unbacked.push((key.1, key.2));
+            self.unbacked.extend((row.dot <= span.last_dot()).then_some((dot, part)));
         }
     }
 }
