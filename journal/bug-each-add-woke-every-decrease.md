@@ -8,6 +8,6 @@ Status: fixed. No release had it. Found by a model testing the core.
 
 **Fix.** It is filed under the start, and only an add within the span wakes it.
 
-**Test.** `tests/cases/replica-11`.
+**Test.** `an_add_has_no_decrease_judged_again`, which counts the work.
 
 **Cost.** 8 more bytes for each such span.

@@ -8,6 +8,6 @@ Status: fixed. No release had it. Found by a model testing the core.
 
 **Fix.** A late row and its carried part are judged as they come. The masks are walked only for an item's first row.
 
-**Test.** `tests/cases/replica-07`.
+**Test.** `a_late_copy_of_an_erased_decrease`, which counts the work.
 
 **Cost.** None.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use trellis_lattice::list::{Edit, MAX_BATCH};
+use trellis_lattice::list::{Edit, MAX_BATCH, Operation};
 use trellis_lattice::{EditRequest, Object, Rejected, RequestId, Token};
 
-use crate::replica::{Replica, id, sealed};
+use crate::replica::{Entry, Replica, Sent, id, sealed};
 
 const MAX_AFTER: u64 = 1000;
 
@@ -96,4 +96,45 @@ fn an_outbox_that_names_all_its_earlier_edits_of_an_item_is_merged_in_about_a_se
         total += send(&mut list, &request).1;
     }
     assert_costs(total, 200..1500);
+}
+
+/// East has made so many adds, and then one for a session, whose token comes with the changes.
+fn adds_behind_a_cut(east: &mut Replica, earlier: usize) -> (Vec<Sent>, Token) {
+    let add = Edit::Add { item: "milk", quantity: 1 };
+    let mut sent = Vec::from_iter((0..earlier).map(|_| east.plain(add)));
+    let request = sealed(1, &[add]);
+    let (accepted, own) = east.submit(&request, &Token::default()).unwrap();
+    sent.extend(own);
+    (sent, east.token_of_edit(Token::default(), &request, accepted))
+}
+
+#[test]
+fn an_add_has_no_decrease_judged_again_that_waits_for_a_later_one() {
+    let [mut west, mut east] = [1, 2].map(Replica::list);
+    let (sent, token) = adds_behind_a_cut(&mut east, 10);
+    (2..30).for_each(|serial| _ = west.submit(&sealed(serial, &changes([-1, -1])), &token).unwrap());
+    for earlier in &sent[..10] {
+        west.apply(earlier);
+        assert_eq!(west.object.excess_work(), Duration::ZERO);
+    }
+    west.apply(&sent[10]);
+    assert_eq!(west.shown().quantity("milk"), 0);
+}
+
+#[test]
+fn a_late_copy_of_an_erased_decrease_costs_no_pass_over_the_others() {
+    let [mut west, mut east] = [1, 2].map(Replica::list);
+    let (sent, token) = adds_behind_a_cut(&mut east, 0);
+    let copies = Vec::from_iter((2..2000).filter_map(|serial| {
+        let request = sealed(serial, &[Edit::Change { item: "milk", by: -1 }]);
+        west.submit(&request, &token).unwrap();
+        east.submit(&request, &token).unwrap().1
+    }));
+    let operation = Some(Operation::Erase.encode());
+    west.take(&Entry { delta: west.delta(), operation, is_of_format_5: true, ..Entry::default() });
+    west.apply(&sent[0]);
+    for copy in &copies[..10] {
+        west.apply(copy);
+        assert_eq!(west.object.excess_work(), Duration::ZERO);
+    }
 }
