@@ -33,6 +33,13 @@ pub fn is_erasure(key: &Key, operation: &[u8]) -> bool {
         && list::Operation::decode(operation) == Ok(list::Operation::Erase)
 }
 
+/// Whether it takes time in proportion to the object.
+pub fn ends_a_round(key: &Key, operation: &[u8]) -> bool {
+    use list::Operation::{Checkout, Erase};
+    key.kind() == Some(list::KIND)
+        && matches!(list::Operation::decode(operation), Ok(Checkout { .. } | Erase))
+}
+
 /// Whether the operation is a claim that ends by itself.
 pub fn is_timed(key: &Key, operation: &[u8]) -> bool {
     use list::Operation::{Claim, ClaimAll};

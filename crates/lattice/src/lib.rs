@@ -23,7 +23,9 @@ mod token;
 mod version;
 mod wire;
 
-pub use any::{AnyObject, is_erasure, is_timed, items_left_by, items_told_by, round_of_receipt};
+pub use any::{
+    AnyObject, ends_a_round, is_erasure, is_timed, items_left_by, items_told_by, round_of_receipt,
+};
 pub use deadlines::Deadlines;
 pub use items::{changes_of_delta, id_of_change, seen_of_delta, shadow_of_change};
 pub use key::Key;

@@ -1,18 +1,22 @@
 //! Collecting a large object on another thread.
 //!
-//! A collection or a retirement takes time in proportion to the object, up to seconds after an absence, and every other
+//! A collection, a retirement or a checkout takes time in proportion to the object, up to seconds after an absence, and every other
 //! object of the host would wait for it. So the entry is taken by a *copy* of the object, in a job. Meanwhile the object
 //! itself is that of a replica which has yet to hear of the entry: it takes edits and shows them, and its later entries
 //! wait. Then the copy merges the edits that came meanwhile, and takes the object's place.
 
 use std::any::Any;
 
-use trellis_lattice::{Object, Point, Seen};
+use bytes::Bytes;
+use trellis_lattice::{Object, Point, Seen, ends_a_round};
 
 use super::entry::{Entry, Tidied};
 use crate::disk::job::{Job, Work};
 use crate::object::visit::Visit;
 use crate::spread::backlog::BYTES_PER_EDIT;
+
+/// A client waits for a step, so that goes to a job only if its object is so many times larger.
+const STEP_FACTOR: usize = 8;
 
 /// An object that has taken the next entry, all but its operations.
 pub struct TidiedCopy {
@@ -21,6 +25,8 @@ pub struct TidiedCopy {
     pub bytes: usize,
     object: Box<dyn Any + Send>,
     tidied: Tidied,
+    /// Of the first operation, if the copy has taken that too.
+    outcome: Option<Bytes>,
     /// What the object had merged when it was copied, and all that the copy has retired.
     had: Seen,
     retired: Seen,
@@ -45,11 +51,25 @@ impl<O: Object> Visit<'_, O> {
         self.cx.has_room_for_copy(self.slot.object.heap_bytes())
     }
 
+    fn is_too_large_to_step_here(&self) -> bool {
+        self.slot.object.heap_bytes() / STEP_FACTOR >= self.cx.settings.limits.collected_apart_bytes
+    }
+
+    /// The entry's first step with its time, if that would hold up the host.
+    fn slow_step(&self, entry: &Entry) -> Option<(Bytes, u64)> {
+        let first = entry.operations.first().filter(|_| entry.expires_at.is_none())?;
+        let is_slow = ends_a_round(&entry.key, first.step.as_ref()?) && self.is_too_large_to_step_here();
+        let step = is_slow.then(|| first.admit(&mut self.slot.head.clone()))??;
+        Some((step.clone(), first.start_time()))
+    }
+
     /// The log's later records need the entry at once while they are replayed, and a repair may replace the object.
     pub fn needs_job(&self, entry: &Entry) -> bool {
         let mends = entry.flags.mends && self.slot.object.needs_mending();
         let is_slow = (entry.cut.is_some() || entry.retires.is_some() || mends)
             && self.is_too_large_to_collect_here()
+            || self.slot.object.is_erasing() && self.is_too_large_to_step_here()
+            || self.slow_step(entry).is_some()
             || entry.delta.len() / BYTES_PER_EDIT >= self.cx.settings.limits.backlog_edits;
         is_slow
             && entry.turn == self.slot.head.turn + 1
@@ -77,11 +97,17 @@ impl<O: Object> Visit<'_, O> {
         let early = &mut self.slot.busy().early;
         early.job = Some(job);
         let entry = early.first().expect("an entry waits for the job").clone();
+        let step = self.slow_step(&entry);
         let collect = move || {
             let tidied = entry.agree_and_tidy(&mut object);
             entry.retires.iter().filter(|_| tidied.has_retired).for_each(|dots| _ = retired.join(dots));
+            let outcome = step.filter(|_| !tidied.has_refused_edits).and_then(|(step, time)| {
+                let mut outcome = Vec::new();
+                object.set_time(time);
+                object.step(&step, &mut outcome).ok().map(|()| outcome.into())
+            });
             object.warm_up();
-            Box::new(TidiedCopy { job, bytes, object: Box::new(object), tidied, had, retired })
+            Box::new(TidiedCopy { job, bytes, object: Box::new(object), tidied, outcome, had, retired })
         };
         let work = Work::Collect(self.slot.key.clone(), Box::new(collect));
         self.cx.outbox.run(Job { shard: self.replica.id, work });
@@ -100,10 +126,12 @@ impl<O: Object> Visit<'_, O> {
         let mut had = object.seen(Point::Merged).meet(self.slot.seen());
         had.join(&copy.had);
         let news = self.cx.bytes(|out| self.slot.object.unagreed_beyond(&had, out));
-        if object.merge(&news, &copy.retired).is_ok() {
+        let may_run =
+            copy.outcome.is_none() || entry.operations[0].admit(&mut self.slot.head.clone()).is_some();
+        if may_run && object.merge(&news, &copy.retired).is_ok() {
             self.note_if_erasing();
             self.replace_object(object);
-            self.finish_entry(&entry, copy.tidied);
+            self.finish_entry(&entry, copy.tidied, copy.outcome);
         }
         self.apply(index, &entry);
     }
@@ -111,7 +139,7 @@ impl<O: Object> Visit<'_, O> {
 
 #[cfg(test)]
 mod tests {
-    use trellis_lattice::list::{Edit, List};
+    use trellis_lattice::list::{Edit, List, Operation};
     use trellis_lattice::{Cut, Point};
 
     use super::*;
@@ -159,6 +187,37 @@ mod tests {
         assert!(rig.output().jobs.iter().any(|job| matches!(job.work, Work::Free(_))));
         add(&mut rig, 20_050);
         assert_eq!((rig.cx.counters.edits, rig.cx.counters.entries_out_of_turn), (20_100, 0));
+    }
+
+    #[test]
+    fn a_backlog_is_checked_out_or_erased_by_a_job_and_ends_as_if_in_place() {
+        for operation in [Operation::Checkout { shopper: "ann", round: 0 }, Operation::Erase] {
+            let mut rig = Rig::new(Tenant::founder(ME));
+            (0..30_000).for_each(|id| add(&mut rig, id));
+            let mut entry = crate::claims::samples::entry(1);
+            entry.operations[0].step = Some(operation.encode().into());
+            (entry.delta, entry.flags.mends) = (rig.visit().unagreed().0, true);
+            rig.slot.object.agree(&entry.delta).unwrap();
+            entry.delta = rig.visit().unagreed().0;
+            rig.visit().on_committed(1, Box::new(Entry::clone(&entry)));
+            rig.visit().advance();
+            assert_eq!(rig.slot.head.position, 0, "the step has held up the host's thread");
+
+            (29_990..30_010).for_each(|id| add(&mut rig, id));
+            let (mut in_place, mut outcome) = (rig.slot.object.clone(), Vec::new());
+            entry.agree_and_tidy(&mut in_place);
+            in_place.set_time(entry.operations[0].start_time());
+            in_place.step(&operation.encode(), &mut outcome).unwrap();
+            let run =
+                |job: Job| if let Work::Collect(_, collect) = job.work { Some(collect()) } else { None };
+            let copy = rig.output().jobs.into_iter().find_map(run).unwrap();
+            rig.visit().on_collected(*copy);
+            assert_eq!(
+                (rig.slot.head.position, &rig.slot.history.recent[0].outcome.bytes[..]),
+                (1, &outcome[..])
+            );
+            assert!(bytes(&rig.slot.object) == bytes(&in_place));
+        }
     }
 
     #[test]

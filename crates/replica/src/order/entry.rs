@@ -340,10 +340,11 @@ impl<O: Object> Visit<'_, O> {
         );
         self.note_if_erasing();
         let tidied = entry.agree_and_tidy(&mut self.slot.object);
-        self.finish_entry(entry, tidied);
+        self.finish_entry(entry, tidied, None);
     }
 
-    pub fn finish_entry(&mut self, entry: &Entry, tidied: Tidied) {
+    /// With `first_outcome`, the object has taken the first step already.
+    pub fn finish_entry(&mut self, entry: &Entry, tidied: Tidied, mut first_outcome: Option<Bytes>) {
         (self.slot.head.turn, self.slot.changed) = (entry.turn, true);
         // This replica's own copy may be one of those that have committed the entry, and not be on its disk yet.
         let logged_in = if self.cx.settings.regions == 1 {
@@ -372,7 +373,10 @@ impl<O: Object> Visit<'_, O> {
                 self.slot.contention.note(self.cx.now());
             }
             let step = operation.admit(&mut self.slot.head);
-            let outcome = step.map(|step| self.step(operation, step));
+            let outcome = step.map(|step| match first_outcome.take() {
+                Some(bytes) => self.record_step(operation, step, bytes),
+                None => self.step(operation, step),
+            });
             if self.replica.will_miss_commit(operation.asker) {
                 self.send_verdict(operation, outcome.clone(), true);
             }
@@ -388,6 +392,10 @@ impl<O: Object> Visit<'_, O> {
         let bytes = self.cx.bytes(|out| is_refused = slot.object.step(step, out).is_err());
         // Every replica refuses it alike. Its outcome is empty, and no client is given that as a verdict.
         self.cx.counters.entries_refused += u64::from(is_refused);
+        self.record_step(operation, step, bytes)
+    }
+
+    fn record_step(&mut self, operation: &Operation, step: &[u8], bytes: Bytes) -> Outcome {
         if trellis_lattice::is_erasure(&self.slot.key, step) {
             self.note_erase(self.slot.head.position + 1);
         }
