@@ -47,6 +47,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                     hidden: &Seen::default(),
                     unsalvaged: &[],
                     lacks_object: false,
+                    unix_millis: 0,
                     old_ids_before: 0,
                     is_unverified: false,
                 };
