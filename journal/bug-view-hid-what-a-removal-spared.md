@@ -21,7 +21,7 @@ An entry is *unclear* if a quantity or text that it takes differs from its view,
 
 - Its author keeps the view that it was queued on, with its own later edits, as if the newer list had not come.
 - Other tabs show the store's list without it, and its item as pending.
-- The store keeps the author's list for a restart, unless that lacks an ordered operation or another tab's edit.
+- The store keeps the author's list for a restart, unless that lacks an ordered operation or another tab's edit, or another tab has read the newer list.
 
 So each view is one token and a set of named edits, and the next edit takes exactly that.
 
@@ -30,6 +30,8 @@ So each view is one token and a set of named edits, and the next edit takes exac
 | The older list for that item, and the newer for the rest | A batch has one token, and so has the session. Either would take what the view hid, or leave what it showed |
 | Put the store back to the older list | Other tabs' views would go back, even before an erase |
 
+A model attacking this fix found two faults in it. A reloaded tab went back to the author's list (`refix-01`), so the store now notes a second reader. An edit that was queued before any view took what the kept list hid (`refix-02`).
+
 ## Test
 
 `afterfix-92`, also with `RESTART=1`, and `devices-07`, also with `REPLACED=7`. `libraries-31` now checks items under a queued removal too.
@@ -37,4 +39,5 @@ So each view is one token and a set of named edits, and the next edit takes exac
 
 ## Cost
 
-Until the entry is answered, its author sees no other tab's edits, and the store holds two lists.
+Until the entry is answered, its author sees no other tab's edits, and the store holds two lists. A shared store has one more write for each list.
+Where the author's list is not kept, a restart shows the removed item again, as pending. The store cannot tell whether it is the author that has returned.

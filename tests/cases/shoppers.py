@@ -25,6 +25,7 @@ class Store:
     folder: str
     tabs: list = field(default_factory=list)
     queued: set = field(default_factory=set)
+    taking: set = field(default_factory=set)
 
 
 @dataclass
@@ -112,8 +113,8 @@ class Household:
         self.check(within(90, is_answered), f"a {op} is never answered: {last}")
         return last["answer"]
 
-    def open_tab(self, store):
-        tab = User(self.open_app(self.name))
+    def open_tab(self, store, needs=()):
+        tab = User(self.open_app(self.name), outbox=Sight(needs=set(needs)))
         tab.app.must("outbox", store.folder)
         self.steps = self.steps or ["open"]
         self.look(store, tab)
@@ -121,7 +122,8 @@ class Household:
 
     def kill(self, store, tab):
         tab.app.close()
-        store.tabs[store.tabs.index(tab)] = self.open_tab(store)
+        # A reloaded tab may lack a pending edit that takes something, and so the add in the same batch.
+        store.tabs[store.tabs.index(tab)] = self.open_tab(store, tab.outbox.needs - store.taking)
 
     def look(self, _, tab):
         view = tab.app.must("view")
@@ -142,6 +144,8 @@ class Household:
             tab.app.must("queue", edit.parts)
         edit.has_counted_for(tab.outbox)
         store.queued |= edit.made
+        if edit.parts[0]["op"] != "add":
+            store.taking |= edit.made
         tab.session.knows |= edit.made
 
     def tab_prepares(self, _, tab):

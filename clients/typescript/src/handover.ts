@@ -3,7 +3,7 @@
 // Of all else that the outbox holds, the session has only the part of a token that says what it needs.
 
 import type { Pending } from "./backlog.js";
-import { editOf, needsOf, sightOf } from "./parts.js";
+import { editOf, joined, needsOf, sightOf } from "./parts.js";
 import { NOTHING_SENT, type Past } from "./past.js";
 import { Queue, type Entry } from "./queued.js";
 import type { Sealed } from "./sealed.js";
@@ -52,8 +52,8 @@ export class Handover {
   }
 
   /** Another tab has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself. */
-  noteFound(session: string, edits: readonly string[] | undefined): void {
-    const needs = needsOf(session);
+  noteFound(session: string, edits: readonly string[] | undefined, forgotten: string): void {
+    const needs = joined(needsOf(session).split(",").filter((token) => !forgotten.split(",").includes(token)));
     if (!needs) return;
     if (!edits?.every((id) => this.past.log.answerTo(id))) {
       this.past.log.noteResumed(needs, this.#kept);

@@ -3,6 +3,7 @@
 // Other tabs may change the store at any time. So every decision is made inside a step of the store, and the copy in
 // memory only feeds the view and wakes the task.
 
+import { randomHex } from "./clock.js";
 import { canReplace } from "./discovery.js";
 import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
 import { Handover } from "./handover.js";
@@ -35,6 +36,7 @@ export interface View {
 
 /** A durable queue of one list's edits. Each counts once, and takes away only what the view showed when it was queued. */
 export class Outbox {
+  readonly #id = randomHex(8);
   readonly #name: string;
   readonly #carrier: Carrier;
   readonly #store: Store;
@@ -72,7 +74,7 @@ export class Outbox {
   /** Stores an edit, or a batch of them. Gives its number. */
   async queue(edit: Edit | readonly Edit[]): Promise<number> {
     try {
-      const [fields, viewed] = [spelledOut(oneOrBatch(edit)), this.#seen.lastView(this.#carrier.past.listsGiven) ?? this.#state];
+      const [fields, viewed] = [spelledOut(oneOrBatch(edit)), this.#seen.actedOn(this.#state, this.#carrier.past.listsGiven)];
       checkShape(fields);
       const sight = this.#handover.sightBeyond(viewed);
       return (await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight), viewed)).queued;
@@ -255,18 +257,22 @@ export class Outbox {
       const state = Queue.parse(text);
       [found, edits] = [state.session, state.answeredSince(this.#state)];
       if (this.#stored && state.writer !== this.#state.writer) state.followOn(this.#state);
+      state.noteReader(this.#id, this.#state);
+      const { token } = state;
       change?.(state);
+      if (state.token !== token) state.reader = this.#id;
       if (state.session !== found && this.#carrier.past.mayHaveEdited) state.mixed += 1;
       return JSON.stringify(state);
     });
     const isFound = found && found !== this.#state.session;
+    const forgotten = this.#handover.forgotten(this.#state);
     if (stored !== this.#stored) {
       [this.#state, this.#stored, this.#isViewCurrent] = [Queue.parse(stored), stored, false];
       if (viewed) this.#seen.noteQueued(this.#state, viewed);
       this.#seen.noteState(this.#state);
       this.#announce();
     }
-    if (isFound) this.#handover.noteFound(found, edits);
+    if (isFound) this.#handover.noteFound(found, edits, forgotten);
     this.#releaseSettled();
     return this.#state;
   }

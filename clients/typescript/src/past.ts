@@ -41,8 +41,8 @@ export class Past {
   readonly knownQueued = new Set<string>();
   readonly backlog = new Backlog();
   readonly unshown = new Unshown();
-  /** It has dropped tokens, as for its outbox's watch, and no call has failed for that. */
-  hasUntoldLoss = false;
+  /** The tokens that it has dropped, as for its outbox's watch, until a call has failed for that. */
+  untoldLoss = "";
   replays: Replays;
   /** Besides what an outbox has queued. */
   mayHaveEdited: boolean;
@@ -87,20 +87,20 @@ export class Past {
 
   /** Drops the tokens up to a mark, which no node will ever honour again. Those that have come since are good. */
   lose(sent = this.#mark): void {
-    const held = this.#marks.size;
+    const [held, { token }] = [this.#marks.size, this];
     drop(this.#marks, sent);
     if (this.#marks.size === held) return;
-    this.hasUntoldLoss = true;
+    this.untoldLoss = token;
     [this.hasSeen, this.replays] = [false, new Replays("")];
     this.log.clear();
   }
 
   checkLoss(): void {
-    if (this.hasUntoldLoss) throw new Failed("session_lost", "no replica has all that this session had made or seen, so it starts afresh; read the list");
+    if (this.untoldLoss) throw new Failed("session_lost", "no replica has all that this session had made or seen, so it starts afresh; read the list");
   }
 
   noteTold(failure: unknown): void {
-    if (failure instanceof Failed && failure.code === "session_lost") this.hasUntoldLoss = false;
+    if (failure instanceof Failed && failure.code === "session_lost") this.untoldLoss = "";
   }
 
   /** A short text that covers all the answers so far. `join` asks a node for one token in place of many. */

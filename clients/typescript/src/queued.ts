@@ -84,6 +84,10 @@ export class Queue {
   answers: [id: string, token: string][] = [];
   /** The text of the list that the unclear entries were queued on, with those of its entries that `shown` has replaced. */
   left = "";
+  /** The outbox that has stored `shown`, until another has read it. */
+  reader = "";
+  /** How many lists a second outbox has read. */
+  shared = 0;
 
   static parse(text: string | undefined): Queue {
     const queue: Queue = Object.assign(new Queue(), JSON.parse(text ?? "{}"));
@@ -117,7 +121,7 @@ export class Queue {
   asLeft(): Queue | undefined {
     if (!this.left || this.unclear.length === 0) return undefined;
     const left = Queue.parse(this.left);
-    return Object.assign(left, { entries: [...left.entries, ...this.entries.map(asQueued)], queued: this.queued });
+    return Object.assign(left, { entries: [...left.entries, ...this.entries.map(asQueued)], queued: this.queued, shared: this.shared });
   }
 
   /** The ids of all the edits that have been made under `session` since, if those are known. */
@@ -144,6 +148,12 @@ export class Queue {
     this.left = entry.isUnclear || this.unclear.length > 0 ? this.#toLeave(seen.withoutUnclear()) : "";
     this.queued += 1;
     this.entries.push(entry);
+  }
+
+  /** One that was open before `shown` came will show that, and must not go back from it after a restart. */
+  noteReader(outbox: string, last: Queue): void {
+    if (last.writer === this.writer && last.token !== this.token) this.left = "";
+    if (this.reader && this.reader !== outbox) [this.reader, this.shared] = ["", this.shared + 1];
   }
 
   /** For a store that has been emptied since it held `lost`. Sent anew, an edit that another tab has sent would count twice. */
@@ -290,10 +300,10 @@ export class Queue {
     return partsOf(edit).some((part) => takes(part) !== "nothing" && isContested(part)) || about(edit, this.unclear).length > 0;
   }
 
-  /** Nothing, if that view lacks an ordered operation or an entry. Another tab may have shown those. */
+  /** Nothing, if that view lacks an ordered operation or an entry, or if another tab may have shown a newer list. */
   #toLeave(seen: Queue): string {
     const lacksAnEntry = notAmong(seen.entries, this.entries).length > 0 || seen.entries.filter(({ number }) => number > seen.queued).length !== this.queued - seen.queued;
-    if (lacksAnEntry || seen.shown.position !== this.shown.position || seen.cluster.id !== this.cluster.id) return "";
+    if (lacksAnEntry || seen.shared !== this.shared || seen.shown.position !== this.shown.position || seen.cluster.id !== this.cluster.id) return "";
     const { shown, token, cluster, entries } = seen.withoutFailed(this);
     return JSON.stringify({ shown, token, cluster, entries: notAmong(this.entries, entries) });
   }

@@ -27,9 +27,9 @@ export class Seen {
     this.handover.noteView(this.#viewed, state);
   }
 
-  /** Without one, or if the session has given it a list since, the caller acts on the outbox as it is. */
-  lastView(listsGiven: number): Queue | undefined {
-    return listsGiven === this.#listsGiven ? this.#viewed : undefined;
+  /** The last view, or else the next. If the session has given the caller a list since, the outbox as it is. */
+  actedOn(state: Queue, listsGiven: number): Queue {
+    return listsGiven === this.#listsGiven ? (this.#viewed ?? this.toShow(state)) : state;
   }
 
   /** The caller also knows the edits that it has queued since. */

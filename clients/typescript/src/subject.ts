@@ -87,7 +87,7 @@ export abstract class Subject {
 
   /** All that the session has seen. Another process can carry on from it. */
   get token(): string {
-    return this.#past.token;
+    return this.#past.untoldLoss || this.#past.token;
   }
 
   /** Drops what the session has seen: the way on without edits that are out of reach. `session_lost` does so too. */
@@ -95,7 +95,7 @@ export abstract class Subject {
     this.#past.lose();
     this.#past.log.clear();
     this.#past.timesForgotten += 1;
-    this.#past.hasUntoldLoss = false;
+    this.#past.untoldLoss = "";
   }
 
   /**

@@ -37,8 +37,8 @@ struct State {
     tokens: Tokens,
     /// The caller has been shown a list, or has given a token.
     has_seen: bool,
-    /// It has dropped tokens, as for its outbox's watch, and no call has failed for that.
-    has_untold_loss: bool,
+    /// The tokens that it has dropped, as for its outbox's watch, until a call has failed for that.
+    untold_loss: Option<String>,
     backlog: Backlog,
     unshown: Unshown,
     lists_given: u64,
@@ -132,14 +132,18 @@ impl Past {
 
     pub fn check_loss(&self) -> Result<(), trellis_api::Error> {
         let why = "no replica has all that this session had made or seen, so it starts afresh; read the list";
-        match self.state().has_untold_loss {
+        match self.state().untold_loss.is_some() {
             true => Err(trellis_api::Error::new(trellis_api::ErrorCode::SessionLost, why)),
             false => Ok(()),
         }
     }
 
     pub fn note_told(&self, error: &trellis_api::Error) {
-        self.state().has_untold_loss &= error.code() != trellis_api::ErrorCode::SessionLost;
+        self.state().untold_loss.take_if(|_| error.code() == trellis_api::ErrorCode::SessionLost);
+    }
+
+    pub fn untold_loss(&self) -> Option<String> {
+        self.state().untold_loss.clone()
     }
 
     /// By the caller's wish, so that no call need fail.
@@ -147,7 +151,7 @@ impl Past {
         let (mut log, mut state) = (self.log(), self.state());
         let everything = state.tokens.mark();
         state.lose(everything);
-        state.has_untold_loss = false;
+        state.untold_loss = None;
         log.clear();
         log.times_forgotten += 1;
     }
@@ -283,11 +287,11 @@ impl State {
 
     /// Says whether any of those tokens was still held.
     fn lose(&mut self, sent: Sent) -> bool {
-        let held = self.tokens.count();
+        let (held, token) = (self.tokens.count(), self.tokens.send().0);
         self.tokens.drop_sent(sent);
         let has_lost = self.tokens.count() < held;
         if has_lost {
-            self.has_untold_loss = true;
+            self.untold_loss = Some(token);
             (self.has_seen, self.replays) = Default::default();
         }
         has_lost

@@ -66,7 +66,7 @@ impl Session {
 
     /// All that the session has seen.
     pub fn token(&self) -> String {
-        self.past.token()
+        self.past.untold_loss().unwrap_or_else(|| self.past.token())
     }
 
     /// Drops what the session has seen: the way on without edits that are out of reach.

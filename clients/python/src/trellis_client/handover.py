@@ -6,7 +6,7 @@ Of all else that the outbox holds, the session has only the part of a token that
 from dataclasses import dataclass, replace
 
 from .backlog import Pending
-from .parts import edit_of, needs_of, sight_of
+from .parts import edit_of, joined, needs_of, sight_of
 from .past import NOTHING_SENT, Past
 from .queued import Entry, Queue
 from .sealed import Edit
@@ -48,9 +48,9 @@ class Handover:
             known.pending.is_abandoned = known.token is None
             self._past.backlog.end(known.pending)
 
-    def note_found(self, session: str, edits: set[str] | None) -> None:
+    def note_found(self, session: str, edits: set[str] | None, forgotten: str) -> None:
         """Another process has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself."""
-        if needs := needs_of(session):
+        if needs := joined(it for it in needs_of(session).split(",") if it not in forgotten.split(",")):
             if edits is None or not all(map(self._past.log.answer_to, edits)):
                 self._past.log.note_resumed(needs, covered=self._kept)
                 self._kept = needs

@@ -5,6 +5,7 @@ memory only feeds the view and wakes the task.
 """
 
 import asyncio
+import secrets
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from contextlib import closing, suppress
@@ -74,7 +75,7 @@ class AsyncOutbox:
         self._name, self._carrier, self._store = name, carrier, store
         self._handover = Handover(name, carrier.past)
         self._state, self._text, self._seen = Queue(), "", Seen(self._handover)
-        self._contact_until = 0.0
+        self._id, self._contact_until = secrets.token_hex(8), 0.0
         # The ids that the session may hold as unanswered.
         self._tried: set[str] = set()
         self._problem: str | None = None
@@ -92,7 +93,7 @@ class AsyncOutbox:
 
     async def queue(self, edit: Json | Iterable[Json]) -> int:
         """Stores an edit such as `{"op": "add", "item": "milk"}`, or a batch of them. Gives its number."""
-        viewed = self._seen.last_view(self._carrier.past.lists_given) or self._state
+        viewed = self._seen.acted_on(self._state, self._carrier.past.lists_given)
         sight = self._handover.sight_beyond(viewed)
         try:
             check_shape(fields := spelled_out(one_or_batch(edit)))
@@ -300,21 +301,25 @@ class AsyncOutbox:
             found, edits = state.session, state.answered_since(self._state)
             if self._text and state.writer != self._state.writer:
                 state.follow_on(self._state)
+            state.note_reader(self._id, self._state)
             if change:
+                token = state.token
                 change(state)
+                state.reader = state.reader if state.token == token else self._id
             state.mixed += state.session != found and self._carrier.past.may_have_edited
             return state.text()
 
         async with self._storing:
             text = await in_thread(lambda: change_if_different(self._store, self._name, changed))
             is_found = found not in ("", self._state.session)
+            forgotten = self._handover.forgotten(self._state)
             if is_news := text != self._text:
                 self._state, self._text = Queue.parse(text), text
                 if viewed:
                     self._seen.note_queued(self._state, viewed)
                 self._seen.note_state(self._state)
             if is_found:
-                self._handover.note_found(found, edits)
+                self._handover.note_found(found, edits, forgotten)
             self._release_settled()
         if change or is_news:
             self._announce()

@@ -56,14 +56,15 @@ class Past:
         self.known_queued: set[str] = set()
         """The ids of an outbox's edits that the caller has queued or been shown. The session sees no others that it sends."""
         self.backlog, self.unshown = Backlog(), Unshown()
-        self.has_untold_loss = False
-        """It has dropped tokens, as for its outbox's watch, and no call has failed for that."""
+        self.untold_loss = ""
+        """The tokens that it has dropped, as for its outbox's watch, until a call has failed for that."""
         self._joining: asyncio.Task[tuple[str, int]] | None = None
         self._watch_turn: asyncio.Task[None] | None = None
 
     def after_fork(self) -> "Past":
         inherited = Past(",".join(self._marks))
         inherited.has_seen, inherited.log, inherited.replays = self.has_seen, self.log.after_fork(), self.replays
+        inherited.untold_loss = self.untold_loss
         return inherited
 
     def token(self) -> str:
@@ -86,19 +87,20 @@ class Past:
 
     def lose(self, sent: int) -> None:
         """Drops the tokens that no node will ever honour again. Those that have come since are good."""
-        held = len(self._marks)
+        held, token = len(self._marks), self.token()
         _drop(self._marks, sent)
         if len(self._marks) < held:
-            self.has_untold_loss = True
+            self.untold_loss = token
             self.has_seen, self.replays = False, Replays("")
             self.log.clear()
 
     def check_loss(self) -> None:
-        if self.has_untold_loss:
+        if self.untold_loss:
             raise Failed("session_lost", "no replica has all that this session had made or seen, so it starts afresh; read the list")
 
     def note_told(self, failure: Failed) -> None:
-        self.has_untold_loss &= failure.code != "session_lost"
+        if failure.code == "session_lost":
+            self.untold_loss = ""
 
     async def to_send(self, join: Join) -> tuple[str, int]:
         """A short text that covers all the answers so far, and its mark."""

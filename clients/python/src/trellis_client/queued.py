@@ -94,6 +94,10 @@ class Queue:
     """The latest ids and tokens, for a process whose edit another has sent."""
     left: str = ""
     """The text of the list that the unclear entries were queued on, with those of its entries that `shown` has replaced."""
+    reader: str = ""
+    """The outbox that has stored `shown`, until another has read it."""
+    shared: int = 0
+    """How many lists a second outbox has read."""
 
     @staticmethod
     def parse(text: str | None) -> "Queue":
@@ -103,13 +107,13 @@ class Queue:
         entries = [Entry(**_typed(it), **of_entries.get(str(it["number"]), {})) for it in stored.get("entries", [])]
         recalled = [Entry(**_typed(it)) for it in more.get("recalled", [])]
         former = [Former(**{**_typed(it), "owed": [Entry(**_typed(entry)) for entry in it["owed"]]}) for it in more.get("former", [])]
-        newer = {name: more[name] for name in more.keys() & {"done", "mixed", "answers", "left"}} | {"recalled": recalled, "former": former}
+        newer = {name: more[name] for name in more.keys() & {"done", "mixed", "answers", "left", "reader", "shared"}} | {"recalled": recalled, "former": former}
         return Queue(**{**_typed(stored), "entries": entries, **newer})
 
     def text(self) -> str:
         stored, entries = dict(vars(self)), [dict(vars(entry)) for entry in self.entries]
         of_entries = {entry["number"]: {name: entry.pop(name) for name in MORE_OF_ENTRY} for entry in entries}
-        more = {name: stored.pop(name) for name in ("done", "recalled", "former", "mixed", "answers", "left")} | {"entries": of_entries}
+        more = {name: stored.pop(name) for name in ("done", "recalled", "former", "mixed", "answers", "left", "reader", "shared")} | {"entries": of_entries}
         return json.dumps({**stored, "shown": {**self.shown, MORE: more}, "entries": entries}, default=vars, separators=(",", ":"))
 
     def pending(self) -> list[Entry]:
@@ -134,7 +138,7 @@ class Queue:
         if not (self.left and self.unclear()):
             return None
         left = Queue.parse(self.left)
-        return replace(left, entries=left.entries + [it.as_queued() for it in self.entries], queued=self.queued)
+        return replace(left, entries=left.entries + [it.as_queued() for it in self.entries], queued=self.queued, shared=self.shared)
 
     def answered_since(self, earlier: "Queue") -> set[str] | None:
         """The ids of all the edits that have been made under `session` since, if those are known."""
@@ -155,6 +159,13 @@ class Queue:
         self.left = self._to_leave(seen.without_unclear()) if entry.is_unclear or self.unclear() else ""
         self.queued += 1
         self.entries.append(entry)
+
+    def note_reader(self, outbox: str, last: "Queue") -> None:
+        """One that was open before `shown` came will show that, and must not go back from it after a restart."""
+        if last.writer == self.writer and last.token != self.token:
+            self.left = ""
+        if self.reader not in ("", outbox):
+            self.reader, self.shared = "", self.shared + 1
 
     def follow_on(self, lost: "Queue") -> None:
         """For a store that has been emptied since it held `lost`. Sent anew, an edit that another process has sent would count twice."""
@@ -298,10 +309,10 @@ class Queue:
         return is_contested or any(_vies(part, other, then) for part in taking for other in unseen) or bool(_about(entry.edit, self.unclear()))
 
     def _to_leave(self, seen: "Queue") -> str:
-        """Nothing, if that view lacks an ordered operation or an entry. Another tab may have shown those."""
+        """Nothing, if that view lacks an ordered operation or an entry, or if another tab may have shown a newer list."""
         shown, present = ({it.number for it in queue.entries} for queue in (seen, self))
         lacks_an_entry = present - shown or sum(number > seen.queued for number in shown) != self.queued - seen.queued
-        if lacks_an_entry or (seen.shown["position"], seen.cluster.id) != (self.shown["position"], self.cluster.id):
+        if lacks_an_entry or seen.shared != self.shared or (seen.shown["position"], seen.cluster.id) != (self.shown["position"], self.cluster.id):
             return ""
         gone = [it for it in seen.without_failed(self).entries if it.number not in present]
         return Queue(self.writer, seen.shown, seen.token, cluster=seen.cluster, entries=gone).text()

@@ -26,9 +26,9 @@ class Seen:
         self._handover.note_view(self._viewed, state)
         return self._viewed
 
-    def last_view(self, lists_given: int) -> Queue | None:
-        """Without one, or if the session has given it a list since, the caller acts on the outbox as it is."""
-        return self._viewed if lists_given == self._lists_given else None
+    def acted_on(self, state: Queue, lists_given: int) -> Queue:
+        """The last view, or else the next. If the session has given the caller a list since, the outbox as it is."""
+        return (self._viewed or self._kept or state.without_unclear()) if lists_given == self._lists_given else state
 
     def with_own(self, viewed: Queue) -> Queue:
         """The caller also knows the edits that it has queued since."""

@@ -44,7 +44,7 @@ class Subject:
     @property
     def token(self) -> str:
         """All that the session has seen. Another process can carry on from it."""
-        return self._past.get().token()
+        return self._past.get().untold_loss or self._past.get().token()
 
     def forget(self) -> None:
         """Drops what the session has seen: the way on without edits that are out of reach.
@@ -53,7 +53,7 @@ class Subject:
         """
         self._past.get().forget()
         self._past.get().times_forgotten += 1
-        self._past.get().has_untold_loss = False
+        self._past.get().untold_loss = ""
 
     async def send(self, prepared: str) -> Edited:
         """Sends what `prepare` gave, in any process and any library.

@@ -11,7 +11,7 @@ use crate::Session;
 use crate::backlog::Ticket;
 use crate::edit::log;
 use crate::edit::unanswered::Unanswered;
-use crate::parts::{edit_of, needs_of, sight_of};
+use crate::parts::{edit_of, joined, needs_of, sight_of};
 
 struct Known {
     entry: Entry,
@@ -65,8 +65,10 @@ impl Handover {
     }
 
     /// Another process has left these tokens in the store. A rescue must keep them, unless it can send their new `edits` itself.
-    pub fn note_found(&mut self, session: &str, edits: Option<Vec<String>>) {
-        let (mut log, needs) = (self.session.past.log(), needs_of(session));
+    pub fn note_found(&mut self, session: &str, edits: Option<Vec<String>>, forgotten: &str) {
+        let is_remembered = |token: &&str| forgotten.split(',').all(|it| it != *token);
+        let needs = joined(needs_of(session).split(',').filter(is_remembered).map(Into::into));
+        let mut log = self.session.past.log();
         if !edits.is_some_and(|ids| ids.iter().all(|id| log.answer_to(id).is_some())) {
             log.note_resumed(&needs, &self.kept);
             self.kept.clone_from(&needs);

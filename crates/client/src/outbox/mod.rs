@@ -81,6 +81,7 @@ struct State {
 }
 
 struct Shared {
+    id: u64,
     session: Session,
     store: Arc<Mutex<dyn Store>>,
     state: watch::Sender<State>,
@@ -94,7 +95,7 @@ impl Outbox {
         let (state, mut changes) = watch::channel(State::default());
         let (store, tried) = (Arc::new(Mutex::new(store)), Default::default());
         let seen = Seen::new(Handover::new(session.clone())).into();
-        let shared = Arc::new(Shared { session, store, state, seen, tried });
+        let shared = Arc::new(Shared { id: rand::random(), session, store, state, seen, tried });
         let queue = shared.update(|_| {}).await?;
         lock(&shared.seen).resume(&queue);
         changes.mark_changed();
@@ -109,8 +110,10 @@ impl Outbox {
     /// It fails if the store does, with [`io::ErrorKind::QuotaExceeded`] if the queue is full, or with
     /// [`io::ErrorKind::InvalidInput`] if the last view is too old to tell what the edits should take away.
     pub async fn queue(&self, edits: impl IntoIterator<Item = BatchEdit>) -> io::Result<u64> {
-        let viewed = lock(&self.shared.seen).last_view(self.shared.session.past.lists_given());
-        let viewed = viewed.unwrap_or_else(|| self.shared.queue());
+        let viewed = {
+            let state = self.shared.state.borrow();
+            lock(&self.shared.seen).acted_on(&state.queue, self.shared.session.past.lists_given())
+        };
         let sight = lock(&self.shared.seen).handover.sight_beyond(&viewed);
         let (edits, shared, queued_on) = (Vec::from_iter(edits), self.shared.clone(), Some(viewed.clone()));
         let push = move |queue: &mut Queue| {
@@ -225,7 +228,12 @@ impl Shared {
                 found = (!session.is_empty() && session != last.session)
                     .then(|| (session.clone(), queue.answered_since(&last)));
                 queue.follow_on(&last);
+                queue.note_reader(shared.id, &last);
+                let token = queue.shown.token.clone();
                 change(&mut queue)?;
+                if queue.shown.token != token {
+                    queue.reader = Some(shared.id);
+                }
                 queue.mixed +=
                     u64::from(queue.session != session && shared.session.past.log().may_have_edited);
                 Ok(queue.encode_to_vec())
@@ -252,8 +260,9 @@ impl Shared {
                 seen.note_queued(&queue, &viewed);
             }
             seen.note_state(&queue);
+            let forgotten = seen.handover.forgotten(&state.queue);
             if let Some((session, edits)) = found {
-                seen.handover.note_found(&session, edits);
+                seen.handover.note_found(&session, edits, &forgotten);
             }
             self.release_settled(&queue);
             state.queue = queue.clone();

@@ -140,6 +140,12 @@ pub(super) struct Queue {
     /// The list that the unclear entries were queued on, with those of its entries that `shown` has replaced.
     #[prost(message, optional, boxed, tag = "15")]
     left: Option<Box<Queue>>,
+    /// The outbox that has stored `shown`, until another has read it.
+    #[prost(fixed64, optional, tag = "16")]
+    pub reader: Option<u64>,
+    /// How many lists a second outbox has read.
+    #[prost(uint64, tag = "17")]
+    shared: u64,
 }
 
 /// A cluster that another seems to have replaced. That may be a rehearsal, and then this one returns.
@@ -199,7 +205,7 @@ impl Queue {
     pub fn as_left(&self) -> Option<Queue> {
         let mut left = *self.left.clone().filter(|_| self.has_unclear())?;
         left.entries.extend(self.entries.iter().map(Entry::as_queued));
-        left.queued = self.queued;
+        (left.queued, left.shared) = (self.queued, self.shared);
         Some(left)
     }
 
@@ -309,7 +315,7 @@ impl Queue {
         entry.spared = expected(&Shown::default(), &unseen).items.into_iter().filter(is_replaced).collect();
     }
 
-    /// Nothing, if that view lacks an ordered operation or an entry. Another process may have shown those.
+    /// Nothing, if that view lacks an ordered operation or an entry, or if another process may have shown a newer list.
     fn to_leave(&self, seen: &Queue) -> Option<Box<Queue>> {
         let [shown, present] =
             [seen, self].map(|it| BTreeSet::from_iter(it.entries.iter().map(|it| it.number)));
@@ -317,11 +323,19 @@ impl Queue {
             && seen.queued + shown.range(seen.queued + 1..).count() as u64 == self.queued;
         let [then, now] =
             [seen, self].map(|it| (it.shown.list.as_ref().map_or(0, |it| it.position), &it.cluster.id));
-        (has_every_entry && then == now).then(|| {
+        (has_every_entry && then == now && seen.shared == self.shared).then(|| {
             let Queue { shown, cluster, mut entries, .. } = seen.without_failed(self);
             entries.retain(|it| !present.contains(&it.number));
             Queue { shown, cluster, entries, ..Queue::default() }.into()
         })
+    }
+
+    /// One that was open before `shown` came will show that, and must not go back from it after a restart.
+    pub fn note_reader(&mut self, outbox: u64, last: &Queue) {
+        if last.writer == self.writer && last.shown.token != self.shown.token {
+            self.left = None;
+        }
+        self.shared += u64::from(self.reader.take_if(|it| *it != outbox).is_some());
     }
 
     /// Carries on from the `last` state that a process knew, if the store has been emptied since. Its pending edits fail:

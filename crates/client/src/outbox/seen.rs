@@ -26,19 +26,26 @@ impl Seen {
     }
 
     pub fn view_of(&mut self, queue: &Arc<Queue>, lists_given: u64) -> Arc<Queue> {
-        let view = match &self.kept {
-            Some(kept) => kept.clone(),
-            None if queue.has_unclear() => queue.without_unclear().into(),
-            None => queue.clone(),
-        };
+        let view = self.to_show(queue);
         (self.viewed, self.lists_given) = (Some(view.clone()), lists_given);
         self.handover.note_view(&view, queue);
         view
     }
 
-    /// Without one, or if the session has given it a list since, the caller acts on the outbox as it is.
-    pub fn last_view(&self, lists_given: u64) -> Option<Arc<Queue>> {
-        self.viewed.clone().filter(|_| lists_given == self.lists_given)
+    fn to_show(&self, queue: &Arc<Queue>) -> Arc<Queue> {
+        match &self.kept {
+            Some(kept) => kept.clone(),
+            None if queue.has_unclear() => queue.without_unclear().into(),
+            None => queue.clone(),
+        }
+    }
+
+    /// The last view, or else the next. If the session has given the caller a list since, the outbox as it is.
+    pub fn acted_on(&self, queue: &Arc<Queue>, lists_given: u64) -> Arc<Queue> {
+        match lists_given == self.lists_given {
+            true => self.viewed.clone().unwrap_or_else(|| self.to_show(queue)),
+            false => queue.clone(),
+        }
     }
 
     /// The caller also knows the edits that it has queued since.

@@ -46,7 +46,7 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
     let (id, result) = (entry.id.clone(), deliver(shared, &queue, entry).await);
     let Err(error) = result.map_err(|error| error.last().clone()) else {
         let answer = session.past.log().answer_to(&id).unwrap_or_default().to_owned();
-        let token = session.token();
+        let token = session.past.token();
         let token = parts::joined([shared.forgotten(), token]);
         shared.report(None);
         shared.update(move |queue| queue.note_answer(&id, &answer, &token)).await?;
