@@ -8,8 +8,8 @@ Status: fixed. It was found by a model testing the libraries.
 
 **Fix.** After `forget`, the outbox keeps what the store needs, adds it to its own watch, and leaves it in the store beside new answers. It lets go once a list covers it, or a node says that it is lost.
 
-At first another tab took those tokens from the store though it had forgotten them too, as a model attacking the fix found. It now leaves them out.
+A model attacking the fix found that each queued edit then stranded the sessions again, since the view that now stays has the old token. So such an edit is sent with only what that token has seen, and no tab takes from the store what it has forgotten.
 
 **Test.** `devices-18` and `refix-04`.
 
-**Cost.** `forget` frees the session's calls, but not the view, which waits for a node that has its list.
+**Cost.** `forget` frees the session's calls, but not the view, which waits for a node that has its list. Tokens of format 4 have no parts, so there each queued edit needs another `forget`.

@@ -7,7 +7,7 @@ import { randomHex } from "./clock.js";
 import { canReplace } from "./discovery.js";
 import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
 import { Handover } from "./handover.js";
-import { joined } from "./parts.js";
+import { joined, sightOf } from "./parts.js";
 import { Queue, looksAlike, type Entry, type FailedEdit } from "./queued.js";
 import { FINAL, LONGEST_PAUSE_MS } from "./retry.js";
 import { itemsOf, oneOrBatch, spelledOut, takes, toText } from "./sealed.js";
@@ -166,7 +166,12 @@ export class Outbox {
   }
 
   async #deliver(state: Queue, entry: Entry): Promise<void> {
-    const send = (entry: Entry) => this.#carrier.send(toText(state.sealed(this.#name, entry))).finally(() => this.#tried.add(entry.id));
+    const send = (entry: Entry) => {
+      const edit = state.sealed(this.#name, entry);
+      // Else its answer would need what the session has forgotten.
+      const token = this.#handover.forgotten(state) ? sightOf(edit.token) : edit.token;
+      return this.#carrier.send(toText({ ...edit, token })).finally(() => this.#tried.add(entry.id));
+    };
     try {
       await send(entry);
     } catch (error) {

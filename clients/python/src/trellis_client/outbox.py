@@ -14,7 +14,7 @@ from functools import partial
 
 from .errors import Failed, Refused, TrellisError, Unknown
 from .handover import Handover
-from .parts import joined
+from .parts import joined, sight_of
 from .past import Past
 from .queued import Entry, Queue
 from .retry import FINAL, LONGEST_PAUSE_SECONDS, Cluster
@@ -195,8 +195,11 @@ class AsyncOutbox:
 
     async def _deliver(self, state: Queue, entry: Entry) -> None:
         async def send(entry: Entry) -> None:
+            edit = state.sealed(self._name, entry)
+            # Else its answer would need what the session has forgotten.
+            token = sight_of(edit["token"]) if self._handover.forgotten(state) else edit["token"]
             try:
-                await self._carrier.send(to_text(state.sealed(self._name, entry)))
+                await self._carrier.send(to_text({**edit, "token": token}))
             finally:
                 self._tried.add(entry.id)
 

@@ -8,7 +8,7 @@ use trellis_api::ErrorCode;
 use super::queue::{Entry, Queue};
 use super::{Shared, lock};
 use crate::edit::sending;
-use crate::{Error, parts, retry};
+use crate::{CallExt, Error, parts, retry};
 
 /// An id is drawn only this soon after some answer, so that it has the nodes' time and seldom waits long.
 const CONTACT_LASTS: Duration = Duration::from_secs(10);
@@ -74,11 +74,13 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
 async fn deliver(shared: &Shared, queue: &Queue, entry: &Entry) -> Result<(), Error> {
     let send = |entry: &Entry| {
         let (session, id) = (&shared.session, entry.id.clone());
-        let sending = sending::perform(
-            session.clone(),
-            queue.sealed(&session.list, entry),
-            sending::Kind::Queued(entry.cluster.id.clone()),
-        );
+        let mut edit = queue.sealed(&session.list, entry);
+        // Else its answer would need what the session has forgotten.
+        if !shared.forgotten().is_empty() {
+            *edit.token_mut() = parts::sight_of(edit.token());
+        }
+        let sending =
+            sending::perform(session.clone(), edit, sending::Kind::Queued(entry.cluster.id.clone()));
         async move { sending.await.inspect_err(|_| _ = lock(&shared.tried).insert(id)) }
     };
     match send(entry).await {
