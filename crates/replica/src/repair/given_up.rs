@@ -8,12 +8,15 @@
 //!   retirements are numbered from that time. A lower number that no copy has reached is then of the lost history.
 
 use trellis_format::FORMAT_5;
-use trellis_lattice::{Object, Seen};
+use trellis_lattice::{Object, Point, Seen};
 
+use super::lineage::PUNCTUAL_MILLIS;
 use super::losses::Horizon;
 use crate::host::context::Context;
+use crate::object::task::Caller;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
+use crate::{EditRequest, Refusal, RequestId};
 
 impl Replica {
     /// A Unix millisecond by which all that is being given up had been lost.
@@ -40,5 +43,33 @@ impl<O: Object> Visit<'_, O> {
     pub fn lacks_retirement_before_loss(&self, token: &Seen) -> bool {
         let horizon = self.replica.losses.horizon(Horizon::Retirements);
         horizon > 0 && (self.slot.seen().retirements() + 1..horizon).contains(&token.retirements())
+    }
+
+    /// Under such a token an edit would take all that is agreed here, also what was added after the loss. None while the peers are asked.
+    pub fn check_for_lost_history(
+        &mut self,
+        caller: &Caller,
+        request: &EditRequest,
+    ) -> Option<Result<(), Refusal>> {
+        let mut tokens = [&caller.token].into_iter().chain(request.answered.as_deref());
+        let token = tokens.find(|it| self.lacks_retirement_before_loss(&it.frontier.seen));
+        let Some(token) = token.filter(|_| self.slot.object.takes_away(&request.edit)) else {
+            return Some(Ok(()));
+        };
+        Some(
+            match self.seek_session(&Caller { token: token.clone(), ..caller.clone() }, Refusal::Behind)? {
+                // So an empty disk behind a cut goes on taking edits.
+                Refusal::Behind if self.slot.object.seen(Point::Agreed).is_empty() => Ok(()),
+                refusal => Err(refusal),
+            },
+        )
+    }
+
+    /// If all clocks were ahead at the loss, right ids from before its time are still to come. They would all expire.
+    pub fn is_from_before_loss(&self, id: RequestId) -> bool {
+        let (horizon, now) =
+            (self.replica.losses.horizon(Horizon::Ids), self.cx.expiry.stamp(&self.cx.clock) / 1000);
+        let is_new = horizon > now + PUNCTUAL_MILLIS && id.unix_millis().abs_diff(now) <= PUNCTUAL_MILLIS;
+        id.unix_millis() < horizon && !is_new
     }
 }

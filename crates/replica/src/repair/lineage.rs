@@ -22,7 +22,7 @@ use crate::{Frontier, IdTimes, RequestId};
 /// At 500 turns a second, an object would take 70 years for so many.
 const TURNS_PER_LINEAGE: u64 = 1 << 40;
 /// A new id from a right clock is within this of the present.
-const PUNCTUAL_MILLIS: u64 = 10_000;
+pub(super) const PUNCTUAL_MILLIS: u64 = 10_000;
 
 /// How often the object had lost turns by this one. Only within a lineage does each turn follow from the last.
 pub fn lineage_of(turn: u64) -> u64 {
@@ -66,9 +66,10 @@ impl<O: Object> Visit<'_, O> {
     /// One of the present time may have too. But so looks every new id, and the object would take no step for as long as ids may be ahead.
     pub fn may_be_of_a_lost_turn(&self, id: RequestId) -> bool {
         let (head, millis) = (&self.slot.head, id.unix_millis());
-        lineage_of(head.turn) > 0
-            && Duration::from_millis(millis.saturating_sub(head.expired.first_gap()))
-                <= self.cx.settings.limits.max_id_lead
+        let own_loss = if lineage_of(head.turn) > 0 { head.expired.first_gap() } else { 0 };
+        let lost_by = own_loss.max(self.replica.losses.horizon(super::losses::Horizon::Ids));
+        lost_by > 0
+            && Duration::from_millis(millis.saturating_sub(lost_by)) <= self.cx.settings.limits.max_id_lead
             && millis.abs_diff(self.cx.expiry.stamp(&self.cx.clock) / 1000) > PUNCTUAL_MILLIS
     }
 

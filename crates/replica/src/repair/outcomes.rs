@@ -386,7 +386,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn may_have_given_up(&self, id: RequestId) -> bool {
         let (losses, millis) = (&self.replica.losses, id.unix_millis());
         losses.record().given_up_id_times().contains(&millis) && self.slot.head.may_have_run(id)
-            || millis < losses.horizon(super::losses::Horizon::Ids)
+            || self.is_from_before_loss(id)
     }
 
     /// An object that has lost outcomes makes that allowance itself, as far as its ids have been ahead.

@@ -91,16 +91,13 @@ impl<O: Object> Visit<'_, O> {
         if let Err(refusal) = self.may_take_edit() {
             return self.refuse(&caller, refusal);
         }
-        if self.lacks_retirement_before_loss(&caller.token.frontier.seen)
-            && self.slot.object.takes_away(&edit.request.edit)
-        {
-            // Its token would pass for having seen all that is agreed here, also what was added after the loss.
-            return match self.seek_session(&caller, Refusal::Behind) {
-                None if self.slot.busy().edits.len() < self.cx.settings.limits.waiters => {
-                    self.slot.busy().edits.push((caller, edit))
-                }
-                refusal => self.refuse(&caller, refusal.unwrap_or(Refusal::Overloaded)),
-            };
+        match self.check_for_lost_history(&caller, &edit.request) {
+            Some(Ok(())) => {}
+            Some(Err(refusal)) => return self.refuse(&caller, refusal),
+            None if self.slot.busy().edits.len() < self.cx.settings.limits.waiters => {
+                return self.slot.busy().edits.push((caller, edit));
+            }
+            None => return self.refuse(&caller, Refusal::Overloaded),
         }
         self.extend_token(&mut caller.token);
         let before = self.slot.seen().get(self.replica.origin);

@@ -1,6 +1,7 @@
 //! One story for each bug that the seeds have found. `journal/simulation.md` tells what was wrong.
 
 mod disks;
+mod given_up;
 mod holes;
 mod ids;
 mod logged_turns;

@@ -1,0 +1,43 @@
+//! Ids from a history that was given up with most of a shard's disks.
+
+use trellis_sim::tell;
+
+/// North never hears of ann's claim, and the others lose their disks.
+fn a_claim_is_given_up(clocks: &str, age_s: i32, then: &str) {
+    tell(&format!(
+        "
+        with 3 regions
+        {clocks}
+        ann@west add milk 1  -> ok
+        wait 1000
+        cut north
+        ann@west claim milk session aged {age_s}  -> won 1
+        crash west central north
+        wipe west
+        wipe central
+        reconnect
+        start west central north
+        wait 8000
+        accept-loss west central north
+        wait 8000
+        {then}
+        given-up ann
+    "
+    ));
+}
+
+#[test]
+fn a_claim_that_was_given_up_with_most_disks_does_not_run_again() {
+    a_claim_is_given_up("", 0, "cat@north outcome ann -> id_expired \n ann@north again -> id_expired");
+}
+
+#[test]
+fn nor_does_that_of_a_fast_device_before_or_after_its_time() {
+    a_claim_is_given_up("", -50, "ann@north again -> invalid \n wait 50000 \n ann@north again -> id_expired");
+}
+
+#[test]
+fn a_loss_that_was_accepted_while_all_clocks_were_ahead_expires_no_right_ids() {
+    let then = "heal \n wait 120000 \n bob@north claim tea -> absent";
+    a_claim_is_given_up("skew 1800 west central north \n wait 5000", -1800, then);
+}
