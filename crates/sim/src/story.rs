@@ -16,6 +16,7 @@
 //! | `NAME@NODE outcome NAME`; a request, then `aged SECONDS` | looks up that session's last claim; gives it an id so old |
 //! | `NAME@NODE claim ITEM under NAME` | a claim under the id of that session's last claim |
 //! | `given-up NAME…` | an accepted loss may have taken the outcome of each one's last claim, and of no other. `+ITEM` gives up the edits so far of the items that begin so |
+//! | `turns-are-reused` | the shard is about to go on without most of its disks, and so counts its terms and turns anew |
 //! | `feed NODE ends\|fails\|ends-or-fails` | a new reader's first page there has every receipt that was answered; it gets none, or not the last |
 //! | `stamps rise` | each outcome that the story was told has a higher stamp than the one before |
 //! | a request without `->` | is sent, and the story goes on without its answer |
@@ -413,6 +414,10 @@ impl Teller {
                     "the story went otherwise",
                     "{words:?}"
                 );
+                return Ok(());
+            }
+            ["turns-are-reused"] => {
+                self.world.forget_terms_and_turns();
                 return Ok(());
             }
             ["rest"] => return self.world.demand_rest(),

@@ -76,8 +76,8 @@ impl Replica {
         }
         self.accept_damage(cx);
         self.damage.stored_acceptance.is_suspended = false;
-        let now = cx.expiry.stamp(&cx.clock) / 1000;
-        if has_forgotten || self.fragments.is_accepted() {
+        let now = self.accepted_millis(cx);
+        if has_forgotten {
             self.note_given_up(cx, Horizon::Ids, now);
         }
         if has_forgotten || self.is_giving_up(cx) {
@@ -87,6 +87,12 @@ impl Replica {
             self.checkpoints.repaired_by = self.want_checkpoint(cx);
             self.checkpoints.repaired_by
         })
+    }
+
+    /// The Unix millisecond at which the operator last spoke, or else that of this start.
+    pub(super) fn accepted_millis(&self, cx: &Context) -> u64 {
+        let ago = cx.since(self.damage.stored_acceptance.given_at.unwrap_or(cx.now()));
+        (cx.expiry.stamp(&cx.clock) / 1000).saturating_sub(ago.as_millis() as u64)
     }
 
     fn accept_damage(&mut self, cx: &Context) {

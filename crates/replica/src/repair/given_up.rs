@@ -25,6 +25,11 @@ impl Replica {
         (cx.expiry.stamp(&cx.clock) / 1000).saturating_sub(lost_ago.as_millis() as u64)
     }
 
+    /// The replica goes on without Raft entries that may have been committed.
+    pub fn note_entries_given_up(&mut self, cx: &mut Context) {
+        self.note_given_up(cx, Horizon::Ids, self.accepted_millis(cx));
+    }
+
     pub(super) fn note_given_up(&mut self, cx: &mut Context, horizon: Horizon, millis: u64) {
         if cx.format() >= FORMAT_5 && self.is_open() && millis > self.losses.horizon(horizon) {
             self.losses.raise_horizon(horizon, millis);

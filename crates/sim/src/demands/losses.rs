@@ -65,6 +65,11 @@ impl World {
             self.accepted_millis_of.entry((key, lineage)).or_insert(self.accepted_millis);
         }
         self.accepted_millis = unix_millis;
+    }
+
+    /// Just before a node takes the word.
+    pub fn note_stopped_shards(&mut self) {
+        let unix_millis = self.accepted_millis.max(self.unix_micros() / 1000);
         let statuses =
             Vec::from_iter(self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards));
         for shard in self.map.shard_ids() {

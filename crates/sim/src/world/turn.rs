@@ -74,6 +74,10 @@ impl World {
                 }
             }
             Step::Turn => {}
+            Step::Input(Input::AcceptLoss) => {
+                self.note_stopped_shards();
+                self.give(node, Input::AcceptLoss)
+            }
             Step::Input(input) => self.give(node, input),
             Step::SyncEnds => {
                 process.finish_sync(process.uptime.read(now))?;

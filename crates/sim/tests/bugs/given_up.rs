@@ -18,6 +18,7 @@ fn a_claim_is_given_up(clocks: &str, age_s: i32, then: &str) {
         reconnect
         start west central north
         wait 8000
+        turns-are-reused
         accept-loss west central north
         wait 8000
         {then}
