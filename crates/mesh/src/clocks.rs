@@ -118,7 +118,10 @@ impl Clocks {
         known.sort_unstable_by_key(|vote| vote.at_least);
         let passed = match (known[spare].at_least, self.rule.0) {
             // Noise must not bring back what has expired. Only a majority setting its clocks back can.
-            (new, Some(old)) if (0..=TOLERANCE_MICROS).contains(&(old.passed - new)) => old.passed,
+            // But a small leap of the uptime looks like noise too, and must not keep the time ahead for good.
+            (new, Some(old)) if (0..=TOLERANCE_MICROS).contains(&(old.passed - new)) => {
+                old.passed.min(earliest + signed(micros(CLOCK_ERROR)))
+            }
             (new, _) => new,
         };
         let doubts = known.iter().map(|vote| vote.likely - vote.at_least + signed(micros(CLOCK_ERROR)));
@@ -154,4 +157,14 @@ fn an_old_vote_does_not_speak_for_a_local_clock_that_has_been_set_back_since() {
     clocks.count(vec![(Region(0), Offset::of(then.system_micros, then.uptime, Duration::ZERO))]);
     let now = Now { system_micros: 1 << 49, ..then };
     assert_eq!(clocks.rule().read(now).passed_everywhere_micros, now.system_micros);
+}
+
+#[test]
+fn a_small_leap_of_the_uptime_does_not_stay_in_the_time_that_has_passed() {
+    let mut clocks = Clocks::new(1);
+    for leap in [0, 248] {
+        let now = Now { uptime: Duration::from_millis(9000 + leap), system_micros: 1 << 50 };
+        clocks.count(vec![(Region(0), Offset::of(now.system_micros, now.uptime, Duration::ZERO))]);
+        assert!(clocks.rule().read(now).passed_micros <= now.system_micros + micros(CLOCK_ERROR));
+    }
 }
