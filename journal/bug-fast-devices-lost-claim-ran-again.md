@@ -14,8 +14,13 @@ Left open by [an earlier fix](bug-lost-claim-ran-again.md), which bars only the 
 | Note the times of ids from ahead elsewhere | The same damage can take the note. And a busy shard always has some id far ahead |
 | Go by the token | A repeat may carry a newer one |
 
+A loss of most disks leaves no trace in any list. The same rule was built for all of such a shard, and its story passed. But 3 of 500 seeds with `early-acceptance` then failed, two of them by refusing new ids from right devices, with `clock-leaps`. It was undone.
+
+**A regression.** At first ids from ahead were expired too. Each then shut out the right ids of its millisecond, and past 64 the gaps between them: 34 of some 210 right claims expired. A model testing the fix found that.
+Such an id now gets `invalid`, which stores nothing. `afterfix-80` shows it.
+
 It stays a known issue. While the clocks are in doubt an id may be a day ahead, and that is not covered either.
 
 **Tests.** `a_given_up_claim_of_a_fast_device_runs_again_neither_before_nor_after_its_time`, and `known_issue_a_given_up_claim_does_not_run_again_at_the_very_time_in_its_id`.
 
-**Cost.** For 90 minutes such a list says `id_expired` to callers whose ids are over 10 s off, and to a claim that took as long to get through. The simulator allows that answer for ids that were sent before the word, where it went by their dates.
+**Cost.** For 90 minutes such a list refuses callers whose ids are over 10 s off, and a claim that took as long to get through. The simulator allows that answer for ids that were sent before the word, where it went by their dates.

@@ -8,7 +8,7 @@ Found by a model testing the operator's tools.
 
 **Fix.** In format 5 the shard stores when it gave up disks, log entries or nameless lists (`repair/given_up.rs`). Any earlier id without an outcome then expires. The time spreads with the record of losses, and a backup carries it.
 
-For 90 minutes the whole shard refuses ids that are over 10 s off, [as a list with lost turns does](bug-fast-devices-lost-claim-ran-again.md). If that time turns out to be ahead of the clocks, ids of the present run.
+If that time turns out to be ahead of the clocks, ids of the present run.
 At first the word alone set it in a shard that was pooling entries. Ids then expired in 3 of 500 seeds with `early-acceptance` where no entry was given up.
 
 **Tests.** `runbook-01`, and the stories in `given_up.rs`.

@@ -66,10 +66,9 @@ impl<O: Object> Visit<'_, O> {
     /// One of the present time may have too. But so looks every new id, and the object would take no step for as long as ids may be ahead.
     pub fn may_be_of_a_lost_turn(&self, id: RequestId) -> bool {
         let (head, millis) = (&self.slot.head, id.unix_millis());
-        let own_loss = if lineage_of(head.turn) > 0 { head.expired.first_gap() } else { 0 };
-        let lost_by = own_loss.max(self.replica.losses.horizon(super::losses::Horizon::Ids));
-        lost_by > 0
-            && Duration::from_millis(millis.saturating_sub(lost_by)) <= self.cx.settings.limits.max_id_lead
+        lineage_of(head.turn) > 0
+            && Duration::from_millis(millis.saturating_sub(head.expired.first_gap()))
+                <= self.cx.settings.limits.max_id_lead
             && millis.abs_diff(self.cx.expiry.stamp(&self.cx.clock) / 1000) > PUNCTUAL_MILLIS
     }
 
