@@ -34,6 +34,7 @@ use crate::repair::lineage::lineage_of;
 use crate::replica::{Replica, node_of};
 use crate::shard::Shard;
 use crate::spread::fetch::{Body, Fetched};
+use crate::spread::progress::Source;
 use crate::spread::stream::Change;
 use crate::{BatchId, Frontier, Seat, Seats, wire};
 
@@ -399,10 +400,17 @@ impl Replica {
 
     /// A gap that no peer can fill is a loss, of which backups must know.
     fn weigh_gaps(&mut self, cx: &Context) {
-        let is_filled = |dot: &Dot| self.sources.known.iter().any(|it| it.progress.have.has(*dot));
+        // A report from before this start may be of a run that has since lost the edit too.
+        let lives = self.tenancy.seat.map(|_| self.lives.digest());
+        let is_current =
+            |it: &&Source| !it.progress.seated || lives.is_none_or(|own| it.progress.lives == own);
+        let is_filled =
+            |dot: &Dot| self.sources.known.iter().filter(is_current).any(|it| it.progress.have.has(*dot));
         self.checkpoints.salvage.gaps.retain(|dot| !is_filled(dot));
+        let may_fill =
+            |it: &Source| self.checkpoints.salvage.gaps.iter().any(|dot| it.progress.have.has(*dot));
         let has_told_all = |seat| {
-            let source = self.sources.get(self.tenancy.node(seat));
+            let source = self.sources.get(self.tenancy.node(seat)).filter(|it| !may_fill(it));
             source.is_some_and(|it| it.progress.rejoined && !it.progress.refilling)
         };
         let told: Seats = self.tenancy.others().iter().filter(|seat| has_told_all(*seat)).collect();
