@@ -24,7 +24,7 @@ use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
-use crate::spread::progress::Progress;
+use crate::spread::progress::{Progress, Source};
 use crate::{Seat, Seats, remove_rare};
 
 /// Objects beyond this many wait for their next edit or ordered operation.
@@ -35,6 +35,9 @@ const RETIREMENTS_A_HOST: usize = 128;
 const MAX_RETIREMENTS_A_SHARD: usize = 16;
 /// One restart is often followed by another, which would waste the questions of a retirement and leave more to retire.
 const CALM_BEFORE_RETIRING: Duration = Duration::from_secs(3);
+/// While a backlog is merged, an object may have so many times the usual unagreed edits. A catch-up yields to each node's
+/// clients, but no node can put off an entry.
+const PILES_IN_A_MERGE: usize = 8;
 const COLLECTIONS_A_TICK: usize = 64;
 /// Sweeps begin at most this many times in the life of an edit's id.
 const SWEEPS_PER_LIFE: u32 = 32;
@@ -112,6 +115,11 @@ impl Replica {
         } else if cx.now() >= self.untidy.retires_from && !seats.iter().any(is_behind) && !self.is_moving() {
             self.retire_next((RETIREMENTS_A_HOST / cx.open_shards.max(1)).clamp(1, MAX_RETIREMENTS_A_SHARD));
         }
+    }
+
+    fn is_being_merged(&self, cx: &Context) -> bool {
+        let is_copying = |source: &Source| cx.reaches(source.node) && source.progress.is_copying;
+        self.is_catching_up() || self.sources.known.iter().any(is_copying)
     }
 
     fn retire_next(&mut self, count: usize) {
@@ -201,7 +209,12 @@ impl<O: Object> Visit<'_, O> {
         // Only an entry takes the text out of a late copy of an erased edit.
         let has_late_copies = || self.slot.head.erased > 0 && unagreed > 0 && self.slot.object.is_erasing();
         let needs_mending = self.slot.object.needs_mending() && self.may_mend();
-        if (unagreed > limit || unagreed > limit / 3 && is_churning() || has_late_copies() || needs_mending)
+        let has_pile = unagreed > limit || unagreed > limit / 3 && is_churning();
+        let can_wait = || {
+            !self.replica.has_majority(self.cx)
+                || unagreed <= PILES_IN_A_MERGE * limit && self.replica.is_being_merged(self.cx)
+        };
+        if (has_pile && !can_wait() || has_late_copies() || needs_mending)
             && let Some(leader) = self.leader_state()
         {
             leader.wants_entry = true;
@@ -428,6 +441,22 @@ mod tests {
             edit(rig, Edit::Add { item, quantity: 1 }, Seen::default());
         }
         (1..5).for_each(|node| rig.hear(NodeId(node), |_| ()));
+    }
+
+    #[test]
+    fn a_leader_wants_no_entry_for_a_pile_while_it_is_cut_off_nor_for_a_modest_one_in_a_merge() {
+        let wants_entry = |edits, trouble: fn(&mut Rig)| {
+            let mut rig = member();
+            rig.replica().group.raft_mut().become_candidate();
+            rig.replica().group.raft_mut().become_leader();
+            trouble(&mut rig);
+            (0..edits).for_each(|_| edit(&mut rig, Edit::Add { item: "milk", quantity: 1 }, Seen::default()));
+            rig.visit().leader_state().unwrap().wants_entry
+        };
+        let cut: fn(&mut Rig) = |rig| (1..5).for_each(|node| rig.set_health(NodeId(node), Health::Down));
+        let merge: fn(&mut Rig) = |rig| rig.hear(PEER, |progress| progress.is_copying = true);
+        assert_eq!([|_: &mut Rig| (), cut, merge].map(|it| wants_entry(50, it)), [true, false, false]);
+        assert_eq!([cut, merge].map(|it| wants_entry(400, it)), [false, true]);
     }
 
     fn frugal_member(items: usize) -> Rig {
