@@ -18,6 +18,7 @@ pub(crate) fn are_round_trips_due(beats_since_change: u64, receiver: NodeId) -> 
 /// A node that has stalled twice within this time is likely to again, and for as long goes after all that have not.
 const STALLS_REMEMBERED_FOR: Duration = Duration::from_secs(40);
 const STALL_PENALTY_MILLIS: u16 = 1000;
+const FULL_LINKS_PENALTY_MILLIS: u16 = 500;
 const MIN_STALL: Duration = Duration::from_millis(150);
 /// Reports that come closer together are of one stall.
 const BETWEEN_STALLS: Duration = Duration::from_secs(1);
@@ -83,13 +84,11 @@ pub(crate) fn commit_millis(leader: usize, rows: &[Option<&RoundTrips>]) -> Opti
     (0..rows.len()).filter_map(for_coordinator).max().map(|millis| u16::try_from(millis).unwrap_or(u16::MAX))
 }
 
-/// What a leader's entries wait for room on half of its links. One narrow link is no reason to lead elsewhere, since it
-/// would be as narrow from there.
-pub(crate) fn backlog_millis(waits: impl Iterator<Item = Duration>) -> u16 {
-    let mut waits = Vec::from_iter(waits);
-    waits.sort_unstable();
-    let wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-    u16::try_from(wait.as_millis()).unwrap_or(u16::MAX)
+/// One narrow link is no reason to lead elsewhere, since it would be as narrow from there. Nor is a shorter wait at links that
+/// are full too: it would grow there, and shards would be handed round for as long as the links stayed full.
+pub(crate) fn full_links_millis(are_full: impl Iterator<Item = bool>) -> u16 {
+    let excess: i32 = are_full.map(|is_full| if is_full { 1 } else { -1 }).sum();
+    if excess > 0 { FULL_LINKS_PENALTY_MILLIS } else { 0 }
 }
 
 #[test]
@@ -103,8 +102,8 @@ fn overloaded_nodes_leave_no_one_node_all_the_shards() {
 
 #[test]
 fn full_links_cost_a_leader_something_only_if_its_majority_needs_one() {
-    let cost = |waits: [u64; 4]| backlog_millis(waits.map(Duration::from_millis).into_iter());
-    assert_eq!([[0, 900, 0, 900], [300, 900, 0, 900]].map(cost), [0, 300]);
+    let cost = |full| full_links_millis((0..4).map(|link| link < full));
+    assert_eq!([2, 3, 4].map(cost), [0, FULL_LINKS_PENALTY_MILLIS, FULL_LINKS_PENALTY_MILLIS]);
 }
 
 #[test]

@@ -2,6 +2,8 @@
 //!
 //! A link is up only while it works both ways: heartbeats arrive, and they say that ours do. Each echoes the
 //! time on ours, which gives the round trip and exposes heartbeats that a cut has held back.
+//!
+//! Heartbeats queue behind frames when a link suddenly narrows. So none is overdue while frames still arrive.
 
 use std::time::Duration;
 
@@ -16,6 +18,11 @@ const DOUBT: Duration = Duration::from_millis(70);
 /// How late a heartbeat may be before the link is down. Long and jittery links get more, up to the most.
 const LEAST_SLACK: Duration = Duration::from_millis(250);
 const MOST_SLACK: Duration = Duration::from_millis(500);
+/// A cut must be known within three seconds, and only a heartbeat tells of one on the way out.
+const MAX_BEHIND_FRAMES: Duration = Duration::from_secs(2);
+/// For so long after its loss, a link may only be late: while it is silent, and while the peer has yet to hear us again.
+const LATE_WHILE_SILENT: Duration = Duration::from_millis(600);
+const LATE_WHILE_UNHEARD: Duration = Duration::from_millis(1500);
 /// A heartbeat this late is a stumble, though the link stayed up.
 const STUMBLE: Duration = Duration::from_millis(150);
 /// A longer silence was an outage, and says nothing about jitter.
@@ -44,6 +51,7 @@ pub(crate) struct DirectLink {
     /// The peer has not heard from us as lately as it should.
     peer_doubts: bool,
     peer_stumbles: bool,
+    peer_hears: bool,
     /// Until then, a peer that does not hear us is merely telling of our own pause.
     excused_until: Duration,
     leapt_at: Duration,
@@ -95,7 +103,9 @@ impl DirectLink {
         self.quiet_since = now;
         self.interval = heartbeat.pulse.interval();
 
-        let Some(echo) = heartbeat.echo.filter(|echo| echo.life == own_life) else { return self.lose(now) };
+        let echo = heartbeat.echo.filter(|echo| echo.life == own_life);
+        self.peer_hears = echo.is_some_and(|echo| echo.hearing);
+        let Some(echo) = echo else { return self.lose(now) };
         let held = Duration::from_micros(echo.held_micros);
         self.peer_doubts = held >= own_interval + DOUBT;
         self.peer_stumbles = !echo.steady;
@@ -153,6 +163,13 @@ impl DirectLink {
         self.excused_until = now + self.round_trip + self.timeout();
     }
 
+    pub fn note_frame(&mut self, arrived: Duration) {
+        if let Some(heard) = self.heard.filter(|_| self.up) {
+            let due = arrived.min(heard.at + MAX_BEHIND_FRAMES);
+            self.quiet_since = self.quiet_since.max(due.saturating_sub(self.interval));
+        }
+    }
+
     /// When the link's state next changes if nothing is heard.
     pub fn deadline(&self, now: Duration) -> Option<Duration> {
         let doubted = self.quiet_since + self.interval + DOUBT;
@@ -187,10 +204,18 @@ impl DirectLink {
         self.up
     }
 
-    /// Up, has not been coming and going, and is quick enough for a claim.
+    /// It is down, but a lack of CPU at either end would explain that as well as a cut.
+    pub fn may_be_late(&self, now: Duration) -> bool {
+        self.lost_at.is_some_and(|lost_at| match self.is_hearing(now) {
+            true => self.peer_hears || now < lost_at + LATE_WHILE_UNHEARD,
+            false => now < lost_at + LATE_WHILE_SILENT,
+        })
+    }
+
+    /// Up, has not been coming and going, and is quick enough for a claim. A full one will be, once claims are refused.
     pub fn is_steady(&self, now: Duration) -> bool {
         self.up
-            && self.round_trip <= Link::SLOWEST_SOUND
+            && (self.round_trip <= Link::SLOWEST_SOUND || self.quality().is_full())
             && self.stumbles.is_steady(now)
             && !self.peer_stumbles
             && self.quality().is_steady()

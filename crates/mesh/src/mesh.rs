@@ -7,7 +7,7 @@ use crate::blockages::{Blockage, Way};
 use crate::clocks::{Clocks, Offset};
 use crate::condition::Fitness;
 use crate::heartbeat::{Heartbeat, LONGEST_INTERVAL, MAX_BLOCKAGES, MOST_WANTED, Pulse, micros};
-use crate::leading::{RoundTrips, are_round_trips_due, backlog_millis, commit_millis};
+use crate::leading::{RoundTrips, are_round_trips_due, commit_millis, full_links_millis};
 use crate::neighbour::Neighbour;
 use crate::{
     Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Quality, Region, Waits, route,
@@ -138,6 +138,14 @@ impl Mesh {
     pub fn count_packets(&mut self, node: NodeId, sent: u64, lost: u64) {
         if let Some(neighbour) = self.neighbours.get_mut(&node) {
             neighbour.link.meter.count(sent, lost);
+        }
+    }
+
+    /// The latest frame came over the direct link from `node` so long `ago`.
+    pub fn note_frame(&mut self, now: Now, node: NodeId, ago: Duration) {
+        self.notice_pause(now.uptime);
+        if let Some(neighbour) = self.neighbours.get_mut(&node) {
+            neighbour.link.note_frame(now.uptime.saturating_sub(ago));
         }
     }
 
@@ -365,6 +373,7 @@ impl Mesh {
             neighbour.blockages.expire(now);
             neighbour.measure(now);
             self.changed |= self.peers.set_silent(*id, neighbour.is_silent(now));
+            self.changed |= self.peers.set_may_be_late(*id, neighbour.link.may_be_late(now));
             if !neighbour.is_clear(now) || neighbour.link.is_doubted(now) {
                 news |= now >= neighbour.wanted_until;
                 neighbour.wanted_until = now + WANTED_FOR;
@@ -460,8 +469,7 @@ impl Mesh {
             commit_millis(own, &rows).unwrap_or(0).saturating_add(self.fitness.stalls.penalty_millis(now));
         let linked =
             self.neighbours.values().filter(|it| it.link.is_up() && it.region != Some(self.settings.region));
-        let millis =
-            millis.saturating_add(backlog_millis(linked.map(|it| it.link.meter.quality().backlog())));
+        let millis = millis.saturating_add(full_links_millis(linked.map(|it| it.link.quality().is_full())));
         if self.peers.cost_of_leading(self.settings.node).as_millis().abs_diff(millis.into()) > WOBBLE_MILLIS
         {
             self.changed |= self.peers.set_cost_of_leading(self.settings.node, millis);

@@ -54,6 +54,7 @@ struct Peer {
     link: Link,
     cost_of_leading: Duration,
     is_silent: bool,
+    may_be_late: bool,
     /// Which process was at the other end of the latest connection.
     process: u64,
     /// A host may look so seldom that it finds the same process as last time.
@@ -75,6 +76,11 @@ impl Peers {
     /// Its heartbeats were punctual, and have just stopped. That is reason enough to replace a leader, and not yet to call it down.
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.0.get(usize::from(node.0)).is_some_and(|it| it.is_silent)
+    }
+
+    /// Its direct link is down, but only just, or with heartbeats that still pass.
+    pub fn may_be_late(&self, node: NodeId) -> bool {
+        self.0.get(usize::from(node.0)).is_some_and(|it| it.may_be_late)
     }
 
     /// For how long the order lane's frames to or from it are waiting because the first link on the way is full.
@@ -116,6 +122,11 @@ impl Peers {
     /// Says whether that is a change.
     pub(crate) fn set_silent(&mut self, node: NodeId, is_silent: bool) -> bool {
         std::mem::replace(&mut self.entry(node).is_silent, is_silent) != is_silent
+    }
+
+    /// Says whether that is a change.
+    pub(crate) fn set_may_be_late(&mut self, node: NodeId, may_be_late: bool) -> bool {
+        std::mem::replace(&mut self.entry(node).may_be_late, may_be_late) != may_be_late
     }
 
     /// Says whether that is a change.

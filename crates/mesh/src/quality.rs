@@ -75,7 +75,7 @@ impl Quality {
         self.is_delayed() || Self { added_millis: 0, ..self } != Self::default()
     }
 
-    fn is_full(self) -> bool {
+    pub(crate) fn is_full(self) -> bool {
         self.waits().claims >= BAD_WAITS.claims || self.waits().edits >= BAD_WAITS.edits
     }
 

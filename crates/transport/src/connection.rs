@@ -155,9 +155,14 @@ impl Connection {
 
     pub fn waits(&self) -> Waits {
         self.drive(|session, now| Waits {
-            claims: session.wait(Lane::Order, now),
-            edits: session.wait(Lane::Live, now),
+            claims: session.wait(Lane::Order, now) + session.wait_in_network(),
+            edits: session.wait(Lane::Live, now) + session.wait_in_network(),
         })
+    }
+
+    /// When a frame, or a part of one, last arrived.
+    pub fn last_frame(&self) -> Option<Instant> {
+        self.drive(|session, _| session.last_frame)
     }
 
     pub fn is_flowing(&self) -> bool {

@@ -77,6 +77,11 @@ impl Pacemaker {
             mesh.set_condition(now, condition);
             mesh.set_idle(self.quiet_sweeps >= IDLE_AFTER_SWEEPS);
         }
+        for (node, _) in Vec::from_iter(mesh.neighbours(now).filter(|(_, lateness)| !lateness.is_zero())) {
+            if let Some(arrived) = hub.peer(node).line.current().and_then(|it| it.last_frame()) {
+                mesh.note_frame(now, node, arrived.elapsed());
+            }
+        }
         let changed = mesh.tick(now, &mut self.heartbeats);
         let neighbours = (changed || condition.is_some()).then(|| mesh.neighbours(now).collect::<Vec<_>>());
         let news = changed.then(|| {

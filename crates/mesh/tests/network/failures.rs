@@ -156,3 +156,16 @@ fn a_stall_a_full_disk_or_a_stop_is_announced_at_once() {
         world.within(400, World::all_well);
     }
 }
+
+#[test]
+fn a_link_stays_up_for_a_while_if_frames_come_ahead_of_its_heartbeats() {
+    let mut world = World::settled(1, None);
+    world.nodes[4].running = false;
+    let is_well = Vec::from_iter((0..60).map(|_| {
+        let now = world.now(0);
+        world.nodes[0].mesh.note_frame(now, id(4), Duration::ZERO);
+        world.run(50);
+        world.health(0, 4) == Well && !world.nodes[0].mesh.peers().is_silent(id(4))
+    }));
+    assert!(is_well[..36] == [true; 36] && world.health(0, 4) == Down, "{is_well:?}");
+}

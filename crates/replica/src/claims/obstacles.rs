@@ -95,6 +95,10 @@ impl<O: Object> Visit<'_, O> {
             let reached = self.replica.seats_at_least(self.cx, Health::Ailing).len();
             let (in_reach, can_rejoin) =
                 (reached >= self.replica.majority(), reached > self.replica.majority());
+            if !in_reach && self.is_majority_only_late() {
+                let timeout = if ask.offers > 0 { ELECTION_TIMEOUT } else { REJOIN_TIMEOUT };
+                return if waited < timeout { Some(Next::Wait) } else { refuse(Refusal::TimedOut) };
+            }
             return wait_until(match () {
                 _ if self.cx.is_greeting() && can_rejoin || ask.offers > 0 && in_reach => ELECTION_TIMEOUT,
                 _ if in_reach && self.replica.tenancy.has_just_passed(self.cx, ELECTION_TIMEOUT) => {
@@ -158,11 +162,20 @@ impl<O: Object> Visit<'_, O> {
         }
         let leader = self.replica.group.likely_leader().map(|seat| self.replica.tenancy.node(seat));
         // A candidate keeps offers, so an id that cannot be judged before the election ends must not go to one.
-        if leader.is_some_and(|node| self.cx.reaches(node)) && !self.has_unstored_lineage() && !is_ahead {
-            None
-        } else {
-            wait_until(ELECTION_TIMEOUT)
+        match leader.filter(|node| self.cx.reaches(*node) && !self.has_unstored_lineage() && !is_ahead) {
+            Some(_) if ask.offers == 0 && self.replica.would_end_in_doubt(self.cx, waited) => {
+                refuse(Refusal::TimedOut)
+            }
+            Some(_) => None,
+            None => wait_until(ELECTION_TIMEOUT),
         }
+    }
+
+    /// Whether it is too soon to say that this replica is cut off from a majority.
+    fn is_majority_only_late(&self) -> bool {
+        let nodes = self.replica.tenancy.seats().iter().map(|seat| self.replica.tenancy.node(seat));
+        nodes.filter(|node| self.cx.reaches(*node) || self.cx.peers.may_be_late(*node)).count()
+            >= self.replica.majority()
     }
 
     /// Whether its outcome, or the list in its answer, could be wrong for an edit whose copies have yet to meet.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::RequestId;
-use crate::host::context::Context;
+use crate::host::context::{Context, REQUEST_LIFE};
 use crate::replica::Replica;
 
 /// A claim may cross three such queues. The slope between the two is gentle, since word of a queue is 200 ms old.
@@ -17,6 +17,11 @@ const REFUSE_SOME_FROM: Duration = Duration::from_millis(150);
 const REFUSE_ALL_FROM: Duration = Duration::from_millis(600);
 
 impl Replica {
+    /// Whether a request that has `waited` so long has too little time left to cross full links.
+    pub(super) fn would_end_in_doubt(&self, cx: &Context, waited: Duration) -> bool {
+        waited > REQUEST_LIFE / 2 && !self.backlog_to_majority(cx).is_zero()
+    }
+
     /// A request draws the same lot however often it is looked at, and its retry another.
     pub(super) fn sheds_claim(&self, cx: &Context, id: RequestId, arrived: Duration) -> bool {
         let backlog = match self.group.leader().filter(|it| Some(*it) != self.tenancy.seat) {

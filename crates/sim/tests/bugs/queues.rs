@@ -127,13 +127,41 @@ fn a_leader_that_loses_most_frames_is_replaced() {
 
 /// A node that is short of CPU reads and sends everything late, its heartbeats too.
 #[test]
-#[should_panic(expected = "no_majority")]
-fn known_issue_a_starved_node_denies_its_majority() {
+fn a_starved_node_does_not_deny_its_majority() {
+    for millis in [650, 1500, 2500] {
+        tell(&format!(
+            "
+            lag 700 west
+            wait {millis}
+            ann@west claim milk session  -> absent | overloaded
+        "
+        ));
+    }
+}
+
+#[test]
+fn a_claim_outlasts_a_moment_without_heartbeats() {
     tell(
         "
-        lag 700 west
-        wait 650
-        ann@west claim milk  -> absent | overloaded
+        cut east
+        wait 500
+        ann@east claim milk session
+        wait 100
+        reconnect
+        ann -> absent
     ",
     );
+}
+
+#[test]
+fn a_node_that_is_not_heard_soon_says_that_it_has_no_majority() {
+    for (fault, millis) in [("cut", 500), ("mute", 2500)] {
+        tell(&format!(
+            "
+            {fault} east
+            wait {millis}
+            ann@east claim milk  -> no_majority
+        "
+        ));
+    }
 }

@@ -16,6 +16,9 @@
 //! round alike, so how widely their delays spread is excused too, unless packets are being lost.
 //!
 //! The peer's own queue is taken out, as its timestamps show that. Otherwise the busier way would starve the other.
+//!
+//! When a link suddenly narrows, a window that was never cut holds seconds of it, and rounds become as slow. So while packets
+//! come and acknowledgements are long overdue, the link counts as *swamped*, and no round is waited for.
 
 use std::time::{Duration, Instant};
 
@@ -107,6 +110,10 @@ pub(super) struct Congestion {
     /// As of the peer's latest timestamp.
     latest_queue_back: f64,
     newest_acked: Instant,
+    /// When there was last hardly anything in flight. Acknowledgements may be put off then.
+    last_slight: Instant,
+    /// For how long an acknowledgement was overdue when a packet last came.
+    overdue: f64,
     /// Earlier packets went another way, so it says nothing if later ones overtake them.
     path_since: Instant,
     period_began: Instant,
@@ -142,6 +149,8 @@ impl Congestion {
             jitters: [0.; 2],
             latest_queue_back: 0.,
             newest_acked: now,
+            last_slight: now,
+            overdue: 0.,
             path_since: now,
             period_began: now,
             round: Round::new(now),
@@ -171,6 +180,12 @@ impl Congestion {
         self.has_queue || self.is_full() && self.was_cut_for_queue
     }
 
+    /// What packets wait in the network, if that is longer than the window is meant to allow. When a link suddenly narrows,
+    /// all that is in flight waits there, for seconds.
+    pub fn deep_queue(&self) -> Duration {
+        Duration::from_secs_f64(if self.is_swamped() { self.overdue } else { 0. })
+    }
+
     pub fn is_long(&self) -> bool {
         self.base() >= LONG_LINK
     }
@@ -197,7 +212,8 @@ impl Congestion {
     /// On a full link that is little, or they would keep a queue that no cut shortens, and so pass for another flow.
     pub fn urgent_room(&self) -> usize {
         let limit = self.limit();
-        let reserve = if self.is_full() { limit / 16. + 2. * PACKET } else { limit / 2. + URGENT_RESERVE };
+        let is_full = self.is_full() || self.is_swamped();
+        let reserve = if is_full { limit / 16. + 2. * PACKET } else { limit / 2. + URGENT_RESERVE };
         (limit + reserve - self.in_flight).min(MAX_BURST) as usize
     }
 
@@ -217,7 +233,19 @@ impl Congestion {
         self.latest_queue_back = delay - self.bases_back[0].min(self.bases_back[1]);
     }
 
-    pub fn note_sent(&mut self, bytes: usize) {
+    /// Packets have come, and all their acknowledgements have been noted.
+    pub fn note_arrival(&mut self, now: Instant) {
+        let awaited = (now - self.newest_acked.max(self.last_slight)).as_secs_f64();
+        self.overdue = if self.in_flight < MIN_WINDOW / 2. { 0. } else { awaited - self.base() };
+        if self.overdue > 2. * MAX_QUEUE {
+            (self.window, self.quiet_rounds, self.was_cut_for_queue) = (self.limit(), 0, true);
+        }
+    }
+
+    pub fn note_sent(&mut self, now: Instant, bytes: usize) {
+        if self.in_flight < MIN_WINDOW / 2. {
+            self.last_slight = now;
+        }
         self.in_flight += bytes as f64;
         self.credit = (self.credit - bytes as f64).max(-self.window / 4.);
         self.round.max_in_flight = self.round.max_in_flight.max(self.in_flight);
@@ -252,9 +280,16 @@ impl Congestion {
     }
 
     fn limit(&self) -> f64 {
+        if self.is_swamped() {
+            return self.window.min((self.rates[0] * (self.base() + MAX_QUEUE)).max(MIN_WINDOW));
+        }
         // So much has arrived, though its acknowledgements still queue. Without room for it, this way would lie idle.
         let arrived = self.rates[0] * (self.latest_queue_back - LONG_QUEUE_BACK).clamp(0., 2. * MAX_QUEUE);
         self.window + arrived
+    }
+
+    fn is_swamped(&self) -> bool {
+        self.overdue > MAX_QUEUE
     }
 
     fn base(&self) -> f64 {

@@ -64,6 +64,7 @@ pub(crate) enum Arrival {
 
 pub(crate) struct Session {
     pub backlog: Backlog,
+    pub last_frame: Option<Instant>,
     quic: Quic,
     carrier: Carrier,
     streams: Streams,
@@ -99,6 +100,7 @@ impl Session {
         let now = Instant::now();
         Ok(Self {
             backlog: Backlog::default(),
+            last_frame: None,
             streams: Streams::open(&mut quic.connection)
                 .ok_or_else(|| io::Error::other("it allows too few streams"))?,
             datagrams: Datagrams::default(),
@@ -148,6 +150,10 @@ impl Session {
     pub fn wait(&self, lane: Lane, now: Instant) -> Duration {
         let is_full = self.congestion.is_full() || self.packing.is_recent(now);
         if is_full { self.backlog.wait(lane, now) } else { Duration::ZERO }
+    }
+
+    pub fn wait_in_network(&self) -> Duration {
+        self.congestion.deep_queue()
     }
 
     pub fn is_flowing(&self) -> bool {
@@ -234,6 +240,7 @@ impl Session {
             count += 1;
         }
         let has_lost = self.take_feedback(now);
+        self.congestion.note_arrival(now);
         self.read_datagrams(now, path, arrivals)?;
         let datagrams = arrivals.len();
         self.read_streams(now, arrivals)?;
@@ -343,7 +350,7 @@ impl Session {
         // Bare acknowledgements are not acknowledged, and so are never in flight.
         let has_streams = self.quic.connection.stats().frame_tx.stream > before;
         if fed > 0 || has_streams {
-            self.congestion.note_sent(sent);
+            self.congestion.note_sent(now, sent);
             self.datagrams.note_sent(now, sent);
             self.sent_at = now;
         }
@@ -375,6 +382,7 @@ impl Session {
             match (Kind::of(kind), path) {
                 (Some(Kind::Frame), _) => {
                     self.note_use(now);
+                    self.last_frame = Some(now);
                     arrivals.push(Arrival::Frame(Flow::Urgent, Envelope::open(message)?));
                 }
                 (Some(Kind::Heartbeat), _) => {
@@ -427,6 +435,7 @@ impl Session {
                 },
             };
             self.streams.read(connection, id, arrivals)?;
+            self.last_frame = Some(now);
             self.note_use(now);
         }
     }

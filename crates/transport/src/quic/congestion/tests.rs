@@ -54,6 +54,7 @@ struct Model {
 struct Seen {
     rate: f64,
     mean_queue: f64,
+    max_queue: f64,
     /// The longest that demand waited for room.
     max_wait: f64,
 }
@@ -100,10 +101,11 @@ impl Model {
                 self.congestion.note_way_back(back / 1e3);
                 self.congestion.note(instant, fate);
                 self.congestion.note(instant, Fate::InFlight(self.in_flight.len() * BYTES));
+                self.congestion.note_arrival(instant);
                 seen.rate += f64::from(arrived) / steps as f64;
             }
             while self.waiting >= 1. && self.congestion.room(instant) > 0 {
-                self.congestion.note_sent(BYTES);
+                self.congestion.note_sent(instant, BYTES);
                 (self.waiting, self.sent) = (self.waiting - 1., self.sent + 1);
                 let fits = self.link_free_at - now < link.max_queue;
                 self.link_free_at = self.link_free_at.max(now) + f64::from(fits) / link.capacity;
@@ -118,6 +120,7 @@ impl Model {
                 self.in_flight.insert(at, (due, instant, arrives, back));
             }
             seen.mean_queue += (self.link_free_at - now).max(0.) / steps as f64;
+            seen.max_queue = seen.max_queue.max(self.link_free_at - now);
             seen.max_wait = seen.max_wait.max(self.waiting / link.demand);
         }
         seen
@@ -223,4 +226,26 @@ fn a_queue_that_another_flow_keeps_does_not_take_the_whole_link() {
         rate += model.run(Link { round_trip: WIDE.round_trip + queue, ..WIDE }, 1).rate / 30.;
     }
     assert!(rate > WIDE.demand / 2., "{rate}");
+}
+
+#[test]
+fn a_sudden_cap_at_a_quarter_is_known_within_a_second_and_builds_no_queue_of_several() {
+    for round_trip in [60., 150.] {
+        let wide = Link { demand: 0.16, round_trip, max_queue: 60_000., ..WIDE };
+        let (mut model, capped) = (Model::on(Link { demand: 10., ..wide }), Link { capacity: 0.04, ..wide });
+        model.run(wide, 3);
+        let at_first = model.run(capped, 1);
+        assert!(model.congestion.deep_queue() > Duration::from_millis(600));
+        let later = model.run(capped, 30);
+        assert!(at_first.max_queue.max(later.max_queue) < 1500., "{round_trip} {at_first:?} {later:?}");
+        assert!(later.rate > 0.85 * capped.capacity, "{round_trip} {later:?}");
+    }
+}
+
+#[test]
+fn a_much_longer_route_is_soon_used_fully_again() {
+    let (mut model, longer) = (Model::on(WIDE), Link { round_trip: 900., ..WIDE });
+    model.run(longer, 60);
+    let seen = model.run(longer, 10);
+    assert!(seen.max_wait < 20. && model.congestion.deep_queue().is_zero(), "{seen:?}");
 }
