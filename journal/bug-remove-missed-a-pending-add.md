@@ -7,7 +7,9 @@ Status: fixed. It was found by a model testing the libraries.
 **Cause.** A queued edit gets its id when it is first sent, so the session could not name it.
 
 **Fix.** The session knows which items have such an edit. A call that takes from one waits until it is answered, and `prepare` is refused with `behind`.
-The call keeps its place in its item's order, so the outbox's edits skip that order while it waits.
+In turn, a queued edit is sent only after the calls of its items that were made before it was queued.
+
+A model attacking the first version found that a later queued add could overtake a waiting `remove` (`refix-08`), and that the first view after a `forget` ended the wait (`refix-09`).
 
 An id at the time of queuing would let `prepare` work. But it would have an offline device's clock, and would expire while it waited. The last release, which may share the store, draws its own.
 

@@ -40,11 +40,6 @@ export class Backlog {
     pending.end();
   }
 
-  /** If so, an outbox's edits must not wait for the session's calls in turn. */
-  get isAwaited(): boolean {
-    return [...this.#pending].some(({ waiters }) => waiters > 0);
-  }
-
   /** Begins to wait, if there is anything to wait for. The promise gives the failure, if any. */
   waitFor(edit: Change, until: number): Promise<Failed | undefined> | undefined {
     const ahead = [...this.#pending].filter((it) => it.isTakenBy(edit));

@@ -88,7 +88,7 @@ export class Editor {
         underWay.delete(call);
       }
     };
-    return call.isQueued && backlog.isAwaited ? send() : order.inTurn(call.edit, send);
+    return call.isQueued ? send() : order.inTurn(call.edit, send);
   }
 
   /** Sends the session's edits to the node that has said `session_unreachable`. Says whether it has a new token. */

@@ -6,7 +6,7 @@ import type { Pending } from "./backlog.js";
 import { editOf, joined, needsOf, sightOf } from "./parts.js";
 import { NOTHING_SENT, type Past } from "./past.js";
 import { Queue, type Entry } from "./queued.js";
-import type { Sealed } from "./sealed.js";
+import { isAbout, itemsOf, type Sealed } from "./sealed.js";
 
 interface Known {
   entry: Entry;
@@ -15,6 +15,8 @@ interface Known {
   pending: Pending;
   /** By which the session has seen it, once it is answered. It is empty if the session can only name it. */
   token?: string;
+  /** In the session's order, if the caller has queued it. */
+  place?: number;
 }
 
 export class Handover {
@@ -65,7 +67,7 @@ export class Handover {
   noteView(view: Queue, state: Queue): void {
     if (this.#timesForgotten !== this.past.timesForgotten) {
       [this.#timesForgotten, this.#viewed] = [this.past.timesForgotten, new Queue()];
-      for (const number of this.#known.keys()) this.#drop(number);
+      for (const [number, { token }] of this.#known) if (token !== undefined) this.#drop(number);
     }
     if (view === this.#viewed) return;
     if (view.token && view.token !== this.#viewed.token) {
@@ -90,6 +92,17 @@ export class Handover {
     const pending = this.past.backlog.add(entry.edit);
     this.#known.set(entry.number, { entry, holder, pending });
     if (this.#isClosed) this.past.backlog.end(pending);
+  }
+
+  noteQueued(entry: Entry, state: Queue): void {
+    this.noteEntry(entry, state);
+    this.#known.get(entry.number)!.place = this.past.log.unanswered.nextPlace();
+  }
+
+  /** Whether a call of its items is under way that was made before it was queued. That must not take it. */
+  isBehindACall({ number, edit }: Entry): boolean {
+    const place = this.#known.get(number)?.place ?? 0;
+    return [...this.past.underWay].some((call) => call.place < place && isAbout(call.edit, itemsOf(edit)));
   }
 
   noteState(state: Queue): void {

@@ -9,7 +9,7 @@ import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
 import { Handover } from "./handover.js";
 import { joined, sightOf } from "./parts.js";
 import { Queue, looksAlike, type Entry, type FailedEdit } from "./queued.js";
-import { FINAL, LONGEST_PAUSE_MS } from "./retry.js";
+import { FINAL, FIRST_PAUSE_MS, LONGEST_PAUSE_MS } from "./retry.js";
 import { itemsOf, oneOrBatch, spelledOut, takes, toText } from "./sealed.js";
 import { Seen } from "./seen.js";
 import type { Edit, JsonList, List } from "./shapes.js";
@@ -152,7 +152,8 @@ export class Outbox {
     if (this.#closing.signal.aborted) return;
     const state = await this.#update((state) => state.nameFirst(cluster.clock, cluster.discovery.current));
     const [entry] = state.pending;
-    if (!entry) return;
+    while (entry && this.#handover.isBehindACall(entry)) await sleep(FIRST_PAUSE_MS);
+    if (!entry || this.#closing.signal.aborted) return;
     try {
       await this.#deliver(state, entry);
     } catch (error) {

@@ -40,7 +40,7 @@ export class Seen {
   /** The last entry is the caller's. */
   noteQueued(state: Queue, viewed: Queue): void {
     const entry = state.entries.at(-1)!;
-    this.handover.noteEntry(entry, state);
+    this.handover.noteQueued(entry, state);
     const kept = this.#kept ?? (entry.isUnclear ? this.withOwn(viewed) : undefined);
     this.#kept = kept && Object.assign(kept.with([...kept.entries, asQueued(entry)]), { queued: entry.number });
     this.#own = [...this.#since(viewed), asQueued(entry)];

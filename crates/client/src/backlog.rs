@@ -39,11 +39,6 @@ impl Backlog {
         Ticket(ticket)
     }
 
-    /// If so, an outbox's edits must not wait for the session's calls in turn.
-    pub fn is_awaited(&self) -> bool {
-        self.open().any(has_waiters)
-    }
-
     pub fn ahead_of(&self, edit: &Call) -> Ahead {
         Ahead(self.open().filter(|it| it.is_taken_by(edit)).cloned().collect())
     }

@@ -37,10 +37,6 @@ class Backlog:
         self._pending.discard(pending)
         pending.ended.set()
 
-    def is_awaited(self) -> bool:
-        """If so, an outbox's edits must not wait for the session's calls in turn."""
-        return any(it.waiters for it in self._pending)
-
     @contextmanager
     def ahead_of(self, edit: Edit | None) -> Iterator[list[Pending]]:
         ahead = [it for it in self._pending if edit and _takes_from(edit, it)]

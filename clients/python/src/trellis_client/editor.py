@@ -76,7 +76,7 @@ class Editor:
         past = self._past.get()
         call.edit, call.is_sealed = self._unpack(call.edit) if is_sealed else call.edit, is_sealed
         call.place = past.log.unanswered.next_place()
-        runs = [] if call.is_queued and past.backlog.is_awaited() else past.order.join(call.edit)
+        runs = [] if call.is_queued else past.order.join(call.edit)
         past.under_way[call.place] = call
         try:
             with past.backlog.ahead_of(None if is_sealed else call.edit) as queued:

@@ -9,7 +9,7 @@ from .backlog import Pending
 from .parts import edit_of, joined, needs_of, sight_of
 from .past import NOTHING_SENT, Past
 from .queued import Entry, Queue
-from .sealed import Edit
+from .sealed import Edit, items_of
 from .unanswered import Entry as Unanswered
 
 
@@ -21,6 +21,8 @@ class Known:
     pending: Pending
     token: str | None = None
     """By which the session has seen it, once it is answered. It is empty if the session can only name it."""
+    place: int = 0
+    """In the session's order, if the caller has queued it."""
 
 
 class Handover:
@@ -59,7 +61,7 @@ class Handover:
     def note_view(self, view: Queue, state: Queue) -> None:
         if self._times_forgotten != self._past.times_forgotten:
             self._times_forgotten, self._viewed = self._past.times_forgotten, Queue()
-            for number in list(self._known):
+            for number in [number for number, it in self._known.items() if it.token is not None]:
                 self._drop(number)
         if view is self._viewed:
             return
@@ -82,6 +84,15 @@ class Handover:
             known = self._known[entry.number] = Known(entry, state, self._past.backlog.add(entry.edit))
             if self._is_closed:
                 self._past.backlog.end(known.pending)
+
+    def note_queued(self, entry: Entry, state: Queue) -> None:
+        self.note_entry(entry, state)
+        self._known[entry.number].place = self._past.log.unanswered.next_place()
+
+    def is_behind_a_call(self, entry: Entry) -> bool:
+        """Whether a call of its items is under way that was made before it was queued. That must not take it."""
+        place = known.place if (known := self._known.get(entry.number)) else 0
+        return any(call.place < place and items_of(call.edit) & items_of(entry.edit) for call in self._past.under_way.values())
 
     def note_state(self, state: Queue) -> None:
         ids = dict(state.done) | {entry.number: entry.id for entry in state.entries}

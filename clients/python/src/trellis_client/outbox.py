@@ -17,7 +17,7 @@ from .handover import Handover
 from .parts import joined, sight_of
 from .past import Past
 from .queued import Entry, Queue
-from .retry import FINAL, LONGEST_PAUSE_SECONDS, Cluster
+from .retry import FINAL, FIRST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS, Cluster
 from .sealed import items_of, one_or_batch, spelled_out, takes, to_text
 from .seen import Seen
 from .shapes import List, to_list
@@ -184,6 +184,8 @@ class AsyncOutbox:
         if not state.pending():
             return
         entry = state.pending()[0]
+        while self._handover.is_behind_a_call(entry):
+            await asyncio.sleep(FIRST_PAUSE_SECONDS)
         try:
             await self._deliver(state, entry)
         except Unknown as error:

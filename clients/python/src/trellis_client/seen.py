@@ -36,7 +36,7 @@ class Seen:
 
     def note_queued(self, state: Queue, viewed: Queue) -> None:
         """The last entry is the caller's."""
-        self._handover.note_entry(entry := state.entries[-1], state)
+        self._handover.note_queued(entry := state.entries[-1], state)
         if kept := self._kept or (self.with_own(viewed) if entry.is_unclear else None):
             self._kept = replace(kept, entries=[*kept.entries, entry.as_queued()], queued=entry.number)
         self._own = [*self._since(viewed), entry.as_queued()]

@@ -190,9 +190,8 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
             is_queued.then(|| id.clone()),
         ));
         log.under_way.insert(under_way.place, under_way.clone());
-        let is_awaited = is_queued && session.past.backlog(|it| it.is_awaited());
         let ahead = if is_sealed { Ahead::default() } else { session.past.backlog(|it| it.ahead_of(&edit)) };
-        (under_way, (!is_awaited).then(|| session.past.join_order(&edit)), ahead)
+        (under_way, (!is_queued).then(|| session.past.join_order(&edit)), ahead)
     };
     let (place, terms) = (under_way.place, Terms { under_way: Some(under_way.clone()), ..terms });
     // The session must learn what became of the edit even if the caller stops waiting for it.

@@ -44,6 +44,10 @@ impl UnderWay {
         edit.id_mut().filter(|_| !*is_named).map(|own| id.clone_into(own)).is_some()
     }
 
+    pub fn is_about(&self, item: &str) -> bool {
+        super::parts(&self.state().edit).iter().any(|it| it.item() == item)
+    }
+
     pub fn is_named(&self) -> bool {
         self.state().is_named
     }

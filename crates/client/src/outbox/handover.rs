@@ -21,6 +21,8 @@ struct Known {
     ticket: Option<Ticket>,
     /// By which the session has seen it, once it is answered. It is empty if the session can only name it.
     token: Option<String>,
+    /// In the session's order, if the caller has queued it.
+    place: u64,
 }
 
 pub(super) struct Handover {
@@ -80,7 +82,9 @@ impl Handover {
         let times_forgotten = self.session.past.log().times_forgotten;
         if std::mem::replace(&mut self.times_forgotten, times_forgotten) != times_forgotten {
             self.viewed = Arc::default();
-            self.drop_unless(|_| false);
+            let pending = self.known.iter().filter(|(_, it)| it.token.is_none());
+            let pending = HashSet::<u64>::from_iter(pending.map(|(number, _)| *number));
+            self.drop_unless(|number| pending.contains(number));
         }
         if Arc::ptr_eq(view, &self.viewed) {
             return;
@@ -110,13 +114,26 @@ impl Handover {
         }
     }
 
-    pub fn note_entry(&mut self, entry: &Entry, queue: &Arc<Queue>) {
+    fn note_entry(&mut self, entry: &Entry, queue: &Arc<Queue>) {
         self.known.entry(entry.number).or_insert_with(|| Known {
             entry: entry.clone(),
             holder: queue.clone(),
             ticket: Some(self.session.past.backlog(|it| it.add(&entry.edits))),
             token: None,
+            place: 0,
         });
+    }
+
+    pub fn note_queued(&mut self, entry: &Entry, queue: &Arc<Queue>) {
+        self.note_entry(entry, queue);
+        let place = self.session.past.log().unanswered.next_place();
+        self.known.entry(entry.number).and_modify(|it| it.place = place);
+    }
+
+    /// Whether a call of its items is under way that was made before it was queued. That must not take it.
+    pub fn is_behind_a_call(&self, entry: &Entry) -> bool {
+        let (place, log) = (self.known.get(&entry.number).map_or(0, |it| it.place), self.session.past.log());
+        log.under_way.range(..place).any(|(_, call)| entry.edits.iter().any(|it| call.is_about(it.item())))
     }
 
     pub fn note_state(&mut self, queue: &Arc<Queue>) {

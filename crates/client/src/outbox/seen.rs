@@ -59,7 +59,7 @@ impl Seen {
     pub fn note_queued(&mut self, queue: &Arc<Queue>, viewed: &Queue) {
         self.own.retain(|entry| entry.number > viewed.queued);
         if let Some(entry) = queue.entries.last() {
-            self.handover.note_entry(entry, queue);
+            self.handover.note_queued(entry, queue);
             if self.kept.is_none() && entry.is_unclear {
                 self.kept = Some(self.with_own(viewed).into());
             }

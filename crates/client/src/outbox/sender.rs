@@ -13,6 +13,7 @@ use crate::{CallExt, Error, parts, retry};
 /// An id is drawn only this soon after some answer, so that it has the nodes' time and seldom waits long.
 const CONTACT_LASTS: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_secs(1);
+const SHORT_PAUSE: Duration = Duration::from_millis(50);
 
 type Problem = Box<dyn std::error::Error + Send + Sync>;
 
@@ -43,6 +44,9 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
     let (clock, cluster) = (session.client.clock.clone(), session.client.cluster());
     let queue = shared.update(move |queue| queue.name_first(&clock, &cluster)).await?;
     let Some(entry) = queue.pending().next() else { return Ok(()) };
+    while lock(&shared.seen).handover.is_behind_a_call(entry) {
+        tokio::time::sleep(SHORT_PAUSE).await;
+    }
     let (id, result) = (entry.id.clone(), deliver(shared, &queue, entry).await);
     let Err(error) = result.map_err(|error| error.last().clone()) else {
         let answer = session.past.log().answer_to(&id).unwrap_or_default().to_owned();
