@@ -123,7 +123,10 @@ impl Operation<Edited> {
     }
 
     fn check_prepare(&self) -> Result<(), trellis_api::Error> {
-        self.session.past.check_loss()?;
+        // An increase means the same without the lost tokens, and `prepare` could not tell of the loss.
+        if call::takes(&self.call) != call::Takes::Nothing {
+            self.session.past.check_loss()?;
+        }
         self.session.past.backlog(|it| it.check(&self.call))
     }
 }
