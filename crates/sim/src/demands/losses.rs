@@ -68,16 +68,12 @@ impl World {
     }
 
     /// Just before a node takes the word.
-    pub fn note_stopped_shards(&mut self) {
+    pub fn note_stopped_shards(&mut self, node: NodeId) {
         let unix_millis = self.accepted_millis.max(self.unix_micros() / 1000);
-        let statuses =
-            Vec::from_iter(self.shape.nodes().flat_map(|node| self.statuses(node)).flat_map(|it| it.shards));
-        for shard in self.map.shard_ids() {
-            let replicas = || statuses.iter().filter(|it| it.shard == shard);
-            let has_stopped = replicas().any(|it| it.seat.is_some() && !it.ordering)
-                && replicas().any(|it| it.has_forgotten || it.has_lost_entries);
-            if has_stopped || self.keys_of(shard).iter().any(|key| self.has_no_whole_copy(key)) {
-                self.given_up_millis.insert(shard, unix_millis);
+        for status in Vec::from_iter(self.statuses(node).flat_map(|it| it.shards)) {
+            let has_stopped = status.seat.is_some() && !status.ordering || status.awaits_acceptance;
+            if has_stopped || self.keys_of(status.shard).iter().any(|key| self.has_no_whole_copy(key)) {
+                self.given_up_millis.insert(status.shard, unix_millis);
             }
         }
     }

@@ -75,7 +75,7 @@ impl World {
             }
             Step::Turn => {}
             Step::Input(Input::AcceptLoss) => {
-                self.note_stopped_shards();
+                self.note_stopped_shards(node);
                 self.give(node, Input::AcceptLoss)
             }
             Step::Input(input) => self.give(node, input),
