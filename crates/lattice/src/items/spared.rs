@@ -72,8 +72,8 @@ pub(super) fn end_of_sum<'r, 'a: 'r>(
 pub(super) struct Due {
     pub amount: i64,
     pub last_place: u64,
-    /// A decrease that stays goes before that place, and must not find the sum there.
-    pub follows_a_decrease: bool,
+    /// Beside that, what the decreases that stay would lack without it.
+    pub advance: i64,
 }
 
 /// For the start of a replay. `first` has the sum's rows that go before all others.
@@ -87,9 +87,10 @@ pub(super) fn due_of_sum<'r>(
     let spared = || head.iter().filter(|row| !sealed.has(row.dot));
     // The tail has only decreases, whose order does not matter.
     let all = count::replay(head.iter().chain(tail.iter().filter(|row| sealed.has(row.dot))));
+    let without = count::replay(first.chain(spared()));
     Due {
-        amount: all.give - count::replay(first.chain(spared())).give,
+        amount: all.give - without.give,
         last_place: head.last().map_or(0, |row| row.place),
-        follows_a_decrease: spared().any(|row| row.amount < 0),
+        advance: without.take,
     }
 }

@@ -38,6 +38,8 @@ enum Role {
     SummedSeal,
     /// What its decreases have taken from the increases that were spared.
     Debt,
+    /// Goes first, and has what the spared decreases take. They would otherwise take it from an add that comes late.
+    Advance,
 }
 
 /// What is known of the edits in a sum. It is kept in the row that seals it.
@@ -181,7 +183,7 @@ pub(super) fn is_debt(row: &Row) -> bool {
 
 /// Whether it has a share of what a sum, or a migrated item, comes to.
 pub(super) fn is_subtotal(row: &Row) -> bool {
-    row.id == EditId::NONE && [0, Role::Subtotal as u8].contains(&row.part)
+    row.id == EditId::NONE && [0, Role::Subtotal as u8, Role::Advance as u8].contains(&row.part)
 }
 
 fn made(role: Role, dot: Dot, kind: Kind, place: u64, amount: i64) -> Row<'static> {
@@ -235,7 +237,9 @@ impl Summed {
         if let Some(first) = first.filter(|_| due.amount < 0) {
             self.add(made(Role::Debt, first.dot, Kind::Count, due.last_place, due.amount));
         }
-        let lowest = if due.follows_a_decrease { due.last_place } else { 1 };
+        if let Some(first) = first.filter(|_| due.advance > 0) {
+            self.add(made(Role::Advance, first.dot, Kind::Count, 0, due.advance));
+        }
         // Decreases have taken the oldest first. A removal that saw only the older part then leaves all that it may.
         let (mut left, mut shares) = (due.amount.max(0), BTreeMap::<_, Vec<_>>::new());
         for row in replay().rev().filter(|row| row.amount > 0) {
@@ -243,7 +247,7 @@ impl Summed {
             left -= share;
             if share > 0 {
                 let key = (cx.retired.has(row.dot), row.dot.origin);
-                shares.entry(key).or_default().push((row.dot, counted.place(row).max(lowest), share));
+                shares.entry(key).or_default().push((row.dot, counted.place(row).max(1), share));
             }
         }
         let retired = shares.split_off(&(true, Origin(0))).into_values();

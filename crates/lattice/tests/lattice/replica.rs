@@ -228,9 +228,13 @@ impl Replica {
 
     /// Collects as if it were the only replica, and every id were old.
     pub fn collect(&mut self, unsummed: u32) -> Entry {
+        self.collect_in(false, unsummed)
+    }
+
+    pub fn collect_in(&mut self, is_of_format_5: bool, unsummed: u32) -> Entry {
         let (seen, turn) = (self.have.clone(), self.turn);
         let cut = Cut { seen, turn, ids_before: u64::MAX, unsummed: Some(unsummed), ..Cut::default() };
-        let entry = Entry { delta: self.delta(), cut: Some(cut), ..Entry::default() };
+        let entry = Entry { delta: self.delta(), cut: Some(cut), is_of_format_5, ..Entry::default() };
         self.take(&entry);
         entry
     }

@@ -177,7 +177,7 @@ impl<'a> Item<'a> {
 
     /// Whether it is a part of a live sum, or stands in for one that was imported.
     fn is_live_sum(&self, row: &Row) -> bool {
-        is_of_sum(row) || row.dot.origin == self.pair.maker && row.kind == Kind::Add
+        is_of_sum(row) || row.dot.origin == self.pair.maker && matches!(row.kind, Kind::Add | Kind::Count)
     }
 
     fn has_same_sums(&self) -> bool {
@@ -394,7 +394,9 @@ impl<'a> Item<'a> {
             parts.map(|it| it.0.amount).reduce(i64::saturating_add)
         };
         let standing = Vec::from_iter(self.own.iter().copied().filter(stands));
-        let theirs = total(&self.theirs, |row| is_of_sum(row) && sum::is_subtotal(row) || is_stand_in(row));
+        let theirs = total(&self.theirs, |row| {
+            is_of_sum(row) && (sum::is_subtotal(row) || sum::is_debt(row)) || is_stand_in(row)
+        });
         matches!(self.sums, Sums::Alike | Sums::Known)
             && total(&standing, is_stand_in).is_some_and(|own| Some(own) != theirs || self.pair.is_outdated())
     }
@@ -413,12 +415,15 @@ impl<'a> Item<'a> {
         let is_rival =
             |it: &(Row, Fate)| it.0.kind == Kind::Set && stands(it) && !self.taken.contains(&place(&it.0));
         let mut others = self.own.iter().chain(self.theirs.iter().filter(|it| !is_of_sum(&it.0)));
-        if parts().any(|row| row.kind == Kind::Set) && others.any(is_rival) || parts().any(sum::is_debt) {
+        if parts().any(|row| row.kind == Kind::Set) && others.any(is_rival) {
             return Err(Doubt::Sum);
         }
         let subtotals = || parts().filter(|row| sum::is_subtotal(row));
         let amount = subtotals().fold(0i64, |sum, row| sum.saturating_add(row.amount));
         edits.insert(first.dot);
+        for debt in parts().filter(|row| sum::is_debt(row)) {
+            draft.make_sum(self.name, Kind::Count, debt.place, debt.amount)?;
+        }
         draft.make_sum(self.name, Kind::Add, subtotals().map(|row| row.place).min().unwrap_or(0), amount)
     }
 
