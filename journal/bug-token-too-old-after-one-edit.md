@@ -34,6 +34,7 @@ A removal would have to leave the one add, and a sum cannot say how much of that
 
 A seal now spares each origin's last 256 edits, the newest first (`items/spared.rs`). An increase weighs 1 and a decrease 3, and all that stays weighs 768, or at most 896 if nearly all are decreases.
 The spared rows keep their places. The sum has the difference between the whole replay and theirs, which may be negative. That is exact, since no removal can take a spared row and leave the sum.
+At first the sum went after the spared decreases, which then took from adds that came late or lay beside an import. The search of imports found that, once it collected in format 5. An *advance* now goes before them.
 
 So beside one other origin, a token may lack 255 adds, or about 128 mixed changes. More origins share that room. It is less than is promised (`known_issue_a_removal_that_lacks_200`).
 Without the bound, an item that four regions change would keep about 30 KB, where the scenario `tombstones` allows 16. If some rows said what their replica had, connected origins would need none of the room.
@@ -47,4 +48,4 @@ Without the bound, an item that four regions change would keep about 30 KB, wher
 Such a decrease reads the item's sealed rows. With over 2,048 of those it is still refused until they are summed.
 At first there was no bound, and a model testing the fix once saw plain edits of a hot item get `list_work`. That this was the cause is a guess.
 
-An item that several regions add to keeps up to 800 rows, where it kept up to 512. An import leaves a list as it is, and says so, if it would have to bring a negative sum.
+An item that several regions add to keeps up to 800 rows, where it kept up to 512.

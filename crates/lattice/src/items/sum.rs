@@ -149,7 +149,14 @@ pub(super) fn step(
         } else {
             in_order().take_while(|row| sealed.has(row.dot)).count()
         };
-        summed.sum_up(pile, &counted, rows, &line[..end], &sealed, is_of_format_5.then_some(unsummed));
+        if is_of_format_5
+            && in_order().skip(end).any(|row| row.part >= Role::Subtotal as u8 && row.id <= EditId::SUM)
+        {
+            // A late edit has come between the rows of the last sum. A later seal will take it in.
+            rows.iter_mut().filter(|it| it.0.part == Role::Seal as u8).for_each(|it| it.1 = Fate::Spent);
+        } else {
+            summed.sum_up(pile, &counted, rows, &line[..end], &sealed, is_of_format_5.then_some(unsummed));
+        }
         line.retain(|at| rows[*at].1 == Fate::Counts);
     }
     let line = Vec::from_iter(line.iter().map(|at| &rows[*at].0));

@@ -41,6 +41,7 @@ struct Run {
     requests: Vec<(u64, EditRequest)>,
     is_counter: bool,
     unsummed: u32,
+    is_of_format_5: bool,
     /// Short histories meet in other ways than long ones.
     brevity: u32,
     /// Small amounts come to the same sums in many ways.
@@ -162,7 +163,7 @@ impl Run {
 
     fn tidy(&mut self, copy: &mut Copy) {
         copy.agree();
-        copy.replica.collect(self.unsummed);
+        copy.replica.collect_in(self.is_of_format_5, self.unsummed);
         if self.r.random_range(0..3) == 0 {
             let seen = copy.replica.frontier().seen;
             copy.replica.take(&Entry { retired: Some(seen), ..Entry::default() });
@@ -231,6 +232,10 @@ impl Run {
 ///
 /// In an odd run the first origin is the highest, and folders end with removes that no other has.
 fn search(seed: u64, is_odd: bool, brevity: u32) -> (u32, u32) {
+    search_in(false, seed, is_odd, brevity)
+}
+
+fn search_in(is_of_format_5: bool, seed: u64, is_odd: bool, brevity: u32) -> (u32, u32) {
     let mut r = SmallRng::seed_from_u64(seed);
     let (is_counter, has_claims, has_decreases) =
         (r.random_bool(0.3), r.random_bool(0.3), r.random_bool(0.3));
@@ -244,6 +249,7 @@ fn search(seed: u64, is_odd: bool, brevity: u32) -> (u32, u32) {
         requests: Vec::new(),
         is_counter,
         unsummed,
+        is_of_format_5,
         brevity,
         has_claims,
         has_decreases,
@@ -441,8 +447,9 @@ fn check(
 fn every_edit_counts_once_or_was_taken_or_the_import_is_in_doubt() {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let seeds = number("FIRST_SEED", 0)..number("FIRST_SEED", 0) + number("IMPORT_SEEDS", 3000);
-    for (is_odd, brevity) in [(false, 1), (true, 1), (true, 3)] {
-        let results = seeds.clone().map(|seed| search(seed, is_odd, brevity));
+    let runs = [(false, 1), (true, 1), (true, 3)];
+    for ((is_odd, brevity), is_of_format_5) in runs.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let results = seeds.clone().map(|seed| search_in(is_of_format_5, seed, is_odd, brevity));
         let (imports, doubts) = results.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         assert!(doubts < imports / 5, "{doubts} of {imports} imports are in doubt");
     }

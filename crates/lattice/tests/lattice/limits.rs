@@ -345,3 +345,30 @@ fn an_item_that_replicas_change_apart_is_summed_as_a_twin_counts_it() {
     }
     assert!(taken > 10_000, "too tame: {taken}");
 }
+
+#[test]
+fn an_add_from_an_old_disk_counts_in_full_beside_spared_decreases_whenever_it_comes() {
+    for arrival in 0..8 {
+        let mut replicas = [1, 2].map(Replica::list);
+        for pass in 0..12 {
+            let sent = replicas.each_mut().map(|it| {
+                let amounts = [3, -2].repeat(if pass % 2 == 0 { 20 } else { 0 });
+                Vec::from_iter(amounts.into_iter().map(|by| it.plain(Edit::Change { item: "milk", by })))
+            });
+            let late = (pass == arrival).then(|| Replica::list(3).plain(add("milk")));
+            replicas
+                .iter_mut()
+                .for_each(|it| sent.iter().flatten().chain(&late).for_each(|sent| it.apply(sent)));
+            (0..30).for_each(|_| {
+                let sent = replicas[0].plain(add("milk"));
+                replicas[1].apply(&sent);
+            });
+            let mut entry = replicas[0].clone().collect_in(true, 7);
+            entry.cut.as_mut().unwrap().seen.retain(|dot| late.as_ref().is_none_or(|it| it.dot != dot));
+            replicas.iter_mut().for_each(|it| _ = it.take(&entry));
+            let due = 40 * (pass / 2 + 1) + 30 * (pass + 1) + i64::from(pass >= arrival);
+            assert_eq!(replicas[1].shown().quantity("milk"), due, "it came in pass {arrival}");
+        }
+        assert!(replicas[1].bytes().len() < 2000, "{} bytes", replicas[1].bytes().len());
+    }
+}
