@@ -123,7 +123,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [parts-of-a-token](parts-of-a-token.md) | A library sends parts of tokens |
 | [looser-checks](looser-checks.md) | Checks that are looser than on 757f6c95 |
 | [cost-of-format-5](cost-of-format-5.md) | What the fixes of format 5 cost |
-| [open-bugs-of-the-libraries](open-bugs-of-the-libraries.md) | Open bugs of the libraries |
+| [invariants-of-a-session](invariants-of-a-session.md) | What a library's session must keep true |
 | [recovery-bugs-left-open](recovery-bugs-left-open.md) | Bugs of recovery that were weighed and left open |
 | [seeds-that-did-not-settle](seeds-that-did-not-settle.md) | Seeds in which a healthy cluster did not settle |
 | [fixes-that-broke-something](fixes-that-broke-something.md) | Fixes that broke something else |

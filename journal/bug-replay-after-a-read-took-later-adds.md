@@ -22,5 +22,5 @@ At first a replica that lacked what the session had just read took the edit. It 
 
 ## Cost
 
-A program of the second history needs one more read and call. One that opens a new session for each try needs a new id, as `afterfix-56` shows.
-It is refused even if the add came after its read. A node could tell that, but a token would have to carry both sights.
+A program of the second history needs one more read and call. One that opens a new session for each try needs a new id.
+At first it was refused even if the add came after its read. [A token now carries both sights](bug-replay-after-a-brief-claim.md).

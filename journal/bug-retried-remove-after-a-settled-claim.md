@@ -1,19 +1,28 @@
 # A retried remove missed what a settled claim had shown
 
-Status: open. It was found by a model testing the libraries.
+Status: fixed from format 5 on. It was found by a model testing the libraries.
 
 ## How it showed
 
-A `remove` whose first attempt was lost was acknowledged, and took nothing.
+A `remove` whose first attempt was lost was acknowledged, and took nothing. So was a prepared one after two settled claims.
 
 ## Cause
 
-Only a call that began with `only_seen` got the sight of a repeat's answer. A plain call gains `only_seen` once it is in doubt.
+Only a call that began with `only_seen` got the sight of a repeat's answer, and only of the last. A plain call gains `only_seen` once it is in doubt.
 
 ## Fix
 
-Giving every new edit that sight was tried, and taken back. The session kept it, so after any plain edit a replayed remove took a later add (`afterfix-94`), which is worse.
+Giving every new edit that sight was tried first, and taken back. The session kept it, so after any plain edit a replayed remove took a later add (`afterfix-94`).
+
+Now every new edit that takes something sees all such answers, and the session remembers what it had seen before them. An edit under an id from before them goes with that earlier sight.
+A repeat's list no longer counts as seen until the token has it.
+
+Lending the sight to one edit only was weighed. The session would then have seen its own decrease without the adds beneath it.
 
 ## Test
 
-`devices-10`, which is expected to fail.
+`devices-10`, `afterfix-94` and `replays-01`.
+
+## Cost
+
+An edit whose id is from between two such answers gets `stale_token` if they matter to it.

@@ -21,7 +21,7 @@ The first four lists are from before [the present lattice and claims](README.md#
 
 ## Clients
 
-- A fork, or a session that is opened with another's token, forgets that it has replayed a call.
+- A session that is opened with another's token takes it for the stored one, though that session may have seen more since it replayed a call.
 - Over HTTP, an `unknown` names no id if a step's long answer doubles as JSON and its household has no room left (`to_json` in `node/src/http/lists.rs`). That matters only to a caller who left the id to the node, which no library does.
 - **Seen:** with 1,000 lists in Python's or TypeScript's `client.watch` on busy cores, a session that edits five times a second was shown nothing for 5 to 20 s. That was before [a like fault](bug-busy-sessions-starved-a-watch-of-many.md) was fixed.
 - Without `--json`, `trellis lists` prints a line break and a backslash with an `n` alike.
@@ -77,7 +77,7 @@ Models that tested the real system or fixed it left these. None has a test.
 - An unread put still takes memory for each run of its session's edits that the replica lacks.
 - A carried decrease's repeat may get `id_reused`.
 - Of 900 histories with carried decreases, 35 differed from a twin with no checkout. Those that were read had concurrent adds.
-- `prepare` with an old id has no guard against replays. A `brief` repeat that a lookup answers gives its session no sight of the list.
+- A `brief` repeat that a lookup answers gives its session no sight of the list.
 - Entries' numbers may collide between tabs after storage is cleared. 500 idle outboxes on SQLite take 0.68 of a core, where they took 0.13.
 - 48 households that sent long edits together took a node of 256 MiB to 462, where `0a842926` took 875.
 - `operators-17` failed one run of eight on slow disks.

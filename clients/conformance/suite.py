@@ -353,8 +353,8 @@ class Conformance(Apps, Outages, Rehearsals):
             deadline = SHORT_DEADLINE if case.lasts_until_deadline() else PATIENCE
             ann = driver.open(name, token=judge.token(), nodes=gateway.nodes, deadline=deadline, is_patient=True)
             ann.read()
-            if case.id == "given" and op != "outcome":
-                # One from before the session might be a replay, which `libraries-36` covers.
+            if case.id in ("given", "prepared") and op != "outcome":
+                # One from before the session might be a replay, which `libraries-36` and `replays-01` cover.
                 id = ann.new_id()
             # A session that has made edits would send them again. Other tests cover that.
             if "session_unreachable" not in case.meets:

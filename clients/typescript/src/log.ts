@@ -1,19 +1,25 @@
 // The edits that a session may have to send again by itself.
 
+import { onlyUndoesADecrease } from "./effects.js";
 import { seesNothing } from "./parts.js";
 import { isAbout, itemsOf, type Sealed } from "./sealed.js";
 import { Unanswered, type Entry } from "./unanswered.js";
 
-const MAX_ANSWERED = 10_000;
+export const MAX_ANSWERED = 10_000;
 const MAX_KEPT_TOKENS = 64;
+const MAX_AGREED = 256;
 
 interface Answer {
   number: number;
   token: string;
 }
 
-/** From the answer `seenAt` on, the session has seen it. One that it knows only from a list has none: the list's token names that. */
-export type Answered = Entry & Answer & { seenAt?: number };
+export interface Answered extends Entry, Answer {
+  /** From this answer on the session has seen it. One that it knows only from a list has none: the list's token names that. */
+  seenAt?: number;
+  /** What a rescue must leave covered. */
+  kept: string;
+}
 
 export class Log {
   answers = 1;
@@ -21,6 +27,8 @@ export class Log {
   readonly unanswered = new Unanswered();
   /** In the order of their answers, until a majority is known to have them. */
   readonly #answered = new Map<string, Answered>();
+  /** The latest that have left it since. */
+  #agreed: Answered[] = [];
   /**
    * Tokens for the edits that it cannot send again: the one that the session was opened with, and those of edits that
    * `#answered` had no room for. Resending must leave these covered.
@@ -44,11 +52,11 @@ export class Log {
   }
 
   /** One that was sent for another's sake had no turn. So an edit whose token is older may have yet to name it. */
-  noteAnswer({ edit, place, knew }: Entry, token: string, isAside: boolean): void {
+  noteAnswer({ edit, place, knew }: Entry, token: string, isAside: boolean, kept = ""): void {
     if (!isAside) knew = Math.max(knew, this.unanswered.pop(edit.id)?.knew ?? 0);
     if (!this.#answered.has(edit.id)) {
       const number = ++this.answers;
-      this.#answered.set(edit.id, { edit, place, knew, number, token, seenAt: seesNothing(token) ? undefined : number });
+      this.#answered.set(edit.id, { edit, place, knew, number, token, kept, seenAt: seesNothing(token) ? undefined : number });
     }
     if (this.#answered.size > MAX_ANSWERED) {
       const oldest = this.#answered.values().next().value!;
@@ -87,10 +95,10 @@ export class Log {
     return this.unanswered.get(id) ?? this.#answered.get(id);
   }
 
-  /** Whether another session has sealed it. Call this before it is sent. */
-  noteIfForeign(sealed: Sealed): boolean {
-    if (!sealed.token || itemsOf(sealed).size === 0) return false;
-    if (!this.get(sealed.id) || seesNothing(this.answerTo(sealed.id))) this.unanswered.foreign.add(sealed.id);
+  /** Whether another session has sealed it, and may have seen more than the token `own`. Call this before it enters the log. */
+  noteIfForeign(sealed: Sealed, own = ""): boolean {
+    const isWithin = ["", own].includes(sealed.token) && !sealed.after?.length;
+    if (!isWithin && (!this.get(sealed.id) || seesNothing(this.answerTo(sealed.id)))) this.unanswered.foreign.add(sealed.id);
     return this.unanswered.foreign.has(sealed.id);
   }
 
@@ -105,30 +113,35 @@ export class Log {
 
   answersAbout(edit: Sealed): string[] {
     const items = itemsOf(edit);
-    return [...this.#answered.values()].filter((entry) => entry.seenAt && isAbout(entry.edit, items)).map(({ token }) => token);
+    const seen = [...this.#agreed, ...this.#answered.values()].filter((entry) => entry.seenAt && isAbout(entry.edit, items));
+    return seen.filter((entry) => !onlyUndoesADecrease(edit, entry.edit)).map(({ token }) => token);
   }
 
   /** The answered edits, each after those that it names, and tokens for all others that the session has made. */
   toResend(): { answered: Answered[]; tokens: string[] } {
     const met = new Set<string>();
     const ordered = [...this.#answered].flatMap(([id, entry]) => (met.has(id) || this.#unknownUntil ? [] : [...this.neededBy(entry.edit, met), entry]));
-    return { answered: ordered.flatMap(({ edit }) => this.#answered.get(edit.id) ?? []), tokens: this.#kept.map(({ token }) => token) };
+    const tokens = new Set([...this.#kept.map(({ token }) => token), ...[...this.#answered.values()].flatMap(({ kept }) => kept || [])]);
+    return { answered: ordered.flatMap(({ edit }) => this.#answered.get(edit.id) ?? []), tokens: [...tokens] };
   }
 
   /** An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name. */
   noteAgreed(answers: number): void {
     [this.#kept, this.wasResent] = [this.#keptSince(answers), false];
     if (this.#unknownUntil <= answers) this.#unknownUntil = 0;
-    for (const [id, { number, edit }] of this.#answered) {
-      if (number > answers) break;
+    for (const [id, entry] of this.#answered) {
+      if (entry.number > answers) break;
       this.#answered.delete(id);
-      for (const named of edit.after ?? []) this.unanswered.pop(named);
+      this.#agreed.push(entry);
+      for (const named of entry.edit.after ?? []) this.unanswered.pop(named);
     }
+    this.#agreed = this.#agreed.slice(-MAX_AGREED);
   }
 
   clear(): void {
     this.unanswered.clear();
     this.noteAgreed(this.answers);
+    this.#agreed = [];
   }
 
   #keptSince(answers: number): Answer[] {

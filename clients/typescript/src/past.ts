@@ -6,10 +6,11 @@
 
 import { Backlog } from "./backlog.js";
 import { Failed } from "./errors.js";
-import { Log } from "./log.js";
+import { additions, decreases } from "./effects.js";
+import { Log, MAX_ANSWERED } from "./log.js";
 import { Order } from "./order.js";
-import { editOf, needsNothing, needsOf, seesNothing, whole } from "./parts.js";
-import { Replays } from "./replays.js";
+import { asForeign, editOf, encloses, needsNothing, needsOf, seesNothing, whole } from "./parts.js";
+import { Replays, type Repeat } from "./replays.js";
 import type { EditCall } from "./retry.js";
 import type { Entry } from "./unanswered.js";
 import { Unshown } from "./unshown.js";
@@ -23,7 +24,8 @@ export const MAX_TOKENS_SENT = 32;
 /** So it is beyond this length, since proxies commonly refuse a URL of over 8 KiB. A busy list's tokens are long. */
 const MAX_CHARACTERS_SENT = 6000;
 /** These stay well under the limit of a request. */
-const MAX_TOKENS_JOINED = 256;
+export const MAX_TOKENS_JOINED = 256;
+const MAX_CHARACTERS_HELD = 256 << 10;
 const MAX_WATCH_TURN_MS = 1000;
 
 /** The text for a request, and the mark up to which it covers. */
@@ -55,6 +57,11 @@ export class Past {
   /** In the order of the marks. */
   #marks = new Map<string, number>();
   #mark = NOTHING_SENT;
+  #lastLength = 0;
+  /** The tokens that it would hold without its rescue, until an answer covers a mark beyond `at`. */
+  #unrescued?: { tokens: string[]; at: number };
+  /** The answered edits that later ones must name until a list shows them, with the marks of their answers. */
+  readonly #toName = new Map<string, number>();
   #joining?: Promise<Carried>;
   #watchTurn?: { ended: Promise<void>; end: () => void };
 
@@ -78,7 +85,16 @@ export class Past {
 
   noteList(token: string): void {
     this.hasSeen = true;
-    this.replays.noteList(token);
+    this.#seeAll(this.replays.noteList(token));
+  }
+
+  seeRepeats(count: number): void {
+    if (count > 0) this.#seeAll(this.replays.release(count, this.token));
+  }
+
+  /** Whether its tokens would take much of a request. */
+  get isCrowded(): boolean {
+    return this.#marks.size * this.#lastLength > MAX_CHARACTERS_HELD;
   }
 
   knowsOf(call: EditCall): boolean {
@@ -91,7 +107,7 @@ export class Past {
     drop(this.#marks, sent);
     if (this.#marks.size === held) return;
     this.untoldLoss = token;
-    [this.hasSeen, this.replays] = [false, new Replays("")];
+    [this.hasSeen, this.replays, this.#unrescued] = [false, new Replays(""), undefined];
     this.log.clear();
   }
 
@@ -115,29 +131,51 @@ export class Past {
     }
   }
 
-  /** Takes the token of an answer that is about to be handed to the caller. An `edit` enters the log at the same moment. */
-  async answered(sent: number, token: string, showsList: boolean, edit?: Entry, isForeign = false, isAside = false): Promise<void> {
+  /** Takes the token of an answer that is about to be handed to the caller. */
+  async answered(sent: number, token: string, showsList: boolean): Promise<void> {
     if (this.#watchTurn) await this.#watchTurn.ended;
-    if (edit) this.mayHaveEdited ||= !seesNothing(token);
-    if (edit && isForeign) {
-      // The caller has not been shown what its token has seen, and a rescue cannot send what that needs.
-      const needs = needsOf(edit.edit.token);
-      this.log.noteResumed(needs, needs);
-      token = needsOf(token);
-    }
-    this.#take(sent, token, showsList);
+    this.#take(sent, token, showsList && !encloses(token));
     if (showsList) this.listsGiven += 1;
-    this.replays.noteAnswer(token);
-    if (edit) this.log.noteAnswer(edit, token, isAside);
-    if (edit && (isForeign || this.knownQueued.has(edit.edit.id))) {
+    this.replays.noteAnswer(token, showsList);
+    this.seeRepeats(this.replays.excessRepeats);
+  }
+
+  /** The same for an edit. Whoever finds it in the token finds it in the log, and the other way round. */
+  async editAnswered(sent: number, answer: string, entry: Entry, isForeign: boolean, isAside = false): Promise<void> {
+    if (this.#watchTurn) await this.#watchTurn.ended;
+    this.mayHaveEdited ||= !seesNothing(answer);
+    // The caller has not been shown what a foreign edit's token has seen, such as the adds beneath a decrease.
+    const [{ edit }, token] = [entry, isForeign ? asForeign(answer) : answer];
+    const isSeen = isForeign && decreases(edit).length === 0;
+    const mustBeNamed = isForeign && !isSeen && seesNothing(token) && additions(edit).length > 0;
+    // A token of format 4 takes the preparer's edits for the session's, though a rescue cannot send them.
+    const kept = isForeign && !seesNothing(token) ? edit.token : "";
+    if (mustBeNamed) this.log.noteUnanswered(entry);
+    this.log.noteAnswer(entry, token, isAside || mustBeNamed, kept);
+    this.#take(isForeign ? NOTHING_SENT : sent, token, false);
+    if (mustBeNamed) this.#toName.set(edit.id, this.#mark);
+    if (isSeen || this.knownQueued.has(edit.id)) {
       this.see(editOf(token));
-      this.log.noteSeen(edit.edit.id);
+      this.log.noteSeen(edit.id);
     }
   }
 
   /** Takes tokens that only together stand for those up to `sent`. */
   resent(sent: number, tokens: string): void {
     for (const token of tokens.split(",")) this.#take(sent, token, false);
+  }
+
+  /** The same for the tokens of new copies, until `undoRescue`. */
+  rescued(sent: number, tokens: string): void {
+    const unrescued = this.#unrescued ?? { tokens: [...this.#marks.keys()], at: this.#mark };
+    this.#unrescued = undefined;
+    this.resent(sent, tokens);
+    this.#unrescued = unrescued;
+  }
+
+  /** For a session that is still stranded. With the new copies it would need both sides of the cut, and could read on neither. */
+  undoRescue(sent: number): void {
+    if (this.#unrescued && sent > this.#unrescued.at) this.resent(this.#mark, this.#unrescued.tokens.join(","));
   }
 
   /** Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far. */
@@ -179,6 +217,13 @@ export class Past {
     this.#watchTurn = { ended, end };
   }
 
+  #seeAll(repeats: readonly Repeat[]): void {
+    for (const { sight, showsList } of repeats) {
+      this.see(sight);
+      this.hasSeen ||= showsList;
+    }
+  }
+
   async #joinAll(join: (many: Carried) => Promise<string>): Promise<Carried> {
     const [tokens, sent] = [[...this.#marks.keys()], this.#mark];
     while (tokens.length > 1) tokens.push(await join({ token: tokens.splice(0, MAX_TOKENS_JOINED).join(","), sent }));
@@ -189,9 +234,14 @@ export class Past {
   }
 
   #take(sent: number, token: string, showsList: boolean): void {
+    if (this.#unrescued && sent <= this.#unrescued.at && this.#unrescued.tokens.length < MAX_ANSWERED) this.#unrescued.tokens.push(token);
+    else this.#unrescued = undefined;
     drop(this.#marks, sent);
     if (!this.#marks.has(token)) this.#marks.set(token, ++this.#mark);
-    if (showsList) this.noteList(token);
+    this.#lastLength = token.length;
+    if (!showsList) return;
+    this.noteList(token);
+    for (const [id, mark] of this.#toName) if (mark <= sent && this.#toName.delete(id)) this.log.unanswered.pop(id);
   }
 }
 

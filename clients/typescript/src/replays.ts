@@ -6,33 +6,84 @@ import { Moment, type Clock } from "./clock.js";
 import { asShown, encloses, isDivisible, sightOf } from "./parts.js";
 
 const MAX_REFUSALS = 1000;
+const MAX_REPEATS = 32;
+
+/** The answer to an ordered operation that the caller has repeated. The session's token has not seen what it showed. */
+export interface Repeat {
+  sight: string;
+  showsList: boolean;
+  at: Moment;
+}
+
+interface Limit {
+  /** What the edit had seen if it is a replay. */
+  sight: string;
+  /** It may as well be a new decision, which has seen more. */
+  isUnclear: boolean;
+}
+
+/** What the session had seen before a new edit made it see the answers to repeats. */
+interface BeforeRepeats {
+  sight: string;
+  /** When the first of those came, unless the session has seen anything else since. */
+  first?: Moment;
+  last: Moment;
+}
 
 export class Replays {
+  readonly #stored: string;
   readonly #opened = new Moment();
+  #hasSeenMore = false;
   #lists = 0;
   /** The ids that got `stale_token`, each with the number of lists until then. */
   readonly #refused = new Map<string, number>();
-  #repeat?: { token: string; at: Moment };
+  readonly #repeats: Repeat[] = [];
+  #before?: BeforeRepeats;
 
-  constructor(readonly resumed: string) {}
-
-  noteList(token: string): void {
-    if (isDivisible(token) && !encloses(token)) [this.#lists, this.#repeat] = [this.#lists + 1, undefined];
+  constructor(resumed: string) {
+    this.#stored = sightOf(resumed);
   }
 
-  noteAnswer(token: string): void {
-    if (encloses(token)) this.#repeat = { token, at: new Moment() };
+  /** Gives the repeats that the session now sees. */
+  noteList(token: string): Repeat[] {
+    if (!isDivisible(token)) return [];
+    [this.#lists, this.#hasSeenMore, this.#before] = [this.#lists + 1, true, undefined];
+    return this.#repeats.splice(0);
   }
 
-  /** What an edit under this id has seen of the answer to an ordered operation that the caller has repeated. */
-  shownByRepeat(id: string, clock: Clock): string {
-    return this.#repeat && !clock.predates(id, this.#repeat.at) ? sightOf(asShown(this.#repeat.token)) : "";
+  /** For any answer that may have seen others' edits which its request had not. */
+  noteAnswer(token: string, showsList: boolean): void {
+    if (encloses(token)) {
+      this.#repeats.push({ sight: sightOf(asShown(token)), showsList, at: new Moment() });
+    } else if (isDivisible(token)) {
+      this.#hasSeenMore = true;
+      if (this.#before) this.#before.first = undefined;
+    }
   }
 
-  /** What an earlier process's edit under this id had seen, if there may have been one and the session has seen more by now. */
-  storedSight(id: string, clock: Clock): string {
-    const isUnclear = this.#lists > 0 && (this.#refused.get(id) ?? this.#lists) === this.#lists && clock.predates(id, this.#opened);
-    return isUnclear ? sightOf(this.resumed) : "";
+  /** How many of them an edit has seen. One without a `given` id is no replay. */
+  repeatsBefore(given: string, clock: Clock): number {
+    return this.#repeats.filter(({ at }) => !(given && clock.predates(given, at))).length;
+  }
+
+  get excessRepeats(): number {
+    return Math.max(0, this.#repeats.length - MAX_REPEATS);
+  }
+
+  /** Gives the oldest repeats, for a session with this token to see. */
+  release(count: number, token: string): Repeat[] {
+    const repeats = this.#repeats.splice(0, count);
+    this.#before = { ...(this.#before ?? { sight: sightOf(token), first: repeats[0]!.at }), last: repeats.at(-1)!.at };
+    return repeats;
+  }
+
+  /** For an edit that may have been made before the session saw all that it has by now. */
+  limit(id: string, clock: Clock): Limit | undefined {
+    if ((this.#refused.get(id) ?? this.#lists) !== this.#lists) return undefined;
+    if (this.#stored && this.#hasSeenMore && clock.predates(id, this.#opened)) return { sight: this.#stored, isUnclear: true };
+    if (!this.#before || !clock.predates(id, this.#before.last)) return undefined;
+    const { sight, first } = this.#before;
+    return { sight, isUnclear: !(first && clock.predates(id, first)) };
   }
 
   /** Once it has been shown another list, the caller has decided anew. */

@@ -3,8 +3,9 @@
 // Each copy says `answered`, and so gets a token in which it stands for the first. Those tokens still cover what the
 // session has read, so it stays stranded if it has seen another's edit that is out of reach.
 
+import { replaces } from "./effects.js";
 import type { Answered } from "./log.js";
-import { editOf, joined, needsOf, seesNothing, whole } from "./parts.js";
+import { asForeign, editOf, isForeign, joined, needsOf, seesNothing, whole } from "./parts.js";
 import { MAX_AFTER, isAbout, itemsOf, partsOf, takes, type Part, type Sealed } from "./sealed.js";
 
 export const MAX_TOGETHER = 256;
@@ -38,7 +39,8 @@ export function copyOf(old: Answered, resent: ByItem, latestToken: string): Seal
 
 /** The session sees as much of it as of the first answer. */
 export function tokenOfCopy(old: Answered, answer: string): string {
-  return seesNothing(old.token) ? joined([needsOf(answer), old.seenAt ? editOf(answer) : ""]) : answer;
+  const needs = isForeign(old.token) ? asForeign(answer) : needsOf(answer);
+  return seesNothing(old.token) ? joined([needs, old.seenAt ? editOf(answer) : ""]) : answer;
 }
 
 /**
@@ -52,11 +54,6 @@ export function isReplaced(old: Answered, removals: ByItem): boolean {
 
 function hasSeen(later: Answered, earlier: Answered): boolean {
   return (earlier.seenAt ?? Infinity) <= later.knew || (later.edit.after ?? []).includes(earlier.edit.id);
-}
-
-function replaces(removal: Part, part: Part): boolean {
-  if (removal.item !== part.item || removal.op === "add" || removal.op === "change") return false;
-  return removal.op === "remove" || (part.op !== "remove" && removal.field === part.field);
 }
 
 /** Takes those that need not wait for an earlier one of them, and so can share a round trip. */

@@ -81,6 +81,8 @@ export class Call {
   /** A prepared edit comes after it. So it keeps its id, and if it fails it may yet be sent for that one's sake. */
   isNamed = false;
   isSealed = false;
+  /** Its edit has got its token. */
+  isBound = false;
   /** An outbox sends it, and decides when the session has seen it. */
   isQueued = false;
   hasMetBehind = false;
@@ -309,8 +311,10 @@ export class Attempts {
 
   /** Whether the refusal may be one of the time in the id, and this node's clock the wrong one. */
   #doubtsClock(code: Code): boolean {
-    if (!plainId(this.call.id)) return false;
-    return (code === "invalid" && !this.cluster.clock.allAgree) || (code === "id_expired" && !this.call.isGiven);
+    const [{ id, isGiven, made }, { clock }] = [this.call, this.cluster];
+    if (!plainId(id)) return false;
+    if (code === "invalid") return !clock.allAgree || (!isGiven && clock.hasMovedSince(id, made));
+    return code === "id_expired" && !isGiven;
   }
 
   /** Gives the call a new id, if the old one has the wrong time and is sure to have had no effect. */

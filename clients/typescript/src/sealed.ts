@@ -13,7 +13,7 @@ type Terms = { id: string; token: string; after?: readonly string[]; only_seen?:
 
 /**
  * The body of the HTTP request, with `op` and the name of the `list` or `counter`.
- * Once it is stored, it has the id of the only `cluster` that it may go to. A prepared one may carry the texts of `earlier` plain calls.
+ * Once it is stored, it has the id of the only `cluster` that it may go to. Some stored ones have the texts of `earlier` plain calls.
  */
 export type Sealed = Readonly<Change & Terms & { list?: string; counter?: string; cluster?: string; earlier?: readonly string[] }>;
 
@@ -21,7 +21,7 @@ export type Sealed = Readonly<Change & Terms & { list?: string; counter?: string
 export type Takes = "nothing" | "part" | "all";
 
 export const MAX_AFTER = 1000;
-const PREFIX = "edit.";
+export const PREFIX = "edit.";
 const NUMBERS = ["quantity", "by", "amount", "round", "for_s"];
 const OPS = ["add", "change", "set", "remove", "put", "unset", "batch"];
 const CHANGE_FIELDS = ["op", "item", "quantity", "by", "amount", "field", "text", "edits"];

@@ -3,8 +3,9 @@
 import { Editor } from "./editor.js";
 import { Failed, Refused, type Code } from "./errors.js";
 import type { Answer, Body } from "./wire.js";
-import { asShown, whole } from "./parts.js";
+import { asShown, forARead } from "./parts.js";
 import { Past, type Carried } from "./past.js";
+import { Rescue } from "./rescue.js";
 import { Call, type Cluster, type Kind } from "./retry.js";
 import { checkNumbers, limitedToSeen, parse, spelledOut, type Sealed } from "./sealed.js";
 import { singleStream } from "./shared-streams.js";
@@ -82,7 +83,7 @@ export abstract class Subject {
     const parts = token.split(",");
     this.#past = new Past(parts.filter((part) => !this.#ownEdit(part)).join(","));
     this.#editor = new Editor(cluster, this.#path, this.#past, (call) => this.#tokenToSend(call));
-    for (const edit of parts.flatMap((part) => this.#ownEdit(part) ?? [])) this.#editor.adopt(edit);
+    for (const edit of parts.flatMap((part) => this.#ownEdit(part) ?? [])) this.#editor.resume(edit);
   }
 
   /** All that the session has seen. Another process can carry on from it. */
@@ -126,7 +127,7 @@ export abstract class Subject {
     try {
       this.#past.checkLoss();
       if (id && !call.isGiven) throw new Failed("invalid", "give the id as a UUIDv7");
-      return this.#editor.prepare({ ...this.#newEdit(fields, call.id), writer: writer || undefined });
+      return this.#editor.prepare({ ...this.#newEdit(fields, call.id), writer: writer || undefined }, call.isGiven);
     } catch (failure) {
       this.#past.noteTold(failure);
       throw call.error(failure);
@@ -143,7 +144,7 @@ export abstract class Subject {
   }
 
   protected show<A>(ordered: boolean): Promise<A> {
-    const request: Request = (token) => ({ rest: query(whole(token)) + (ordered ? "&ordered=true" : "") });
+    const request: Request = (token) => ({ rest: query(forARead(token)) + (ordered ? "&ordered=true" : "") });
     return this.#call("read", undefined, {}, (call) => this.#ask<A>(call, request, this.#kind));
   }
 
@@ -205,7 +206,8 @@ export abstract class Subject {
       return await this.#send<A>(call, request, expected, "session_unreachable");
     } catch (failure) {
       const isStranded = failure instanceof Failed && failure.code === "session_unreachable";
-      if (!isStranded || !((await this.#editor.resend(call)) || call.inDoubt)) throw failure;
+      const rescue = new Rescue(this.#cluster, this.#path, this.#past, call, (it) => this.#tokenToSend(it), (tokens, until) => this.#join(tokens, until));
+      if (!isStranded || !((await rescue.run()) || call.inDoubt)) throw failure;
     }
     return this.#send<A>(call, request, expected);
   }
@@ -223,6 +225,7 @@ export abstract class Subject {
       return await request;
     } catch (failure) {
       if (failure instanceof Failed && failure.code === "session_lost") this.#past.lose(sent);
+      if (failure instanceof Failed && ["session_unreachable", "behind"].includes(failure.code)) this.#past.undoRescue(sent);
       throw failure;
     }
   }

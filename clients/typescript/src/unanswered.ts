@@ -2,6 +2,7 @@
 //
 // None is dropped for lack of room: a later `remove` would be answered, and leave it standing.
 
+import { onlyUndoesADecrease } from "./effects.js";
 import { MAX_AFTER, itemsOf, takes, type Sealed } from "./sealed.js";
 
 export interface Entry {
@@ -39,7 +40,8 @@ export class Unanswered {
     const places = new Map([...itemsOf(edit)].flatMap((item) => [...(this.#byItem.get(item) ?? [])]));
     const own = Math.min(place, places.get(edit.id) ?? place);
     const ids = [...places].filter(([, other]) => other < own).sort(([, one], [, other]) => one - other);
-    const earlier = ids.map(([id]) => this.#entries.get(id)!).filter(({ isRefused }) => !isRefused);
+    const isNamed = (it: Entry) => !it.isRefused && !(this.foreign.has(it.edit.id) && onlyUndoesADecrease(edit, it.edit));
+    const earlier = ids.map(([id]) => this.#entries.get(id)!).filter(isNamed);
     // Increases give the same sum in any order.
     return earlier.length > MAX_AFTER && takes(edit) === "nothing" ? earlier.filter((entry) => takes(entry.edit) !== "nothing") : earlier;
   }

@@ -104,10 +104,6 @@ pub(crate) fn limit_to_seen(call: &mut Call) {
     }
 }
 
-pub(crate) fn unlimit(call: &mut Call) {
-    with_list_edit!(call, edit => edit.only_seen = false, _ => {})
-}
-
 macro_rules! with_request {
     ($call:expr, $request:ident => $with_id:expr, $read:pat => $without_id:expr) => {
         with_list_edit! {

@@ -44,6 +44,7 @@ pub(crate) fn lead_of(node_millis: u64, round_trip: Duration) -> i64 {
 }
 
 /// A moment on both of the device's clocks: the monotonic one stops while it sleeps, and the other can be set back.
+#[derive(Clone, Copy)]
 pub(crate) struct Moment(Instant, SystemTime);
 
 impl Moment {

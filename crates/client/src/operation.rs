@@ -11,7 +11,7 @@ use trellis_api::{
 };
 
 use crate::clock::parse_id;
-use crate::edit::{resending, sending};
+use crate::edit::{preparing, resending, sending};
 use crate::terms::Terms;
 use crate::{CallExt, Error, Session, call, parts, retry};
 
@@ -51,12 +51,13 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
         Some(id) if terms.is_given => error.under_given_id(id),
         _ => error,
     })?;
-    *call.token_mut() = if matches!(call, Call::Read(_)) { parts::whole(&token) } else { token };
+    *call.token_mut() = if matches!(call, Call::Read(_)) { parts::for_a_read(&token) } else { token };
     let is_given = terms.is_given;
     let stranded = ErrorCode::SessionUnreachable;
     let mut ended = session.submit(Terms { yields_on: Some(stranded), ..terms.clone() }, call).await;
     if ended.result.as_ref().is_err_and(|error| retry::is_curable(error.last(), stranded)) {
         terms.trail = ended.trail;
+        session.past.undo_rescue(sent);
         let has_resent = resending::resend(&session, &terms).await;
         if has_resent && let Ok(carried) = session.token_to_send(terms.deadline).await {
             (*ended.call.token_mut(), sent) = carried;
@@ -81,6 +82,9 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
             }
         }
         Err(error) if error.last().code() == ErrorCode::SessionLost => session.past.lose(sent),
+        Err(error) if [stranded, ErrorCode::Behind].contains(&error.last().code()) => {
+            session.past.undo_rescue(sent)
+        }
         Err(_) => {}
     }
     result
@@ -106,20 +110,17 @@ impl Operation<Edited> {
     ///
     /// The session's later edits of the item come after it, and send it if need be. So prepare only what you mean to send.
     ///
-    /// An edit that [`Self::try_prepare`] would refuse gives a text that `send` or every node refuses.
+    /// An edit that [`Self::try_prepare`] would refuse gives a text that `send` refuses.
     pub fn prepare(self) -> String {
-        match self.check_prepare() {
-            Ok(()) => sending::prepare(&self.session, self.call).0,
-            Err(refusal) => refusal.to_string(),
-        }
+        let text = self.check_prepare().and_then(|()| preparing::prepare(&self.session, self.call));
+        text.unwrap_or_else(|refusal| refusal.to_string())
     }
 
     /// The same, but refused with `too_large` if over 1,000 of the session's edits of its items have no answer,
     /// and with `behind` if it must take an edit that is pending in an outbox.
     pub fn try_prepare(self) -> Result<String, trellis_api::Error> {
         self.check_prepare().inspect_err(|refusal| self.session.past.note_told(refusal))?;
-        let (text, bound) = sending::prepare(&self.session, self.call);
-        bound.map(|()| text)
+        preparing::prepare(&self.session, self.call)
     }
 
     fn check_prepare(&self) -> Result<(), trellis_api::Error> {

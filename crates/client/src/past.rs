@@ -8,10 +8,13 @@ use tokio::sync::Notify;
 use trellis_api::request::Call;
 
 use crate::backlog::Backlog;
-use crate::edit::log::{Entry, Log};
+use crate::clock::Clock;
+use crate::edit::effects::{has_a_decrease, has_an_addition};
+use crate::edit::log::{Entry, Log, MAX_ANSWERED};
 use crate::edit::order::{Order, Turn};
-use crate::edit::replays::Replays;
-use crate::parts::{edit_of, needs_nothing, needs_of, sees_nothing};
+use crate::edit::replays::{Repeat, Replays};
+use crate::edit::unanswered::Unanswered;
+use crate::parts::{as_foreign, edit_of, encloses, needs_nothing, needs_of, sees_nothing};
 use crate::unshown::Unshown;
 use crate::{CallExt, Error, Sent, Tokens};
 
@@ -44,6 +47,12 @@ struct State {
     lists_given: u64,
     order: Order,
     replays: Replays,
+    /// The tokens that it would hold without its rescue, until an answer covers a later mark than this.
+    unrescued: Option<(Vec<String>, Sent)>,
+    /// The answered edits that later ones must name until a list shows them, with the marks of their answers.
+    to_name: Vec<(String, Sent)>,
+    /// The last list has covered the marks up to this.
+    shown: Sent,
     watch_turn_until: Option<Instant>,
 }
 
@@ -57,13 +66,13 @@ impl Past {
         let (mut log, mut state) = (self.log(), self.state());
         log.note_resumed(token, "");
         log.may_have_edited = true;
-        state.tokens.join(token);
+        state.take(Sent::default(), token, false);
         state.replays.note_resumed(token);
         state.has_seen = true;
     }
 
     pub fn need(&self, tokens: &str) {
-        self.state().tokens.join(tokens);
+        self.state().take(Sent::default(), tokens, false);
     }
 
     /// The token of an outbox's list stands for the needs before it if the store has taken that. Otherwise nobody needs it.
@@ -79,7 +88,7 @@ impl Past {
     /// Takes a token that needs nothing.
     pub fn see(&self, token: &str) {
         if needs_nothing(token) {
-            self.state().tokens.join(token);
+            self.state().take(Sent::default(), token, false);
         }
     }
 
@@ -94,6 +103,18 @@ impl Past {
 
     pub fn replays<T>(&self, with: impl FnOnce(&mut Replays) -> T) -> T {
         with(&mut self.state().replays)
+    }
+
+    /// Those that an edit under this id has seen.
+    pub fn see_repeats(&self, given: Option<&str>, clock: &Clock) {
+        let mut state = self.state();
+        let count = state.replays.repeats_before(given, clock);
+        state.see_repeats(count);
+    }
+
+    /// Whether its tokens would take much of a request.
+    pub fn is_crowded(&self) -> bool {
+        self.state().tokens.size() > MAX_JOINED_BYTES
     }
 
     pub fn has_seen(&self) -> bool {
@@ -192,38 +213,67 @@ impl Past {
     /// Takes the token of an answer that is about to be handed to the caller.
     pub async fn answered(&self, sent: Sent, token: &str, shows_list: bool) {
         self.let_watch_show().await;
-        self.state().take(sent, token, shows_list);
-        self.replays(|it| it.note_answer(token));
-        if shows_list {
-            self.note_list_given();
-        }
+        let (mut log, mut state) = (self.log(), self.state());
+        state.take(sent, token, shows_list && !encloses(token));
+        state.lists_given += u64::from(shows_list);
+        state.replays.note_answer(token, shows_list);
+        let excess = state.replays.excess_repeats();
+        state.see_repeats(excess);
+        state.drop_shown(&mut log);
     }
 
     /// The same for an edit. Whoever finds it in the token finds it in the log, and the other way round.
+    /// One that another session has sealed comes with its place in this one's order.
     pub async fn edit_answered(
         &self,
         sent: Sent,
         token: &str,
         entry: Entry,
-        is_foreign: bool,
+        foreign_place: Option<u64>,
         is_aside: bool,
     ) {
         self.let_watch_show().await;
-        let mut log = self.log();
+        let (mut log, edit) = (self.log(), entry.edit.clone());
         log.may_have_edited |= !sees_nothing(token);
-        // The caller has not been shown what a foreign edit's token has seen, and a rescue cannot send what that needs.
-        let unseen = is_foreign.then(|| needs_of(token));
-        if is_foreign {
-            let needs = needs_of(entry.edit.token());
-            log.note_resumed(&needs, &needs);
+        // The caller has not been shown what a foreign edit's token has seen, such as the adds beneath a decrease.
+        let (id, foreign) = (edit.id().unwrap_or_default(), foreign_place.map(|_| as_foreign(token)));
+        let (sent, token) = foreign.as_deref().map_or((sent, token), |it| (Sent::default(), it));
+        let is_seen = foreign.is_some() && !has_a_decrease(&edit);
+        let to_name = foreign_place.filter(|_| !is_seen && sees_nothing(token) && has_an_addition(&edit));
+        let mut state = self.state();
+        state.take(sent, token, false);
+        if let Some(place) = to_name {
+            log.note_unanswered(Unanswered { entry: entry.clone(), place, doubt: None, is_refused: false });
+            let mark = state.tokens.mark();
+            state.to_name.push((id.into(), mark));
         }
-        let token = unseen.as_deref().unwrap_or(token);
-        self.state().take(sent, token, false);
-        let known = (is_foreign || log.known_queued.contains(entry.id())).then(|| entry.id().to_owned());
-        log.note_answer(entry, token, is_aside);
-        if let Some(id) = known {
+        drop(state);
+        log.note_answer(entry, token, is_aside || to_name.is_some());
+        // A token of format 4 takes the preparer's edits for the session's, though a rescue cannot send them.
+        if foreign.is_some() && !sees_nothing(token) {
+            log.keep_token_of(id);
+        }
+        if is_seen || log.known_queued.contains(id) {
             self.see(&edit_of(token));
-            log.note_seen(&id);
+            log.note_seen(id);
+        }
+    }
+
+    /// Takes the tokens of new copies, which only together stand for those up to `sent`.
+    pub fn rescued(&self, sent: Sent, tokens: &str) {
+        let mut state = self.state();
+        let (held, mark) = state.tokens.send();
+        let unrescued = state.unrescued.take().unwrap_or((vec![held], mark));
+        state.take(sent, tokens, false);
+        state.unrescued = Some(unrescued);
+    }
+
+    /// For a session that is still stranded. With the new copies it would need both sides of the cut, and could read on neither.
+    pub fn undo_rescue(&self, sent: Sent) {
+        let mut state = self.state();
+        if let Some((tokens, _)) = state.unrescued.take_if(|(_, at)| sent > *at) {
+            let everything = state.tokens.mark();
+            state.take(everything, &tokens.join(","), false);
         }
     }
 
@@ -249,14 +299,15 @@ impl Past {
         shows_list: bool,
         is_given: bool,
     ) -> Option<Sent> {
-        let mut state = self.state();
+        let (mut log, mut state) = (self.log(), self.state());
         state.tokens.has_only_since(sent, &[last, token]).then(|| {
             let (everything, needs) = (state.tokens.mark(), needs_of(token));
             if is_given || needs == token {
                 state.take(everything, token, shows_list && is_given);
             } else {
-                state.tokens.join(&needs);
+                state.take(Sent::default(), &needs, false);
             }
+            state.drop_shown(&mut log);
             state.tokens.mark()
         })
     }
@@ -274,15 +325,39 @@ impl Past {
 
 impl State {
     fn take(&mut self, sent: Sent, token: &str, shows_list: bool) {
+        self.unrescued.take_if(|(tokens, at)| sent > *at || tokens.len() >= MAX_ANSWERED);
+        self.unrescued.iter_mut().for_each(|(tokens, _)| tokens.push(token.into()));
         self.tokens.answered(sent, token);
         if shows_list {
+            self.shown = self.shown.max(sent);
             self.note_list(token);
         }
     }
 
     fn note_list(&mut self, token: &str) {
         self.has_seen = true;
-        self.replays.note_list(token);
+        let repeats = self.replays.note_list(token);
+        self.see_all(repeats);
+    }
+
+    fn see_repeats(&mut self, count: usize) {
+        if count > 0 {
+            let repeats = self.replays.release(count, &self.tokens.send().0);
+            self.see_all(repeats);
+        }
+    }
+
+    fn see_all(&mut self, repeats: Vec<Repeat>) {
+        for repeat in repeats {
+            self.take(Sent::default(), &repeat.sight, false);
+            self.has_seen |= repeat.shows_list;
+        }
+    }
+
+    fn drop_shown(&mut self, log: &mut Log) {
+        for (id, _) in self.to_name.extract_if(.., |(_, mark)| *mark <= self.shown) {
+            log.unanswered.remove(&id);
+        }
     }
 
     /// Says whether any of those tokens was still held.

@@ -12,7 +12,7 @@ use trellis_api::{
 };
 
 use crate::client::Ended;
-use crate::edit::{self, sealed, sending};
+use crate::edit::{self, preparing, sealed, sending};
 use crate::outbox::{Outbox, Store};
 use crate::past::Past;
 use crate::terms::Terms;
@@ -51,16 +51,17 @@ impl Session {
 
     /// Carries on from a [`Self::token`] or that of an [`Error::Unknown`], perhaps of another process.
     pub fn resume(self, token: &str) -> Self {
-        let mut tokens = Vec::new();
+        let (mut tokens, mut edits) = (Vec::new(), Vec::new());
         for part in token.split(',').filter(|part| !part.is_empty()) {
             match sealed::parse(part).filter(|it| it.edit.list() == &*self.list) {
-                Some(sealed) => sending::adopt(&self, sealed),
+                Some(sealed) => edits.push(sealed),
                 None => tokens.push(part),
             }
         }
         if !tokens.is_empty() {
             self.past.resume(&tokens.join(","));
         }
+        edits.into_iter().for_each(|sealed| preparing::resume(&self, sealed));
         self
     }
 
@@ -123,12 +124,12 @@ impl Session {
         let is_own = |sealed::Sealed { edit, .. }: &sealed::Sealed| {
             edit.list() == &*self.list && matches!(edit, Call::CounterAdd(_)) == self.is_of_counter
         };
-        let Some(sealed) = sealed::parse(prepared).filter(is_own) else {
+        let Some(mut sealed) = sealed::parse(prepared).filter(is_own) else {
             let why =
                 format!("this is no prepared edit of {}; send the whole text that `prepare` gave", self.list);
             return Err(Error::refused(ErrorCode::Invalid, why));
         };
-        sending::unpack(self, &sealed);
+        preparing::unpack(self, &mut sealed);
         let id = sealed.edit.id().unwrap_or_default().to_owned();
         let sending = sending::perform(self.clone(), sealed.edit, sending::Kind::Sealed(sealed.cluster));
         match self.unless_lost(&id, sending).await? {

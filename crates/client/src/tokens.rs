@@ -61,6 +61,11 @@ impl Tokens {
         self.held.len()
     }
 
+    /// About as many bytes as all take.
+    pub(crate) fn size(&self) -> usize {
+        self.held.last().map_or(0, |(_, token)| self.held.len() * token.len())
+    }
+
     /// The mark of a request that left now.
     pub(crate) fn mark(&self) -> Sent {
         self.latest

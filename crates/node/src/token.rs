@@ -33,6 +33,10 @@ const LOST_VERSION: u8 = 0;
 const HEAD_BYTES: usize = 1 + 2 * size_of::<Mark>();
 const CHECKSUM_BYTES: usize = 3;
 const MAC_BYTES: usize = 8;
+/// The edit may or may not have seen what this part has. It is kept apart from the others.
+const MAYBE: &str = "maybe.";
+/// A library's prepared edit carries others in its token. A library that does not know of that passes them on.
+const CARRIED: &str = "edit.";
 
 /// Enough for a frontier of five origins and a few named edits, so that no common token touches the heap.
 type Scratch = SmallVec<[u8; 256]>;
@@ -99,8 +103,23 @@ impl Seal {
         if tokens.is_empty() {
             return Ok(Default::default());
         }
-        let mut opened = tokens.split(',').map(|token| self.open_part(key, token));
-        let mut joined = opened.next().ok_or(BadToken::Invalid)??;
+        let sure = tokens.split(',').filter(|it| !it.starts_with(MAYBE) && !it.starts_with(CARRIED));
+        let mut joined = self.join(key, sure, format)?;
+        let mut unsure = tokens.split(',').filter(|it| it.starts_with(MAYBE)).peekable();
+        if unsure.peek().is_some() {
+            joined.enclose(self.join(key, unsure, format)?);
+        }
+        Ok(joined)
+    }
+
+    fn join<'a>(
+        &self,
+        key: &Key,
+        tokens: impl Iterator<Item = &'a str>,
+        format: Format,
+    ) -> Result<Token, BadToken> {
+        let mut opened = tokens.map(|token| self.open_part(key, token));
+        let mut joined = opened.next().transpose()?.unwrap_or_default();
         let others: Vec<_> = opened.collect::<Result<_, _>>()?;
         if !others.is_empty() {
             if format >= FORMAT_5 {
@@ -147,8 +166,9 @@ fn part(token: Token, prefix: &str) -> Option<Token> {
     match prefix {
         _ if !token.is_extended() => None,
         "needs" => Some(token.needs_only()),
-        "saw" => Some(token.sight_only()),
+        "saw" | "maybe" => Some(token.sight_only()),
         "made" => Some(token.edit_only()),
+        "run" => Some(token.run_only()),
         "shown" => Some(token.into_shown()),
         _ => None,
     }

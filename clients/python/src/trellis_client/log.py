@@ -1,14 +1,16 @@
 """The edits that a session may have to send again by itself."""
 
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from dataclasses import replace
 
+from .effects import only_undoes_a_decrease
 from .parts import sees_nothing
 from .sealed import Edit, items_of
 from .unanswered import Entry, Unanswered
 
 MAX_ANSWERED = 10_000
 MAX_KEPT_TOKENS = 64
+MAX_AGREED = 256
 
 
 class Log:
@@ -18,6 +20,8 @@ class Log:
         self.unanswered = Unanswered()
         # In the order of their answers, until a majority is known to have them.
         self._answered: OrderedDict[str, Entry] = OrderedDict()
+        # The latest that have left it since.
+        self._agreed: deque[Entry] = deque(maxlen=MAX_AGREED)
         # Tokens for the edits that it cannot send again, by the number of their answers: the one that the session was
         # opened with, and those of edits that `_answered` had no room for. Resending must leave these covered.
         self._kept = {1: resumed} if resumed else {}
@@ -28,7 +32,7 @@ class Log:
     def after_fork(self) -> "Log":
         inherited = Log("")
         inherited._answers, inherited._kept, inherited._unknown_until = self._answers, self._kept.copy(), self._unknown_until
-        inherited.unanswered, inherited._answered = self.unanswered.copy(), self._answered.copy()
+        inherited.unanswered, inherited._answered, inherited._agreed = self.unanswered.copy(), self._answered.copy(), self._agreed.copy()
         return inherited
 
     def answers(self) -> int:
@@ -43,25 +47,24 @@ class Log:
         if new.edit["id"] not in self._answered:
             self.unanswered.note(new)
 
-    def note_answer(self, edit: Edit, knew: int, token: str, is_aside: bool = False) -> None:
+    def note_answer(self, edit: Edit, knew: int, token: str, is_aside: bool = False, kept: str = "") -> None:
         """One that was sent for another's sake had no turn. So an edit whose token is older may have yet to name it."""
         if known := (self.unanswered.get if is_aside else self.unanswered.pop)(edit["id"]):
             knew = max(knew, known.knew)
         if edit["id"] not in self._answered:
             self._answers += 1
             seen_at = None if sees_nothing(token) else self._answers
-            self._answered[edit["id"]] = Entry(edit, knew=knew, number=self._answers, token=token, seen_at=seen_at)
+            self._answered[edit["id"]] = Entry(edit, knew=knew, number=self._answers, token=token, seen_at=seen_at, kept=kept)
         if len(self._answered) > MAX_ANSWERED:
             oldest = self._answered.pop(next(iter(self._answered)))
             self._kept = {**self._kept_since(oldest.knew), oldest.number: oldest.token}
         if len(self._kept) > MAX_KEPT_TOKENS:
             self._kept, self._unknown_until = {}, self._answers
 
-    def note_if_foreign(self, sealed: Edit) -> bool:
-        """Whether another session has sealed it. Call this before it is sent."""
-        if not (sealed["token"] and items_of(sealed)):
-            return False
-        if not self.get(id := sealed["id"]) or sees_nothing(self.answer_to(id)):
+    def note_if_foreign(self, sealed: Edit, own: str = "") -> bool:
+        """Whether another session has sealed it, and may have seen more than the token `own`. Call this before it enters the log."""
+        id, is_within = sealed["id"], sealed["token"] in ("", own) and not sealed.get("after")
+        if not is_within and (not self.get(id) or sees_nothing(self.answer_to(id))):
             self.unanswered.foreign.add(id)
         return id in self.unanswered.foreign
 
@@ -77,7 +80,8 @@ class Log:
         for id, entry in self._answered.items():
             if id not in met and not self._unknown_until:
                 ordered += [*self._needed_by(entry.edit, met), entry]
-        return [self._answered[it.edit["id"]] for it in ordered if it.edit["id"] in self._answered], list(self._kept.values())
+        kept = dict.fromkeys([*self._kept.values(), *(it.kept for it in self._answered.values() if it.kept)])
+        return [self._answered[it.edit["id"]] for it in ordered if it.edit["id"] in self._answered], list(kept)
 
     def copies_under(self, token: str) -> dict[str, str]:
         """The tokens of the new copies so far, by id. A rescue that has run out of time goes on from these."""
@@ -110,7 +114,8 @@ class Log:
 
     def answers_about(self, edit: Edit) -> list[str]:
         items = items_of(edit)
-        return [entry.token for entry in self._answered.values() if entry.seen_at and items & items_of(entry.edit)]
+        seen = (it for it in [*self._agreed, *self._answered.values()] if it.seen_at and items & items_of(it.edit))
+        return [it.token for it in seen if not only_undoes_a_decrease(edit, it.edit)]
 
     def note_agreed(self, answers: int) -> None:
         """An ordered operation has seen the answers up to this number, so a majority has those edits and all they name."""
@@ -118,12 +123,13 @@ class Log:
         if self._unknown_until <= answers:
             self._unknown_until = 0
         for agreed in [entry.edit for entry in self._answered.values() if entry.number <= answers]:
-            del self._answered[agreed["id"]]
+            self._agreed.append(self._answered.pop(agreed["id"]))
             for id in agreed.get("after", []):
                 self.unanswered.pop(id)
 
     def clear(self) -> None:
         self.unanswered.clear()
+        self._agreed.clear()
         self._answered, self._kept, self._unknown_until = OrderedDict(), {}, 0
 
     def _kept_since(self, answers: int) -> dict[int, str]:

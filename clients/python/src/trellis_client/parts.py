@@ -5,7 +5,7 @@ A prefix makes a node take only one. Tokens of format 4, which begin with `A`, t
 
 from collections.abc import Iterable
 
-NEEDS, SAW, MADE, SHOWN = "needs.", "saw.", "made.", "shown."
+NEEDS, SAW, MADE, SHOWN, MAYBE, RUN = "needs.", "saw.", "made.", "shown.", "maybe.", "run."
 DIVISIBLE = ("B", "C", SHOWN)
 
 
@@ -21,9 +21,37 @@ def sight_of(tokens: str) -> str:
     return joined(_prefixed(SAW, token) for token in tokens.split(",") if not sees_nothing(token))
 
 
+def maybe_of(tokens: str) -> str:
+    """An edit under these gets `stale_token` if it matters whether it has seen what they have."""
+    return joined(MAYBE + token for token in sight_of(tokens).split(",") if needs_nothing(token))
+
+
+def without_maybe(tokens: str) -> str:
+    return joined(token for token in tokens.split(",") if not token.startswith(MAYBE))
+
+
+def as_foreign(answer: str) -> str:
+    """What the answer to another's text needs. The prefix is doubled, so that a read does not take the preparer's edits for the session's."""
+    return NEEDS + NEEDS + answer if answer.startswith(DIVISIBLE) else answer
+
+
+def is_foreign(token: str) -> bool:
+    return token.startswith(NEEDS + NEEDS)
+
+
+def for_a_read(tokens: str) -> str:
+    """The list will show all that they need. Whole, they tell which edits a rescue can send again."""
+    return joined(token if is_foreign(token) else whole(token) for token in tokens.split(","))
+
+
 def edit_of(answer: str) -> str:
     """Of an edit's answer, the part that has seen just that edit."""
     return MADE + whole(answer) if whole(answer).startswith(DIVISIBLE) else ""
+
+
+def run_of(answer: str) -> str:
+    """Of an edit's answer, the part that tells that edit from others' in a list's token."""
+    return RUN + whole(answer) if whole(answer).startswith(DIVISIBLE) else ""
 
 
 def encloses(token: str) -> bool:
@@ -40,7 +68,7 @@ def whole(tokens: str) -> str:
 
 
 def needs_nothing(token: str) -> bool:
-    return token.startswith((SAW, MADE))
+    return token.startswith((SAW, MADE, MAYBE))
 
 
 def sees_nothing(token: str) -> bool:

@@ -11,14 +11,23 @@ from collections.abc import Awaitable, Callable, Iterable
 from itertools import takewhile
 
 from .backlog import Backlog
+from .effects import additions, decreases
 from .errors import Failed
-from .log import Log
+from .log import MAX_ANSWERED, Log
 from .order import Order
-from .parts import edit_of, needs_nothing, needs_of, sees_nothing, whole
-from .replays import Replays
+from .parts import (
+    as_foreign,
+    edit_of,
+    encloses,
+    needs_nothing,
+    needs_of,
+    sees_nothing,
+    whole,
+)
+from .replays import Repeat, Replays
 from .retry import Call
-from .sealed import Edit
 from .tasks import spawn
+from .unanswered import Entry
 from .unshown import Unshown
 
 NOTHING_SENT = 0
@@ -29,6 +38,7 @@ MAX_TOKENS_SENT = 32
 MAX_CHARACTERS_SENT = 6000
 # These stay well under the limit of a request.
 MAX_TOKENS_JOINED = 256
+MAX_CHARACTERS_HELD = 256 << 10
 MAX_WATCH_TURN_SECONDS = 1.0
 
 Join = Callable[[str, int], Awaitable[str]]
@@ -39,11 +49,16 @@ class Past:
     def __init__(self, resumed: str) -> None:
         self._marks: OrderedDict[str, int] = OrderedDict()
         self._mark = NOTHING_SENT
+        # The tokens that it would hold without its rescue, until an answer covers a mark beyond `_rescued_at`.
+        self._unrescued: list[str] | None = None
+        self._rescued_at = NOTHING_SENT
         # The caller has been shown a list, or has given a token.
         self.has_seen = bool(resumed)
         self.may_have_edited = bool(resumed)
         """Besides what an outbox has queued."""
         self.replays = Replays(resumed)
+        # The answered edits that later ones must name until a list shows them, with the marks of their answers.
+        self._to_name: dict[str, int] = {}
         for token in filter(None, resumed.split(",")):
             self._take(NOTHING_SENT, token, shows_list=False)
         self.times_forgotten = 0
@@ -79,7 +94,15 @@ class Past:
 
     def note_list(self, token: str) -> None:
         self.has_seen = True
-        self.replays.note_list(token)
+        self._see_all(self.replays.note_list(token))
+
+    def see_repeats(self, count: int) -> None:
+        if count:
+            self._see_all(self.replays.release(count, self.token()))
+
+    def is_crowded(self) -> bool:
+        """Whether its tokens would take much of a request."""
+        return len(self._marks) * len(next(reversed(self._marks), "")) > MAX_CHARACTERS_HELD
 
     def forget(self) -> None:
         self.lose(self._mark)
@@ -91,7 +114,7 @@ class Past:
         _drop(self._marks, sent)
         if len(self._marks) < held:
             self.untold_loss = token
-            self.has_seen, self.replays = False, Replays("")
+            self.has_seen, self.replays, self._unrescued = False, Replays(""), None
             self.log.clear()
 
     def check_loss(self) -> None:
@@ -116,23 +139,31 @@ class Past:
     async def answered(self, sent: int, token: str, shows_list: bool) -> None:
         """Takes the token of an answer that is about to be handed to the caller."""
         await self._let_watch_show()
-        self._take(sent, token, shows_list)
+        self._take(sent, token, shows_list and not encloses(token))
         self.lists_given += shows_list
-        self.replays.note_answer(token)
+        self.replays.note_answer(token, shows_list)
+        self.see_repeats(self.replays.excess_repeats())
 
-    async def edit_answered(self, sent: int, token: str, edit: Edit, knew: int, is_foreign: bool, is_aside: bool = False) -> None:
+    async def edit_answered(self, sent: int, token: str, entry: Entry, is_foreign: bool, is_aside: bool = False) -> None:
         """The same for an edit. Whoever finds it in the token finds it in the log, and the other way round."""
         await self._let_watch_show()
         self.may_have_edited |= not sees_nothing(token)
+        id, is_seen, kept = entry.edit["id"], is_foreign, ""
         if is_foreign:
-            # The caller has not been shown what its token has seen, and a rescue cannot send what that needs.
-            token, needs = needs_of(token), needs_of(edit["token"])
-            self.log.note_resumed(needs, covered=needs)
-        self.log.note_answer(edit, knew, token, is_aside)
+            # The caller has not been shown what its token has seen, such as the adds beneath a decrease.
+            sent, token, is_seen = NOTHING_SENT, as_foreign(token), not decreases(entry.edit)
+            # A token of format 4 takes the preparer's edits for the session's, though a rescue cannot send them.
+            kept = "" if sees_nothing(token) else entry.edit["token"]
+        must_be_named = is_foreign and not is_seen and sees_nothing(token) and bool(additions(entry.edit))
+        if must_be_named:
+            self.log.note_unanswered(entry)
+        self.log.note_answer(entry.edit, entry.knew, token, is_aside or must_be_named, kept)
         self._take(sent, token, shows_list=False)
-        if is_foreign or edit["id"] in self.known_queued:
+        if must_be_named:
+            self._to_name[id] = self._mark
+        if is_seen or id in self.known_queued:
             self.see(edit_of(token))
-            self.log.note_seen(edit["id"])
+            self.log.note_seen(id)
 
     def knows_of(self, call: Call) -> bool:
         return not call.is_queued or call.id in self.known_queued
@@ -141,6 +172,20 @@ class Past:
         """Takes tokens that only together stand for those up to `sent`."""
         for token in tokens.split(","):
             self._take(sent, token, shows_list=False)
+
+    def rescued(self, sent: int, tokens: str) -> None:
+        """The same for the tokens of new copies, until `undo_rescue`."""
+        if self._unrescued is None:
+            self._unrescued, self._rescued_at = list(self._marks), self._mark
+        unrescued, self._unrescued = self._unrescued, None
+        self.resent(sent, tokens)
+        self._unrescued = unrescued
+
+    def undo_rescue(self, sent: int) -> None:
+        """For a session that is still stranded. With the new copies it would need both sides of the cut, and could read on neither."""
+        if (unrescued := self._unrescued) and sent > self._rescued_at:
+            self._unrescued = None
+            self.resent(self._mark, ",".join(unrescued))
 
     def is_covered(self, sent: int, *tokens: str) -> bool:
         """Whether a stream that covers the mark `sent`, and these tokens, covers every answer so far."""
@@ -173,6 +218,11 @@ class Past:
         if self._watch_turn is None or self._watch_turn.done():
             self._watch_turn = spawn(asyncio.sleep(MAX_WATCH_TURN_SECONDS))
 
+    def _see_all(self, repeats: list[Repeat]) -> None:
+        for repeat in repeats:
+            self.see(repeat.sight)
+            self.has_seen |= repeat.shows_list
+
     async def _let_watch_show(self) -> None:
         if self._watch_turn and not self._watch_turn.done():
             await asyncio.wait([self._watch_turn])
@@ -185,6 +235,10 @@ class Past:
         return joined, sent
 
     def _take(self, sent: int, token: str, shows_list: bool) -> None:
+        if self._unrescued is not None and sent <= self._rescued_at and len(self._unrescued) < MAX_ANSWERED:
+            self._unrescued.append(token)
+        else:
+            self._unrescued = None
         # The new token goes in first, since another thread may fork between any two lines.
         if self._marks.get(token, NOTHING_SENT) <= sent:
             self._mark += 1
@@ -193,6 +247,9 @@ class Past:
         _drop(self._marks, sent)
         if shows_list:
             self.note_list(token)
+            for id in [id for id, mark in self._to_name.items() if mark <= sent]:
+                del self._to_name[id]
+                self.log.unanswered.pop(id)
 
     def _replace(self, joined: str, sent: int) -> None:
         """Puts one token in place of those that it was joined from, unless they are gone by now."""

@@ -3,36 +3,92 @@
 Only an edit under an id from before that showing can be such a replay.
 """
 
+from dataclasses import dataclass
+
 from .clock import Clock, Moment
 from .parts import DIVISIBLE, as_shown, encloses, sight_of
 
 MAX_REFUSALS = 1000
+MAX_REPEATS = 32
+
+
+@dataclass(frozen=True)
+class Repeat:
+    """The answer to an ordered operation that the caller has repeated. The session's token has not seen what it showed."""
+
+    sight: str
+    shows_list: bool
+    at: Moment
+
+
+@dataclass(frozen=True)
+class Limit:
+    sight: str
+    """What the edit had seen if it is a replay."""
+    is_unclear: bool
+    """It may as well be a new decision, which has seen more."""
+
+
+@dataclass
+class BeforeRepeats:
+    """What the session had seen before a new edit made it see the answers to repeats."""
+
+    sight: str
+    first: Moment | None
+    """When the first of those came, unless the session has seen anything else since."""
+    last: Moment
 
 
 class Replays:
     def __init__(self, resumed: str) -> None:
-        self._resumed, self._opened = resumed, Moment.now()
+        self._stored, self._opened = sight_of(resumed), Moment.now()
+        self._has_seen_more = False
         self._lists = 0
         # The ids that got `stale_token`, each with the number of lists until then.
         self._refused: dict[str, int] = {}
-        self._repeat: tuple[str, Moment] | None = None
+        self._repeats: list[Repeat] = []
+        self._before: BeforeRepeats | None = None
 
-    def note_list(self, token: str) -> None:
-        if token.startswith(DIVISIBLE) and not encloses(token):
-            self._lists, self._repeat = self._lists + 1, None
+    def note_list(self, token: str) -> list[Repeat]:
+        """Gives the repeats that the session now sees."""
+        if not token.startswith(DIVISIBLE):
+            return []
+        repeats, self._repeats = self._repeats, []
+        self._lists, self._has_seen_more, self._before = self._lists + 1, True, None
+        return repeats
 
-    def note_answer(self, token: str) -> None:
+    def note_answer(self, token: str, shows_list: bool) -> None:
+        """For any answer that may have seen others' edits which its request had not."""
         if encloses(token):
-            self._repeat = token, Moment.now()
+            self._repeats.append(Repeat(sight_of(as_shown(token)), shows_list, Moment.now()))
+        elif token.startswith(DIVISIBLE):
+            self._has_seen_more = True
+            if self._before:
+                self._before.first = None
 
-    def shown_by_repeat(self, id: str, clock: Clock) -> str:
-        """What an edit under this id has seen of the answer to an ordered operation that the caller has repeated."""
-        return sight_of(as_shown(self._repeat[0])) if self._repeat and not clock.predates(id, self._repeat[1]) else ""
+    def repeats_before(self, given: str, clock: Clock) -> int:
+        """How many of them an edit has seen. One without a `given` id is no replay."""
+        return sum(not (given and clock.predates(given, it.at)) for it in self._repeats)
 
-    def stored_sight(self, id: str, clock: Clock) -> str:
-        """What an earlier process's edit under this id had seen, if there may have been one and the session has seen more by now."""
-        is_unclear = self._lists > 0 and self._refused.get(id, self._lists) == self._lists and clock.predates(id, self._opened)
-        return sight_of(self._resumed) if is_unclear else ""
+    def excess_repeats(self) -> int:
+        return max(0, len(self._repeats) - MAX_REPEATS)
+
+    def release(self, count: int, token: str) -> list[Repeat]:
+        """Gives the oldest repeats, for a session with this token to see."""
+        repeats, self._repeats = self._repeats[:count], self._repeats[count:]
+        self._before = self._before or BeforeRepeats(sight_of(token), repeats[0].at, repeats[-1].at)
+        self._before.last = repeats[-1].at
+        return repeats
+
+    def limit(self, id: str, clock: Clock) -> Limit | None:
+        """For an edit that may have been made before the session saw all that it has by now."""
+        if self._refused.get(id, self._lists) != self._lists:
+            return None
+        if self._stored and self._has_seen_more and clock.predates(id, self._opened):
+            return Limit(self._stored, is_unclear=True)
+        if (before := self._before) and clock.predates(id, before.last):
+            return Limit(before.sight, is_unclear=not (before.first and clock.predates(id, before.first)))
+        return None
 
     def note_refusal(self, id: str) -> None:
         """Once it has been shown another list, the caller has decided anew."""

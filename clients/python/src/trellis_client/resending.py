@@ -7,10 +7,18 @@ session has read, so it stays stranded if it has seen another's edit that is out
 from collections import defaultdict
 from collections.abc import Iterable
 
-from .parts import edit_of, joined, needs_of, sees_nothing, whole
+from .effects import replaces
+from .parts import (
+    as_foreign,
+    edit_of,
+    is_foreign,
+    joined,
+    needs_of,
+    sees_nothing,
+    whole,
+)
 from .sealed import MAX_AFTER, Edit, items_of, parts_of, takes
 from .unanswered import Entry
-from .wire import Json
 
 MAX_TOGETHER = 256
 
@@ -41,7 +49,8 @@ def copy_of(old: Entry, resent: ByItem, latest_token: str) -> Edit:
 
 def token_of_copy(old: Entry, answer: str) -> str:
     """The session sees as much of it as of the first answer."""
-    return joined([needs_of(answer), edit_of(answer) if old.seen_at else ""]) if sees_nothing(old.token) else answer
+    needs = as_foreign(answer) if is_foreign(old.token) else needs_of(answer)
+    return joined([needs, edit_of(answer) if old.seen_at else ""]) if sees_nothing(old.token) else answer
 
 
 def take_independent(entries: list[Entry]) -> list[Entry]:
@@ -65,16 +74,10 @@ def is_replaced(old: Entry, removals: ByItem) -> bool:
     Any other edit may have taken what the later one has not seen.
     """
     return takes(old.edit) == "nothing" and all(
-        any(_replaces(removal, part) for later in removals.about(part) if _has_seen(later, old) for removal in parts_of(later.edit))
+        any(replaces(removal, part) for later in removals.about(part) if _has_seen(later, old) for removal in parts_of(later.edit))
         for part in parts_of(old.edit)
     )
 
 
 def _has_seen(later: Entry, earlier: Entry) -> bool:
     return (earlier.seen_at is not None and earlier.seen_at <= later.knew) or earlier.edit["id"] in later.edit.get("after", [])
-
-
-def _replaces(removal: Json, part: Json) -> bool:
-    if removal.get("item") != part.get("item") or removal["op"] in ("add", "change"):
-        return False
-    return removal["op"] == "remove" or (part["op"] != "remove" and removal.get("field") == part.get("field"))

@@ -272,9 +272,12 @@ class Attempts:
 
     def _doubts_clock(self, code: str) -> bool:
         """Whether the refusal may be one of the time in the id, and this node's clock the wrong one."""
-        if not plain_id(self._call.id):
+        call, clock = self._call, self._clock
+        if not plain_id(call.id):
             return False
-        return (code == "invalid" and not self._clock.all_agree()) or (code == "id_expired" and not self._call.is_given)
+        if code == "invalid":
+            return not clock.all_agree() or (not call.is_given and clock.has_moved_since(call.id, call.made))
+        return code == "id_expired" and not call.is_given
 
     def _renew_id(self) -> bool:
         """Gives the call a new id, if the old one has the wrong time and is sure to have had no effect."""

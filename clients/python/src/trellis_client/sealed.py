@@ -29,7 +29,7 @@ AMOUNTS = ("quantity", "by", "amount")
 EDIT_FIELDS = frozenset(["op", "item", "field", "text", "edits", *AMOUNTS])
 NOT_IN_BODY = ("list", "counter", "op", "cluster")
 MAX_AFTER = 1000
-TERMS = ("id", "token", "after", "only_seen", "writer", "cluster", "earlier")
+TERMS = ("id", "token", "after", "only_seen", "writer", "cluster")
 
 
 def takes(edit: Edit) -> Takes:
@@ -73,13 +73,6 @@ def parse(text: str) -> Edit | None:
             case {"op": op, "id": str(id)} as edit if op in OPS and plain_id(id) == id and _fits_a_header(edit.get("cluster", "")):
                 return {**edit, "token": edit.get("token", "")}
     return None
-
-
-def split_earlier(edit: Edit) -> tuple[Edit, list[Edit]]:
-    """A prepared edit, and the plain calls that it carries."""
-    texts = edit.get("earlier")
-    earlier = [parse(str(text)) for text in texts] if isinstance(texts, list) else []
-    return without(edit, ("earlier",)), list(filter(None, earlier))
 
 
 def _fits_a_header(cluster: object) -> bool:

@@ -10,8 +10,9 @@ from .editor import Editor
 from .errors import Failed, Refused
 from .forks import PerProcess
 from .node import Node
-from .parts import as_shown, whole
+from .parts import as_shown, for_a_read
 from .past import Past
+from .rescue import Rescue
 from .retry import Call, Cluster, Kind
 from .sealed import Edit, check_amounts, limited_to_seen, parse, spelled_out
 from .streams import Stream, own_stream
@@ -39,7 +40,7 @@ class Subject:
         parts = {part: self._own_edit(part) for part in token.split(",")}
         self._past = PerProcess(Past(",".join(part for part, edit in parts.items() if not edit)), Past.after_fork)
         for edit in filter(None, parts.values()):
-            self._editor().adopt(edit)
+            self._editor().resume(edit)
 
     @property
     def token(self) -> str:
@@ -81,7 +82,7 @@ class Subject:
         with self._call("edit", id, fields) as call:
             if id and not call.is_given:
                 raise Failed("invalid", "give the id as a UUIDv7")
-            return self._editor().prepare({**self._new_edit(fields, call.id), **({"writer": writer} if writer else {})})
+            return self._editor().prepare({**self._new_edit(fields, call.id), **({"writer": writer} if writer else {})}, call.is_given)
 
     def _new_edit(self, fields: Json, id: str) -> Edit:
         return {self._kind: self.name, **spelled_out(fields), "id": id}
@@ -105,7 +106,7 @@ class Subject:
     async def _read(self, ordered: bool) -> Json:
         with self._call("read", None, {}) as call:
             options = {"ordered": "true"} if ordered else {}
-            return await self._ask(call, lambda token: (_query(whole(token), **options), None), self._kind)
+            return await self._ask(call, lambda token: (_query(for_a_read(token), **options), None), self._kind)
 
     async def _outcome(self, id: str) -> Json:
         outcome: Json = (await self._get("outcomes", id, "outcome", id))["outcome"]
@@ -142,7 +143,8 @@ class Subject:
         try:
             return await self._send(call, request, expected, yields_on="session_unreachable")
         except Failed as failure:
-            if failure.code != "session_unreachable" or not (await self._editor().resend(call) or call.in_doubt):
+            rescue = Rescue(self._cluster, self._path, self._past.get(), call, self._token_to_send, self._join)
+            if failure.code != "session_unreachable" or not (await rescue.run() or call.in_doubt):
                 raise
         return await self._send(call, request, expected)
 
@@ -161,6 +163,8 @@ class Subject:
         except Failed as failure:
             if failure.code == "session_lost":
                 self._past.get().lose(sent)
+            if failure.code in ("session_unreachable", "behind"):
+                self._past.get().undo_rescue(sent)
             raise
 
     def _token_to_send(self, call: Call) -> Awaitable[tuple[str, int]]:

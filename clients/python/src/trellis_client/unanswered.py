@@ -5,6 +5,7 @@ None is dropped for lack of room: a later `remove` would be answered, and leave 
 
 from dataclasses import dataclass, replace
 
+from .effects import only_undoes_a_decrease
 from .sealed import MAX_AFTER, Edit, items_of, takes
 
 
@@ -24,6 +25,8 @@ class Entry:
     """Of its answer."""
     seen_at: int | None = None
     """From this answer on the session has seen it. One that it knows only from a list has none: the list's token names that."""
+    kept: str = ""
+    """What a rescue must leave covered."""
 
 
 class Unanswered:
@@ -58,6 +61,7 @@ class Unanswered:
         place = min(place, places.get(edit["id"], place))
         earlier = [self._entries[id] for id in sorted(places, key=places.__getitem__) if places[id] < place]
         earlier = [entry for entry in earlier if not entry.is_refused]
+        earlier = [it for it in earlier if not (it.edit["id"] in self.foreign and only_undoes_a_decrease(edit, it.edit))]
         if len(earlier) > MAX_AFTER and takes(edit) == "nothing":
             # Increases give the same sum in any order.
             return [entry for entry in earlier if takes(entry.edit) != "nothing"]

@@ -2,14 +2,16 @@
 
 use std::time::Instant;
 
-use trellis_api::ErrorCode;
 use trellis_api::request::Call;
+use trellis_api::response::Answer;
+use trellis_api::{ErrorCode, ReadRequest};
 
+use super::effects::{supersedes, takes_from};
 use super::log::Entry;
 use super::validity::is_oversize;
 use crate::client::Ended;
-use crate::parts::needs_of;
-use crate::terms::Terms;
+use crate::parts::{needs_of, without_maybe};
+use crate::terms::{Generation, Terms};
 use crate::{CallExt, Sent, Session, call, retry};
 
 /// An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them.
@@ -31,41 +33,98 @@ pub(super) async fn deliver(session: &Session, mut edit: Call, mut terms: Terms)
     session.submit(terms, edit).await
 }
 
-/// An id leaves an `after` only if its edit can never count. Any other change would alter what the later edit takes.
+/// An id leaves an `after` only if that changes nothing in what the later edit takes.
 async fn deliver_earlier(session: &Session, edit: &mut Call, terms: &mut Terms) {
-    let (earlier, mut void) = (session.past.log().needed_by(edit), Vec::new());
-    for id in earlier {
+    let earlier = {
+        let log = session.past.log();
+        Vec::from_iter(log.needed_by(edit).iter().filter_map(|id| log.copy_of(id)))
+    };
+    let mut void = Vec::new();
+    for (copy, doubt) in &earlier {
         if Instant::now() >= terms.deadline {
             break;
         }
-        let Some((mut copy, doubt)) = session.past.log().copy_of(&id) else { continue };
+        let mut aside = Aside { session, terms, doubt: *doubt, is_of_rescue: call::is_resent(edit) };
+        let mut copy = copy.clone();
         strike(&mut copy, &void);
-        let ended =
-            session.submit(Terms { yields_on: Some(ErrorCode::Behind), ..terms.aside(doubt) }, copy).await;
-        match ended.result {
-            Ok(answer) => {
-                terms.trail.link = ended.trail.link;
-                // In a rescue, its token would need what is out of reach.
-                if !call::is_resent(edit) {
-                    note_aside(session, ended.call, call::token_of(&answer)).await;
-                }
-            }
-            Err(error) if is_never_taken(&ended.call, error.last().code()) => void.push(id),
-            // A node of format 4 waits for a carried call that has expired.
-            Err(error)
-                if error.last().code() == ErrorCode::IdExpired && call::writer(&ended.call).is_empty() =>
-            {
-                let is_carried = session.past.log().unanswered.get(&id).is_some_and(|it| it.is_refused);
-                void.extend(is_carried.then_some(id));
-            }
-            Err(_) => {}
+        let Some(refusal) = aside.send(&copy).await else { continue };
+        let id = copy.id().unwrap_or_default().to_owned();
+        let later = earlier.iter().map(|it| &it.0).chain([&*edit]);
+        let takers =
+            Vec::from_iter(later.filter(|it| call::after(it).contains(&id) && takes_from(it, &copy)));
+        if aside.is_void(&copy, refusal, &takers).await {
+            void.push(id);
         }
     }
     strike(edit, &void);
 }
 
+/// The requests for an earlier edit, on behalf of the call with these `terms`.
+struct Aside<'a> {
+    session: &'a Session,
+    terms: &'a mut Terms,
+    doubt: Option<Generation>,
+    is_of_rescue: bool,
+}
+
+impl Aside<'_> {
+    /// Gives the code of its failure.
+    async fn send(&mut self, copy: &Call) -> Option<ErrorCode> {
+        let terms = Terms { yields_on: Some(ErrorCode::Behind), ..self.terms.aside(self.doubt) };
+        let ended = self.session.submit(terms, copy.clone()).await;
+        let answer = match ended.result {
+            Ok(answer) => answer,
+            Err(error) => return Some(error.last().code()),
+        };
+        self.terms.trail.link = ended.trail.link;
+        // In a rescue, its token would need what is out of reach.
+        if !self.is_of_rescue {
+            note_aside(self.session, ended.call, call::token_of(&answer)).await;
+        }
+        None
+    }
+
+    /// `takers` are the later edits that would take something from it.
+    async fn is_void(&mut self, copy: &Call, refusal: ErrorCode, takers: &[&Call]) -> bool {
+        if refusal == ErrorCode::IdExpired && call::writer(copy).is_empty() {
+            // A node of format 4 waits for a carried call that has expired.
+            let log = self.session.past.log();
+            return log.unanswered.get(copy.id().unwrap_or_default()).is_some_and(|it| it.is_refused);
+        }
+        if !is_of_one_replica(refusal) || takers.is_empty() {
+            return is_never_taken(copy, refusal);
+        }
+        if takers.iter().any(|it| supersedes(it, copy)) {
+            // This means the same as a copy that another replica has taken, and the later edit decides about what it leaves.
+            let mut forced = copy.clone();
+            *forced.token_mut() = without_maybe(copy.token());
+            call::limit_to_seen(&mut forced);
+            if forced != *copy && self.send(&forced).await.is_none() {
+                return false;
+            }
+        }
+        self.hears_all().await && self.send(copy).await.is_some_and(is_of_one_replica)
+    }
+
+    /// Whether the call's node now has every copy that any replica had taken.
+    async fn hears_all(&mut self) -> bool {
+        let read = ReadRequest { list: self.session.list.to_string(), ordered: true, ..Default::default() };
+        let ended = self.session.submit(self.terms.aside(None), Call::Read(read)).await;
+        let has_heard = matches!(ended.result, Ok(Answer::Shown(it)) if it.unheard.is_empty());
+        if has_heard {
+            self.terms.trail.link = ended.trail.link;
+        }
+        has_heard
+    }
+}
+
+/// These depend on what the replica has, so another may have taken a copy.
+fn is_of_one_replica(refusal: ErrorCode) -> bool {
+    matches!(refusal, ErrorCode::StaleToken | ErrorCode::TokenTooOld)
+}
+
 async fn note_aside(session: &Session, edit: Call, token: &str) {
-    let (knew, is_foreign, token) = {
+    let (knew, foreign_place, token) = {
         let (log, id) = (session.past.log(), edit.id().unwrap_or_default());
         let Some(known) = log.unanswered.get(id).filter(|it| !it.is_refused && log.answer_to(id).is_none())
         else {
@@ -73,13 +132,13 @@ async fn note_aside(session: &Session, edit: Call, token: &str) {
         };
         (
             known.entry.knew,
-            log.unanswered.foreign.contains(id),
+            log.unanswered.foreign.contains(id).then_some(known.place),
             if log.known_queued.contains(id) { needs_of(token) } else { token.into() },
         )
     };
     session
         .past
-        .edit_answered(Sent::default(), &token, Entry { edit: edit.into(), knew }, is_foreign, true)
+        .edit_answered(Sent::default(), &token, Entry { edit: edit.into(), knew }, foreign_place, true)
         .await;
 }
 
@@ -88,7 +147,7 @@ fn strike(edit: &mut Call, void: &[String]) {
     call::set_after(edit, after);
 }
 
-/// Whether no copy of an edit that is refused so can count, and yet a node would wait for it. It does not wait for an
+/// Whether a node never takes an edit that it has refused so, and yet would wait for it. It does not wait for an
 /// expired id.
 pub(super) fn is_never_taken(edit: &Call, code: ErrorCode) -> bool {
     use ErrorCode::*;

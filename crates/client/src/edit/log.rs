@@ -1,18 +1,20 @@
 //! The edits that a session may have to send again by itself.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use trellis_api::request::Call;
 
+use super::effects::only_undoes_a_decrease;
 use super::unanswered::{Unanswered, UnansweredEdits};
 use super::under_way::UnderWay;
 use crate::parts::sees_nothing;
 use crate::terms::Generation;
 use crate::{CallExt, call};
 
-const MAX_ANSWERED: usize = 10_000;
+pub(crate) const MAX_ANSWERED: usize = 10_000;
 const MAX_KEPT_TOKENS: usize = 64;
+const MAX_AGREED: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Log {
@@ -30,6 +32,8 @@ pub(crate) struct Log {
     answered: VecDeque<Answered>,
     /// The numbers of those, by id.
     numbers: HashMap<String, u64>,
+    /// The latest that have left `answered` since.
+    agreed: VecDeque<Answered>,
     answers: u64,
     /// Tokens for the edits that it cannot send again, each with the number of its answer: those that the session was
     /// resumed with, and those of edits that `answered` had no room for. Resending must leave these covered.
@@ -53,6 +57,8 @@ pub(crate) struct Answered {
     pub token: String,
     /// From this answer on the session has seen it. One that it knows only from a list has none: the list's token names that.
     pub seen_at: Option<u64>,
+    /// A rescue must leave the token that it was sent with covered.
+    keeps_its_token: bool,
 }
 
 impl Entry {
@@ -86,7 +92,13 @@ impl Log {
             self.answers += 1;
             self.numbers.insert(entry.id().into(), self.answers);
             let seen_at = (!sees_nothing(token)).then_some(self.answers);
-            self.answered.push_back(Answered { entry, number: self.answers, token: token.into(), seen_at });
+            self.answered.push_back(Answered {
+                entry,
+                number: self.answers,
+                token: token.into(),
+                seen_at,
+                keeps_its_token: false,
+            });
         }
         if self.answered.len() > MAX_ANSWERED
             && let Some(oldest) = self.answered.pop_front()
@@ -114,6 +126,8 @@ impl Log {
     /// The answered edits, each after those that it names, and tokens for all others that the session has made.
     pub fn to_resend(&self) -> Option<(Vec<Answered>, Vec<String>)> {
         let kept = self.kept.iter().map(|(_, token)| token.clone());
+        let sent_with = self.answered.iter().filter(|it| it.keeps_its_token).map(|it| it.entry.edit.token());
+        let kept = kept.chain(BTreeSet::from_iter(sent_with).into_iter().map(String::from));
         let mut met = HashSet::new();
         let ordered = self.answered.iter().flat_map(|it| self.ending_in(&it.entry.edit, &mut met));
         self.unknown_until
@@ -141,13 +155,16 @@ impl Log {
         self.answered.binary_search_by_key(self.numbers.get(id)?, |it| it.number).ok()
     }
 
-    /// Whether another session has sealed it. Call this before it is sent.
-    pub fn note_if_foreign(&mut self, sealed: &Call) -> bool {
+    pub fn keep_token_of(&mut self, id: &str) {
+        self.index_of(id).into_iter().for_each(|at| self.answered[at].keeps_its_token = true);
+    }
+
+    /// Whether another session has sealed it, and may have seen more than the token `own`. Call this before it enters the log.
+    pub fn note_if_foreign(&mut self, sealed: &Call, own: &str) -> bool {
         let id = sealed.id().unwrap_or_default();
-        if sealed.token().is_empty() || super::items(sealed).is_empty() {
-            return false;
-        }
-        if !self.knows(id) || self.answer_to(id).is_some_and(sees_nothing) {
+        let is_within = ["", own].contains(&sealed.token()) && call::after(sealed).is_empty();
+        let is_new = !self.knows(id) || self.answer_to(id).is_some_and(sees_nothing);
+        if is_new && !is_within {
             self.unanswered.foreign.insert(id.into());
         }
         self.unanswered.foreign.contains(id)
@@ -163,10 +180,9 @@ impl Log {
     /// The latest first.
     pub fn answers_about(&self, edit: &Call) -> impl Iterator<Item = &str> {
         let items = super::items(edit);
-        self.answered
-            .iter()
-            .rev()
+        (self.agreed.iter().chain(&self.answered).rev())
             .filter(move |it| it.seen_at.is_some() && it.entry.is_about(&items))
+            .filter(|it| !only_undoes_a_decrease(edit, &it.entry.edit))
             .map(|it| &*it.token)
     }
 
@@ -222,11 +238,13 @@ impl Log {
             for id in call::after(&agreed.entry.edit) {
                 self.unanswered.remove(id);
             }
+            self.agreed.push_back(agreed);
         }
+        self.agreed.drain(..self.agreed.len().saturating_sub(MAX_AGREED));
     }
 
     pub fn clear(&mut self) {
         self.unanswered.clear();
-        (self.answered, self.numbers, self.kept, self.unknown_until) = Default::default();
+        (self.answered, self.agreed, self.numbers, self.kept, self.unknown_until) = Default::default();
     }
 }

@@ -3,10 +3,13 @@
 // An edit's id, body, token and `after` fix its meaning, so any copy may go to any node at any time. The modules
 // below choose those once, keep them for whoever sends the edit again, and keep a session's edits in their order.
 
+mod carried;
 mod delivery;
+pub(crate) mod effects;
 pub(crate) mod first_copies;
 pub(crate) mod log;
 pub(crate) mod order;
+pub(crate) mod preparing;
 pub(crate) mod replays;
 pub(crate) mod resending;
 pub(crate) mod sealed;

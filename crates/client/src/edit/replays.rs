@@ -9,45 +9,98 @@ use crate::clock::{Clock, Moment};
 use crate::parts::{as_shown, encloses, is_divisible, joined, sight_of};
 
 const MAX_REFUSALS: usize = 1000;
+const MAX_REPEATS: usize = 32;
+
+/// The answer to an ordered operation that the caller has repeated. The session's token has not seen what it showed.
+pub(crate) struct Repeat {
+    pub sight: String,
+    pub shows_list: bool,
+    at: Moment,
+}
+
+pub(crate) struct Limit {
+    /// What the edit had seen if it is a replay.
+    pub sight: String,
+    /// It may as well be a new decision, which has seen more.
+    pub is_unclear: bool,
+}
+
+/// What the session had seen before a new edit made it see the answers to repeats.
+struct BeforeRepeats {
+    sight: String,
+    /// When the first of those came, unless the session has seen anything else since.
+    first: Option<Moment>,
+    last: Moment,
+}
 
 #[derive(Default)]
 pub(crate) struct Replays {
-    resumed: Option<(String, Moment)>,
+    stored: Option<(String, Moment)>,
+    has_seen_more: bool,
     lists: u64,
     /// The ids that got `stale_token`, each with the number of lists until then. The latest is first.
     refused: VecDeque<(String, u64)>,
-    repeat: Option<(String, Moment)>,
+    repeats: Vec<Repeat>,
+    before: Option<BeforeRepeats>,
 }
 
 impl Replays {
     pub fn note_resumed(&mut self, tokens: &str) {
-        let earlier = self.resumed.take().map(|it| it.0).unwrap_or_default();
-        self.resumed = Some((joined([earlier, tokens.into()]), Moment::now()));
+        let earlier = self.stored.take().map(|it| it.0).unwrap_or_default();
+        self.stored =
+            Some((joined([earlier, sight_of(tokens)]), Moment::now())).filter(|it| !it.0.is_empty());
     }
 
-    pub fn note_list(&mut self, token: &str) {
-        if is_divisible(token) && !encloses(token) {
-            (self.lists, self.repeat) = (self.lists + 1, None);
+    /// Gives the repeats that the session now sees.
+    pub fn note_list(&mut self, token: &str) -> Vec<Repeat> {
+        if !is_divisible(token) {
+            return Vec::new();
         }
+        (self.lists, self.has_seen_more, self.before) = (self.lists + 1, true, None);
+        std::mem::take(&mut self.repeats)
     }
 
-    pub fn note_answer(&mut self, token: &str) {
+    /// For any answer that may have seen others' edits which its request had not.
+    pub fn note_answer(&mut self, token: &str, shows_list: bool) {
         if encloses(token) {
-            self.repeat = Some((token.into(), Moment::now()));
+            self.repeats.push(Repeat { sight: sight_of(&as_shown(token)), shows_list, at: Moment::now() });
+        } else if is_divisible(token) {
+            self.has_seen_more = true;
+            self.before.iter_mut().for_each(|it| it.first = None);
         }
     }
 
-    /// What an edit under this id has seen of the answer to an ordered operation that the caller has repeated.
-    pub fn shown_by_repeat(&self, id: &str, clock: &Clock) -> Option<String> {
-        let (token, _) = self.repeat.as_ref().filter(|(_, at)| !clock.predates(id, at))?;
-        Some(sight_of(&as_shown(token)))
+    /// How many of them an edit has seen. One without a `given` id is no replay.
+    pub fn repeats_before(&self, given: Option<&str>, clock: &Clock) -> usize {
+        self.repeats.iter().filter(|it| given.is_none_or(|id| !clock.predates(id, &it.at))).count()
     }
 
-    /// What an earlier process's edit under this id had seen, if there may have been one and the session has seen more by now.
-    pub fn stored_sight(&self, id: &str, clock: &Clock) -> Option<String> {
-        let (tokens, _) = self.resumed.as_ref().filter(|(_, at)| self.lists > 0 && clock.predates(id, at))?;
-        let is_unclear = self.refused.iter().find(|it| it.0 == id).is_none_or(|it| it.1 == self.lists);
-        Some(sight_of(tokens)).filter(|it| is_unclear && !it.is_empty())
+    pub fn excess_repeats(&self) -> usize {
+        self.repeats.len().saturating_sub(MAX_REPEATS)
+    }
+
+    /// Gives the oldest repeats, at least one, for a session with this token to see.
+    pub fn release(&mut self, count: usize, token: &str) -> Vec<Repeat> {
+        let (first, last) = (Some(self.repeats[0].at), self.repeats[count - 1].at);
+        self.before.get_or_insert_with(|| BeforeRepeats { sight: sight_of(token), first, last }).last = last;
+        self.repeats.drain(..count).collect()
+    }
+
+    /// For an edit that may have been made before the session saw all that it has by now.
+    pub fn limit(&self, id: &str, clock: &Clock) -> Option<Limit> {
+        if self.refused.iter().find(|it| it.0 == id).is_some_and(|it| it.1 != self.lists) {
+            return None;
+        }
+        if let Some((sight, _)) =
+            self.stored.as_ref().filter(|(_, at)| self.has_seen_more && clock.predates(id, at))
+        {
+            return Some(Limit { sight: sight.clone(), is_unclear: true });
+        }
+        let before = self.before.as_ref().filter(|it| clock.predates(id, &it.last))?;
+        Some(Limit {
+            sight: before.sight.clone(),
+            is_unclear: before.first.is_none_or(|at| !clock.predates(id, &at)),
+        })
     }
 
     /// Once it has been shown another list, the caller has decided anew.

@@ -5,21 +5,26 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
+use trellis_api::ErrorCode;
 use trellis_api::request::Call;
-use trellis_api::{BatchEdit, ErrorCode, Op};
 
 use super::delivery::deliver;
+use super::effects::is_replaced_by;
 use super::log::Answered;
 use super::unanswered::MAX_AFTER;
 use crate::clock::parse_id;
-use crate::parts::{edit_of, joined, needs_nothing, needs_of, sees_nothing, sight_of, whole};
+use crate::parts::{
+    MAYBE, as_foreign, edit_of, is_foreign, joined, needs_nothing, needs_of, run_of, sees_nothing, sight_of,
+    whole,
+};
 use crate::terms::Terms;
 use crate::{Session, call};
 
 const MAX_ROUNDS: usize = 3;
 const SPREAD_MILLIS: i64 = 60_000;
 const MAX_TOGETHER: usize = 256;
+const MAX_RUNS_SENT: usize = 8;
 
 /// Says whether the session has a new token. `terms` are those of the call that got `session_unreachable`.
 pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
@@ -28,7 +33,7 @@ pub(crate) async fn resend(session: &Session, terms: &Terms) -> bool {
         let Some(tokens) = resend_under(session, terms, latest).await else { return round > 0 };
         // A token that has come meanwhile, as from a watch, still needs the old copies.
         let is_done = session.past.is_covered(sent, "");
-        session.past.answered(sent, &tokens, false).await;
+        session.past.rescued(sent, &tokens);
         if is_done {
             break;
         }
@@ -54,17 +59,19 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
         left.retain(|it| !spread.contains_key(&it.number));
         tokens.extend(spread.into_values());
     }
+    let beside = joined([latest.clone(), runs_of(session, terms, &answered).await?]);
     let mut resent = ByItem::of(resent);
     while !left.is_empty() {
         let together = take_independent(&mut left);
-        let sent_again = together.iter().map(|old| copy_of(old, &resent, &latest));
+        let sent_again = together.iter().map(|old| copy_of(old, &resent, &beside));
         let ends = join_all(sent_again.map(|copy| deliver(session, copy, terms.aside(None)))).await;
         for (old, ended) in together.into_iter().zip(ends) {
             match ended.result {
                 Ok(answer) => {
+                    let needs = if is_foreign(&old.token) { as_foreign } else { needs_of };
                     let token = match call::token_of(&answer) {
-                        token if old.seen_at.is_none() => needs_of(token),
-                        token if sees_nothing(&old.token) => joined([needs_of(token), edit_of(token)]),
+                        token if old.seen_at.is_none() => needs(token),
+                        token if sees_nothing(&old.token) => joined([needs(token), edit_of(token)]),
                         token => token.into(),
                     };
                     copies.insert(old.entry.id().into(), token);
@@ -91,6 +98,16 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
         tokens.extend(sight_of(&latest).split(',').filter(|it| needs_nothing(it)).map(String::from));
         joined(tokens)
     })
+}
+
+/// A list that overtook an edit's answer has shown it as another's. By these a node lets go of it all the same.
+async fn runs_of(session: &Session, terms: &Terms, answered: &[Answered]) -> Option<String> {
+    let mut runs = Vec::from_iter(answered.iter().filter_map(|it| run_of(&it.token)));
+    while runs.len() > MAX_RUNS_SENT {
+        let joins = runs.chunks(MAX_TOGETHER).map(|part| session.join(part.join(","), terms.deadline));
+        runs = try_join_all(joins).await.ok()?;
+    }
+    Some(joined(runs.iter().map(|run| [MAYBE, run].concat())))
 }
 
 /// Takes those that need not wait for an earlier one, and so can share a round trip.
@@ -159,15 +176,6 @@ fn is_replaced(edit: &Answered, removals: &ByItem) -> bool {
     call::takes(&edit.entry.edit) == call::Takes::Nothing
         && super::parts(&edit.entry.edit).iter().all(|part| {
             let mut later = removals.about(part.item()).iter().rev().filter(|it| has_seen(it, edit));
-            later.any(|it| super::parts(&it.entry.edit).iter().any(|removal| replaces(removal, part)))
+            later.any(|it| is_replaced_by(&it.entry.edit, part))
         })
-}
-
-fn replaces(removal: &BatchEdit, part: &BatchEdit) -> bool {
-    match removal.op() {
-        _ if removal.item != part.item => false,
-        Op::Remove => true,
-        Op::Set | Op::Put | Op::Unset => part.op() != Op::Remove && removal.field == part.field,
-        _ => false,
-    }
 }

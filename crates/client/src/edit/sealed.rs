@@ -12,7 +12,7 @@ use trellis_api::{BatchEdit, BatchRequest, CounterAddRequest, Op};
 
 use crate::{CallExt, call};
 
-const PREFIX: &str = "edit.";
+pub(super) const PREFIX: &str = "edit.";
 
 /// A field that a later version adds could change the edit's meaning, so none is ignored.
 #[derive(Default, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ pub(crate) struct Sealed {
     pub edit: Call,
     /// The id of the only cluster that it may go to. Empty if its client had heard of none.
     pub cluster: String,
-    /// The texts of the plain calls that it names.
+    /// Some stored texts have those of the plain calls that they name here.
     pub earlier: Vec<String>,
 }
 
@@ -76,10 +76,6 @@ impl Json {
 }
 
 pub(crate) fn to_text(edit: &Call, cluster: &str) -> String {
-    to_text_with(edit, cluster, Vec::new())
-}
-
-pub(crate) fn to_text_with(edit: &Call, cluster: &str, earlier: Vec<String>) -> String {
     let name = Some(edit.list().to_owned());
     let body = match edit {
         Call::CounterAdd(add) => {
@@ -98,7 +94,6 @@ pub(crate) fn to_text_with(edit: &Call, cluster: &str, earlier: Vec<String>) -> 
         only_seen: call::is_only_seen(edit),
         writer: call::writer(edit).into(),
         cluster: cluster.into(),
-        earlier,
         ..body
     };
     let json = serde_json::to_vec(&json).expect("texts and numbers always make JSON");

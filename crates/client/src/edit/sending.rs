@@ -1,6 +1,5 @@
 //! A session's edit, from the call to its answer.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -9,115 +8,40 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 
 use super::delivery::{deliver, is_never_taken};
+use super::effects::undoes_a_decrease;
 use super::first_copies::FirstCopy;
 use super::log::{Entry, Log};
-use super::sealed::{self, Sealed};
+use super::preparing::{adopt, sealed_now};
+use super::sealed;
 use super::unanswered::{MAX_AFTER, Unanswered};
 use super::under_way::UnderWay;
-use super::validity::is_valid;
 use crate::backlog::Ahead;
 use crate::call::{self, Takes};
 use crate::client::{Ended, stopped};
-use crate::parts::{edit_of, joined, needs_of};
+use crate::parts::{edit_of, joined, maybe_of, needs_of, without_maybe};
 use crate::past::MAX_TOKENS_SENT;
 use crate::terms::Terms;
 use crate::{CallExt, Error, Sent, Session};
 
-/// Seals an edit with what the session has seen so far, and with its calls that are still under way.
-/// One that no node would take does not become the session's.
-pub(crate) fn prepare(session: &Session, mut edit: Call) -> (String, Result<(), trellis_api::Error>) {
-    Terms::new(&edit, Instant::now()).name(&mut edit, &session.client.clock);
-    see_repeat(session, &edit);
-    // No call can end while this is held, so each is in the token, in the log or under way.
-    let mut log = session.past.log();
-    let (place, can_count) = (log.unanswered.next_place(), is_valid(&edit));
-    let mut after = log.unanswered.before(&edit, place);
-    for id in log
-        .under_way
-        .values()
-        .filter(|call| can_count && log.is_of_caller(call))
-        .filter_map(|call| call.name_for(&edit))
-    {
-        if !after.contains(&id) {
-            after.push(id);
-        }
-    }
-    let bound = bind(&mut edit, session.token(), after);
-    call::limit_to_seen(&mut edit);
-    let cluster = session.client.cluster().id;
-    let text = sealed::to_text_with(&edit, &cluster, unstored(session, &log, &edit, &cluster));
-    if can_count && bound.is_ok() {
-        let knew = log.answers();
-        adopt_at(session, &mut log, Sealed { edit, cluster, earlier: Vec::new() }, knew, place);
-    }
-    (text, bound)
-}
-
-/// Makes a sealed edit one of the session's own, which later edits of its item come after.
-pub(crate) fn adopt(session: &Session, sealed: Sealed) {
-    unpack(session, &sealed);
-    let mut log = session.past.log();
-    let place = log.unanswered.next_place();
-    adopt_at(session, &mut log, sealed, 0, place);
-}
-
-/// The texts of the plain calls that a prepared edit waits for. After a crash, nobody else could send those.
-fn unstored(session: &Session, log: &Log, edit: &Call, cluster: &str) -> Vec<String> {
-    let (mut named, mut plain) =
-        (HashSet::<String>::from_iter(call::after(edit).iter().cloned()), Vec::new());
-    for call in log.under_way.values().rev().filter(|it| !it.is_sealed) {
-        if call.if_named().is_some_and(|it| named.contains(it.id().unwrap_or_default()))
-            && let Some(earlier) = sealed_now(session, log, call)
-        {
-            named.extend(call::after(&earlier).iter().cloned());
-            plain.push(earlier);
-        }
-    }
-    let mut after_all = edit.clone();
-    call::set_after(&mut after_all, named.into_iter().collect());
-    let failed = log.needed_by(&after_all).into_iter().filter(|id| log.unanswered.unstored.contains(id));
-    let earlier = failed.filter_map(|id| Some(log.copy_of(&id)?.0)).chain(plain.into_iter().rev());
-    earlier.map(|it| sealed::to_text(&it, cluster)).collect()
-}
-
-/// Keeps the calls that a prepared edit carries, in case a node lacks them.
-pub(crate) fn unpack(session: &Session, prepared: &Sealed) {
-    let mut log = session.past.log();
-    for Sealed { edit, .. } in prepared.earlier.iter().filter_map(|text| sealed::parse(text)) {
-        if edit.list() == &*session.list && !log.knows(edit.id().unwrap_or_default()) {
-            let (entry, place) = (Entry { edit: edit.into(), knew: 0 }, log.unanswered.next_place());
-            log.note_unanswered(Unanswered { entry, place, doubt: None, is_refused: true });
-        }
-    }
-}
-
-/// `None` unless a prepared edit names it.
-fn sealed_now(session: &Session, log: &Log, call: &UnderWay) -> Option<Call> {
-    let mut edit = call.if_named()?;
-    if !call.is_sealed {
-        let mut after = log.unanswered.before(&edit, call.place);
-        let earlier = log.under_way.range(..call.place).filter(|(_, it)| log.is_of_caller(it));
-        after.extend(earlier.filter_map(|(_, it)| it.name_for(&edit)));
-        let _ = bind(&mut edit, session.token(), after);
-    }
-    if session.past.has_seen() {
-        call::limit_to_seen(&mut edit);
-    }
-    Some(edit)
-}
-
-fn adopt_at(session: &Session, log: &mut Log, sealed: Sealed, knew: u64, place: u64) {
-    let entry = Entry { edit: sealed.edit.into(), knew };
-    session.client.first_copies().remember(entry.edit.clone(), if_known(sealed.cluster));
-    log.note_unanswered(Unanswered { entry, place, doubt: None, is_refused: false });
-}
-
-fn if_known(cluster: String) -> Option<Arc<str>> {
+pub(super) fn if_known(cluster: String) -> Option<Arc<str>> {
     (!cluster.is_empty()).then(|| cluster.into())
 }
 
-fn bind(edit: &mut Call, token: String, after: Vec<String>) -> Result<(), trellis_api::Error> {
-    *edit.token_mut() = token;
+pub(super) fn bind(
+    log: &Log,
+    edit: &mut Call,
+    token: String,
+    place: u64,
+    mut under_way: Vec<String>,
+) -> Result<(), trellis_api::Error> {
+    let mut after = log.unanswered.before(edit, place);
+    // It must not take another's decrease and leave the adds beneath that.
+    let foreign = after.iter().filter(|id| log.unanswered.foreign.contains(*id));
+    let foreign = foreign.filter_map(|id| Some(&log.unanswered.get(id)?.entry.edit));
+    let beneath = foreign.filter(|it| undoes_a_decrease(edit, it)).map(|it| maybe_of(it.token()));
+    *edit.token_mut() = beneath.fold(token, |token, maybe| joined([token, maybe]));
+    under_way.retain(|id| !after.contains(id));
+    after.append(&mut under_way);
     call::set_after(edit, after);
     if call::after(edit).len() > MAX_AFTER {
         let why =
@@ -144,22 +68,19 @@ async fn make_room(session: &Session, edit: &Call, terms: &Terms, place: u64) ->
     Ok(())
 }
 
-fn see_repeat(session: &Session, edit: &Call) {
-    let (past, id) = (&session.past, edit.id().unwrap_or_default());
-    if call::takes(edit) != Takes::Nothing
-        && let Some(shown) = past.replays(|it| it.shown_by_repeat(id, &session.client.clock))
-    {
-        past.see(&shown);
+pub(super) fn see_repeats(session: &Session, edit: &Call, is_given: bool) {
+    if call::takes(edit) != Takes::Nothing {
+        session.past.see_repeats(edit.id().filter(|_| is_given), &session.client.clock);
     }
 }
 
-/// For an edit that may be a replay: the session's `latest` token, but with only what the stored one had seen.
-fn stored_token(session: &Session, edit: &Call, latest: &str) -> Option<String> {
+/// The token for an edit under the caller's id, if that may be a replay.
+pub(super) fn token_of_replay(session: &Session, log: &Log, edit: &Call, latest: &str) -> Option<String> {
     let id = edit.id().filter(|_| call::takes(edit) != Takes::Nothing)?;
-    let stored = session.past.replays(|it| it.stored_sight(id, &session.client.clock))?;
-    let log = session.past.log();
-    let own = log.answers_about(edit).take(MAX_TOKENS_SENT).map(edit_of);
-    Some(joined([stored, needs_of(latest)].into_iter().chain(own)))
+    let limit = session.past.replays(|it| it.limit(id, &session.client.clock))?;
+    let mut own = log.answers_about(edit).map(edit_of);
+    let sure = joined([limit.sight, needs_of(latest)].into_iter().chain(own.by_ref().take(MAX_TOKENS_SENT)));
+    Some(if limit.is_unclear || own.next().is_some() { joined([sure, maybe_of(latest)]) } else { sure })
 }
 
 /// An edit that is already sealed comes with its cluster.
@@ -187,6 +108,7 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
             edit.clone(),
             log.unanswered.next_place(),
             is_sealed,
+            terms.is_given,
             is_queued.then(|| id.clone()),
         ));
         log.under_way.insert(under_way.place, under_way.clone());
@@ -194,6 +116,7 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
         (under_way, (!is_queued).then(|| session.past.join_order(&edit)), ahead)
     };
     let (place, terms) = (under_way.place, Terms { under_way: Some(under_way.clone()), ..terms });
+    let (joining, deadline) = (session.clone(), terms.deadline);
     // The session must learn what became of the edit even if the caller stops waiting for it.
     let task = client.runtime.spawn(async move {
         if let Some(turn) = &turn {
@@ -220,24 +143,27 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
         }
         result
     });
-    task.await.map_err(|_| Error::unknown(&id, stopped()))?
+    let answer = task.await.map_err(|_| Error::unknown(&id, stopped()))??;
+    if joining.past.is_crowded() {
+        // `prepare` cannot have them joined.
+        _ = joining.token_to_send(deadline).await;
+    }
+    Ok(answer)
 }
 
 /// A call may have failed without a trace, though a prepared edit waits for it. It may yet be sent for that one's sake.
 fn keep_if_named(session: &Session, log: &mut Log, call: &UnderWay, error: Error) -> Error {
-    let Some(edit) = sealed_now(session, log, call).filter(|it| !log.knows(it.id().unwrap_or_default()))
+    let Some(edit) =
+        sealed_now(session, log, call).ok().flatten().filter(|it| !log.knows(it.id().unwrap_or_default()))
     else {
         return error;
     };
     let error = error.under_given_id(edit.id().unwrap_or_default());
+    if call.is_given && call.is_bound() && call.queued_as.is_none() {
+        log.note_if_foreign(&edit, &session.token());
+    }
     let first = FirstCopy { edit: edit.clone().into(), cluster: None };
-    adopt_at(
-        session,
-        log,
-        Sealed { edit, cluster: session.client.cluster().id, earlier: Vec::new() },
-        0,
-        call.place,
-    );
+    adopt(session, log, Entry { edit: edit.into(), knew: 0 }, session.client.cluster().id, call.place);
     handing_over(session, error, session.token(), Some(first))
 }
 
@@ -264,7 +190,7 @@ async fn send(
             call::limit_to_seen(&mut edit);
         }
     }
-    let cluster = terms.cluster.clone();
+    let (cluster, under_way) = (terms.cluster.clone(), terms.under_way.clone());
     let queued = terms.under_way.clone().filter(|it| it.queued_as.is_some());
     let mut sees_less = queued.is_some();
     let ready = async {
@@ -273,25 +199,21 @@ async fn send(
         }
         if !is_sealed {
             make_room(session, &edit, &terms, place).await?;
-            if call::is_only_seen(&edit) {
-                see_repeat(session, &edit);
-            }
+            see_repeats(session, &edit, terms.is_given);
         }
         let knew = if is_sealed { 0 } else { session.past.log().answers() };
         let mut has_seen = !is_sealed && session.past.has_seen();
         let (mut own, sent) = session.token_to_send(terms.deadline).await?;
-        if !is_sealed
-            && terms.is_given
-            && let Some(stored) = stored_token(session, &edit, &own)
-        {
-            // So a node takes it only where both tokens give the same result.
-            call::unlimit(&mut edit);
-            (own, has_seen, sees_less) = (stored, false, true);
-        }
+        let log = session.past.log();
         if !is_sealed {
-            let after = session.past.log().unanswered.before(&edit, place);
-            bind(&mut edit, own.clone(), after).map_err(Error::Refused)?;
+            let limited = terms.is_given.then(|| token_of_replay(session, &log, &edit, &own)).flatten();
+            if let Some(limited) = &limited {
+                (own, has_seen, sees_less) = (without_maybe(limited), false, true);
+            }
+            let token = limited.unwrap_or_else(|| own.clone());
+            bind(&log, &mut edit, token, place, Vec::new()).map_err(Error::Refused)?;
         }
+        terms.under_way.iter().for_each(|it| it.note_bound(as_repeated(&edit, has_seen)));
         Ok::<_, Error>((own, sent, knew, has_seen))
     };
     let (own, sent, knew, has_seen) = match ready.await {
@@ -305,15 +227,17 @@ async fn send(
     };
     terms.has_seen = has_seen;
     let knew = if sees_less { 0 } else { knew };
-    let is_foreign =
-        is_sealed && queued.is_none() && edit.token() != own && session.past.log().note_if_foreign(&edit);
+    let is_foreign = is_sealed && queued.is_none() && session.past.log().note_if_foreign(&edit, &own);
     // An answer stands only for the tokens that its request carried.
-    let sent = if edit.token() == own { sent } else { Sent::default() };
+    let sent = if !is_sealed || edit.token() == own { sent } else { Sent::default() };
     let Ended { call: mut edit, result, trail } = deliver(session, edit, terms).await;
     match result {
         Ok(answer) => {
             call::limit_to_seen(&mut edit);
             let (edit, token) = (Arc::new(edit), call::token_of(&answer));
+            if !is_sealed && !sees_less && edit.token() != own {
+                session.past.replays(|it| it.note_answer(token, false));
+            }
             if call::takes(&edit) != Takes::Nothing {
                 session.client.first_copies().remember(edit.clone(), cluster);
             }
@@ -325,7 +249,7 @@ async fn send(
                     sent,
                     needs.as_deref().unwrap_or(token),
                     Entry { edit, knew },
-                    is_foreign,
+                    is_foreign.then_some(place),
                     false,
                 )
                 .await;
@@ -345,14 +269,12 @@ async fn send(
             } else if matches!(code, ErrorCode::StaleToken | ErrorCode::SessionLost | ErrorCode::Invalid) {
                 session.client.first_copies().forget(&edit);
             }
-            let is_refused = !is_open && trail.doubt.is_none();
+            // Another replica may take the copy that a prepared edit carries.
+            let is_carried = code == ErrorCode::StaleToken && under_way.is_some_and(|it| it.is_named());
+            let error = if is_carried { error.under_given_id(edit.id().unwrap_or_default()) } else { error };
+            let is_refused = !is_open && trail.doubt.is_none() && !is_carried;
             if is_sealed || !is_refused || session.past.log().knows(edit.id().unwrap_or_default()) {
-                let mut copy = Call::clone(&edit);
-                // If its caller has seen no list, `only_seen` would have it answered and take nothing.
-                if has_seen {
-                    call::limit_to_seen(&mut copy);
-                }
-                let entry = Entry { edit: copy.into(), knew };
+                let entry = Entry { edit: as_repeated(&edit, has_seen).into(), knew };
                 session.past.log().note_unanswered(Unanswered {
                     entry,
                     place,
@@ -373,6 +295,15 @@ async fn send(
             Err(handing_over(session, error, own, first))
         }
     }
+}
+
+/// If its caller has seen no list, `only_seen` would have it answered and take nothing.
+fn as_repeated(edit: &Call, has_seen: bool) -> Call {
+    let mut copy = edit.clone();
+    if has_seen {
+        call::limit_to_seen(&mut copy);
+    }
+    copy
 }
 
 /// Fails if a stored edit's cluster is out of reach. If that has been replaced, the pipeline ends the edit, as a node would.

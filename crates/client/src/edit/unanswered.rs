@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use trellis_api::request::Call;
 
+use super::effects::only_undoes_a_decrease;
 use super::log::Entry;
 use crate::CallExt;
 use crate::call::{self, Takes};
@@ -57,6 +58,9 @@ impl UnansweredEdits {
         let numbers = items.iter().filter_map(|item| self.by_item.get(item)).flat_map(|it| it.range(..own));
         let earlier = BTreeSet::from_iter(numbers).into_iter().filter_map(|number| self.edits.get(number));
         let mut earlier = Vec::from_iter(earlier.filter(|it| !it.is_refused));
+        earlier.retain(|it| {
+            !(self.foreign.contains(it.entry.id()) && only_undoes_a_decrease(edit, &it.entry.edit))
+        });
         if earlier.len() > MAX_AFTER && call::takes(edit) == Takes::Nothing {
             // Increases give the same sum in any order.
             earlier.retain(|it| call::takes(&it.entry.edit) != Takes::Nothing);

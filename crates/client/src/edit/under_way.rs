@@ -12,6 +12,8 @@ pub(crate) struct UnderWay {
     /// In its session's order.
     pub place: u64,
     pub is_sealed: bool,
+    /// The caller gave its id.
+    pub is_given: bool,
     /// The id of an edit that an outbox sends.
     pub queued_as: Option<String>,
     state: Mutex<State>,
@@ -20,16 +22,23 @@ pub(crate) struct UnderWay {
 struct State {
     edit: Call,
     is_named: bool,
+    is_bound: bool,
 }
 
 impl UnderWay {
-    pub fn new(edit: Call, place: u64, is_sealed: bool, queued_as: Option<String>) -> Self {
-        Self { place, is_sealed, queued_as, state: Mutex::new(State { edit, is_named: false }) }
+    pub fn new(edit: Call, place: u64, is_sealed: bool, is_given: bool, queued_as: Option<String>) -> Self {
+        Self {
+            place,
+            is_sealed,
+            is_given,
+            queued_as,
+            state: Mutex::new(State { edit, is_named: false, is_bound: is_sealed }),
+        }
     }
 
     /// Its id, if a new edit must come after it.
     pub fn name_for(&self, later: &Call) -> Option<String> {
-        let State { edit, is_named } = &mut *self.state();
+        let State { edit, is_named, .. } = &mut *self.state();
         let are_increases = [later, edit].into_iter().all(|it| call::takes(it) == Takes::Nothing);
         let items = super::items(later);
         let shares_an_item = super::items(edit).iter().any(|item| items.contains(item));
@@ -40,7 +49,7 @@ impl UnderWay {
 
     /// Says whether it may still take another id.
     pub fn try_rename(&self, id: &str) -> bool {
-        let State { edit, is_named } = &mut *self.state();
+        let State { edit, is_named, .. } = &mut *self.state();
         edit.id_mut().filter(|_| !*is_named).map(|own| id.clone_into(own)).is_some()
     }
 
@@ -52,9 +61,24 @@ impl UnderWay {
         self.state().is_named
     }
 
-    /// As it was called, under its present id.
+    pub fn name_if_among(&self, ids: &[String]) {
+        let State { edit, is_named, .. } = &mut *self.state();
+        *is_named |= ids.iter().any(|id| edit.id() == Some(id));
+    }
+
+    /// It has got its token, and this is what its repeats say.
+    pub fn note_bound(&self, copy: Call) {
+        let mut state = self.state();
+        (state.edit, state.is_bound) = (copy, true);
+    }
+
+    pub fn is_bound(&self) -> bool {
+        self.state().is_bound
+    }
+
+    /// As it was called or bound, under its present id.
     pub fn if_named(&self) -> Option<Call> {
-        let State { edit, is_named } = &*self.state();
+        let State { edit, is_named, .. } = &*self.state();
         is_named.then(|| edit.clone())
     }
 

@@ -315,7 +315,8 @@ impl<T> Pipeline<T> {
             return self.renew_credential(link);
         }
         let standing = self.standing(key, link, code, is_busy_alone);
-        if standing.doubts_clock {
+        // The clocks may agree only since the id was made.
+        if standing.doubts_clock || code == ErrorCode::Invalid {
             self.correct_clock();
             if self.pending[key].redrawn_at.is_none() && self.renew_id(key, now) {
                 return self.dispatch(key, now);

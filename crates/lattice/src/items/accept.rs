@@ -267,7 +267,7 @@ impl Items {
                     for (row, binding) in rows.iter_mut().zip(&rebound) {
                         row.binding = binding.as_ref().map_or(row.binding, NewBinding::get);
                     }
-                    self.check_token(terms, pile, &rows)?;
+                    self.check_token(terms, item, pile, &rows)?;
                 }
                 if may_overflow {
                     after.replace(item, pile.summary, pile.count_with(Point::Merged, &rows).summary());
@@ -305,8 +305,8 @@ impl Items {
     }
 
     /// For rows whose token lacks some of the object's edits.
-    fn check_token(&self, terms: &Terms, pile: Pile, rows: &[Row]) -> Result<(), Rejected> {
-        if !terms.must_be_fresh() {
+    fn check_token(&self, terms: &Terms, item: &[u8], pile: Pile, rows: &[Row]) -> Result<(), Rejected> {
+        if !self.may_have_seen_more(terms, item, pile, rows)? && !terms.must_be_fresh() {
             return Ok(());
         }
         // Its caller cannot read the item, and has no other way to a token that ends the dispute.

@@ -6,13 +6,21 @@ use std::collections::BTreeSet;
 use super::bind::Terms;
 use super::count::Fate;
 use super::pile::Pile;
-use super::row::Row;
+use super::row::{Row, unpack};
+use super::work::ROW_READ;
 use super::{Items, Part};
 use crate::token::SeenWhole;
 use crate::{Dot, EditId, ItemKey, Point, Rejected, Seen, Span};
 
 /// So many of an origin's rows are looked at for one request. The next goes on from there.
 const MAX_ROWS_PASSED: usize = 256;
+
+/// Whether one of the rows leaves the other only because it has not seen it.
+fn is_spared(pile: Pile, rows: &[Row], other: &Row) -> bool {
+    let would_take =
+        |row: &Row| row.kind.reaches(row.field, other.field) || row.amount < 0 && other.kind.is_increase();
+    rows.iter().any(|row| would_take(row) && !pile.cx.covers(row.binding, other))
+}
 
 impl Items {
     /// The vector of its binding.
@@ -53,13 +61,7 @@ impl Items {
             return Ok(());
         };
         let (counted, saw) = (pile.count(Point::Merged), self.saw_of(terms, item));
-        let is_in_doubt = |other: Row| {
-            let would_take = |row: &Row| {
-                row.kind.reaches(row.field, other.field) || row.amount < 0 && other.kind.is_increase()
-            };
-            rows.iter().any(|row| would_take(row) && !pile.cx.covers(row.binding, &other))
-                && counted.fate(&other) != Fate::Spent
-        };
+        let is_in_doubt = |other: Row| is_spared(pile, rows, &other) && counted.fate(&other) != Fate::Spent;
         let has_doubt = |Dot { origin, number: last }| {
             let span = Span { origin, after: saw.get(origin), last };
             span.after < last && (self.lacks(terms, span) || pile.within(span).any(is_in_doubt))
@@ -70,6 +72,33 @@ impl Items {
             true => Err(Rejected::TokenTooOld),
             false => Ok(()),
         }
+    }
+
+    /// Whether the rows would take more under the token that theirs encloses. Refuses them if this replica cannot tell.
+    pub(super) fn may_have_seen_more(
+        &self,
+        terms: &Terms,
+        item: &[u8],
+        pile: Pile,
+        rows: &[Row],
+    ) -> Result<bool, Rejected> {
+        let is_open = |_: &_| !terms.accepted.is_resent && !terms.was_answered();
+        let Some(wider) = terms.submission.token.enclosed().filter(is_open) else { return Ok(false) };
+        let (counted, saw) = (pile.count(Point::Merged), self.saw_of(terms, item));
+        let blurred = wider.own().filter(|it| it.items.may_have(item)).map(|it| &it.blurred);
+        let whole = wider.own().into_iter().flat_map(|own| &own.whole);
+        let shown = whole.filter(|it| it.is_shown && it.item == ItemKey::of(item));
+        let mut told = shown.map(|it| &it.seen).chain(blurred).flat_map(Seen::iter);
+        if told.any(|dot| !saw.has(dot) && self.lacks(terms, Span::of(dot))) {
+            return Err(Rejected::StaleToken);
+        }
+        let is_seen = |row: &Row| {
+            wider.has_seen_of(item, row.dot)
+                || blurred.is_some_and(|it| it.has(row.dot))
+                || wider.named_ids().any(|id| id == row.id)
+        };
+        let mut unseen = unpack(pile.beyond(&saw)).inspect(|_| self.work.add(ROW_READ));
+        Ok(unseen.any(|it| is_seen(&it) && is_spared(pile, rows, &it) && counted.fate(&it) != Fate::Spent))
     }
 
     /// How far the session has made or seen every edit of the items that it keeps editing.

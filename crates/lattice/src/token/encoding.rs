@@ -11,7 +11,7 @@ use super::{
     Unnamed,
 };
 use crate::items::MAX_PLACE;
-use crate::spans::{read_spans, write_spans};
+use crate::spans::{Spans, read_spans, write_spans};
 use crate::wire::{Origins, Put, Reader};
 use crate::{Dot, EditId, Frontier, Malformed, Origin, Seen};
 
@@ -34,6 +34,7 @@ const HAS_UNREAD_DOTS: u8 = 2;
 const IS_ONE_ANSWER: u8 = 4;
 const HAS_UNNAMED: u8 = 8;
 const HAS_ID_BOUND: u8 = 16;
+const HAS_RUN: u8 = 64;
 const HAS_SHOWN: u8 = 128;
 
 impl Token {
@@ -144,22 +145,27 @@ fn read_near(reader: &mut Reader, seen: &Seen) -> Result<Option<Dot>, Malformed>
     }
 }
 
+fn put_spans(out: &mut impl Put, origins: Origins, spans: &Spans) {
+    let mut bytes = SmallVec::<[u8; 64]>::new();
+    write_spans(&mut bytes, origins, spans.iter());
+    out.put_sized(&bytes);
+}
+
 impl Extension {
     fn write(&self, out: &mut impl Put, origins: Origins) {
-        let Self { own, unread_others, unnamed, ids, is_one_answer, sent: _, shown } = self;
+        let Self { own, unread_others, unnamed, ids, is_one_answer, sent: _, shown, run } = self;
         let parts = [
             (HAS_OWN_EDITS, !own.is_empty()),
             (HAS_UNREAD_DOTS, !unread_others.is_empty()),
             (IS_ONE_ANSWER, *is_one_answer),
             (HAS_UNNAMED, !unnamed.dots.is_empty()),
             (HAS_ID_BOUND, *ids != IdBound::default()),
+            (HAS_RUN, !run.is_empty()),
             (HAS_SHOWN, shown.is_some()),
         ];
         out.put_byte(parts.iter().map(|(flag, is_set)| flag * u8::from(*is_set)).sum());
         if !own.is_empty() {
-            let mut spans = SmallVec::<[u8; 64]>::new();
-            write_spans(&mut spans, origins, own.spans.iter());
-            out.put_sized(&spans);
+            put_spans(out, origins, &own.spans);
             origins.put_seen(out, &own.blurred);
             out.put(&own.items.0.to_le_bytes());
             out.put_number(own.whole.len() as u64);
@@ -177,6 +183,9 @@ impl Extension {
         }
         if *ids != IdBound::default() {
             ids.write(out);
+        }
+        if !run.is_empty() {
+            put_spans(out, origins, run);
         }
         if let Some(shown) = shown {
             let mut bytes = Vec::new();
@@ -208,6 +217,9 @@ impl Extension {
         }
         if parts & HAS_ID_BOUND != 0 {
             extension.ids = IdBound::read(reader)?;
+        }
+        if parts & HAS_RUN != 0 {
+            extension.run.extend(read_spans(reader.sized()?, origins).collect::<Result<Vec<_>, _>>()?);
         }
         if parts & HAS_SHOWN != 0 {
             let bytes = reader.sized().ok().filter(|_| !is_enclosed).ok_or(Malformed)?;

@@ -11,6 +11,8 @@ mod own;
 mod parts;
 mod unnamed;
 
+use std::cell::LazyCell;
+
 use names::{MAX_OWN, MAX_SHOWN, Named, Role};
 pub(crate) use names::{MAX_RECENT, Name};
 pub use names::{Recent, RecentEdits};
@@ -20,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use unnamed::{IdBound, IdFilter, Unnamed};
 
 use crate::items::{MAX_PLACE, recent_of_change};
+use crate::spans::Spans;
 use crate::{Accepted, Dot, EditId, Frontier, Seen, Span};
 
 /// It shares a byte with the flags.
@@ -62,6 +65,8 @@ struct Extension {
     sent: Option<Token>,
     /// What it [encloses](Token::enclose), until the next answer.
     shown: Option<Token>,
+    /// Of an edit's answer: the dots up to its copy, among which is no other edit that a replica may lack.
+    run: Spans,
 }
 
 /// What a second copy of an edit needs in order to mean the same as the one that was answered.
@@ -77,6 +82,14 @@ impl Answer {
     pub fn is_to(&self, id: EditId) -> bool {
         self.id == id.0 as u16
     }
+}
+
+/// The dots since the last edit before this one that some replica may lack.
+fn run_up_to(copy: Dot, recent: &[Recent]) -> Span {
+    let up_to = recent.iter().filter(|it| it.dot.origin == copy.origin && it.dot <= copy);
+    let is_first = up_to.clone().next().is_some() && up_to.clone().all(|it| !it.follows_unlisted);
+    let before = up_to.map(|it| it.dot.number).filter(|it| *it < copy.number).max();
+    before.or(is_first.then_some(0)).map_or(Span::of(copy), |after| Span { after, ..Span::of(copy) })
 }
 
 impl From<Frontier> for Token {
@@ -211,7 +224,9 @@ impl Token {
     pub fn cover(&mut self, frontier: &Frontier, clock: u64) {
         self.frontier.join(frontier);
         (self.clock, self.answer) = (self.clock.max(clock).min(MAX_PLACE), None);
-        self.extension.iter_mut().for_each(|it| (it.is_one_answer, it.shown) = (false, None));
+        if let Some(it) = &mut self.extension {
+            (it.is_one_answer, it.shown, it.run) = Default::default();
+        }
     }
 
     /// For an answer that shows the object at a point which covers the session.
@@ -224,7 +239,7 @@ impl Token {
             self.others.join(&self.saw);
         }
         if let Some(extension) = &mut self.extension {
-            self.others.join(&std::mem::take(&mut extension.unread_others));
+            self.others.join(&std::mem::take(&mut extension.unread_others).meet(&self.frontier.seen));
             // `recent` has all of them that some replica may still lack.
             (extension.unnamed, extension.ids) = Default::default();
         }
@@ -327,7 +342,9 @@ impl Token {
             false if !is_resent && !is_repeat => self.undisturbed.saturating_add(1).min(MAX_UNDISTURBED),
             _ => 0,
         };
+        let recent = LazyCell::new(recent);
         if let Some(extension) = &mut self.extension {
+            extension.run.extend(made.into_iter().chain(copy.map(|it| run_up_to(it, &recent))));
             extension.own.extend(made.into_iter().chain(copy.map(Span::of)), items);
             for mut whole in seen_whole {
                 whole.seen.join(
@@ -356,7 +373,7 @@ impl Token {
             self.add_name(Named { name, role, dot: None });
         }
         if saw_all || self.is_too_full_for_format_4() {
-            self.see(&frontier.seen, &recent());
+            self.see(&frontier.seen, &recent);
             self.undisturbed = saw_all.into();
         }
         // A token may have seen more than it needs.
@@ -373,10 +390,15 @@ impl Token {
     }
 
     /// For an edit that is sent again: lets go of the session's own copies as far as that first answer had come.
+    ///
+    /// A list that overtook an edit's answer has shown it as another's. `answered` may enclose the runs of such edits.
     pub fn let_go_of_copies(&mut self, answered: &Self) {
         let mut needed = self.frontier.seen.clone();
         needed.retain(|dot| !answered.frontier.seen.has(dot));
         self.join(answered);
+        if let Some(runs) = answered.enclosed() {
+            self.others = self.others.iter().filter_map(|dot| runs.before_runs(dot)).collect();
+        }
         needed.join(&self.others);
         self.frontier.seen = needed;
     }

@@ -19,8 +19,9 @@ impl Token {
             .filter(|&dot| self.is_extended() && !self.has_seen(dot) && self.frontier.seen.has(dot))
     }
 
-    /// Has seen what this has, and needs nothing.
+    /// Has seen what this has, and needs nothing. A later read must still know which of that is others'.
     pub fn sight_only(mut self) -> Self {
+        self.extension.iter_mut().for_each(|it| _ = it.unread_others.join(&self.others));
         (self.frontier, self.others, self.undisturbed) = Default::default();
         self.cover(&Default::default(), 0);
         self
@@ -38,6 +39,20 @@ impl Token {
         Self { clock: self.clock, names, extension: Some(extension), ..Self::default() }
     }
 
+    /// Of an edit's answer: has seen its [run](Extension::run), and needs nothing.
+    pub fn run_only(self) -> Self {
+        let mut extension = Box::<Extension>::default();
+        extension.own.spans = self.extension.map(|it| it.run).unwrap_or_default();
+        Self { extension: Some(extension), ..Self::default() }
+    }
+
+    /// Of a join of such parts: the last dot up to this one that may be another's edit.
+    pub(super) fn before_runs(&self, dot: Dot) -> Option<Dot> {
+        let run = self.own().and_then(|own| own.spans.around(dot));
+        let number = run.map_or(dot.number, |it| it.after);
+        (number > self.saw.get(dot.origin)).then_some(Dot { number, ..dot })
+    }
+
     /// Has seen some of these items' edits that the vector covers, and cannot tell which.
     pub fn blurred(items: &[ItemKey], seen: &Seen) -> Self {
         let mut extension = Box::<Extension>::default();
@@ -49,12 +64,17 @@ impl Token {
     }
 
     /// For the answer to a repeated ordered operation. Only its caller knows whether it is replaying old calls.
+    /// So too for the request of an edit that may be such a replay.
     pub fn enclose(&mut self, shown: Self) {
         self.extension.get_or_insert_default().shown = Some(shown);
     }
 
     pub fn encloses(&self) -> bool {
-        self.extension.as_ref().is_some_and(|it| it.shown.is_some())
+        self.enclosed().is_some()
+    }
+
+    pub(crate) fn enclosed(&self) -> Option<&Self> {
+        self.extension.as_ref()?.shown.as_ref()
     }
 
     /// Of such an answer: has seen what that showed.

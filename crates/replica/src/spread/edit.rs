@@ -210,7 +210,7 @@ impl<O: Object> Visit<'_, O> {
         }
         // It cannot tell whether edits that it lacks would change the result.
         if !change.is_empty()
-            && request.must_be_fresh()
+            && (request.must_be_fresh() || token.encloses() && request.answered.is_none())
             && token.needed_but_unseen().any(|dot| !self.can_show(dot))
             && self.slot.object.takes_away(&request.edit)
         {

@@ -182,7 +182,7 @@ fn parse_tokens(tokens: &str) -> Token {
     let parse = |text: &str| {
         let hex = text.split_once('~')?.1;
         let bytes = (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).ok());
-        Token::read(&bytes.collect::<Option<Vec<_>>>()?).ok()
+        Token::read(&bytes.collect::<Option<Vec<_>>>()?).ok().map(Token::without_enclosure)
     };
     let mut each = (tokens.split(',').filter(|text| !text.is_empty()))
         .map(|text| parse(text).expect("sessions send the tokens they got"));

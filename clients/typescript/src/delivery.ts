@@ -1,0 +1,99 @@
+// Getting a bound edit to a node that may lack the earlier ones which it names.
+
+import { supersedes, takesFrom } from "./effects.js";
+import { Failed, Oversize, type Code } from "./errors.js";
+import { needsOf, withoutMaybe } from "./parts.js";
+import { NOTHING_SENT, type Past } from "./past.js";
+import { Call, type Cluster, type EditCall } from "./retry.js";
+import { limitedToSeen, type Sealed } from "./sealed.js";
+import type { Entry } from "./unanswered.js";
+import type { Answer } from "./wire.js";
+
+/** An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them. */
+export const MAX_ROUNDS = 3;
+
+/** After these an edit would fail in the same way for ever, so the next call under its id starts afresh. */
+export const startsAfresh = (code: Code): boolean => code === "stale_token" || code === "session_lost";
+/** A node never takes an edit that it has refused so, and yet it would wait for it. It does not wait for an expired id. */
+export const isNeverTaken = (failure: Failed): boolean =>
+  startsAfresh(failure.code) || ["invalid", "id_reused", "token_too_old"].includes(failure.code) || failure instanceof Oversize;
+/** These depend on what the replica has, so another may have taken a copy. */
+const isOfOneReplica = (refusal?: Failed): boolean => refusal?.code === "stale_token" || refusal?.code === "token_too_old";
+
+const notAfter = (edit: Sealed, spent: ReadonlySet<string>): Sealed => ({ ...edit, after: edit.after?.filter((id) => !spent.has(id)) });
+
+export function asFailure(error: unknown): Failed {
+  if (error instanceof Failed) return error;
+  throw error;
+}
+
+export class Delivery {
+  constructor(
+    readonly cluster: Cluster,
+    readonly path: string,
+    readonly past: Past,
+    readonly call: EditCall,
+  ) {}
+
+  /** Sends the edit and, if its node lacks those that it names, those first. */
+  async run(): Promise<Answer> {
+    const [{ call }, { log }] = [this, this.past];
+    for (let round = 0; round < MAX_ROUNDS && call.edit.after?.some((id) => log.get(id)); round++) {
+      try {
+        return await this.cluster.sendEdit(call, this.path, "behind");
+      } catch (failure) {
+        if (!asFailure(failure).isCurable("behind")) throw failure;
+      }
+      await this.#sendEarlier(log.neededBy(call.edit));
+    }
+    return this.cluster.sendEdit(call, this.path);
+  }
+
+  /** An id leaves an `after` only if that changes nothing in what the later edit takes. */
+  async #sendEarlier(earlier: readonly Entry[]): Promise<void> {
+    const { call } = this;
+    const [spent, edits] = [new Set<string>(), [...earlier, call].map(({ edit }) => edit)];
+    for (const entry of earlier) {
+      if (performance.now() >= call.until) break;
+      const copy = notAfter(entry.edit, spent);
+      const refusal = await this.#sendAside(entry, copy);
+      if (refusal && (await this.#isVoid(entry, copy, refusal, edits))) spent.add(copy.id);
+    }
+    call.edit = notAfter(call.edit, spent);
+  }
+
+  async #isVoid(entry: Entry, copy: Sealed, refusal: Failed, edits: readonly Sealed[]): Promise<boolean> {
+    // A node of format 4 waits for a carried call that has expired.
+    if (!isOfOneReplica(refusal)) return isNeverTaken(refusal) || (refusal.code === "id_expired" && !!entry.isRefused && !copy.writer);
+    const takers = edits.filter((it) => it.after?.includes(copy.id) && takesFrom(it, copy));
+    if (takers.length === 0) return true;
+    if (takers.some((it) => supersedes(it, copy))) {
+      // This means the same as a copy that another replica has taken, and the later edit decides about what it leaves.
+      const forced = limitedToSeen({ ...copy, token: withoutMaybe(copy.token) });
+      if ((forced.token !== copy.token || !copy.only_seen) && !(await this.#sendAside(entry, forced))) return false;
+    }
+    return (await this.#hearsAll()) && isOfOneReplica(await this.#sendAside(entry, copy));
+  }
+
+  /** Whether the call's node now has every copy that any replica had taken. */
+  async #hearsAll(): Promise<boolean> {
+    const read = Object.assign(new Call(this.call.name, "read", this.call.until), { node: this.call.node });
+    const end = await this.cluster.send<Answer & { unheard?: string[] }>(read, `${this.path}?ordered=true`, undefined, "list").catch(asFailure);
+    if (end instanceof Failed || end.unheard?.length) return false;
+    this.call.node = read.node;
+    return true;
+  }
+
+  async #sendAside(entry: Entry, copy: Sealed): Promise<Failed | undefined> {
+    const [{ call, past }, aside] = [this, this.call.aside(copy, entry.doubt)];
+    const isForeign = past.log.unanswered.foreign.has(aside.id);
+    const end = await this.cluster.sendEdit(aside, this.path, "behind").catch(asFailure);
+    if (end instanceof Failed) return end;
+    call.node = aside.node;
+    // In a rescue, its token would need what is out of reach.
+    if (call.edit.answered || entry.isRefused || past.log.answerTo(aside.id)) return undefined;
+    const token = past.knownQueued.has(aside.id) ? needsOf(end.token) : end.token;
+    await past.editAnswered(NOTHING_SENT, token, { ...entry, edit: aside.edit }, isForeign, true);
+    return undefined;
+  }
+}

@@ -1,0 +1,130 @@
+//! Sealing an edit as a text, and taking in one that was sealed elsewhere.
+
+use std::collections::HashSet;
+use std::time::Instant;
+
+use trellis_api::request::Call;
+use trellis_api::{Error, ErrorCode};
+
+use super::carried;
+use super::log::{Entry, Log};
+use super::sealed::Sealed;
+use super::sending::{bind, if_known, see_repeats, token_of_replay};
+use super::unanswered::Unanswered;
+use super::under_way::UnderWay;
+use super::validity::is_valid;
+use crate::terms::Terms;
+use crate::{CallExt, Session, call};
+
+/// Seals an edit with what the session has seen so far, and with its calls that are still under way.
+/// One that no node would take does not become the session's.
+pub(crate) fn prepare(session: &Session, mut edit: Call) -> Result<String, Error> {
+    let terms = Terms::new(&edit, Instant::now());
+    terms.name(&mut edit, &session.client.clock);
+    // No call can end while this is held, so each is in the token, in the log or under way.
+    let mut log = session.past.log();
+    let (place, can_count) = (log.unanswered.next_place(), is_valid(&edit));
+    let (first, mut knew) = (session.client.first_copies().get(&edit), 0);
+    if let Some(first) = first.filter(|it| super::spelled_out(&it.edit) == super::spelled_out(&edit)) {
+        let writer = call::writer(&edit).to_owned();
+        edit = Call::clone(&first.edit);
+        if call::writer(&edit).is_empty() {
+            call::set_writer(&mut edit, writer);
+        }
+        log.under_way.values().for_each(|it| it.name_if_among(call::after(&edit)));
+        log.note_if_foreign(&edit, "");
+    } else {
+        let is_limited = bind_now(session, &log, &mut edit, terms.is_given, place)?;
+        knew = if is_limited { 0 } else { log.answers() };
+        call::limit_to_seen(&mut edit);
+    }
+    let cluster = session.client.cluster().id;
+    let text = carried::pack(&edit, &unstored(session, &log, &edit)?, &cluster);
+    // Nothing may fail once the edit is the session's.
+    if is_valid(&edit) {
+        adopt(session, &mut log, Entry { edit: edit.into(), knew }, cluster, place);
+    } else if can_count {
+        let why = "the session holds too many tokens for one request; read the list first";
+        return Err(Error::new(ErrorCode::TooLarge, why));
+    }
+    Ok(text)
+}
+
+/// For a sealed edit in the token that the session is opened with.
+pub(crate) fn resume(session: &Session, mut sealed: Sealed) {
+    unpack(session, &mut sealed);
+    let mut log = session.past.log();
+    log.note_if_foreign(&sealed.edit, &session.token());
+    let place = log.unanswered.next_place();
+    adopt(session, &mut log, Entry { edit: sealed.edit.into(), knew: 0 }, sealed.cluster, place);
+}
+
+/// Makes a sealed edit one of the session's own, which later edits of its item come after.
+pub(super) fn adopt(session: &Session, log: &mut Log, entry: Entry, cluster: String, place: u64) {
+    session.client.first_copies().remember(entry.edit.clone(), if_known(cluster));
+    log.note_unanswered(Unanswered { entry, place, doubt: None, is_refused: false });
+}
+
+/// Keeps the calls that a prepared edit carries, in case a node lacks them.
+pub(crate) fn unpack(session: &Session, prepared: &mut Sealed) {
+    let mut log = session.past.log();
+    for edit in carried::unpack(prepared) {
+        if edit.list() == &*session.list && !log.knows(edit.id().unwrap_or_default()) {
+            if !log.knows(prepared.edit.id().unwrap_or_default()) {
+                log.note_if_foreign(&edit, "");
+            }
+            let (entry, place) = (Entry { edit: edit.into(), knew: 0 }, log.unanswered.next_place());
+            log.note_unanswered(Unanswered { entry, place, doubt: None, is_refused: true });
+        }
+    }
+}
+
+/// The copy that a call has sent, or else the one that it would send now. `None` unless a prepared edit names it.
+pub(super) fn sealed_now(session: &Session, log: &Log, call: &UnderWay) -> Result<Option<Call>, Error> {
+    let Some(mut edit) = call.if_named() else { return Ok(None) };
+    if call.is_bound() {
+        return Ok(Some(edit));
+    }
+    if let Some(first) = session.client.first_copies().get(&edit) {
+        return Ok(Some(Call::clone(&first.edit)));
+    }
+    if !bind_now(session, log, &mut edit, call.is_given, call.place)? && session.past.has_seen() {
+        call::limit_to_seen(&mut edit);
+    }
+    Ok(Some(edit))
+}
+
+/// Binds an edit that cannot wait for the calls before it. Says whether it may be a replay.
+fn bind_now(
+    session: &Session,
+    log: &Log,
+    edit: &mut Call,
+    is_given: bool,
+    place: u64,
+) -> Result<bool, Error> {
+    see_repeats(session, edit, is_given);
+    let (latest, can_count) = (session.token(), is_valid(edit));
+    let limited = is_given.then(|| token_of_replay(session, log, edit, &latest)).flatten();
+    let earlier = log.under_way.range(..place).filter(|(_, it)| can_count && log.is_of_caller(it));
+    let under_way = earlier.filter_map(|(_, it)| it.name_for(edit)).collect();
+    let is_limited = limited.is_some();
+    bind(log, edit, limited.unwrap_or(latest), place, under_way).map(|()| is_limited)
+}
+
+/// The plain calls that a prepared edit waits for.
+fn unstored(session: &Session, log: &Log, edit: &Call) -> Result<Vec<Call>, Error> {
+    let (mut named, mut plain) =
+        (HashSet::<String>::from_iter(call::after(edit).iter().cloned()), Vec::new());
+    for call in log.under_way.values().rev().filter(|it| !it.is_sealed) {
+        if call.if_named().is_some_and(|it| named.contains(it.id().unwrap_or_default()))
+            && let Some(earlier) = sealed_now(session, log, call)?
+        {
+            named.extend(call::after(&earlier).iter().cloned());
+            plain.push(earlier);
+        }
+    }
+    let mut after_all = edit.clone();
+    call::set_after(&mut after_all, named.into_iter().collect());
+    let failed = log.needed_by(&after_all).into_iter().filter(|id| log.unanswered.unstored.contains(id));
+    Ok(failed.filter_map(|id| Some(log.copy_of(&id)?.0)).chain(plain.into_iter().rev()).collect())
+}

@@ -1,0 +1,31 @@
+# A remove skipped its session's set that was in doubt
+
+Status: fixed. It was found by a model testing the libraries.
+
+## How it showed
+
+West took a `set` behind a cut, and its answer was lost. The session's `remove` at east was acknowledged, and after the heal the set stood.
+
+## Cause
+
+East refused the set with `stale_token`, and the library struck it from `after` as if no copy could count.
+
+## Fix
+
+It is struck at once only if no later edit takes from it. If a later one replaces it, it is sent with `only_seen`, which binds it as any copy elsewhere is bound.
+Otherwise the library makes an ordered read, and strikes it only if all regions were heard and the node still refuses it.
+
+| Weighed | Set aside because |
+|---|---|
+| Always wait | If the set was lost and its caller gives it up, the item's later edits fail for good |
+| Always send it with `only_seen` | It is acknowledged and takes nothing, as in `callers-03` |
+| Let the node name it without waiting | A repeat with a fresh token and a later `set` would take each other |
+
+## Test
+
+`devices-03` and `replays-03`.
+
+## Cost
+
+An edit that takes only a part of such a one gets `behind` while a region is unheard, until its caller settles the earlier call.
+The ordered read cannot know of a copy that is still on its way. If the later edit fails after the set was sent with `only_seen`, the set counts beside what it had not seen.
