@@ -10,6 +10,6 @@ Status: fixed from format 5 on. Found by [a model that tried to refute the limit
 Such a copy disputes the counter: reads, takes and resets get `behind`. An addition of 0 at a replica that has the dispute ends it, and lets the copy count.
 A reset could not end it, since its outcome tells the value.
 
-**Test.** `a_counters_add_counts_once`, and `a_counter_that_cannot_recognise_a_late_copy`.
+**Test.** `tests/cases/edits-37`, `a_counters_add_counts_once`, and `a_counter_that_cannot_recognise_a_late_copy`.
 
 **Cost.** 11 bytes for each id of the last 30 days, where it took 4.

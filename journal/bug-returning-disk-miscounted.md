@@ -33,6 +33,18 @@ To keep 32 bits of each id would let a merge spend the copy, with no dispute. Th
 [Counters](bug-counter-counted-a-late-copy.md) came later. Edits that were made in format 4 are not noted.
 [An old disk's edits after `accept-loss`](../crates/sim/tests/bugs/holes.rs) (`limit_a_removed_item_comes_back`) are disputed too if they had ids. One that had none is a first copy, and nothing in the list says that it was seen.
 
+## What stays
+
+These were weighed, and none was built.
+
+| Problem | Way | Why not |
+|---|---|---|
+| One disputed item closes every read of its list | Leave the item out, or name it in a new field | A program that does not know the field takes the list for whole. It is wrong in the history where the late add is the only copy, or else in the one where it is a repeat |
+| The same | Let a read ask for the list without it | Sound, but it helps only programs that are changed for it |
+| An add with no id returns after `accept-loss` | Dispute a first copy whose id is from before the last retirement | A node's slow clock would then dispute items with no fault of a disk |
+| The same | Keep the last few forgotten origins in the list, and dispute beyond them | Beyond them, a new origin looks like a forgotten one |
+| The same | Have the replica that accepts the loss make an edit which disputes those rows | Sound, since only it knows that the record is lost. This is the one to try |
+
 ## Test
 
 `an_edit_that_meets_a_sum_or_a_forgotten_id` and `a_returning_disk_disputes_an_item` in `crates/lattice/tests/lattice`.

@@ -325,7 +325,8 @@ pub struct Cut {
     pub turn: u64,
     /// Dots that some edit still waits for, though they have come and been retired.
     pub retired: Seen,
-    /// An item with over twice so many standing edits has all but so many summed. None while a replica is left out.
+    /// An item with over twice so many standing edits has all but so many summed, and some of each origin's last.
+    /// None while a replica is left out.
     pub unsummed: Option<u32>,
     /// In days since 1970, the least and the most that the date can be. They age the numbers of writers.
     pub days: (u32, u32),
