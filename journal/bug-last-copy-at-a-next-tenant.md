@@ -24,7 +24,8 @@ Found with a story, while looking for siblings. It is now waited for. The price 
 
 ## What is open
 
-By the code, a replica whose map does not yet name a successor does not ask it either. No story shows that.
+A replica whose map does not yet name a successor does not ask it either. If no peer has heard that successor's progress, it says `session_lost`: `known_issue_a_session_is_not_lost_at_a_replica_that_knows_of_no_successor`.
+A seat's answer would have to name its successor. That was not built.
 
 ## Test
 

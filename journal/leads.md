@@ -30,7 +30,7 @@ The first four lists are from before [the present lattice and claims](README.md#
 ## Disks and operating
 
 - [The report of a lost slot](bug-last-write-damaged.md) is off at the first start on an older build's folder, and after an upgrade on a full disk.
-- No test of the log would notice if a start failed to take back `has_whole_tail`, set it on a full disk, or never reported `EndUnknown`. Each was broken on purpose, and the real code was right in 50,000 cases for the first.
+- No test of the log would notice if a start failed to take back `has_whole_tail`, or set it on a full disk. Each was broken on purpose, and the real code was right in 50,000 cases for the first.
 - A change of members that finds a majority only at its second look was checked against the older map.
 - **Seen once:** with lost lists that nobody had accepted, replacing every node did not end in 100 s.
 - **Seen once:** three regions took no claims, even after `vouch`, after overlapping changes of address and an emptied disk.

@@ -16,3 +16,27 @@ It needs a mark on each batch from the host to the log's writer, and a slot that
 **`operators-28`.** The leaving node waits because an absent seat may have made shadows of the same edits. A shadow is worded by what its maker had merged, so two could differ under one dot, and replicas would then differ for good. To hand the waiting edits to the seats would be safe, but needs a message that they store before they answer.
 
 **A hole in one list, and a list that is pieced together.** Both still need [old entries applied list by list](bug-hole-stops-a-bare-majority.md).
+
+## A second look
+
+| Bug | What was found |
+|---|---|
+| Both false reports of lost edits | A place in `log/tail` would hide a true loss where the whole log is gone. That hole may take no edit, and yet the only sign that the store was put back: `a_hole_at_the_end_of_a_log_may_hide_that_an_old_store_has_lost_an_edit`. It would be safe where records before the hole show the store to be current. That was not built |
+| `operators-28` | Seats that took over the waiting edits would be unsettled until the absent region answered, so the move would not end either. And only the node that acknowledged an edit counts as unheard for it, so `sync: all` could miss them just after the heal |
+| `sync: all` and a former tenant | While that member is silent, its other shards already make a backup fall short. The miss needs a refusal of every shard that it ever had, whenever it is down. That was not built |
+| Bad sectors at a start | The shard would have to stay closed while the others serve, and the shared log could let go of nothing from then on. That was not built |
+| An erased list's name | It is the key of every row, message and listing. Nothing was tried |
+
+## Leads that were tried
+
+| Lead | Result |
+|---|---|
+| A repeat answers `lost` though that claim survived a loss | Not in a story that repeats a claim behind a lost turn at two nodes |
+| Repeated losses with every store rotted never end | A story with two such losses ended, and so did every seed with `total-loss` that was run |
+| A leaving node counts damaged peers | [True, and fixed](bug-leaving-node-counted-damaged-peers.md) |
+| A replica whose map lacks a successor does not ask it | [True, and open](bug-last-copy-at-a-next-tenant.md) |
+| No test covers `EndUnknown` | `a_start_stops_if_neither_the_last_frame_nor_the_tail_can_be_read` now does |
+| A lost session got `behind`, and then `session_lost` | By reading, it gets `behind` while any peer has edits in a job or waiting on that origin (`spread/lost.rs`). That is safe. The audit's instance was not reproduced |
+
+These were not tried: logs that are gathered after a new leader has begun them, the small files on a full disk, a copy of `accepted.state`, two seeds of older builds, and rows that every replica fails to read within a second.
+By reading, a gap in the log is also dropped on a peer's word, before the edit is here. If that peer then loses it, no loss is reported.

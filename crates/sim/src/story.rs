@@ -17,6 +17,7 @@
 //! | `NAME@NODE claim ITEM under NAME` | a claim under the id of that session's last claim |
 //! | `given-up NAME…` | an accepted loss may have taken the outcome of each one's last claim, and of no other. `+ITEM` gives up the edits so far of the items that begin so |
 //! | `turns-are-reused` | the shard is about to go on without most of its disks, and so counts its terms and turns anew |
+//! | `misses-maps NODE\|nobody` | no gossip of the map reaches that node |
 //! | `feed NODE ends\|fails\|ends-or-fails` | a new reader's first page there has every receipt that was answered; it gets none, or not the last |
 //! | `stamps rise` | each outcome that the story was told has a higher stamp than the one before |
 //! | a request without `->` | is sent, and the story goes on without its answer |
@@ -418,6 +419,10 @@ impl Teller {
             }
             ["turns-are-reused"] => {
                 self.world.forget_terms_and_turns();
+                return Ok(());
+            }
+            ["misses-maps", name] => {
+                self.world.misses_maps = if *name == "nobody" { None } else { Some(self.node(name)?) };
                 return Ok(());
             }
             ["rest"] => return self.world.demand_rest(),

@@ -876,3 +876,11 @@ fn damage_to_a_synced_frame_is_mended_or_reported_though_the_power_goes_at_once(
         }
     }
 }
+
+#[test]
+fn a_start_stops_if_neither_the_last_frame_nor_the_tail_can_be_read() {
+    let (mut disk, (name, at)) = just_synced(5);
+    disk.spoil_sectors(&name, at.saturating_sub(PAGE)..at + 8 * PAGE);
+    pages_of_tail(&mut disk).iter().for_each(|page| make_unreadable(&mut disk, page));
+    assert!(matches!(try_recover(disk, options(1, true)), Err(LogError::EndUnknown)));
+}

@@ -1645,6 +1645,34 @@ fn accept_loss_ends_the_wait_for_a_claim_that_was_never_decided() {
     holes_meet_a_claim_that_was_never_decided("erase * north", then);
 }
 
+/// The twin of the next. Its hole has taken no edit either, but the only sign that the store was put back.
+#[test]
+fn a_hole_at_the_end_of_a_log_may_hide_that_an_old_store_has_lost_an_edit() {
+    tell(
+        "
+        with log holes
+        ann@east add milk 1 -> ok
+        wait 2000
+        checkpoint west
+        copy west
+        cut west
+        bob@west add tea 1 -> ok
+        checkpoint west
+        wait 2000
+        crash west
+        oldstore west
+        erase * west
+        lose-spare west
+        heal
+        settle
+        rest
+        cat@east read -> milk 1
+        backup falls short
+        given-up +tea
+    ",
+    );
+}
+
 /// West's log ends in a hole that has taken no edit of its own. Only the spare copy of the last note could have shown that.
 #[test]
 fn limit_a_hole_at_the_end_of_a_log_counts_as_a_loss_until_it_is_accepted() {
