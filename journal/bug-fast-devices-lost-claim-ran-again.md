@@ -8,9 +8,9 @@ Left open by [an earlier fix](bug-lost-claim-ran-again.md), which bars only the 
 
 **What is left.** Take an id of time T that arrives at T, after the word. In one history a right clock has just made it. In the other a fast clock made it earlier, and it ran in the lost turn. No disk differs.
 
-| Tried on paper | |
+| Tried | |
 |---|---|
-| Refuse all ids of those 90 minutes | Safe in both. But the list would take no claim for so long, and `accept-loss` exists to end that |
+| Refuse all ids of those 90 minutes | Safe in both, and it was built. The repeat was refused, but the list took no claim for so long, which `accept-loss` exists to end. 23 of the 33 other stories of `logged_turns` failed |
 | Note the times of ids from ahead elsewhere | The same damage can take the note. And a busy shard always has some id far ahead |
 | Go by the token | A repeat may carry a newer one |
 
