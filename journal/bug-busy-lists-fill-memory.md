@@ -113,3 +113,18 @@ The backlog was gone by 128 s. The failure is not traced: the collection or the 
 
 The next full run with `MIX=changes`, on about `feea24e0`, **passed**: 1,472,612 edits, no failed request, and at most 630 MiB. Neighbours waited 0.7 s at most, and the backlog was gone
 112 s after the heal. It had the same four cores and the `quick` profile, but beside it ran only a build, which ended before the heal. That points to the lack of CPU, and does not prove it.
+
+## Two more attempts at the heal
+
+Three nodes had 256 MiB each. Both sides of a cut changed four items in each of 16 lists until they refused, after 1.2 million edits a side. No node passed 200 MiB until the heal, through which a few edits went on. One run each:
+
+| | Most memory, MiB | Ten seconds later |
+|---|---|---|
+| As it is | 408 | 360 |
+| A checkpoint's copies of long lists count among what waits for the store | 408 | 327 |
+| Also, lists in use are evicted beyond the ceiling, and copies take turns from 1 MiB | 400 | 239 |
+
+Neither was kept, since the peak is what kills a process, and an evicted list refuses reads too. The peak comes in the first two seconds, while the books show only 80 to 165 MiB of lists.
+By reading, the rest is the lists as they were before the merge: a worker has allocated them, a job frees them, and the next job's thread cannot use that memory.
+
+Giving each side only its seats' share of the ceiling would bound the sum. But a region that is cut off would then refuse edits five times sooner, so that was not built.

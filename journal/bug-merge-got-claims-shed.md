@@ -24,7 +24,7 @@ A node that was then overloaded shed calls at random, though claims are a sixtie
 | Before | 5,449 | 11 | 4.6 s |
 | After | 0 | 0 | 5.4 s |
 
-With the fix, at scale 0.04 and after a cut of 40 s, 2,541 reads and edits were shed and no claim. The generator was a limit there. The two changes were not measured apart, and no cut of ten minutes was run.
+With the fix, at scale 0.04 and after a cut of 40 s, 2,541 reads and edits were shed and no claim. The generator was a limit there. The two changes were not measured apart, and a cut of ten minutes [showed another cause](bug-heal-settled-every-pile-at-once.md).
 
 ## Cost
 

@@ -129,3 +129,22 @@ fn only_a_large_cluster_behind_a_proxy_races_more_slowly() {
         [200, 200, 3000]
     );
 }
+
+/// See `journal/hundreds-of-nodes.md`.
+#[tokio::test]
+#[should_panic(expected = "makes it busier")]
+async fn known_issue_a_proxy_that_is_too_busy_to_answer_is_dialled_again_and_again() {
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let door = proxy.local_addr().unwrap();
+    let (dialler, mut taken) = (Dialler::new("west-1", Some(&door.to_string())), Vec::new());
+    let take_ten = async {
+        while taken.len() < 10 {
+            taken.extend(proxy.accept().await.ok());
+        }
+    };
+    tokio::select! {
+        _ = dialler.race("127.0.0.1:1", vec![door]) => {}
+        _ = timeout(Duration::from_secs(60), take_ten) => {}
+    }
+    assert!(taken.len() < 10, "each further dial makes it busier");
+}
