@@ -39,3 +39,7 @@ Real limits make far fewer entries. A fix would abridge the vector in entries, w
 
 A replaced node and its replacement swapped machines, and the replacement lost its folder. It asked for its name from an address which that name had left, and was told that an operator must allow that.
 The simulator's operator heeded a refusal only at a machine's first try, which had met an older map. It now does as the refusal says. This one has no story.
+
+## 4200669 `--with holes,log-holes,wrong-devices,total-loss` on `395e1846`: open
+
+A loss was accepted 11 s before the simulator's deadline. The shard ordered again, but one replica with ten holes was still paging through its peers' names, a few at a time under the tiny limits. It was making progress. This one has no story.

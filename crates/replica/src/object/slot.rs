@@ -73,7 +73,8 @@ impl Head {
     pub fn advance(&mut self, id: RequestId, time: u64) {
         self.position += 1;
         self.stamp = time.max(self.stamp.saturating_add(1));
-        self.used_ids.note(id, self.stamp);
+        // The stamp may have stayed ahead since clocks were, and ids from ahead would then pass for old.
+        self.used_ids.note(id, time);
     }
 
     /// Otherwise the id is new, whatever has been forgotten.

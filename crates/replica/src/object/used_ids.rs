@@ -61,10 +61,10 @@ impl UsedIds {
     }
 
     /// Where there is no room, it fills the gap that is narrowest for its distance from this id. The gaps that it keeps
-    /// are those in which the next ids are likely to fall, also if the clocks leap back. Those beyond the step's `stamp` need no room.
-    pub fn note(&mut self, id: RequestId, stamp: u64) {
+    /// are those in which the next ids are likely to fall, also if the clocks leap back. Those beyond the step's `time` need no room.
+    pub fn note(&mut self, id: RequestId, time: u64) {
         let at = place(id);
-        let is_past = |gap: &Range<u64>| gap.end >> 16 <= stamp / 1000 + ORDINARY_LEAD_MILLIS;
+        let is_past = |gap: &Range<u64>| gap.end >> 16 <= time / 1000 + ORDINARY_LEAD_MILLIS;
         self.0.add(at..at + 1);
         let worth = |gap: &Range<u64>| {
             let distance = at.abs_diff(gap.start).max(at.abs_diff(gap.end));
@@ -142,4 +142,12 @@ mod tests {
         assert_eq!(used.0.intervals().count(), MAX_INTERVALS);
         assert!((1..=50).all(|minute| used.may_include(id(minute * 60_000))));
     }
+}
+
+#[test]
+fn ids_from_ahead_stay_apart_on_an_object_whose_stamps_are_further_ahead() {
+    let id = |millis: u128| RequestId((millis << 80).to_be_bytes());
+    let mut head = super::slot::Head { stamp: 9_000_000_000, ..Default::default() };
+    (1..10).for_each(|nth| head.advance(id(nth * 10_000), 1_000_000));
+    assert!((1..10).all(|nth| !head.may_have_run(id(nth * 10_000 + 5000))));
 }

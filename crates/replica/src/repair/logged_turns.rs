@@ -278,7 +278,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let stamp = outcome.map_or(operation.time, |it| it.stamp);
         slot.head.stamp = stamp.max(slot.head.stamp.saturating_add(1));
-        slot.head.used_ids.note(operation.id, slot.head.stamp);
+        slot.head.used_ids.note(operation.id, operation.time);
         self.cx.expiry.note_outcome(millis);
         // An object has an outcome for each position, so none can be kept beyond one that is lost.
         match outcome.filter(|it| it.position == slot.head.position + 1) {
