@@ -13,3 +13,6 @@ A model attacking the fix found that each queued edit then stranded the sessions
 **Test.** `devices-18` and `refix-04`.
 
 **Cost.** `forget` frees the session's calls, but not the view, which waits for a node that has its list. Tokens of format 4 have no parts, so there each queued edit needs another `forget`.
+
+**Open.** Only a list clears answered entries, so such an outbox fills up after 1,000 edits (`refix-10`). Before this fix, `forget` freed it. The fix stays, since erased items in a view are worse than a refusal.
+Folding answered entries into the stored list would end that. Later removals would then need one token that has seen them all.

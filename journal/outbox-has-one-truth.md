@@ -26,7 +26,7 @@ None was timed. They were settled by the histories that each option gets wrong.
 
 `libraries-31` drives two stores of two outboxes, a device that prepares and a worker that sends, through kills, cuts, lost answers, a balancer and expired logins. Each add has its own power of four, so every view tells which adds it holds.
 On `0a842926` it failed for 12 seeds of 12: five with a view that lost an add, three with a `flush` that missed one, and four with a removal that left one.
-It has since gained sets, decreases, claims, checkouts, a handler that passes its token on and replays its calls, and tabs that edit through their sessions. It no longer excuses the view of an item under a queued removal.
+It has since gained sets, decreases, claims, checkouts, a handler that passes its token on and replays its calls, and tabs that edit through their sessions. It no longer excuses the view of an item under a queued removal. With the Python library and the nodes of `0a842926` it fails for 7 seeds of 8.
 `libraries-32` opens stores and prepared texts which that build's libraries wrote.
 
 ## What it left open

@@ -88,7 +88,7 @@ class Household:
         while not choices or (len(choices) == 1 and choices[0][1] != "add" and self.random.random() < 0.5):
             self.adds += 1
             item = f"item-{self.adds // 4 + self.random.randrange(2):02}"
-            if (mark := self.ledger.new_mark(item, "add")) and (item, "set") not in [it[:2] for it in choices]:
+            if (mark := self.ledger.new_mark(item, "add")) and all(it[0] != item or it[1] == "remove" for it in choices):
                 choices.append((item, "add", mark))
         return choices
 
@@ -235,9 +235,16 @@ class Household:
         if self.stored_calls:
             parts, id, token = self.random.choice(self.stored_calls[-3:])
             self.worker.open_anew(token, session=2)
-            if self.random.random() < 0.5:
-                self.note("read", list(self.worker.call("read", session=2))[:1])
-            self.note(parts, list(self.worker.call("batch", parts, session=2, id=id, only_seen=True))[:1])
+            first = self.random.choice(["", "read", "claim"])
+            if first == "read":
+                self.worker.call("read", session=2)
+            if first == "claim":
+                self.worker.call("claim", parts[0]["item"], "ann", session=2, brief=True, for_s=1)
+            if self.random.random() < 0.3:
+                end = self.worker.call("send", self.worker.must("prepare", parts, session=2, id=id), session=2)
+            else:
+                end = self.worker.call("batch", parts, session=2, id=id, only_seen=True)
+            self.note(first, parts, list(end)[:1])
 
     def check_out(self):
         answer = self.settle(self.handler.app, "checkout", "ann", self.round, brief=True)
