@@ -59,3 +59,8 @@ Four cases were then repeated with a random delay in every sync, on four busy co
 ## `clients-07` on a starved machine
 
 It ended in a `KeyError`. Six copies on one core repeated that five times. Each time the case's own ordered read, which learns the true holder, had got `unknown`, as starved nodes are known to answer. It now asks until it is answered, and checks the same.
+
+## `libraries-31` with eight copies on two busy cores
+
+Four runs of eight ended with a checkout that was not answered in 90 s. Links had stalled for up to 32 s, each try had one second, and the faults went on. No promise covers that.
+A call that has had no answer for 4 s now gets a lull in the faults, and must be answered in that.

@@ -56,6 +56,8 @@ class Household:
         self.ledger, self.steps = Ledger(self.check), []
         self.prepared, self.unsent, self.sent, self.stored_calls = {}, [], [], []
         self.adds = self.round = 0
+        # No call need be answered while faults go on.
+        self.needs_a_lull = False
         self.stores = [Store(tempfile.mkdtemp(dir=folder)) for _ in range(2)]
         for store in self.stores:
             store.tabs = [self.open_tab(store) for _ in range(2)]
@@ -110,7 +112,10 @@ class Household:
                 options["id"] = last["unknown"]
             return "answer" in last
 
-        self.check(within(90, is_answered), f"a {op} is never answered: {last}")
+        if not within(4, is_answered):
+            self.needs_a_lull = True
+            self.check(within(90, is_answered), f"a {op} is never answered, even without faults: {last}")
+            self.needs_a_lull = False
         return last["answer"]
 
     def open_tab(self, store, needs=()):
