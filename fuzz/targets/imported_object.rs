@@ -12,6 +12,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let flag = |bit: u8| flags >> bit & 1 == 1;
     let relation = Relation {
         history: 1,
+        own_history: 2,
         is_same_history: flag(0),
         descent: [Descent::Same, Descent::Parent, Descent::Child, Descent::Sibling][usize::from(flags >> 6)],
         is_own_have_exact: flag(1),

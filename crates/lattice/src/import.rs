@@ -48,6 +48,8 @@ pub struct Erases {
     /// Where the live object is now, and where it was at most when the two parted.
     pub position: u64,
     pub parted_at: u64,
+    /// Names the live history. What an erase found in another says nothing of this one.
+    pub own_history: u64,
 }
 
 /// Every migration gives its items the same few dots. This says what those have in common, if both copies have some.

@@ -83,6 +83,7 @@ impl Copy {
                 own: self.erased,
                 position: self.steps.len() as u64,
                 parted_at: backup.steps.len() as u64,
+                own_history: 1,
             },
             may_bequeath: true,
             ..Kinship::default()

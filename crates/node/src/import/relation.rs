@@ -32,6 +32,7 @@ pub fn relation(map: &ClusterMap, shard: ShardId, folder: &FolderHistory, their_
     let is_restored_exactly = map.charter.backup.is_none_or(|it| is_parent && it.format >= FORMAT_5);
     Relation {
         history: xxh3_64_with_seed(folder.cluster_id.as_bytes(), their_loss),
+        own_history: xxh3_64_with_seed(own.cluster_id.as_bytes(), own_loss),
         is_same_history: is_same_cluster && own_loss == their_loss && !folder.is_given_up,
         descent,
         is_own_have_exact: own_loss == 0 && (has_same_start || is_restored_exactly),

@@ -66,6 +66,8 @@ pub enum Descent {
 pub struct Relation {
     /// The same for all shards whose turns are one sequence.
     pub history: u64,
+    /// The same for the live shard.
+    pub own_history: u64,
     /// The live shard has that history.
     pub is_same_history: bool,
     pub descent: Descent,
@@ -93,13 +95,18 @@ impl Relation {
         let is_earlier = own.position < theirs.position && self.has_folder_taken_steps_of(own, foreign);
         let is_level = (own.position, own.stamp) == (theirs.position, theirs.stamp);
         // After a restore, a repeat runs under the same id on another state. A restore by format 4 noted no position.
-        let is_shared = theirs.position <= own.restored_position() || stamp == Some(theirs.stamp);
+        let is_shared =
+            stamp.map_or(theirs.position <= self.shared_by_restore(own, theirs), |it| it == theirs.stamp);
         let is_later = theirs.position < own.position
             && own.used_ids.surely_includes(&theirs.used_ids)
             && (self.descent == Descent::Same || is_shared);
         let has_their_steps = has_their_turns || theirs.position == 0 || is_level || is_later;
-        let is_parting_noted = matches!(self.descent, Descent::Same | Descent::Parent)
-            && (self.is_own_have_exact || own.lineage_position > 0);
+        let is_parting_noted = match self.descent {
+            Descent::Parent => {
+                own.restored_position() > 0 || self.is_own_have_exact && lineage_of(own.turn) == 0
+            }
+            descent => descent == Descent::Same,
+        };
         let parted_at = if is_parting_noted { self.parted_at(own, theirs) } else { own.position };
         let is_erase_shared = theirs.erased <= own.erased.min(parted_at);
         let they_have_own_steps = own.position == 0 || is_level || is_earlier;
@@ -118,6 +125,7 @@ impl Relation {
                 own: own.erased,
                 position: own.position,
                 parted_at,
+                own_history: self.own_history,
             },
             migration: self.migration,
             may_bequeath: format >= FORMAT_5,
@@ -141,12 +149,17 @@ impl Relation {
             (Some((_, stamp)), _) => *stamp == own.stamp,
             // It has one majority at a time.
             (None, Descent::Same) => true,
-            (None, Descent::Parent) => own.position <= own.restored_position(),
-            (None, Descent::Child) => own.position <= theirs.restored_position(),
-            (None, Descent::Sibling) => {
-                own.position <= own.restored_position().min(theirs.restored_position())
-            }
-            (None, Descent::Unknown) => false,
+            (None, _) => own.position <= self.shared_by_restore(own, theirs),
+        }
+    }
+
+    /// So many steps came to both from one history. Only the last restore is noted, so that tells nothing of an earlier cluster.
+    fn shared_by_restore(self, own: &Head, theirs: &Head) -> u64 {
+        match self.descent {
+            Descent::Parent => own.restored_position(),
+            Descent::Child => theirs.restored_position(),
+            Descent::Sibling => own.restored_position().min(theirs.restored_position()),
+            Descent::Same | Descent::Unknown => 0,
         }
     }
 }
@@ -183,6 +196,7 @@ mod tests {
         };
         let relation = Relation {
             history: 1,
+            own_history: 2,
             is_same_history: false,
             descent,
             is_own_have_exact: false,

@@ -48,6 +48,7 @@ impl World {
         }
         let relation = Relation {
             history: 0,
+            own_history: 1,
             is_same_history: false,
             descent: trellis_replica::Descent::Parent,
             is_own_have_exact: backup_format >= FORMAT_5,

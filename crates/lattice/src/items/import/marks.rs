@@ -59,11 +59,20 @@ impl Pair<'_> {
 
     /// The mark of that name, after an import that `takes` from the live object or does not.
     fn erase_due(&self, takes: bool) -> Dot {
-        let Erases { theirs, own, position, parted_at } = self.kinship.erases;
-        let has_old_text = || own <= parted_at && (own < position || !self.has_nothing_in_common());
+        let Erases { theirs, own, position, parted_at, .. } = self.kinship.erases;
+        let has_old_text = || own <= parted_at && (own < position || self.has_edits_of_theirs());
         let is_due = theirs > self.own.certain.get(self.marks.erased) && (takes || has_old_text());
         let origin = self.marks.erase_due;
         Dot { origin, number: if is_due { position + 1 } else { self.own.certain.get(origin) } }
+    }
+
+    /// By their dots, or as repeats of those that the other copy has dropped.
+    fn has_edits_of_theirs(&self) -> bool {
+        let (own, mut has_any) = (self.own.items, !self.own.possible.meet(&self.theirs.possible).is_empty());
+        own.piles.visit(own.context(), None, |_, pile| {
+            has_any |= pile.rows().any(|row| self.theirs.has_dropped_edit_of(&row));
+        });
+        has_any
     }
 
     /// Whether a later turn of the other history has been imported.

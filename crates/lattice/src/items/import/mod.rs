@@ -122,7 +122,10 @@ impl<'a> Pair<'a> {
         let seen = if may_hide_news { &theirs.certain } else { &theirs.named };
         let news = seen.iter().filter(|name| !own.is_certain_of(*name)).collect();
         let marker = Dot { origin: made(2), number: kinship.turn.saturating_add(1) };
-        let marks = Marks { doubted: made(4), left_out: made(5), erased: made(6), erase_due: made(7) };
+        let made_here =
+            |role| Origin::made(kinship.history ^ kinship.erases.own_history.rotate_left(1), role);
+        let marks =
+            Marks { doubted: made(4), left_out: made(5), erased: made_here(6), erase_due: made_here(7) };
         // No other object has those origins, so the shard cannot claim too much of them.
         for origin in marks.all().into_iter().chain([marker.origin]) {
             own.certain.add(Dot { origin, number: kinship.own.claimed.get(origin) });
