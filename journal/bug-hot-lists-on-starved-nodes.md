@@ -41,3 +41,8 @@ Five nodes shared one core, and ten lists asked for 250 claims a second each for
 ## Cost
 
 On such nodes, a list with over 16 claims under way at one node can get `overloaded`.
+
+## On nodes with a core each
+
+`hot-list-busy.toml` ran twice at scale 0.02 with half the reads, and the generator was seconds late in both. No call ended as `overloaded`, though in one run nine of the neighbours' attempts got that.
+About 25 reads ended as `behind`, one claim as `session_unreachable`, and three or four edits as `unknown`. There was no run with the same faults and no hot list.

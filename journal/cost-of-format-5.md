@@ -41,4 +41,5 @@ Next, time the parts of each turn at scale 0.2 itself, on a real disk. Then buil
 
 A later pair of runs had one worker a node, a full cache and 341 shards, at scale 0.05 with 500,000 reads in place of 900,000. Both builds had the same tail, with a p99 of 25 to 200 ms from second to second, since the six cores were nearly full.
 West's worker took 12% more samples than that of `0a842926`, which was a release build where the other was `quick`. The excess lay in the lattice, the tokens and the replica alike, and in no one function.
-That worker was 45% busy at about half the load of one at scale 0.2. So the likeliest cause is that the three workers there have no slack left, and not a stall. `--node-setting threads=4` would tell. It was not run.
+That worker was 45% busy at about half the load of one at scale 0.2. That suggested that the three workers there have no slack left.
+But in one run of `0a842926` at scale 0.2, the busiest was only 50 to 64% busy. **The tail is still untraced.** `--node-setting threads=4` would test the guess, and was not run.
