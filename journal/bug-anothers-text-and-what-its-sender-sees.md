@@ -20,8 +20,8 @@ Seeing the item as the preparer did was weighed. It would take adds that the cal
 
 ## Test
 
-`afterfix-97`, `afterfix-95` and `replays-02`.
+`afterfix-97`, `afterfix-95` and `replays-02`. At first Python could make no room among over 1,000 such texts, which `refix-63` shows.
 
 ## Cost
 
-That one kind of edit gets `stale_token` until its session reads.
+That one kind of edit gets `stale_token` until its session reads. A session keeps each text with both a decrease and an addition until then.

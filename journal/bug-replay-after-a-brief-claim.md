@@ -16,9 +16,12 @@ The edit carries both sights: the stored one, and the session's latest behind `m
 Since that is exact, it can apply after any answer that widens the sight, and to texts. A plain decrease that went again with the node's token is such an answer too.
 `prepare` under an id whose first copy is known now gives that copy.
 
+An attack on this found two jams. A text that got `stale_token` kept its item's later texts `behind`, so those now carry it.
+A first copy that another session had made lacked the calls that it names. The new text now takes those from the client's first copies.
+
 ## Test
 
-`devices-20`, `afterfix-56` and `replays-01`.
+`devices-20`, `afterfix-56`, `replays-01`, `refix-61` and `refix-62`.
 
 ## Cost
 

@@ -14,6 +14,8 @@ import { isValid } from "./validity.js";
 /** A sealed edit may get past these as it is, with another credential or once the list has room. */
 const mayBeTakenLater = (code: Code): boolean => code === "forbidden" || code === "too_large";
 
+const mayGetStale = (edit: Sealed): boolean => takes(edit) !== "nothing" && !(edit.only_seen && edit.token === withoutMaybe(edit.token));
+
 function mustFollow(edit: Sealed, earlier: Sealed): boolean {
   const areIncreases = takes(edit) === "nothing" && takes(earlier) === "nothing";
   return isAbout(earlier, itemsOf(edit)) && !areIncreases && edit.id !== earlier.id;
@@ -37,6 +39,7 @@ export class Editor {
     if (first && isSameChange(first, unbound)) {
       [bound, calls] = [{ ...first, writer: first.writer ?? unbound.writer }, calls.filter(({ id }) => first.after?.includes(id))];
       log.noteIfForeign(first);
+      this.#takeOverEarlier(first);
     } else {
       this.#seeRepeats(unbound, isGiven);
       const limited = isGiven && this.#tokenOfReplay(unbound, this.past.token);
@@ -47,6 +50,8 @@ export class Editor {
     // Nothing may fail once the edit is the session's.
     if (isValid(edit)) {
       this.#adopt(edit, knew, place);
+      // The sender of a later text must have one that can get `stale_token`, or it would wait for that for ever.
+      if (mayGetStale(edit) && log.unanswered.get(edit.id)) log.unanswered.unstored.add(edit.id);
       for (const call of awaited) call.isNamed = true;
     } else if (isValid(unbound)) {
       throw new Failed("too_large", "the session holds too many tokens for one request; read the list first");
@@ -191,6 +196,19 @@ export class Editor {
       log.noteUnanswered({ edit: it, place: log.unanswered.nextPlace(), knew: 0, isRefused: true });
     }
     return edit;
+  }
+
+  /** A first copy may be another session's, and name calls that only the client still has. */
+  #takeOverEarlier(first: Sealed): void {
+    const [{ log }, named] = [this.past, [...(first.after ?? [])]];
+    for (let id = named.pop(); id !== undefined; id = named.pop()) {
+      const edit = !log.get(id) && this.cluster.firstCopies.get({ ...first, id });
+      if (!edit) continue;
+      log.noteIfForeign(edit);
+      log.noteUnanswered({ edit, place: log.unanswered.nextPlace(), knew: 0, isRefused: true });
+      log.unanswered.unstored.add(id);
+      named.push(...(edit.after ?? []));
+    }
   }
 
   /** Gives a repeat the terms of its first copy, if those are known. */

@@ -17,7 +17,7 @@ export interface Entry {
 }
 
 export class Unanswered {
-  /** The ids of those that were plain calls, of which no caller has stored a text. */
+  /** The ids of those that a later text carries: plain calls, and texts that can get `stale_token`. */
   readonly unstored = new Set<string>();
   /** The ids of those that another session has sealed, with a token that may have seen more than this one. */
   readonly foreign = new Set<string>();

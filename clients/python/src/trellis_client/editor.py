@@ -50,6 +50,7 @@ class Editor:
         if is_given and (first := self._cluster.first_copies.get(edit)) and is_same_change(first, edit):
             sealed, knew, calls = {**edit, **first}, 0, [call for call in calls if call.id in first.get("after", [])]
             past.log.note_if_foreign(first)
+            self._take_over_earlier(past, first)
         else:
             self._see_repeats(past, edit, is_given)
             limited = self._token_of_replay(past, edit, past.token()) if is_given else ""
@@ -60,6 +61,9 @@ class Editor:
         # Nothing may fail once the edit is the session's.
         if is_valid(sealed):
             self._adopt(sealed, knew, place)
+            # The sender of a later text must have one that can get `stale_token`, or it would wait for that for ever.
+            if _may_get_stale(sealed) and past.log.unanswered.get(sealed["id"]):
+                past.log.unanswered.unstored.add(sealed["id"])
             for call in calls:
                 call.is_named = True
         elif is_valid(edit):
@@ -167,7 +171,7 @@ class Editor:
             except Failed as failure:
                 if failure.code != "id_expired" and not is_never_taken(failure):
                     raise
-                past.log.unanswered.pop(entry.edit["id"])
+            past.log.unanswered.pop(entry.edit["id"])
 
     def _keep_for_later(self, past: Past, call: Call) -> None:
         """For a call that has failed without a trace, though a prepared edit waits for it."""
@@ -204,6 +208,16 @@ class Editor:
                     log.note_if_foreign(it)
                 log.note_unanswered(Entry(it, log.unanswered.next_place(), is_refused=True))
         return edit
+
+    def _take_over_earlier(self, past: Past, first: Edit) -> None:
+        """A first copy may be another session's, and name calls that only the client still has."""
+        log, named = past.log, list(first.get("after", []))
+        while named:
+            if not log.get(id := named.pop()) and (earlier := self._cluster.first_copies.get({**first, "id": id})):
+                log.note_if_foreign(earlier)
+                log.note_unanswered(Entry(earlier, log.unanswered.next_place(), is_refused=True))
+                log.unanswered.unstored.add(id)
+                named += earlier.get("after", [])
 
     def _recall(self, call: Call) -> bool:
         """Gives a repeat the terms of its first copy, if those are known."""
@@ -247,6 +261,10 @@ class Editor:
             log.unanswered.retire(call.id)
         if first := self._cluster.first_copies.get(call.edit):
             call.handover = to_text(self._with_cluster(first))
+
+
+def _may_get_stale(edit: Edit) -> bool:
+    return edit != limited_to_seen({**edit, "token": without_maybe(edit["token"])})
 
 
 def _must_follow(edit: Edit, earlier: Edit) -> bool:

@@ -36,7 +36,7 @@ class Unanswered:
         self._by_item: dict[str, dict[str, int]] = {}
         self._last_place = 0
         self.unstored: set[str] = set()
-        """The ids of those that were plain calls, of which no caller has stored a text."""
+        """The ids of those that a later text carries: plain calls, and texts that can get `stale_token`."""
         self.foreign: set[str] = set()
         """The ids of those that another session has sealed, with a token that may have seen more than this one."""
 

@@ -7,12 +7,14 @@ use trellis_api::request::Call;
 use trellis_api::{Error, ErrorCode};
 
 use super::carried;
+use super::first_copies::FirstCopy;
 use super::log::{Entry, Log};
 use super::sealed::Sealed;
 use super::sending::{bind, if_known, see_repeats, token_of_replay};
 use super::unanswered::Unanswered;
 use super::under_way::UnderWay;
 use super::validity::is_valid;
+use crate::parts::without_maybe;
 use crate::terms::Terms;
 use crate::{CallExt, Session, call};
 
@@ -33,6 +35,7 @@ pub(crate) fn prepare(session: &Session, mut edit: Call) -> Result<String, Error
         }
         log.under_way.values().for_each(|it| it.name_if_among(call::after(&edit)));
         log.note_if_foreign(&edit, "");
+        take_over_earlier(session, &mut log, &edit);
     } else {
         let is_limited = bind_now(session, &log, &mut edit, terms.is_given, place)?;
         knew = if is_limited { 0 } else { log.answers() };
@@ -42,12 +45,39 @@ pub(crate) fn prepare(session: &Session, mut edit: Call) -> Result<String, Error
     let text = carried::pack(&edit, &unstored(session, &log, &edit)?, &cluster);
     // Nothing may fail once the edit is the session's.
     if is_valid(&edit) {
+        // The sender of a later text must have one that can get `stale_token`, or it would wait for that for ever.
+        let to_carry = edit.id().filter(|_| may_get_stale(&edit)).map(String::from);
         adopt(session, &mut log, Entry { edit: edit.into(), knew }, cluster, place);
+        let to_carry = to_carry.filter(|id| log.unanswered.get(id).is_some());
+        log.unanswered.unstored.extend(to_carry);
     } else if can_count {
         let why = "the session holds too many tokens for one request; read the list first";
         return Err(Error::new(ErrorCode::TooLarge, why));
     }
     Ok(text)
+}
+
+fn may_get_stale(edit: &Call) -> bool {
+    call::takes(edit) != call::Takes::Nothing
+        && !(call::is_only_seen(edit) && edit.token() == without_maybe(edit.token()))
+}
+
+/// A first copy may be another session's, and name calls that only the client still has.
+fn take_over_earlier(session: &Session, log: &mut Log, first: &Call) {
+    let (mut named, mut sought) = (call::after(first).to_vec(), first.clone());
+    while let Some(id) = named.pop() {
+        sought.id_mut().into_iter().for_each(|it| it.clone_from(&id));
+        let earlier = session.client.first_copies().get(&sought);
+        let Some(FirstCopy { edit, .. }) = earlier.filter(|it| it.edit.id() == Some(&id) && !log.knows(&id))
+        else {
+            continue;
+        };
+        named.extend_from_slice(call::after(&edit));
+        log.note_if_foreign(&edit, "");
+        let (entry, place) = (Entry { edit, knew: 0 }, log.unanswered.next_place());
+        log.note_unanswered(Unanswered { entry, place, doubt: None, is_refused: true });
+        log.unanswered.unstored.insert(id);
+    }
 }
 
 /// For a sealed edit in the token that the session is opened with.

@@ -31,7 +31,7 @@ pub(crate) struct UnansweredEdits {
     by_id: HashMap<String, u64>,
     by_item: HashMap<String, BTreeSet<u64>>,
     last_place: u64,
-    /// The ids of those that were plain calls, of which no caller has stored a text.
+    /// The ids of those that a later text carries: plain calls, and texts that can get `stale_token`.
     pub unstored: HashSet<String>,
     /// The ids of those that another session has sealed, with a token that may have seen more than this one.
     pub foreign: HashSet<String>,
