@@ -21,13 +21,13 @@ Found by the benchmark. `stress-05` caps all links at about a quarter of their t
 | Fix 2, and the delay of the last acknowledgement as a wait | 106, 113 | Queues of 5 s. Hardly a claim was decided for ten seconds |
 | Fix 4, and a bound on the flight by this direction's queue | 159 | With a queue each way, that is known far too late |
 | The bound by the whole round trip, with no cut | more | When it lapsed, 100 KB left at once. Acknowledgements then stopped, and the last delay stayed short |
-| By what is overdue, with the cut | 0 or 1, in ten runs | No storm of elections. About 100 claims a second of 160 were decided |
+| By what is overdue, with the cut | 0 or 1, in nine runs | No storm of elections. About 100 claims a second of 160 were decided |
 
 ## Test
 
 `stress-05`, `a_sudden_cap_at_a_quarter_is_known_within_a_second_and_builds_no_queue_of_several` and `a_link_stays_up_for_a_while_if_frames_come_ahead_of_its_heartbeats`.
 
-**`stress-05` is looser than it was as an expected failure.** It demanded no `unknown`, and three runs of ten had one. It now allows 20.
+**`stress-05` is looser than it was as an expected failure.** It demanded no `unknown`, and three runs of nine had one. It now allows 20.
 An offer that has left cannot be refused, and whether it arrives in time depends on a cap that comes after it.
 
 ## Cost

@@ -42,4 +42,19 @@ Next, time the parts of each turn at scale 0.2 itself, on a real disk. Then buil
 A later pair of runs had one worker a node, a full cache and 341 shards, at scale 0.05 with 500,000 reads in place of 900,000. Both builds had the same tail, with a p99 of 25 to 200 ms from second to second, since the six cores were nearly full.
 West's worker took 12% more samples than that of `0a842926`, which was a release build where the other was `quick`. The excess lay in the lattice, the tokens and the replica alike, and in no one function.
 That worker was 45% busy at about half the load of one at scale 0.2. That suggested that the three workers there have no slack left.
-But in one run of `0a842926` at scale 0.2, the busiest was only 50 to 64% busy. **The tail is still untraced.** `--node-setting threads=4` would test the guess, and was not run.
+But in one run of `0a842926` at scale 0.2, the busiest was only 50 to 64% busy. `--node-setting threads=4` would test the guess, and was not run.
+
+## Second by second
+
+One run each at scale 0.2 on 32 quiet cores, with the busiest worker's CPU read every second:
+
+| | Busiest worker | Edit p99 in each second, ms |
+|---|---|---|
+| `0a842926` | 47 to 78% | 10 to 80 |
+| `da1c87ba`, the first eight seconds | 99 to 100% | 48 to 110, and 146 and 401 just after |
+| `da1c87ba`, the rest | 48 to 91%, about 59 on average | mostly 9 to 30, with six of 46 to 116 |
+
+That run of `da1c87ba` failed no call. Its p99 was 64.8 ms for edits, 27.3 for reads and 245.8 for claims, at 51.5 µs an operation and 2,242 MiB.
+
+So most of its tail came from a saturated worker at the start, probably with work left over from loading eight million lists. **Which work that is has not been traced.**
+Nor have the later spikes, or the earlier runs' slow seconds, which came all through the minute.
