@@ -6,7 +6,7 @@ Found by a model testing the operator's tools.
 
 **Cause.** A node refused a cursor only if its map had a later loss than the cursor named.
 
-**Fix.** It also refuses one that names a loss which its map lacks (`node/src/feed.rs`). A further loss in other shards, before the reader returns, would hide that.
+**Fix.** It also refuses one that names a loss which its map lacks (`node/src/feed.rs`).
 
 **Test.** `runbook-07`.
 

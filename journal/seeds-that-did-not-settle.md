@@ -24,6 +24,7 @@ Two disks of three show that they may have forgotten, so the shard waits for `ac
 
 Three nodes of five had damage, but only two in each shard. Damage in one shard refused a word for all of a node's, so each shard waited for the other.
 A node now takes a word if a sound shard waits, and all that the others show is rot in the store, which is no sign of an old disk (`ShardStatus::take_a_word`). A hole in the log still refuses it, since all shards share that.
+At first, rot in a seat that had never been filled refused it too, which seed 3749 on `bc653b16` showed under a stricter operator.
 
 `words_are_enough_beside_damage_in_different_shards`
 
@@ -43,3 +44,7 @@ The simulator's operator heeded a refusal only at a machine's first try, which h
 ## 4200669 `--with holes,log-holes,wrong-devices,total-loss` on `395e1846`: open
 
 A loss was accepted 11 s before the simulator's deadline. The shard ordered again, but one replica with ten holes was still paging through its peers' names, a few at a time under the tiny limits. It was making progress. This one has no story.
+
+## 3959 on `bc653b16`: open
+
+A bare majority did not order in time, since one of the three was still copying a list. It asked for some 15 pages at once, and got about eight a second. The seed has tiny limits and short queues. It was not traced further, and has no story.

@@ -60,6 +60,11 @@ impl ClusterMap {
         void
     }
 
+    /// Whether that is some shard's latest loss, where 0 stands for none. Any other may be of a history that was undone.
+    pub fn remembers_loss(&self, epoch: u64) -> bool {
+        epoch == self.last_loss || self.shard_ids().any(|shard| self.last_loss_of(shard) == epoch)
+    }
+
     pub fn has_noted(&self, loss: &Loss) -> bool {
         loss.shards.iter().all(|&shard| !self.has_shard(shard) || self.last_loss_of(shard) >= loss.epoch)
     }
@@ -96,6 +101,7 @@ fn a_loss_voids_only_its_own_shards_but_one_that_names_none_voids_all() {
     assert!(map.note_loss(&loss) && !map.note_loss(&loss));
     let map = ClusterMap::decode(&map.encode()).unwrap();
     assert_eq!([3, 4, 9].map(|epoch| map.given_up_since(epoch).len()), [3, 1, 0]);
+    assert_eq!([4, 6, 9, 10].map(|epoch| map.remembers_loss(epoch)), [true, false, true, false]);
 }
 
 #[cfg(test)]

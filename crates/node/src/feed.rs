@@ -137,7 +137,7 @@ impl<'a> Reader<'a> {
             prefixes: prefixes.into_iter().map(|prefix| Key::new(KIND, prefix)).collect(),
         };
         if !cursor.is_empty() {
-            let knew_of = reader.resume(cursor).ok_or_else(|| {
+            let knew_of = reader.resume(cursor, &map).ok_or_else(|| {
                 invalid(
                     "the cursor is damaged, or of another part, other prefixes, or a cluster that has been restored \
                      since; send the last one of this part, or none to start at the oldest receipt",
@@ -229,14 +229,14 @@ impl<'a> Reader<'a> {
     }
 
     /// Gives the epoch up to which the cursor knows of losses, unless it names one that the map lacks.
-    fn resume(&mut self, text: &str) -> Option<Option<u64>> {
+    fn resume(&mut self, text: &str, map: &trellis_map::ClusterMap) -> Option<Option<u64>> {
         let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
         let ((sum, cursor), rest): ((u64, Cursor), _) = postcard::take_from_bytes(&bytes).ok()?;
         let fits = cursor.shards.len() == self.shards.len() && cursor.next < self.shards.len().max(1);
         (fits && sum == self.sum(&cursor, rest)).then_some(())?;
         let knew_of = match postcard::from_bytes(rest) {
             // It is of a side of a cut whose acceptance has been undone, or this node's map lags. Either way its indexes are not of this history.
-            Ok(last_loss) if last_loss > self.last_loss => return Some(None),
+            Ok(last_loss) if !map.remembers_loss(last_loss) => return Some(None),
             Ok(last_loss) => last_loss,
             Err(_) if self.format < FORMAT_5 => u64::MAX,
             // A cursor of format 4 names none, but the epoch of a loss is its Unix microsecond.

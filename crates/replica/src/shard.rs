@@ -479,7 +479,7 @@ impl<O: Object> Shard<O> {
             has_only_rot: (replica.checkpoints.was_base_lost
                 || replica.damage.exists()
                     && replica.standing.disk.forgot.is_none()
-                    && !replica.is_refilling())
+                    && (!replica.is_refilling() || replica.is_filling_a_new_seat()))
                 && !cx.log_had_a_hole
                 && !replica.is_outrun(),
             has_lost_entries: replica.fragments.end() > replica.group.log().end(),

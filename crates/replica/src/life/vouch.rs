@@ -147,3 +147,12 @@ fn a_refill_casts_no_doubt_on_the_disk_only_while_its_seat_is_changing_hands() {
     assert!(rig.replica().is_refilling() && !rig.replica().is_filling_a_new_seat());
     assert!(rig.replica().vouchable_promises().is_none());
 }
+
+#[test]
+fn rot_in_a_seat_that_is_being_filled_for_the_first_time_is_no_sign_of_an_old_disk() {
+    use crate::store::{Hole, Table};
+    let mut rig = crate::rig::Rig::heir(7);
+    let hole = Hole { id: 1, table: Table::Objects, keys: vec![0]..vec![1], fingerprints: None };
+    rig.shard.note_holes(&mut rig.cx, vec![hole]);
+    assert!(rig.shard.status(&rig.cx).has_only_rot);
+}

@@ -78,3 +78,17 @@ impl<O: Object> Visit<'_, O> {
         id.unix_millis() < horizon && !is_new
     }
 }
+
+#[test]
+#[should_panic(expected = "the session is not told")]
+fn known_issue_a_lost_retirement_is_still_missed_after_the_next() {
+    use trellis_lattice::{Dot, Origin};
+    let retirement = |number| Seen::from_iter([Dot { origin: Origin::RETIRED, number }]);
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    rig.replica().losses.raise_horizon(Horizon::Retirements, 1000);
+    let token = crate::Frontier { turn: 0, seen: retirement(1) };
+    assert!(!rig.visit().covers_session(&token));
+    let next = rig.visit().next_retirement();
+    rig.slot.object.retire(&retirement(next));
+    assert!(!rig.visit().covers_session(&token), "the session is not told");
+}
