@@ -126,7 +126,6 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [invariants-of-a-session](invariants-of-a-session.md) | What a library's session must keep true |
 | [recovery-bugs-left-open](recovery-bugs-left-open.md) | Bugs of recovery that were weighed and left open |
 | [seeds-that-did-not-settle](seeds-that-did-not-settle.md) | Seeds in which a healthy cluster did not settle |
-| [fixes-that-broke-something](fixes-that-broke-something.md) | Fixes that broke something else |
 | [a-backups-case-raced-its-adds](a-backups-case-raced-its-adds.md) | A backup's case raced its own adds |
 
 ## Designs that are gone
@@ -177,15 +176,15 @@ Each says what is left, and whether a fix for that has been tried.
 - [Queues of changes were bounded by a count, and a change can be a megabyte](bug-queues-counted-long-changes-as-one.md)
 - [Unread pipelines stopped other households on a gateway's connection](bug-unread-pipelines-stopped-a-gateway.md)
 - [A catch-up yielded to a slow machine for as long as the load lasted](bug-catch-up-yielded-for-ever.md)
-- [A doubt behind a gap never ended](bug-doubt-behind-a-gap-never-ended.md)
 - [The repeat of a claim whose turn was given up ran again](bug-lost-claim-ran-again.md)
-- [A prepared edit waited for a call that had died with its process](bug-prepared-edit-waited-for-a-dead-call.md)
 - [A replica that restarts behind a cut refuses old ids](bug-restarted-replica-refuses-old-ids.md)
-- [Several tabs, or six watches of one list, blocked a browser's calls](bug-tabs-used-up-the-connections.md)
 - [A few hundred unread puts took a list's memory](bug-unread-puts-filled-a-list.md)
-- [An outcome that could not be decoded stopped the node](bug-unreadable-outcome-stopped-the-node.md)
 - [A writer's edit expired within minutes on a busy list](bug-writers-edit-expired-on-a-busy-list.md)
-- [A leader that loses most of its frames is not replaced](bug-leader-that-loses-most-frames-stays.md)
+- [After an accepted loss, a list's new steps destroyed its whole receipts, and its erase missed them](bug-given-up-receipts.md)
+- [The repeat of a decrease that had no id took too little](bug-jumps-overtook-a-repeat.md)
+- [A token from before an accepted loss took later adds, or waited for ever](bug-token-from-a-lost-history.md)
+- [A step over a large backlog held up other lists](bug-checkout-of-a-backlog-held-up-others.md)
+- [A sudden cap passed for a cut](bug-sudden-cap-passed-for-a-cut.md)
 
 ### What is left is a limit
 
@@ -604,3 +603,53 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [An outcome was given up though its entry was whole](bug-whole-entrys-outcome-was-given-up.md)
 - [A young resend got `id_expired` under a fast clock](bug-young-resend-expired.md)
 - [A late decrease put an item in dispute with no fault](bug-late-decrease-disputed-a-sum.md)
+- [The sender of another's text saw too much, or a decrease alone](bug-anothers-text-and-what-its-sender-sees.md)
+- [A checkout took a node past its memory](bug-carried-rows-grew-with-the-square.md)
+- [A claim was invalid just after the device's clock was put right](bug-claim-was-invalid-once-the-clock-was-right.md)
+- [A copy that had set edits aside passed for having handed over](bug-copy-set-edits-aside-and-seemed-done.md)
+- [A counter counted an addition twice](bug-counter-counted-a-late-copy.md)
+- [A cursor from an acceptance that was undone skipped receipts](bug-cursor-from-an-undone-loss.md)
+- [A report from an ended run filled a gap in the log](bug-dead-runs-report-filled-a-gap.md)
+- [One read stalled a node for 12 seconds](bug-doubt-took-quadratic-time.md)
+- [Each add of a backlog had all waiting decreases judged again](bug-each-add-woke-every-decrease.md)
+- [A refilling node acknowledged a `set` under a stale token](bug-empty-disk-took-a-stale-set.md)
+- [After a rescue that failed, the session could read nowhere](bug-failed-rescue-stopped-reads.md)
+- [`trellis receipts --follow` gave up if it started in an outage](bug-follow-ended-in-an-outage.md)
+- [`forget` took a shared view back before an erase](bug-forget-took-a-view-back.md)
+- [After a loss of most disks, given-up operations ran again](bug-given-up-operation-ran-again.md)
+- [A heal settled every pile of edits at once, and got edits shed](bug-heal-settled-every-pile-at-once.md)
+- [A claim got `no_majority` just after a move](bug-heir-denied-its-majority.md)
+- [An import miscounted items that one side had summed](bug-import-misjudged-sums.md)
+- [A remove that was repeated under joined tokens took a later add](bug-join-widened-a-repeated-remove.md)
+- [Late copies of erased decreases stalled the nodes](bug-late-copies-rebuilt-an-erased-pile.md)
+- [A late copy kept erased text on every disk](bug-late-copy-kept-erased-text.md)
+- [Late heartbeats passed for a lost majority](bug-late-heartbeats-passed-for-no-majority.md)
+- [A leaving node counted damaged peers as copies](bug-leaving-node-counted-damaged-peers.md)
+- [The repeat of a named remove was acknowledged and took nothing](bug-named-remove-was-sealed-blind.md)
+- [A writer's repeat expired in minutes if a node had made its id](bug-nodes-id-lost-its-writer.md)
+- [An earlier decrease took an add at a refilling node](bug-old-decrease-took-an-add-at-an-empty-disk.md)
+- [An outbox swallowed `session_lost`](bug-outbox-swallowed-session-lost.md)
+- [A poll of the feed renewed its credential only once](bug-poll-renewed-only-once.md)
+- [Prepared texts were too long, unreadable for older libraries, or counted though refused](bug-prepared-texts-at-their-bounds.md)
+- [A queued edit missed its own session's add](bug-queued-edit-missed-its-sessions-add.md)
+- [A session's remove missed an add that was pending in its outbox](bug-remove-missed-a-pending-add.md)
+- [A remove skipped its session's set that was in doubt](bug-remove-skipped-a-set-in-doubt.md)
+- [A repeated `brief` claim guessed what it had seen by the quantity](bug-repeat-guessed-by-the-quantity.md)
+- [A replayed remove took what a brief claim had told, and the guard refused too much](bug-replay-after-a-brief-claim.md)
+- [A rescue mistook whose edits the session had read](bug-rescue-mistook-whose-edits-it-had-read.md)
+- [A retry at a lagging node was answered as a first copy](bug-retry-was-answered-as-a-first-copy.md)
+- [Rust's feed waited at a paused node, past its deadline](bug-rust-feed-waited-at-a-paused-node.md)
+- [Rust's `Watches` ended while no credential could be fetched](bug-rust-watches-ended-without-a-login.md)
+- [A seat that passed twice counted as an empty disk](bug-seat-that-passed-twice-counted-as-empty.md)
+- [A small leap of the uptime ended timed claims early](bug-small-leap-ended-claims-early.md)
+- [On a list whose stamps were ahead, a fresh id expired after a loss](bug-stamps-ahead-closed-gaps-between-ids.md)
+- [TypeScript rounded a counter beyond 2^53](bug-typescript-rounded-a-counter.md)
+- [A base that could not be decoded stopped every start](bug-undecodable-base-stopped-every-start.md)
+- [The console and the example showed an item with an unknown holder as free](bug-unknown-holder-shown-as-free.md)
+- [After an upgrade, an edit that never counted disputed its item](bug-upgrade-disputed-a-new-id.md)
+- [`vouch` exited with 0 though no node had answered](bug-vouch-succeeded-unheard.md)
+- [A leader that loses most of its frames is not replaced](bug-leader-that-loses-most-frames-stays.md)
+- [Several tabs, or six watches of one list, blocked a browser's calls](bug-tabs-used-up-the-connections.md)
+- [An outcome that could not be decoded stopped the node](bug-unreadable-outcome-stopped-the-node.md)
+- [A doubt behind a gap never ended](bug-doubt-behind-a-gap-never-ended.md)
+- [A prepared edit waited for a call that had died with its process](bug-prepared-edit-waited-for-a-dead-call.md)

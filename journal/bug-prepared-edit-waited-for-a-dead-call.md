@@ -22,4 +22,4 @@ Such a node also waits for one that has expired, so that leaves the `after`, as 
 
 ## Cost
 
-Libraries of the last release refuse such a text as `invalid`. It carries the last 64 of those calls, so one that names more can still wait.
+Libraries of the last release refused such a text, and it carried only the last 64 of those calls. [Both are mended](bug-prepared-texts-at-their-bounds.md).
