@@ -16,12 +16,13 @@ Giving every new edit that sight was tried first, and taken back. The session ke
 
 Now every new edit that takes something sees all such answers, and the session remembers what it had seen before them. An edit under an id from before them goes with that earlier sight.
 A repeat's list no longer counts as seen until the token has it.
+If the library itself had tried the call again, its caller may have made it only once. An edit under an older id then gets `stale_token` if that answer matters to it.
 
 Lending the sight to one edit only was weighed. The session would then have seen its own decrease without the adds beneath it.
 
 ## Test
 
-`devices-10`, `afterfix-94` and `replays-01`.
+`devices-10`, `afterfix-94`, `replays-01` and `refix-65`.
 
 ## Cost
 

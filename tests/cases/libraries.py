@@ -16,14 +16,14 @@ class Process:
     """One process with one client and one session. It ends with the script."""
     commands = {}
 
-    def __init__(self, language, node, name, token="", deadline=3, http=None):
+    def __init__(self, language, node, name, token="", deadline=3, http=None, **options):
         if language not in self.commands: self.commands[language] = command(language)
         self.process = subprocess.Popen(self.commands[language], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
                                         env=os.environ | {"PYTHONPATH": "clients/python/src"})
         self.reports = queue.Queue()
         threading.Thread(target=lambda: [self.reports.put(json.loads(line)) for line in self.process.stdout], daemon=True).start()
         member = {"name": node.name, "region": node.region, "http": http or node.http, "grpc": node.grpc}
-        opened = self.order({"op": "open", "nodes": [member], "deadline": deadline, "kind": "list", "name": name, "token": token})
+        opened = self.order({"op": "open", "nodes": [member], "deadline": deadline, "kind": "list", "name": name, "token": token, **options})
         need("answer" in opened, f"(setup) {language} does not connect: {opened}")
 
     def order(self, order, seconds=30):

@@ -5,11 +5,14 @@ import { Delivery, asFailure, isNeverTaken, startsAfresh } from "./delivery.js";
 import { undoesADecrease } from "./effects.js";
 import { Failed, type Code } from "./errors.js";
 import { editOf, joined, maybeOf, needsOf, withoutMaybe } from "./parts.js";
-import { MAX_TOKENS_SENT, NOTHING_SENT, type Carried, type Past } from "./past.js";
+import { NOTHING_SENT, type Carried, type Past } from "./past.js";
 import type { Call, Cluster, EditCall } from "./retry.js";
 import { MAX_AFTER, isAbout, isSameChange, itemsOf, limitedToSeen, takes, toText, type Sealed } from "./sealed.js";
 import type { Entry } from "./unanswered.js";
 import { isValid } from "./validity.js";
+
+/** A replay is sure to take so many of its session's own edits. */
+const MAX_OWN_SEEN = 256;
 
 /** A sealed edit may get past these as it is, with another credential or once the list has room. */
 const mayBeTakenLater = (code: Code): boolean => code === "forbidden" || code === "too_large";
@@ -141,8 +144,8 @@ export class Editor {
     const limit = takes(edit) !== "nothing" && this.past.replays.limit(edit.id, this.cluster.clock);
     if (!limit) return "";
     const own = this.past.log.answersAbout(edit);
-    const sure = [limit.sight, needsOf(latest), ...own.slice(-MAX_TOKENS_SENT).map(editOf)];
-    return joined([...sure, limit.isUnclear || own.length > MAX_TOKENS_SENT ? maybeOf(latest) : ""]);
+    const sure = [limit.sight, needsOf(latest), ...own.slice(-MAX_OWN_SEEN).map(editOf)];
+    return joined([...sure, limit.isUnclear || own.length > MAX_OWN_SEEN ? maybeOf(latest) : ""]);
   }
 
   /** For an unanswered edit that a new one has no room to name. */

@@ -132,11 +132,11 @@ export class Past {
   }
 
   /** Takes the token of an answer that is about to be handed to the caller. */
-  async answered(sent: number, token: string, showsList: boolean): Promise<void> {
+  async answered(sent: number, token: string, showsList: boolean, wasRetried = false): Promise<void> {
     if (this.#watchTurn) await this.#watchTurn.ended;
     this.#take(sent, token, showsList && !encloses(token));
     if (showsList) this.listsGiven += 1;
-    this.replays.noteAnswer(token, showsList);
+    this.replays.noteAnswer(token, showsList, wasRetried);
     this.seeRepeats(this.replays.excessRepeats);
   }
 

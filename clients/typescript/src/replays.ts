@@ -12,6 +12,8 @@ const MAX_REPEATS = 32;
 export interface Repeat {
   sight: string;
   showsList: boolean;
+  /** The library had tried the call again by itself, so its caller may have made it only once. */
+  wasRetried: boolean;
   at: Moment;
 }
 
@@ -52,18 +54,18 @@ export class Replays {
   }
 
   /** For any answer that may have seen others' edits which its request had not. */
-  noteAnswer(token: string, showsList: boolean): void {
+  noteAnswer(token: string, showsList: boolean, wasRetried = false): void {
     if (encloses(token)) {
-      this.#repeats.push({ sight: sightOf(asShown(token)), showsList, at: new Moment() });
+      this.#repeats.push({ sight: sightOf(asShown(token)), showsList, wasRetried, at: new Moment() });
     } else if (isDivisible(token)) {
       this.#hasSeenMore = true;
       if (this.#before) this.#before.first = undefined;
     }
   }
 
-  /** How many of them an edit has seen. One without a `given` id is no replay. */
+  /** How many of them an edit has seen, or may have. One without a `given` id is no replay. */
   repeatsBefore(given: string, clock: Clock): number {
-    return this.#repeats.filter(({ at }) => !(given && clock.predates(given, at))).length;
+    return this.#repeats.map(({ at, wasRetried }) => wasRetried || !(given && clock.predates(given, at))).lastIndexOf(true) + 1;
   }
 
   get excessRepeats(): number {
@@ -74,6 +76,7 @@ export class Replays {
   release(count: number, token: string): Repeat[] {
     const repeats = this.#repeats.splice(0, count);
     this.#before = { ...(this.#before ?? { sight: sightOf(token), first: repeats[0]!.at }), last: repeats.at(-1)!.at };
+    if (repeats.some(({ wasRetried }) => wasRetried)) this.#before.first = undefined;
     return repeats;
   }
 

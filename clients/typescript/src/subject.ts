@@ -216,7 +216,7 @@ export abstract class Subject {
     const { token, sent } = await this.#tokenToSend(call);
     const { rest, body } = request(token);
     const answer = await this.#carrying(sent, this.#cluster.send<A & Answer>(call, this.#path + rest, body, expected, yieldsOn));
-    await this.#past.answered(sent, call.isGiven ? answer.token : asShown(answer.token), "list" in answer);
+    await this.#past.answered(sent, call.isGiven ? answer.token : asShown(answer.token), "list" in answer, call.inDoubt);
     return answer;
   }
 

@@ -66,16 +66,16 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
             ended = session.submit(terms, ended.call).await;
         }
     }
-    let result = ended.result;
+    let (result, was_retried) = (ended.result, ended.trail.doubt.is_some());
     match &result {
         Ok(answer) => {
             let shows_list =
                 matches!(answer, Answer::Shown(_) | Answer::Decided(Decided { list: Some(_), .. }));
             match call::token_of(answer) {
                 token if parts::encloses(token) && !is_given => {
-                    session.past.answered(sent, &parts::as_shown(token), shows_list).await
+                    session.past.answered(sent, &parts::as_shown(token), shows_list, was_retried).await
                 }
-                token => session.past.answered(sent, token, shows_list).await,
+                token => session.past.answered(sent, token, shows_list, was_retried).await,
             }
             if is_new_step {
                 session.past.log().note_agreed(answers);

@@ -211,12 +211,12 @@ impl Past {
     }
 
     /// Takes the token of an answer that is about to be handed to the caller.
-    pub async fn answered(&self, sent: Sent, token: &str, shows_list: bool) {
+    pub async fn answered(&self, sent: Sent, token: &str, shows_list: bool, was_retried: bool) {
         self.let_watch_show().await;
         let (mut log, mut state) = (self.log(), self.state());
         state.take(sent, token, shows_list && !encloses(token));
         state.lists_given += u64::from(shows_list);
-        state.replays.note_answer(token, shows_list);
+        state.replays.note_answer(token, shows_list, was_retried);
         let excess = state.replays.excess_repeats();
         state.see_repeats(excess);
         state.drop_shown(&mut log);
@@ -392,12 +392,12 @@ mod tests {
     async fn one_join_serves_all_who_waited_for_it_and_keeps_the_answers_that_came_meanwhile() {
         let (past, joins) = (Past::default(), Cell::new(0));
         for number in 0..100 {
-            past.answered(Sent::default(), &format!("t{number}"), false).await;
+            past.answered(Sent::default(), &format!("t{number}"), false, false).await;
         }
         let join = async |tokens: String| {
             joins.set(joins.get() + 1);
             tokio::task::yield_now().await;
-            past.answered(Sent::default(), "meanwhile", false).await;
+            past.answered(Sent::default(), "meanwhile", false, false).await;
             Ok(format!("all{}", tokens.split(',').count()))
         };
         let (first, second) = tokio::join!(past.to_send(join), past.to_send(join));
@@ -408,11 +408,11 @@ mod tests {
     #[tokio::test]
     async fn a_late_session_lost_spares_what_has_been_seen_since() {
         let past = Past::default();
-        past.answered(Sent::default(), "old", true).await;
+        past.answered(Sent::default(), "old", true, false).await;
         let doomed = past.state().tokens.mark();
         past.lose(doomed);
         assert!(past.token().is_empty() && !past.has_seen());
-        past.answered(doomed, "new", true).await;
+        past.answered(doomed, "new", true, false).await;
         past.lose(doomed);
         assert_eq!((past.token(), past.has_seen()), ("new".into(), true));
     }

@@ -17,7 +17,7 @@ from .parts import (
     needs_of,
     without_maybe,
 )
-from .past import MAX_TOKENS_SENT, NOTHING_SENT, Past
+from .past import NOTHING_SENT, Past
 from .retry import Call, Cluster
 from .sealed import (
     MAX_AFTER,
@@ -31,6 +31,8 @@ from .sealed import (
 from .unanswered import Entry
 from .validity import is_valid
 
+# A replay is sure to take so many of its session's own edits.
+MAX_OWN_SEEN = 256
 # A sealed edit may get past these as it is, with another credential or once the list has room.
 TAKEN_LATER = frozenset(["forbidden", "too_large"])
 
@@ -160,8 +162,8 @@ class Editor:
         if takes(edit) == "nothing" or not (limit := past.replays.limit(edit["id"], self._cluster.clock)):
             return ""
         own = [edit_of(answer) for answer in past.log.answers_about(edit)]
-        sure = joined([limit.sight, needs_of(latest), *own[-MAX_TOKENS_SENT:]])
-        return joined([sure, maybe_of(latest) if limit.is_unclear or len(own) > MAX_TOKENS_SENT else ""])
+        sure = joined([limit.sight, needs_of(latest), *own[-MAX_OWN_SEEN:]])
+        return joined([sure, maybe_of(latest) if limit.is_unclear or len(own) > MAX_OWN_SEEN else ""])
 
     async def _make_room(self, past: Past, call: Call) -> None:
         """Settles the oldest unanswered edits of a new edit's items, until it can name the rest."""

@@ -136,12 +136,12 @@ class Past:
             if (joined := await asyncio.shield(self._joining))[1] >= needed:
                 return joined
 
-    async def answered(self, sent: int, token: str, shows_list: bool) -> None:
+    async def answered(self, sent: int, token: str, shows_list: bool, was_retried: bool = False) -> None:
         """Takes the token of an answer that is about to be handed to the caller."""
         await self._let_watch_show()
         self._take(sent, token, shows_list and not encloses(token))
         self.lists_given += shows_list
-        self.replays.note_answer(token, shows_list)
+        self.replays.note_answer(token, shows_list, was_retried)
         self.see_repeats(self.replays.excess_repeats())
 
     async def edit_answered(self, sent: int, token: str, entry: Entry, is_foreign: bool, is_aside: bool = False) -> None:

@@ -18,6 +18,8 @@ class Repeat:
 
     sight: str
     shows_list: bool
+    was_retried: bool
+    """The library had tried the call again by itself, so its caller may have made it only once."""
     at: Moment
 
 
@@ -57,18 +59,19 @@ class Replays:
         self._lists, self._has_seen_more, self._before = self._lists + 1, True, None
         return repeats
 
-    def note_answer(self, token: str, shows_list: bool) -> None:
+    def note_answer(self, token: str, shows_list: bool, was_retried: bool = False) -> None:
         """For any answer that may have seen others' edits which its request had not."""
         if encloses(token):
-            self._repeats.append(Repeat(sight_of(as_shown(token)), shows_list, Moment.now()))
+            self._repeats.append(Repeat(sight_of(as_shown(token)), shows_list, was_retried, Moment.now()))
         elif token.startswith(DIVISIBLE):
             self._has_seen_more = True
             if self._before:
                 self._before.first = None
 
     def repeats_before(self, given: str, clock: Clock) -> int:
-        """How many of them an edit has seen. One without a `given` id is no replay."""
-        return sum(not (given and clock.predates(given, it.at)) for it in self._repeats)
+        """How many of them an edit has seen, or may have. One without a `given` id is no replay."""
+        seen = (count for count, it in enumerate(self._repeats, 1) if it.was_retried or not (given and clock.predates(given, it.at)))
+        return max(seen, default=0)
 
     def excess_repeats(self) -> int:
         return max(0, len(self._repeats) - MAX_REPEATS)
@@ -78,6 +81,8 @@ class Replays:
         repeats, self._repeats = self._repeats[:count], self._repeats[count:]
         self._before = self._before or BeforeRepeats(sight_of(token), repeats[0].at, repeats[-1].at)
         self._before.last = repeats[-1].at
+        if any(it.was_retried for it in repeats):
+            self._before.first = None
         return repeats
 
     def limit(self, id: str, clock: Clock) -> Limit | None:

@@ -153,7 +153,7 @@ class Subject:
         rest, body = request(token)
         with self._carrying(sent):
             answer = await self._cluster.send(call, self._path + rest, body, expected, yields_on)
-        await self._past.get().answered(sent, answer["token"] if call.is_given else as_shown(answer["token"]), "list" in answer)
+        await self._past.get().answered(sent, answer["token"] if call.is_given else as_shown(answer["token"]), "list" in answer, call.in_doubt)
         return answer
 
     @contextmanager

@@ -15,6 +15,8 @@ const MAX_REPEATS: usize = 32;
 pub(crate) struct Repeat {
     pub sight: String,
     pub shows_list: bool,
+    /// The library had tried the call again by itself, so its caller may have made it only once.
+    was_retried: bool,
     at: Moment,
 }
 
@@ -61,18 +63,24 @@ impl Replays {
     }
 
     /// For any answer that may have seen others' edits which its request had not.
-    pub fn note_answer(&mut self, token: &str, shows_list: bool) {
+    pub fn note_answer(&mut self, token: &str, shows_list: bool, was_retried: bool) {
         if encloses(token) {
-            self.repeats.push(Repeat { sight: sight_of(&as_shown(token)), shows_list, at: Moment::now() });
+            self.repeats.push(Repeat {
+                sight: sight_of(&as_shown(token)),
+                shows_list,
+                was_retried,
+                at: Moment::now(),
+            });
         } else if is_divisible(token) {
             self.has_seen_more = true;
             self.before.iter_mut().for_each(|it| it.first = None);
         }
     }
 
-    /// How many of them an edit has seen. One without a `given` id is no replay.
+    /// How many of them an edit has seen, or may have. One without a `given` id is no replay.
     pub fn repeats_before(&self, given: Option<&str>, clock: &Clock) -> usize {
-        self.repeats.iter().filter(|it| given.is_none_or(|id| !clock.predates(id, &it.at))).count()
+        let is_seen = |it: &Repeat| it.was_retried || given.is_none_or(|id| !clock.predates(id, &it.at));
+        self.repeats.iter().rposition(is_seen).map_or(0, |at| at + 1)
     }
 
     pub fn excess_repeats(&self) -> usize {
@@ -83,6 +91,9 @@ impl Replays {
     pub fn release(&mut self, count: usize, token: &str) -> Vec<Repeat> {
         let (first, last) = (Some(self.repeats[0].at), self.repeats[count - 1].at);
         self.before.get_or_insert_with(|| BeforeRepeats { sight: sight_of(token), first, last }).last = last;
+        if self.repeats[..count].iter().any(|it| it.was_retried) {
+            self.before.iter_mut().for_each(|it| it.first = None);
+        }
         self.repeats.drain(..count).collect()
     }
 

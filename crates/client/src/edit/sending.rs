@@ -19,9 +19,11 @@ use crate::backlog::Ahead;
 use crate::call::{self, Takes};
 use crate::client::{Ended, stopped};
 use crate::parts::{edit_of, joined, maybe_of, needs_of, without_maybe};
-use crate::past::MAX_TOKENS_SENT;
 use crate::terms::Terms;
 use crate::{CallExt, Error, Sent, Session};
+
+/// A replay is sure to take so many of its session's own edits.
+const MAX_OWN_SEEN: usize = 256;
 
 pub(super) fn if_known(cluster: String) -> Option<Arc<str>> {
     (!cluster.is_empty()).then(|| cluster.into())
@@ -79,7 +81,7 @@ pub(super) fn token_of_replay(session: &Session, log: &Log, edit: &Call, latest:
     let id = edit.id().filter(|_| call::takes(edit) != Takes::Nothing)?;
     let limit = session.past.replays(|it| it.limit(id, &session.client.clock))?;
     let mut own = log.answers_about(edit).map(edit_of);
-    let sure = joined([limit.sight, needs_of(latest)].into_iter().chain(own.by_ref().take(MAX_TOKENS_SENT)));
+    let sure = joined([limit.sight, needs_of(latest)].into_iter().chain(own.by_ref().take(MAX_OWN_SEEN)));
     Some(if limit.is_unclear || own.next().is_some() { joined([sure, maybe_of(latest)]) } else { sure })
 }
 
@@ -236,7 +238,7 @@ async fn send(
             call::limit_to_seen(&mut edit);
             let (edit, token) = (Arc::new(edit), call::token_of(&answer));
             if !is_sealed && !sees_less && edit.token() != own {
-                session.past.replays(|it| it.note_answer(token, false));
+                session.past.replays(|it| it.note_answer(token, false, false));
             }
             if call::takes(&edit) != Takes::Nothing {
                 session.client.first_copies().remember(edit.clone(), cluster);
