@@ -16,3 +16,8 @@ An id at the time of queuing would let `prepare` work. But it would have an offl
 **Test.** `devices-17`, also with `CALL=1`. The tabs of `libraries-31` now prepare and call without a flush.
 
 **Cost.** Without a connection, such an edit must be queued.
+
+**Two lost adds.** Another model found that a call which waited took its token too late. After a timeout under the caller's id, its repeat took all later adds (`refix-60`), so it now keeps the token of its start.
+If another tab sent a later add first, it took that too (`refix-64`), so it is now refused.
+
+**Open.** Such a repeat leaves the add that it had waited for (`refix-60:EXACT=1`). Its first copy should gain that add's id once there is one.

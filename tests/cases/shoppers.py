@@ -161,7 +161,7 @@ class Household:
 
     def tab_calls(self, _, tab):
         edit = self.make(tab.session, self.choose(tab.session))
-        self.settle(tab.app, "batch", edit.parts, id=tab.app.must("new_id"), only_seen=True)
+        self.settle(tab.app, "batch", edit.parts, only_seen=True)
         edit.has_counted_for(tab.session)
         tab.has_edited = True
         tab.called |= edit.made

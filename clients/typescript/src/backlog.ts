@@ -14,6 +14,8 @@ export class Pending {
   waiters = 0;
   /** Its outbox has been closed. */
   isAbandoned = false;
+  /** Those that have come while a call waited for this one. */
+  readonly later: Pending[] = [];
   end = (): void => {};
   readonly ended = new Promise<void>((resolve) => (this.end = resolve));
 
@@ -31,6 +33,7 @@ export class Backlog {
 
   add(edit: Change): Pending {
     const pending = new Pending(edit);
+    for (const it of this.#pending) if (it.waiters > 0) it.later.push(pending);
     this.#pending.add(pending);
     return pending;
   }
@@ -47,6 +50,8 @@ export class Backlog {
     for (const it of ahead) it.waiters += 1;
     return settlesWithin(until - performance.now(), Promise.all(ahead.map(({ ended }) => ended))).then((haveEnded) => {
       for (const it of ahead) it.waiters -= 1;
+      const isOvertaken = [...new Set(ahead.flatMap(({ later }) => later))].some((it) => !this.#pending.has(it) && !ahead.includes(it) && it.isTakenBy(edit));
+      if (isOvertaken) return new Failed("behind", "another tab has sent a later edit of this item first; look at the view, and decide again");
       return haveEnded && !ahead.some(({ isAbandoned }) => isAbandoned) ? undefined : stillQueued();
     });
   }

@@ -81,11 +81,15 @@ export class Editor {
     call.place = log.unanswered.nextPlace();
     underWay.add(call);
     const queued = isSealed ? undefined : backlog.waitFor(call.edit, call.until);
+    if (queued) call.own = this.past.token;
     const send = async () => {
       try {
         const late = queued && (await queued);
         if (late) {
-          call.own = this.past.token;
+          // It ends in Unknown, and its repeat must not take what the session sees later.
+          if (call.isGiven && !this.cluster.firstCopies.get(call.edit)) {
+            this.cluster.firstCopies.remember(this.#bound(call.edit, this.#tokenOfReplay(call.edit, call.own) || call.own, call.place));
+          }
           throw late;
         }
         await this.#send(call, isSealed || this.#recall(call));

@@ -3,7 +3,7 @@
 //! Those get their ids only when they are sent, so the session cannot name them. An edit that must take one waits for it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use tokio::sync::watch;
@@ -20,6 +20,8 @@ struct Pending {
     /// Those of which it leaves something to take.
     items: BTreeSet<String>,
     is_settled: watch::Receiver<bool>,
+    /// Copies of those that have come while a call waited for this one.
+    later: Mutex<Vec<Pending>>,
 }
 
 /// The outbox's end. If it is dropped unsettled, the calls that wait for it fail.
@@ -35,7 +37,11 @@ impl Backlog {
         }
         let leaving = edits.iter().filter(|it| !matches!(it.op(), Op::Remove | Op::Unset));
         let (ticket, is_settled) = watch::channel(false);
-        self.0.push(Arc::new(Pending { items: leaving.map(|it| it.item().into()).collect(), is_settled }));
+        let items = BTreeSet::from_iter(leaving.map(|it| it.item().to_owned()));
+        let pending =
+            || Pending { items: items.clone(), is_settled: is_settled.clone(), later: Mutex::default() };
+        self.open().filter(|it| has_waiters(it)).for_each(|it| it.later().push(pending()));
+        self.0.push(pending().into());
         Ticket(ticket)
     }
 
@@ -58,6 +64,10 @@ impl Backlog {
 }
 
 impl Pending {
+    fn later(&self) -> MutexGuard<'_, Vec<Pending>> {
+        self.later.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn is_open(&self) -> bool {
         self.is_settled.has_changed().is_ok() && !*self.is_settled.borrow()
     }
@@ -74,13 +84,24 @@ impl Ticket {
 }
 
 impl Ahead {
-    pub async fn wait(self, deadline: Instant) -> Result<(), Error> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub async fn wait(self, edit: &Call, deadline: Instant) -> Result<(), Error> {
         for pending in &self.0 {
             let mut is_settled = pending.is_settled.clone();
             let settling = tokio::time::timeout_at(deadline.into(), is_settled.wait_for(|it| *it));
             if !matches!(settling.await, Ok(Ok(_))) {
                 return Err(still_queued());
             }
+        }
+        let is_ahead =
+            |later: &Pending| self.0.iter().any(|it| it.is_settled.same_channel(&later.is_settled));
+        let has_overtaken = |it: &Pending| !it.is_open() && it.is_taken_by(edit) && !is_ahead(it);
+        if self.0.iter().any(|it| it.later().iter().any(has_overtaken)) {
+            let why = "another process has sent a later edit of this item first; look at the view, and decide again";
+            return Err(Error::new(ErrorCode::Behind, why));
         }
         Ok(())
     }

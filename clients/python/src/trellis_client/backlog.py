@@ -23,6 +23,8 @@ class Pending:
     ended: asyncio.Event = field(default_factory=asyncio.Event)
     is_abandoned: bool = False
     """Its outbox has been closed."""
+    later: list["Pending"] = field(default_factory=list)
+    """Those that have come while a call waited for this one."""
 
 
 class Backlog:
@@ -31,6 +33,9 @@ class Backlog:
 
     def add(self, edit: Edit) -> Pending:
         self._pending.add(pending := Pending({part.get("item", "") for part in parts_of(edit) if part["op"] not in ("remove", "unset")}))
+        for it in self._pending:
+            if it.waiters:
+                it.later.append(pending)
         return pending
 
     def end(self, pending: Pending) -> None:
@@ -55,7 +60,7 @@ class Backlog:
                 raise Failed("behind", STILL_QUEUED)
 
 
-async def wait_for(ahead: list[Pending], until: float) -> None:
+async def wait_for(ahead: list[Pending], edit: Edit, until: float) -> None:
     for it in ahead:
         try:
             await asyncio.wait_for(it.ended.wait(), until - time.monotonic())
@@ -63,6 +68,8 @@ async def wait_for(ahead: list[Pending], until: float) -> None:
             raise Failed("behind", STILL_QUEUED) from None
         if it.is_abandoned:
             raise Failed("behind", STILL_QUEUED)
+    if any(it.ended.is_set() and _takes_from(edit, it) for it in {later for it in ahead for later in it.later} - set(ahead)):
+        raise Failed("behind", "another tab has sent a later edit of this item first; look at the view, and decide again")
 
 
 def _takes_from(edit: Edit, pending: Pending) -> bool:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
-from .backlog import wait_for
+from .backlog import Pending, wait_for
 from .carried import pack, unpack
 from .delivery import STARTS_AFRESH, Delivery, is_never_taken
 from .effects import undoes_a_decrease
@@ -91,13 +91,13 @@ class Editor:
         past.under_way[call.place] = call
         try:
             with past.backlog.ahead_of(None if is_sealed else call.edit) as queued:
+                call.own = past.token() if queued else call.own
                 # The earlier calls have earlier deadlines, so the wait needs none.
                 for run in runs:
                     if run.start:
                         await run.start.wait()
                 if queued:
-                    call.own = past.token()
-                    await wait_for(queued, call.until)
+                    await self._wait_for_outbox(past, call, queued)
             await self._send(past, call, is_sealed or self._recall(call))
         finally:
             del past.under_way[call.place]
@@ -110,6 +110,16 @@ class Editor:
             # `prepare` cannot have them joined.
             with suppress(Failed):
                 await self._token_to_send(call)
+
+    async def _wait_for_outbox(self, past: Past, call: Call, queued: list[Pending]) -> None:
+        try:
+            await wait_for(queued, call.edit, call.until)
+        except Failed:
+            # It ends in Unknown, and its repeat must not take what the session sees later.
+            if call.is_given and not self._cluster.first_copies.get(call.edit):
+                token = self._token_of_replay(past, call.edit, call.own) or call.own
+                self._cluster.first_copies.remember(self._bound(call.edit, token, call.place))
+            raise
 
     async def _send(self, past: Past, call: Call, is_sealed: bool) -> None:
         try:

@@ -118,20 +118,26 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
         (under_way, (!is_queued).then(|| session.past.join_order(&edit)), ahead)
     };
     let (place, terms) = (under_way.place, Terms { under_way: Some(under_way.clone()), ..terms });
+    let own = if ahead.is_empty() { String::new() } else { session.token() };
     let (joining, deadline) = (session.clone(), terms.deadline);
     // The session must learn what became of the edit even if the caller stops waiting for it.
     let task = client.runtime.spawn(async move {
         if let Some(turn) = &turn {
             turn.wait().await;
         }
-        let result = match ahead.wait(terms.deadline).await.map_err(Error::Refused) {
+        let result = match ahead.wait(&edit, terms.deadline).await.map_err(Error::Refused) {
             Ok(()) => send(&session, edit, is_sealed, terms, place).await,
-            Err(error) if terms.is_given => Err(handing_over(
-                &session,
-                error.under_given_id(edit.id().unwrap_or_default()),
-                session.token(),
-                None,
-            )),
+            Err(error) if terms.is_given => {
+                let error = error.under_given_id(edit.id().unwrap_or_default());
+                // Its repeat must not take what the session sees later.
+                let log = session.past.log();
+                let token = token_of_replay(&session, &log, &edit, &own).unwrap_or_else(|| own.clone());
+                let is_first = session.client.first_copies().get(&edit).is_none();
+                if is_first && bind(&log, &mut edit, token, place, Vec::new()).is_ok() {
+                    session.client.first_copies().remember(edit.into(), None);
+                }
+                Err(handing_over(&session, error, own, None))
+            }
             Err(error) => Err(error),
         };
         let mut log = session.past.log();

@@ -152,9 +152,15 @@ impl Handover {
             self.session.past.log().known_queued.insert(known.entry.id.clone());
             if !pending.contains(number) {
                 known.token = Some(hand_over(&self.session, known, queue));
-                known.ticket.iter().for_each(Ticket::settle);
             }
         }
+        // The latest first, so that a call which wakes can tell whether it has been overtaken.
+        self.known
+            .values()
+            .rev()
+            .filter(|it| it.token.is_some())
+            .flat_map(|it| &it.ticket)
+            .for_each(Ticket::settle);
     }
 
     /// Gives their tokens.
