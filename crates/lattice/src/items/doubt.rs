@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::bind::Terms;
 use super::count::Fate;
 use super::dispute::{Disputes, is_suspect};
-use super::erased::{Masks, is_mask};
+use super::erased::{Masks, is_mask, mask_field};
 use super::pile::Counted;
 use super::row::{Age, Kind, Row, unpack};
 use super::{Items, OWN_FIELDS};
@@ -19,7 +19,7 @@ use crate::{Dot, EditId, Point, Seen};
 
 /// How many later rows are held against each row, and beside those against all. A row that needs more is in doubt.
 const TRIES_PER_ROW: usize = 16;
-const FREE_TRIES: usize = 1 << 16;
+const FREE_TRIES: usize = 1 << 24;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Doubts {
@@ -188,28 +188,49 @@ impl Items {
             seen.has(by.dot) && unnamed.dots.iter().any(|dot| !seen.has(dot) && !is_lost(dot))
         });
         let is_masked = |by: &Row| masked.contains(&(by.dot, by.part));
-        let [over_decreases, over_others] = [Kind::Decrease, Kind::Add].map(|unable| {
-            let able = later.iter().filter(|it| it.0.kind != unable);
-            Lookers::new(able.filter_map(|it| Some((lowest_place_reached(&counted, &it.0)?, it))))
-        });
+        let mut by_reach = BTreeMap::<_, Vec<_>>::new();
+        for looker @ (by, ..) in &later {
+            let reach = match by.kind {
+                Kind::Add => Reach::Decreases,
+                Kind::Decrease => Reach::Increases,
+                Kind::Set => Reach::Amounts,
+                Kind::Put | Kind::Unset if is_masked(by) => Reach::Field(by.field.into()),
+                Kind::Put | Kind::Unset => Reach::Field(mask_field(by)),
+                _ => Reach::All,
+            };
+            by_reach
+                .entry(reach)
+                .or_default()
+                .extend(lowest_place_reached(&counted, by).map(|it| (it, looker)));
+        }
+        let by_reach = BTreeMap::from_iter(by_reach.into_iter().map(|(reach, it)| (reach, Lookers::new(it))));
         let mut tries_left = FREE_TRIES;
         let is_in_doubt = |row: &Row| {
-            let lookers = if row.kind == Kind::Decrease { &over_decreases } else { &over_others };
+            let own = match row.kind {
+                Kind::Decrease => Reach::Decreases,
+                Kind::Put => Reach::Field(mask_field(row)),
+                _ => Reach::Increases,
+            };
+            let reaches =
+                [own, Reach::All].into_iter().chain(row.kind.has_amount().then_some(Reach::Amounts));
+            let lookers = reaches.filter_map(|reach| by_reach.get(&reach));
             tries_left += TRIES_PER_ROW;
             row.id > EditId::SUM
                 && seen.has(row.dot)
                 && counted.fate(row) != Fate::Spent
-                && lookers.that_may_have_seen(row, counted.place(row)).any(|(by, unnamed, ids)| {
-                    tries_left -= 1;
-                    tries_left == 0
-                        || by.id != row.id
-                            && fits(row, unnamed.ids, *ids)
-                            && !pile.cx.covers(by.binding, row)
-                            && match is_masked(by) {
-                                true => Masks::reaches(by, row),
-                                false => would_change(&counted, by, row),
-                            }
-                })
+                && lookers.flat_map(|it| it.that_may_have_seen(row, counted.place(row))).any(
+                    |(by, unnamed, ids)| {
+                        tries_left -= 1;
+                        tries_left == 0
+                            || by.id != row.id
+                                && fits(row, unnamed.ids, *ids)
+                                && !pile.cx.covers(by.binding, row)
+                                && match is_masked(by) {
+                                    true => Masks::reaches(by, row),
+                                    false => would_change(&counted, by, row),
+                                }
+                    },
+                )
         };
         Some(unpack(pile.beyond(everywhere)).filter(is_in_doubt).collect())
     }
@@ -222,13 +243,22 @@ fn fits(row: &Row, filter: IdFilter, ids: IdBound) -> bool {
 /// A row that has seen unnamed edits, with what is known of those.
 type Looker<'a> = (Row<'a>, Unnamed, IdBound);
 
+/// The rows that a [`Looker`] bears on. A field goes by its mask.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    All,
+    Amounts,
+    Increases,
+    Decreases,
+    Field(Vec<u8>),
+}
+
 /// In the order of the lowest places that they reach. Each comes with what it and all before it know together.
 struct Lookers<'l, 'a>(Vec<(u64, &'l Looker<'a>, IdFilter, IdBound)>);
 
 impl<'l, 'a> Lookers<'l, 'a> {
-    fn new(lookers: impl Iterator<Item = (u64, &'l Looker<'a>)>) -> Self {
-        let (mut lookers, mut filter, mut ids) =
-            (Vec::from_iter(lookers), IdFilter::default(), IdBound::default());
+    fn new(mut lookers: Vec<(u64, &'l Looker<'a>)>) -> Self {
+        let (mut filter, mut ids) = (IdFilter::default(), IdBound::default());
         lookers.sort_by_key(|it| it.0);
         let with_earlier = |(place, looker): (u64, &'l Looker<'a>)| {
             filter.join(looker.1.ids);

@@ -38,7 +38,7 @@ fn mask_name(item: &[u8]) -> MaskName {
     name
 }
 
-fn mask_field(row: &Row) -> Vec<u8> {
+pub(super) fn mask_field(row: &Row) -> Vec<u8> {
     if row.kind.has_field() { format!("{:016x}", xxh3_64(row.field)).into() } else { Vec::new() }
 }
 
