@@ -39,7 +39,7 @@
 //! | `agreed NODE` | the first list has taken a turn there, so that its next claim need not carry all its edits |
 //! | `weigh NODE under BYTES` | the first list is in its store, and is smaller |
 //! | `replayed NODE under BYTES` | it read less of its log at its last start |
-//! | `crash\|pause\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble. `start NODE…` ends only a crash |
+//! | `crash\|pause\|suspend\|stall\|fill NODE…` | until `mend NODE…`, or `heal`, which ends every trouble. `start NODE…` ends only a crash |
 //! | `overwork NODE…` | until then too, no collection of a large list ends there; `with no cache`, every list is large |
 //! | `reconnect` | ends the troubles of the network, and no others |
 //! | `copy\|copy-files NODE`, `wipe\|flip\|unstore\|oldstore\|rollback\|rollforward NODE` | takes a snapshot of a disk, or copies its files; spoils that of a crashed node |
@@ -575,6 +575,7 @@ impl Teller {
         match verb {
             "crash" => drop(world.begin(Trouble::Node(node, Ailment::Down))?),
             "leap" => world.leap_uptime(node, ms(60_000)),
+            "suspend" => drop(world.begin(Trouble::Node(node, Ailment::Suspended))?),
             "pause" => drop(world.begin(Trouble::Node(node, Ailment::Paused))?),
             "stall" => drop(world.begin(Trouble::Node(node, Ailment::StalledDisk))?),
             "overwork" => drop(world.begin(Trouble::Node(node, Ailment::Overworked))?),

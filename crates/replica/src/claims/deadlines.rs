@@ -49,7 +49,7 @@ impl<O: Object> Visit<'_, O> {
     pub(super) fn with_start_time(&self, offered: &Operation) -> Option<Operation> {
         let mut operation = offered.clone();
         if offered.step.as_ref().is_some_and(|step| is_timed(&self.slot.key, step)) {
-            let latest = Some(self.cx.clock.latest_micros).filter(|micros| *micros > 0)?;
+            let latest = self.cx.latest_micros()?;
             if self.cx.format() >= FORMAT_5 {
                 operation.doubts.latest_time = latest;
             } else if latest < operation.time.saturating_add(MAX_RAISE_OF_STAMP_MICROS) {

@@ -174,6 +174,11 @@ impl Context {
         self.passed_time.micros()
     }
 
+    /// One that is not behind. None until most regions' clocks have been heard.
+    pub fn latest_micros(&self) -> Option<u64> {
+        Some(self.clock.latest_micros).filter(|micros| *micros > 0 && !self.passed_time.may_votes_lag())
+    }
+
     pub fn since(&self, then: Duration) -> Duration {
         self.now().saturating_sub(then)
     }

@@ -265,6 +265,24 @@ fn a_slow_minority_of_clocks_ends_no_claim_early_at_a_node_that_cannot_tell_whic
 }
 
 #[test]
+fn a_suspension_shortens_no_claim_that_follows_it() {
+    tell(
+        "
+        ann@west add milk 1          -> ok
+        wait 2000
+        suspend west central north south east
+        wait 20000
+        mend west central north south east
+        ann@west claim milk session for 10 -> won 1
+        wait 8000
+        bob@west claim milk session  -> lost to ann
+        wait 4000
+        bob@west claim milk session  -> won 1
+    ",
+    );
+}
+
+#[test]
 fn a_leap_of_every_uptime_ends_no_claim_early() {
     tell(
         "
