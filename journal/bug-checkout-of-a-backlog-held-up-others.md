@@ -7,6 +7,7 @@ Status: fixed for checkouts and erases. Open for removals. Found by a model that
 **Cause.** Only collections ran on another thread.
 
 **Fix.** If a list takes over 2 MiB, a copy takes an entry's first step too, if that is a checkout or an erase (`order/collecting.rs`). It also takes every entry while the list has masks.
+At first that included placeholders, which no job can take, and the node panicked. The simulator's seed 1818 found that (`a_placeholder_of_an_erased_list`).
 
 **Test.** `a_backlog_is_checked_out_or_erased_by_a_job`.
 

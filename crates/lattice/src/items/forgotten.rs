@@ -251,7 +251,9 @@ impl Forgotten {
         for &Passed { age, id, is_listed, is_a_counters } in &*passed {
             match age {
                 // A counter cannot be set right as an item can, so it pays more to be spared a dispute.
-                Age::Dated(millis) if is_listed && is_a_counters => listed.push((id, millis, Kept::Whole)),
+                Age::Dated(millis) if is_listed && is_a_counters => {
+                    listed.push((id, millis, Kept::WholeIfSpare))
+                }
                 Age::Dated(millis) if is_listed => listed.push((id, millis, Kept::Marked)),
                 Age::DatedByANode(millis) => listed.push((id, millis, Kept::ByWatermark)),
                 Age::DatedBy(_, millis) if is_listed => listed.push((id, millis, Kept::Whole)),

@@ -17,7 +17,8 @@ use crate::wire::{Put, Reader};
 use crate::{EditId, Malformed};
 
 /// Each takes about 11 bytes on disk.
-const MAX_WHOLE_IDS: usize = 1 << 18;
+const MAX_WHOLE_IDS: usize = (1 << 18) + SPARE_WHOLE_IDS;
+const SPARE_WHOLE_IDS: usize = 1 << 12;
 /// Each takes about 4.
 const MAX_MARKED_IDS: usize = 1 << 20;
 const MAX_STRETCHES: usize = 64;
@@ -38,6 +39,8 @@ struct Lists {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kept {
     Whole,
+    /// Only while there are so few that it crowds out no other.
+    WholeIfSpare,
     Marked,
     ByWatermark,
 }
@@ -128,7 +131,12 @@ impl Ids {
         for &(id, millis, kept) in ids {
             let millis = millis.min(MAX_MILLIS);
             match if is_any_away { Kept::Whole } else { kept } {
-                Kept::Whole => lists.whole.push(Whole { millis, id, day: latest.max(day_of(millis)) }),
+                Kept::WholeIfSpare if lists.whole.len() >= SPARE_WHOLE_IDS => {
+                    lists.marked.push(Mark::of(id, millis))
+                }
+                Kept::Whole | Kept::WholeIfSpare => {
+                    lists.whole.push(Whole { millis, id, day: latest.max(day_of(millis)) })
+                }
                 Kept::Marked => lists.marked.push(Mark::of(id, millis)),
                 Kept::ByWatermark => lists.nodes_ids_before = lists.nodes_ids_before.max(millis + 1),
             }
@@ -352,6 +360,18 @@ mod tests {
                 ids.heap_bytes()
             );
         }
+    }
+
+    #[test]
+    fn a_counters_plain_ids_crowd_out_no_writers() {
+        let (mut ids, kept) =
+            (Ids::NONE, |nth| if (1..=270_000).contains(&nth) { Kept::WholeIfSpare } else { Kept::Whole });
+        ids.note(
+            &Vec::from_iter((0..270_000 + (1 << 18)).map(|nth| (id(nth), nth, kept(nth)))),
+            (0, 0),
+            false,
+        );
+        assert_eq!(ids.recall(id(0), 0, false), Memory::Taken);
     }
 
     proptest! {

@@ -32,7 +32,7 @@ pub(super) fn rows_to_seal<'r, 'a>(
     let by_origin = by_dot.chunk_by(|a, b| line[*a].dot.origin == line[*b].dot.origin);
     let mut last = Vec::from_iter(by_origin.flat_map(|it| it.iter().copied().take(unsummed).enumerate()));
     last.retain(|(_, at)| *at < older && !sealed.has(line[*at].dot));
-    last.sort_by_key(|&(followers, at)| (cx.retired.has(line[at].dot), followers));
+    last.sort_by_key(|&(followers, at)| (followers, at));
 
     let newest: usize = line[line.len() - unsummed..].iter().map(|row| weight(row)).sum();
     let (mut room, mut first_spared) =

@@ -288,6 +288,23 @@ fn a_removal_that_lacks_a_cut_off_replicas_few_edits_leaves_just_those() {
 }
 
 #[test]
+fn a_retired_origins_last_edit_is_spared_beside_busy_origins() {
+    let [mut west, mut east] = [1, 2].map(Replica::list);
+    east.plain(add("milk"));
+    for origin in 3..8 {
+        west.origin = Origin(origin);
+        (0..300).for_each(|_| _ = west.plain(add("milk")));
+    }
+    west.everywhere = west.have.clone();
+    let token = west.read(Token::default()).unwrap();
+    west.merge(&east);
+    west.take(&Entry { delta: west.delta(), retired: Some(east.have.clone()), ..Entry::default() });
+    (0..2).for_each(|_| _ = west.collect_in(true, 256));
+    west.submit(&sealed(9, &[Edit::Remove { item: "milk" }]), &token).unwrap();
+    assert_eq!(west.shown().quantity("milk"), 1);
+}
+
+#[test]
 #[should_panic(expected = "TokenTooOld")]
 fn known_issue_a_removal_that_lacks_200_changes_is_taken() {
     removal_that_lacks(200, &[3, -1]).unwrap();

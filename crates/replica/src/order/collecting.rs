@@ -72,6 +72,7 @@ impl<O: Object> Visit<'_, O> {
             || self.slow_step(entry).is_some()
             || entry.delta.len() / BYTES_PER_EDIT >= self.cx.settings.limits.backlog_edits;
         is_slow
+            && !entry.is_placeholder()
             && entry.turn == self.slot.head.turn + 1
             && self.replica.is_open()
             && self.replica.checkpoints.replaying == 0
@@ -218,6 +219,17 @@ mod tests {
             );
             assert!(bytes(&rig.slot.object) == bytes(&in_place));
         }
+    }
+
+    /// Only a fetch can bring its turn.
+    #[test]
+    fn a_placeholder_of_an_erased_list_goes_to_no_job() {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        rig.cx.settings.limits.collected_apart_bytes = 0;
+        add(&mut rig, 1);
+        rig.slot.object.step(&Operation::Erase.encode(), &mut Vec::new()).unwrap();
+        assert!(rig.visit().needs_job(&Entry::new(key(), 1)));
+        assert!(!rig.visit().needs_job(&Entry::placeholder(key(), 1)));
     }
 
     #[test]
