@@ -273,7 +273,7 @@ fn a_suspension_shortens_no_claim_that_follows_it() {
         suspend west central north south east
         wait 20000
         mend west central north south east
-        ann@west claim milk session for 10 -> won 1
+        ann@west claim milk for 10 session -> won 1
         wait 8000
         bob@west claim milk session  -> lost to ann
         wait 4000
