@@ -1,17 +1,17 @@
 # Checks that are looser than on 757f6c95
 
-Found by two models that wrote none of the changes, and ran nothing. The first went as far as df9ded79. The second read from eae3ed30 to f1fb351a, and checked the entries that the authors had rewritten meanwhile.
+Found by three models that wrote none of the changes, and ran nothing. The first went as far as df9ded79. The second read from eae3ed30 to f1fb351a, and the third [from 2ef883f5](#checks-that-are-looser-than-on-2ef883f5) to 75330c4e. Each checked the entries that the authors had rewritten meanwhile.
 
 - **Seeds waited out a known bug** (`outlast_the_ids_of_fast_devices`). After an accepted loss, a seed with wrong devices waited until every id that was sent lay in the past. **Taken back:** the store is fixed, and the wait is gone.
 - **`behind` after a plain retry** (`crates/check/src/list/refusals.rs`, `is_copy`). Any second attempt under an id now counts as a second copy, even at the same node with a sound disk. Before, it had to be at another node, or passed on. It could hide a needless doubt, which blocks reads and claims, on a list with 10 to 64 edits. **Not justified:** one sound replica makes one copy. It has since been narrowed again.
-- **The simulator accepts a loss if words are not enough** (`doubts_despite_words` in `crates/sim/src/demands/doubts.rs`). That took only one harmed disk, and [hid a bug](bug-unfilled-founder-refused-a-word.md). It now takes harm that the world has done to a majority of the shard's nodes, and no other shard may be stuck without a cause. **Justified in part:** the guarantees allow it for a majority's harm. But harm is known by node and not by shard, so it passes over [a known issue](seeds-that-did-not-settle.md#91030698-on-0a842926-open).
+- **The simulator accepts a loss if words are not enough** (`doubts_despite_words` in `crates/sim/src/demands/doubts.rs`). That took only one harmed disk, and [hid a bug](bug-unfilled-founder-refused-a-word.md). It now takes harm that the world has done to a majority of the shard's nodes, and no other shard may be stuck without a cause. **Justified in part:** the guarantees allow it for a majority's harm. But rot in one shard excuses all of its node's. That passed over [a bug](seeds-that-did-not-settle.md#91030698-on-0a842926-fixed), and it took a stricter trial, which is not in CI, to show a gap in the fix.
 - **Stored sizes in `tombstones`** (`crates/bench/src/cast/tombstones.rs`, `crates/cli/tests/scenarios.rs`). Both limits were raised after the test had failed. Those on a claim's bytes are as they were.
   - A changed quantity was allowed 52,480 bytes and 9,000 for ids, where it could add 16,384. About 25 KB beyond the ids were measured, and their cause was only read. It could hide a doubling of what is never summed. **Taken back:** [the bytes are gone](bug-decreases-kept-summed-spans.md), and the limit is 16,384 beside the ids.
   - `stored_vs_fresh` first takes off 18,000 bytes for ids, so a list of 12 times a fresh one's size reads as 1.00. At the scenario's full size it now takes off 300,000, where it took 49,152. **Justified** by the 30 days of an id, but the figure no longer means what its name says.
   - The lists that were churned during the cut now get a claim after the heal, before they are weighed. That could hide a list which is collected only once it is used again.
 - **The cap of 64 KiB on forgotten ids is gone** (`crates/lattice/tests/lattice/writers.rs`). 50,000 ids may take 200 KB, and that test does not hold the new cap of 4 MiB. It could hide growth without bound, in memory that counts towards no list's share. **Justified in part:** a writer's 30 days need the ids, and `any_number_of_ids_takes_at_most` now holds the cap, at 7 MiB on disk with writers' ids, and 15 in memory.
 - **`afterfix-21` accepts a lasting `unknown` for its remove** (`tests/cases`), and has left the expected failures. Every add must now be taken, and the count after the heal is exact. **Justified:** a token of format 4 cannot tell what the remove had seen.
-- **`libraries-19:READ=id` accepts `stale_token`** (`tests/cases`), and has left the expected failures. The first copy alone then gives the due count. The table of `clients/conformance/suite.py` now draws its given ids after the session opens, and so avoids that path. Both could hide an edit that is refused for good, and `afterfix-56` shows one that the last release took. **Justified in part:** a refusal is better than taking an unseen add, and `libraries-36` demands a way on, but `afterfix-56` is a regression.
+- **`libraries-19:READ=id` accepts `stale_token`** (`tests/cases`), and has left the expected failures. The first copy alone then gives the due count. The table of `clients/conformance/suite.py` now draws its given and its prepared ids after the session opens, and so leaves that path to `libraries-36` and `replays-01`. Both could hide an edit that is refused for good. **Justified in part:** a refusal is better than taking an unseen add, and `libraries-36` demands a way on, and `afterfix-56` is fixed. But with `EARLY=1` its handler is still refused on every try, and CI does not run that.
 - **Words beside one harmed disk** (`crates/sim/src/demands/doubts.rs`, `crates/model/src/harm`, about twenty stories, `order-06`, `order-07`, `field-17`, and `backups.rs` and `identity.rs` in `crates/cli/tests/end_to_end`). None demands any more that such a shard goes on by itself. **Justified:** the wait prevents a second winner, and the guarantees now say so. The simulator and the model now excuse only harm that may hide an entry, and the model catches the wider wait as `wait-beside-any-hole`. The simulator still takes a replica's own account of how far its lost log may have gone. It gives one word for each outage, and none that would rescue another shard.
   - `operators-21` now puts a note behind its hole, and gives no word. So it no longer meets a hole without one. **Justified:** that may hide an entry, and the case is about what follows the accepted loss.
   - `an_heir_counts_by_the_log_of_a_tenant_that_has_left_and_then_restarted` now has no harm and no word. `all_five_rejoin_though_two_seats_are_changing_hands` needs a destroyed disk, so it accepts that loss. Its author saw it fail again without its fix. **Justified:** it tests the heirs again, and its twin `words_are_enough_though_two_seats_are_changing_hands` has only `vouch`, as the guarantees say. Both now end with a claim that must lose.
@@ -26,7 +26,7 @@ Found by two models that wrote none of the changes, and ran nothing. The first w
 - **`behind` for a claim or release that shows its list** (`crates/check/src/list/refusals.rs`). A doubt about any item now explains it, as it does for a read. Outside healthy times, 65 edits at more than one node can pass for a doubt, so it could hide a needless refusal of such a list's claims. **Justified:** the list could show a removed add, and `brief` calls are held as before.
 - **The simulator's probe turns `brief` after that refusal** (`claim_at` in `crates/sim/src/demands.rs`). So its demands for progress no longer need an answer with the list. **Justified:** the claim must still be decided in time, the refusal goes to the checker, and the last reads fail on a doubt that lasts.
 - **`a_claim_whose_turn_is_given_up_does_not_run_again` repeats before it looks up** (`crates/sim/tests/bugs/logged_turns.rs`). The repeat's barrier has then expired the id, so the lookup cannot but agree. No story now looks up a lost claim first. It could hide `not_found` for a claim that had won, though today's code seems right. **Not justified:** the story could be told in both orders. It now is.
-- **A dispute passes for a count** (`stories.rs` and `limits.rs` in `crates/lattice/tests/lattice`). Three stories that showed a miscount now demand a doubt, and then a `set`. `limit_the_repeat_of_a_forgotten_add` demanded that an add which only the copy took counts, which was right, and now demands a dispute. **Justified in part:** both histories have the same bytes, and a refusal is better than a guess. But one returning disk can stop a list's reads and checkouts until a person acts. [The fault model](../docs/faults.md) says so, but the guarantees do not, and the known issue is gone.
+- **A dispute passes for a count** (`stories.rs` and `limits.rs` in `crates/lattice/tests/lattice`). Three stories that showed a miscount now demand a doubt, and then a `set`. `limit_the_repeat_of_a_forgotten_add` demanded that an add which only the copy took counts, which was right, and now demands a dispute. **Justified in part:** both histories have the same bytes, and a refusal is better than a guess. But one returning disk can stop a list's reads and checkouts until a person acts. [The fault model](../docs/faults.md) and the known issues say so, but the guarantees do not.
 - **`stale_token` beside a dispute** (`crates/lattice/tests/lattice/world.rs`). A dispute of any item excused it, which could hide the needless refusal of an edit of another item. **Taken back:** the request must touch the disputed item.
 - **Two tests have narrower inputs.**
   - `an_id_that_a_node_made_leaves_only_a_watermark` (`writers.rs`) sends only first copies, so repeats are no longer held to its 100 bytes. **Justified:** a dispute needs their marks, which fall under the cap on ids.
@@ -45,6 +45,68 @@ Found by two models that wrote none of the changes, and ran nothing. The first w
 [The guarantees](../docs/guarantees.md) are unchanged, but the documents that they lean on are not. Disputes, unknown holders and `behind` for a claim are above.
 
 - **During a merge, reads and edits are shed before claims** (`docs/limits.md`), and for two minutes after it. The guarantees still say that requests which wait for other regions never crowd out edits. **Justified in part:** a merge must not starve claims, and at most a quarter of the calls are spared. But the two documents disagree.
-- **For 90 minutes after an accepted loss, an id that is over 10 s off gets `id_expired`** (`docs/faults.md`), on a list that lost turns. **Justified:** it may be a lost claim's, and what remains is a known issue.
+- **For 90 minutes after an accepted loss, an id that is over 10 s off is refused** (`docs/faults.md`), on a list that lost turns. It gets `id_expired`, or `invalid` if it is ahead. **Justified:** it may be a lost claim's, and what remains is a known issue.
 - **A batch of short edits needs no headroom** (`docs/limits.md`). A stream of long batches with under 64 bytes an edit is no longer slowed as memory fills. **Justified in part:** the guard refused a load that the last release took, but no run has shown that such a stream stays within `memory_mib`.
 - **Three more ways to be refused** (`docs/api.md`, `clients/README.md`). A call that `prepare` names may get `stale_token` if its session has seen no list. The token of a repeated `brief` step may not tell what it saw. A resend without `after` may put its item in doubt. **Justified:** each refuses where it would otherwise guess what was seen.
+
+## Checks that are looser than on 2ef883f5
+
+The conformance table's prepared ids are above.
+
+- **`stress-05` allows 20 calls in doubt** (`tests/cases`), where it allowed none, and has left the expected failures. The limit was raised after three runs of nine had failed, each with one. It could hide twenty times what was measured. **Not justified:** the guarantees allow `unknown`, but the new limit is not as strict, and nothing derives it. No test now fails for the few that the known issues admit at this cap. The old demand could have stayed as a variant.
+- **The starved node's story claims with `sync: session`** (`crates/sim/tests/bugs/queues.rs`), and is no longer a known issue. It has three moments in place of one, but the default claim that failed is told no more, and no reason is given. It could hide `no_majority` or `unknown` for just that claim. **Not justified:** [the fix](bug-late-heartbeats-passed-for-no-majority.md) should pass the old story too. The starved audit was not run again.
+- **`id_expired` in all of a shard** (`crates/sim/src/demands/losses.rs`, `may_be_given_up`). Any id from before `accept-loss` that has no stored outcome may get it, if the shard had lost an object, or one node that took the word said that it did not order there. It could hide needless expiry in a sound shard that was only cut off at that node, or beside one lost list. **Justified in part:** such an id must not run again, and may never get an outcome. But `docs/recovery.md` allows it only where disks, log entries or names were given up, and the simulator takes the node's own account.
+- **`invalid` for an id of a lost turn** (`crates/sim/src/clients/mod.rs`, `demands.rs`). `IdAhead` passes for `overloaded`, and counts as a healed cluster's last word. Nothing checks that the id is ahead, so it could hide `invalid` for a right one. Unlike an expired id, it may be decided later. The fast device's story in `logged_turns.rs` now expects it too. **Justified in part:** expiring such ids shut out right ones. But a refused repeat of a lost claim no longer bars the next one, which may run when its time comes. That is a known issue.
+- **The simulator's operator asks the product who takes a word** (`crates/sim/src/demands/restarts.rs`, `ShardStatus::take_a_word`). It had its own copy of the rule. A needless refusal now also excuses the wait, or an accepted loss. **Justified in part:** the rule refuses less than before, and the world must still have harmed a majority. But no seed can catch a mistake in it there.
+- **`members-08` takes a new id after every `id_expired`** (`tests/cases`). It could hide the expiry of ids from after the word, for up to 15 s, also in shards that lost nothing. **Justified in part:** ids from before the loss must now expire, but one new id for each word would do.
+- **`libraries-31`** (`tests/cases`, `shoppers.py`, `ledger.py`) checks many more kinds of call, and the view under a queued removal. Three things are looser.
+  - Its histories have 100 steps where they had 120, and a quarter of them queue an edit, where 30% did. No reason is given.
+  - Once a tab has called or prepared any edit, each of its later queued removals may take all that its session knows. The libraries allow that only after an answered edit that the view may lack. It could hide a removal that takes a prepared add which no view showed.
+  - A call that has had no answer for 4 s gets a lull in the faults. That came after four runs of eight had failed on busy cores. It could hide a library that does not find the one node which works, and it ends every long doubt early.
+  - **Justified in part:** no promise covers a call whose every way is faulty, and those calls are new. The shorter histories and the lasting excuse have no such ground.
+- **`afterfix-92` marks the newer list by a text** (`tests/cases`), where it was an item that the view then had to show. The case as it was would still fail. It could hide a view that withholds others' edits for too long. **Justified in part:** a view now keeps its old list until the removal is answered, as `clients/README.md` says. But that sentence came with the fix.
+- **`libraries-19` gives its second process a patience of 10 s** (`tests/cases`), so the library never sends its claim twice. It could hide `stale_token` for a replay at a node that is merely slow. **Justified in part:** that refusal is new and documented, and `refix-65` allows it. But this case no longer shows what default settings do.
+- **`clients-07` repeats its own ordered read** for up to 60 s. **Justified:** that only learns the holder, and the comparison is the same.
+- **`core-06` waits for a node's id to be forgotten**, and not a caller's. **Justified:** counters now keep callers' ids, and the writer's edit must still be taken.
+- **The counter's known issue became two tests** (`crates/lattice/tests/lattice/writers.rs`). One demands the exact count. The other demands a dispute, and then a value in which the repeat has counted twice. **Justified in part:** the old test took a dispute too. But the only way out of it gives the wrong value, which a person must correct.
+- **A folder under a new secret** (`crates/cli/tests/end_to_end/identity.rs`) must refuse edits only if its address is new too. It could hide a forgotten node that takes edits for a cluster which is gone. No test still demands that a moved folder serves alone once it has met its cluster. **Justified** by the brief, since a replica that is cut off must take edits.
+- **Three new stories say `turns-are-reused`** (`crates/sim/tests/bugs/given_up.rs`), which clears the record of leaders and agreed states. **Justified:** they give up most disks, and no seed can say it.
+- **`tests/upgrade/prove`**, against 0a842926, no longer searches the folders for the new format, and has lost the control in which the old build fails to read it. Both needed the made-up format. It could hide a rare record of format 5 that is written too early, and that the way back does not read. With `KILLS=1`, any number of requests may fail. **Justified in part:** the real old build is the better judge. But it is not in CI, and its [only recorded run](rolling-upgrades.md#with-a-real-format-5) had `KILLS=1` and an early build. So no run shows an upgrade to format 5 in which no request fails.
+
+These changed, and are no looser. The simulator strips a token's enclosure, as a node does. The lattice's world follows the new rule for places. `LEADERS=placed` lets a story stray, but only on request. `devices-17` has a longer deadline, which it does not test. Some samples of format 5 were recorded anew, and none of format 4.
+
+## Promises that are weaker than on 2ef883f5
+
+The guarantees are again unchanged.
+
+- **A minority may answer `overloaded`** (`docs/faults.md`) while heartbeats still come, and may wait 0.8 s first. **Justified in part:** it is an explicit refusal, as the brief asks, but the guarantees still say `no_majority`.
+- **A list's name and round no longer always tell a repeat in the feed** (`docs/api.md`). **Justified in part:** the text is now true, but a reader that went by the old one drops a new receipt. That is a known issue.
+- **An accepted loss expires the earlier ids of a whole shard** (`docs/recovery.md`). **Justified:** any of them may have run.
+- **A new secret no longer closes a forgotten node** (`docs/backups.md`, `docs/operating.md`). **Justified** by the brief, and an import saves what it takes.
+- **A counter can be disputed** (`docs/faults.md`), also under its callers' ids if it has over 4,096 a month. **Justified in part:** it counted twice in silence before. But the guarantees say that a repeat counts once.
+- **A queued edit may take more than its view showed, and a view may keep an older list** (`clients/README.md`). **Justified:** the session has seen the rest, and the view guessed before.
+- **More ways to be refused** (`clients/README.md`, `docs/api.md`). `prepare` gets `behind` beside a pending edit, even offline, and so does an edit that takes a part of one in doubt while a region is unheard. A removal gets `stale_token` after a claim that the library retried, or after a repeated `brief` step though nothing has changed. **Justified in part:** each replaces a wrong answer, but the brief wants edits to succeed in a cut.
+
+## Known issues that were deleted since 2ef883f5
+
+Each deleted row has a fix, and nearly all have a test that is no longer expected to fail. None was run for this. These went on less than a whole fix:
+
+| Row | What stays, or was not shown |
+|---|---|
+| Starved nodes say `unknown` or `no_majority` | [Both still happen](bug-late-heartbeats-passed-for-no-majority.md), and the story was changed |
+| A counter's repeat counts twice | [The counter is closed, and then counts it twice](bug-counter-counted-a-late-copy.md), unless it has kept the id. The row on disputes names only lists |
+| A handler gets `stale_token` on every try | It still does if [its read showed the other's edit](bug-replay-after-a-brief-claim.md) |
+| A `remove` leaves a `set` in doubt | [A copy that is still on its way is missed, and a forced set can count beside unseen adds](bug-remove-skipped-a-set-in-doubt.md). Neither has a test |
+| A session stays stranded, or cannot read after a failed rescue | It still can [beside another's repeat](bug-rescue-mistook-whose-edits-it-had-read.md), or [if an edit is answered meanwhile](bug-failed-rescue-stopped-reads.md). Neither has a test |
+| A seat that passes twice waits for `vouch` | It still does [in format 4, or while an earlier tenant is away](bug-seat-that-passed-twice-counted-as-empty.md) |
+| A merge gets reads and edits shed | [One run at scale 0.03](bug-heal-settled-every-pile-at-once.md) shed none, but it lacked the TLS of the run before. A node with no CPU to spare still can |
+| `no_majority` during a move in a chain | [The cause is likely, and not proven](bug-heir-denied-its-majority.md) |
+| A surviving list reaches no emptied disk | [Its test](bug-surviving-list-reached-no-empty-disk.md) shows one step, and not the history |
+
+The journal admits these too, and the known issues lack them. None has a test.
+
+- [A carried decrease can stay idle](bug-carried-rows-grew-with-the-square.md) beyond 16 takers, which is a wrong quantity.
+- [An old decrease can take an add at an empty disk](bug-old-decrease-took-an-add-at-an-empty-disk.md), if a wrong clock has put the list's places ahead.
+- [No loss is reported](bug-dead-runs-report-filled-a-gap.md) if a peer loses an edit after it has said that it has it. That is by reading.
+- [Receipts of given-up turns](bug-given-up-receipts.md) are in no backup, and at no replica that is refilled.
+- [Seeds 3959 and 4200669](seeds-that-did-not-settle.md) did not settle in time, and were not traced to the end.
