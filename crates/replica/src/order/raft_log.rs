@@ -151,7 +151,9 @@ impl RaftLog {
         (self.start, self.era) = (start, self.era.max(era));
         self.trim_confirmations();
         self.hard.commit = self.hard.commit.max(start.index);
-        self.hard.term = self.hard.term.max(start.term);
+        if start.term > self.hard.term {
+            (self.hard.term, self.hard.vote) = (start.term, raft::INVALID_ID);
+        }
     }
 
     /// A snapshot has no data: the follower installs it when a catch-up has brought the objects.
@@ -276,4 +278,11 @@ mod tests {
         assert_eq!([(2, 3, 6), (3, 0, 5), (3, 1, 5)].map(follows), [true; 3]);
         assert_eq!([(1, 3, 5), (2, 1, 5), (2, 0, 5), (3, 3, 4)].map(follows), [false; 4]);
     }
+}
+
+#[test]
+fn a_snapshot_carries_no_vote_into_a_later_term() {
+    let mut log = RaftLog { hard: Hard { term: 1, vote: 4, commit: 0 }, ..RaftLog::default() };
+    log.skip_to(LogEnd { term: 3, index: 25 }, 0);
+    assert!(Hard { term: 3, vote: 5, commit: 25 }.may_follow(log.hard));
 }

@@ -63,11 +63,17 @@ impl<O: Object> Visit<'_, O> {
         };
         Some(
             match self.seek_session(&Caller { token: token.clone(), ..caller.clone() }, Refusal::Behind)? {
+                Refusal::Behind if self.has_stepped_since_loss() => Err(Refusal::SessionLost),
                 // So an empty disk behind a cut goes on taking edits.
                 Refusal::Behind if self.slot.object.seen(Point::Agreed).is_empty() => Ok(()),
                 refusal => Err(refusal),
             },
         )
+    }
+
+    /// If so, it has every retirement that has survived.
+    fn has_stepped_since_loss(&self) -> bool {
+        self.slot.head.stamp / 1000 >= self.replica.losses.horizon(Horizon::Retirements)
     }
 
     /// If all clocks were ahead at the loss, right ids from before its time are still to come. They would all expire.
@@ -91,4 +97,12 @@ fn known_issue_a_lost_retirement_is_still_missed_after_the_next() {
     let next = rig.visit().next_retirement();
     rig.slot.object.retire(&retirement(next));
     assert!(!rig.visit().covers_session(&token), "the session is not told");
+}
+
+#[test]
+#[should_panic(expected = "a removal must wait for every peer")]
+fn known_issue_a_lost_retirement_is_known_for_lost_before_the_next_step() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    rig.replica().losses.raise_horizon(Horizon::Retirements, 1000);
+    assert!(rig.visit().has_stepped_since_loss(), "a removal must wait for every peer");
 }
