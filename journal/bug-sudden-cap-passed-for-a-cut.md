@@ -35,6 +35,11 @@ An offer that has left cannot be refused, and whether it arrives in time depends
 A machine so busy that acknowledgements are 400 ms late now has its windows cut at once, and needs some seconds to open them. [Earlier cuts](capped-links.md#the-eager-cuts-are-taken-back) from 100 ms did harm at full size.
 These were run on five busy nodes only.
 
+## A longer route
+
+A model that tested this fix found that a route which only got longer, from 20 to 800 ms, passed for a full link. Up to 39 of 60 claims were refused, and edits were 20 s late.
+Now the cut waits until the packets from before the bound are acknowledged. If those of 100 ms all took alike, that delay is not overdue (`a_much_longer_route_does_not_pass_for_a_deep_queue`).
+
 ## What is open
 
 At a thirtieth of the traffic, what leaves before any word can return is itself many seconds of the link. `stress-05:NARROWER=1` had 403 and 714 calls in doubt.

@@ -37,6 +37,9 @@ const MAX_BURST: f64 = 100. * PACKET;
 const TARGET_QUEUE: f64 = 0.008;
 /// Beyond this, heartbeats are late. No flow is competed with for such a queue.
 const MAX_QUEUE: f64 = 0.2;
+/// Packets that take alike within this, though sent over `LEVEL_FOR`, have met no fast-growing queue.
+const LEVEL_WITHIN: f64 = 0.04;
+const LEVEL_FOR: Duration = Duration::from_millis(100);
 /// A longer queue on the way back widens the window.
 const LONG_QUEUE_BACK: f64 = 0.03;
 /// The most delay that is excused for jitter, and for the time that packets take to enter a narrow link.
@@ -98,6 +101,12 @@ struct Episode {
     cuts: u32,
 }
 
+/// The window is cut only once the packets from before it `began` are acknowledged. If those all took alike, the route is longer.
+struct Swamp {
+    began: Instant,
+    cut_to: Option<f64>,
+}
+
 pub(super) struct Congestion {
     window: f64,
     in_flight: f64,
@@ -114,6 +123,11 @@ pub(super) struct Congestion {
     last_slight: Instant,
     /// For how long an acknowledgement was overdue when a packet last came.
     overdue: f64,
+    swamp: Option<Swamp>,
+    /// All acknowledged packets that were sent since then took about so long.
+    level: (Instant, f64),
+    /// A delay that is not overdue, and by when the base will have followed it.
+    longer_route: Option<(f64, Instant)>,
     /// Earlier packets went another way, so it says nothing if later ones overtake them.
     path_since: Instant,
     period_began: Instant,
@@ -151,6 +165,9 @@ impl Congestion {
             newest_acked: now,
             last_slight: now,
             overdue: 0.,
+            swamp: None,
+            level: (now, 0.),
+            longer_route: None,
             path_since: now,
             period_began: now,
             round: Round::new(now),
@@ -236,9 +253,23 @@ impl Congestion {
     /// Packets have come, and all their acknowledgements have been noted.
     pub fn note_arrival(&mut self, now: Instant) {
         let awaited = (now - self.newest_acked.max(self.last_slight)).as_secs_f64();
-        self.overdue = if self.in_flight < MIN_WINDOW / 2. { 0. } else { awaited - self.base() };
-        if self.overdue > 2. * MAX_QUEUE {
-            (self.window, self.quiet_rounds, self.was_cut_for_queue) = (self.limit(), 0, true);
+        let (level_from, level_delay) = self.level;
+        let is_level =
+            self.newest_acked >= level_from + LEVEL_FOR && level_delay > self.base() + MAX_QUEUE / 2.;
+        if self.swamp.take_if(|swamp| is_level && level_from < swamp.began).is_some() {
+            self.longer_route = Some((level_delay, now + 3 * BASE_KEPT_FOR));
+        }
+        self.longer_route.take_if(|(delay, until)| now > *until || level_delay < *delay - MAX_QUEUE);
+        let usual = self.longer_route.map_or(0., |(delay, _)| delay).max(self.base());
+        self.overdue = if self.in_flight < MIN_WINDOW / 2. { 0. } else { awaited - usual };
+        let (is_swamped, limit) = (self.is_swamped(), self.limit());
+        if is_swamped {
+            let swamp = self.swamp.get_or_insert(Swamp { began: now, cut_to: None });
+            swamp.cut_to = (self.overdue > 2. * MAX_QUEUE).then_some(limit).or(swamp.cut_to);
+        }
+        let ended = self.swamp.take_if(|swamp| !is_swamped || self.newest_acked > swamp.began);
+        if let Some(window) = ended.and_then(|swamp| swamp.cut_to) {
+            (self.window, self.quiet_rounds, self.was_cut_for_queue) = (self.window.min(window), 0, true);
         }
     }
 
@@ -256,6 +287,10 @@ impl Congestion {
             Fate::Acked { sent, bytes } => {
                 self.round.min_delay = self.round.min_delay.min((now - sent).as_secs_f64());
                 self.newest_acked = self.newest_acked.max(sent);
+                let delay = (now - self.newest_acked).as_secs_f64();
+                if (delay - self.level.1).abs() > LEVEL_WITHIN {
+                    self.level = (self.newest_acked, delay);
+                }
                 if sent > self.path_since {
                     self.jitters[0] = self.jitters[0].max((self.newest_acked - sent).as_secs_f64());
                 }

@@ -249,3 +249,16 @@ fn a_much_longer_route_is_soon_used_fully_again() {
     let seen = model.run(longer, 10);
     assert!(seen.max_wait < 20. && model.congestion.deep_queue().is_zero(), "{seen:?}");
 }
+
+#[test]
+fn a_much_longer_route_does_not_pass_for_a_deep_queue() {
+    for round_trip in [300., 500., 800.] {
+        let short = Link { demand: 0.1, round_trip: 20., ..WIDE };
+        let (mut model, longer) = (Model::on(short), Link { round_trip, ..short });
+        model.run(longer, 1);
+        for second in 2..20 {
+            model.run(longer, 1);
+            assert!(model.congestion.deep_queue().is_zero(), "{round_trip} after {second} s");
+        }
+    }
+}
