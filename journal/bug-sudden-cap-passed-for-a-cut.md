@@ -40,6 +40,11 @@ These were run on five busy nodes only.
 A model that tested this fix found that a route which only got longer, from 20 to 800 ms, passed for a full link. Up to 39 of 60 claims were refused, and edits were 20 s late.
 Now the cut waits until the packets from before the bound are acknowledged. If those of 100 ms all took alike, that delay is not overdue (`a_much_longer_route_does_not_pass_for_a_deep_queue`).
 
+In four runs after that no claim was refused, but **in three, edits were still 12 to over 20 s late**. Before the bound they were 0.5 s late. By reading, the bound leaves a gap in the flight,
+after which the rounds do not find the step and cut the window. Making the level delay the base at once left two runs of three as late, and was dropped.
+
+`stress-05` then had 0, 1 and 10 calls in doubt. A fourth run had 237, while seven clusters shared six cores and edits were shed.
+
 ## What is open
 
 At a thirtieth of the traffic, what leaves before any word can return is itself many seconds of the link. `stress-05:NARROWER=1` had 403 and 714 calls in doubt.
