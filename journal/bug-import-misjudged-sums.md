@@ -14,7 +14,7 @@ Each import ended without a doubt.
 | 2046274, 3075967 | What a claim had won stayed, or went in part | A live sum does not say that its edits were imported | It passes for imported, so the item is withheld |
 | 4519003 | After a second restore, an import removed adds | Two clusters had made equally many rows for one history, so their dots passed for the same | Each import skips a run of numbers that depends on what it met |
 | 3706172 | A reset add stayed in the cluster's sum | The folder's spent rows were not asked for repeats | They are |
-| 6782352 | A second run no longer named a withheld item | Missing edits mattered only to a later folder | They do to the same one |
+| 6782352 | A second run no longer named a withheld item | Missing edits mattered only to a later folder | They do to the same one, for the items that it has claimed |
 
 **Cost.** Each of these is now `NOT IMPORTED`.
 

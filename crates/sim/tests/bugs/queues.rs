@@ -128,12 +128,12 @@ fn a_leader_that_loses_most_frames_is_replaced() {
 /// A node that is short of CPU reads and sends everything late, its heartbeats too.
 #[test]
 fn a_starved_node_does_not_deny_its_majority() {
-    for millis in [650, 1500, 2500] {
+    for (millis, sync) in [(650, ""), (650, "session"), (1500, "session"), (2500, "session")] {
         tell(&format!(
             "
             lag 700 west
             wait {millis}
-            ann@west claim milk session  -> absent | overloaded
+            ann@west claim milk {sync}  -> absent | overloaded
         "
         ));
     }

@@ -61,7 +61,8 @@ impl Item<'_> {
         // An older copy is of no account, unless it would take what the newer one has left as it is.
         let takes_any =
             self.own.iter().any(|(row, _)| row.kind.has_amount() && self.taken.contains(&place(row)));
-        let matters = takes_any || !self.pair.is_outdated();
+        let is_later = own.certain.get(self.pair.marks.left_out) < self.pair.marker.number;
+        let matters = takes_any || !self.pair.is_outdated() && (is_later || self.is_claimed);
         self.pair.has_left_out_edits() && matters && amounts(&self.theirs).any(is_missing)
     }
 
