@@ -653,3 +653,5 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [An outcome that could not be decoded stopped the node](bug-unreadable-outcome-stopped-the-node.md)
 - [A doubt behind a gap never ended](bug-doubt-behind-a-gap-never-ended.md)
 - [A prepared edit waited for a call that had died with its process](bug-prepared-edit-waited-for-a-dead-call.md)
+- [A snapshot carried a vote into a later term](bug-snapshot-carried-a-vote-forward.md)
+- [A leader that had been suspended shortened a timed claim](bug-suspended-leader-shortened-a-claim.md)
