@@ -1,6 +1,6 @@
 # Checks that are looser than on 757f6c95
 
-Found by three models that wrote none of the changes, and ran nothing. The first went as far as df9ded79. The second read from eae3ed30 to f1fb351a, and the third [from 2ef883f5](#checks-that-are-looser-than-on-2ef883f5) to 75330c4e. Each checked the entries that the authors had rewritten meanwhile.
+Found by three models that wrote none of the changes, and ran nothing. The first went as far as df9ded79. The second read from eae3ed30 to f1fb351a, and the third [from 2ef883f5](#checks-that-are-looser-than-on-2ef883f5) to cdaf154c. Each checked the entries that the authors had rewritten meanwhile.
 
 - **Seeds waited out a known bug** (`outlast_the_ids_of_fast_devices`). After an accepted loss, a seed with wrong devices waited until every id that was sent lay in the past. **Taken back:** the store is fixed, and the wait is gone.
 - **`behind` after a plain retry** (`crates/check/src/list/refusals.rs`, `is_copy`). Any second attempt under an id now counts as a second copy, even at the same node with a sound disk. Before, it had to be at another node, or passed on. It could hide a needless doubt, which blocks reads and claims, on a list with 10 to 64 edits. **Not justified:** one sound replica makes one copy. It has since been narrowed again.
@@ -54,7 +54,7 @@ Found by three models that wrote none of the changes, and ran nothing. The first
 The conformance table's prepared ids are above.
 
 - **`stress-05` allows 20 calls in doubt** (`tests/cases`), where it allowed none, and has left the expected failures. The limit was raised after three runs of nine had failed, each with one. It could hide twenty times what was measured. **Not justified:** the guarantees allow `unknown`, but the new limit is not as strict, and nothing derives it. No test now fails for the few that the known issues admit at this cap. The old demand has since come back as `STRICT=1`, outside CI.
-- **The starved node's story claims with `sync: session`** (`crates/sim/tests/bugs/queues.rs`), and is no longer a known issue. It has three moments in place of one, but the default claim that failed is told no more, and no reason is given. It could hide `no_majority` or `unknown` for just that claim. **Not justified:** [the fix](bug-late-heartbeats-passed-for-no-majority.md) should pass the old story too. It has since been put back, and passes. The starved audit was not run again.
+- **The starved node's story claims with `sync: session`** (`crates/sim/tests/bugs/queues.rs`), and is no longer a known issue. It has three moments in place of one, but the default claim that failed is told no more, and no reason is given. It could hide `no_majority` or `unknown` for just that claim. **Not justified:** [the fix](bug-late-heartbeats-passed-for-no-majority.md) should pass the old story too. It has since been put back, and passes. The old story is now told again. The starved audit was not run again.
 - **`id_expired` in all of a shard** (`crates/sim/src/demands/losses.rs`, `may_be_given_up`). Any id from before `accept-loss` that has no stored outcome may get it, if the shard had lost an object, or one node that took the word said that it did not order there. It could hide needless expiry in a sound shard that was only cut off at that node, or beside one lost list. **Justified in part:** such an id must not run again, and may never get an outcome. But `docs/recovery.md` allows it only where disks, log entries or names were given up, and the simulator takes the node's own account.
 - **`invalid` for an id of a lost turn** (`crates/sim/src/clients/mod.rs`, `demands.rs`). `IdAhead` passes for `overloaded`, and counts as a healed cluster's last word. Nothing checks that the id is ahead, so it could hide `invalid` for a right one. Unlike an expired id, it may be decided later. The fast device's story in `logged_turns.rs` now expects it too. **Justified in part:** expiring such ids shut out right ones. But a refused repeat of a lost claim no longer bars the next one, which may run when its time comes. That is a known issue.
 - **The simulator's operator asks the product who takes a word** (`crates/sim/src/demands/restarts.rs`, `ShardStatus::take_a_word`). It had its own copy of the rule. A needless refusal now also excuses the wait, or an accepted loss. **Justified in part:** the rule refuses less than before, and the world must still have harmed a majority. But no seed can catch a mistake in it there.
@@ -93,8 +93,8 @@ Each deleted row has a fix, and nearly all have a test that is no longer expecte
 
 | Row | What stays, or was not shown |
 |---|---|
-| Starved nodes say `unknown` or `no_majority` | [Both still happen](bug-late-heartbeats-passed-for-no-majority.md), and the story was changed |
-| A counter's repeat counts twice | [The counter is closed, and then counts it twice](bug-counter-counted-a-late-copy.md), unless it has kept the id. The row on disputes names only lists |
+| Starved nodes say `unknown` or `no_majority` | [Both still happen](bug-late-heartbeats-passed-for-no-majority.md) |
+| A counter's repeat counts twice | [The counter is closed, and then counts it twice](bug-counter-counted-a-late-copy.md), unless it has kept the id |
 | A handler gets `stale_token` on every try | It still does if [its read showed the other's edit](bug-replay-after-a-brief-claim.md) |
 | A `remove` leaves a `set` in doubt | [A copy that is still on its way is missed, and a forced set can count beside unseen adds](bug-remove-skipped-a-set-in-doubt.md). Neither has a test |
 | A session stays stranded, or cannot read after a failed rescue | It still can [beside another's repeat](bug-rescue-mistook-whose-edits-it-had-read.md), or [if an edit is answered meanwhile](bug-failed-rescue-stopped-reads.md). Neither has a test |
@@ -110,3 +110,5 @@ The journal admits these too, and the known issues lacked them. All but the seed
 - [No loss is reported](bug-dead-runs-report-filled-a-gap.md) if a peer loses an edit after it has said that it has it. That is by reading.
 - [Receipts of given-up turns](bug-given-up-receipts.md) are in no backup, and at no replica that is refilled.
 - [Seeds 3959 and 4200669](seeds-that-did-not-settle.md) did not settle in time, and were not traced to the end.
+
+The known issues have since gained all that stays, except the handler's `stale_token` and those two seeds. Most of the new rows have no test that is expected to fail.
