@@ -53,4 +53,4 @@ That reaches every kind of message and record with no list to keep up. Such samp
 ## With a real format 5
 
 The made-up format and its patch are gone, since `0a842926` is now a real previous build. `tests/upgrade/prove` with `KILLS=1` and `SCALE=0.001` passed once on an early `quick` build of format 5, on a busy machine:
-821,000 attempts, 20 kills, no violation, and all replicas alike. Five calls failed. The simulator's `--with upgrade` runs one build in both formats, so it cannot show what only the old build does.
+821,000 attempts, 20 kills, no violation, and all replicas alike. Five calls failed. Without kills, and at its default scale, it passed once on a `quick` build of `cdaf154c`, with no failed call. The simulator's `--with upgrade` runs one build in both formats, so it cannot show what only the old build does.
