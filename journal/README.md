@@ -127,6 +127,8 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [recovery-bugs-left-open](recovery-bugs-left-open.md) | Bugs of recovery that were weighed and left open |
 | [seeds-that-did-not-settle](seeds-that-did-not-settle.md) | Seeds in which a healthy cluster did not settle |
 | [a-backups-case-raced-its-adds](a-backups-case-raced-its-adds.md) | A backup's case raced its own adds |
+| [repairs-that-broke-something](repairs-that-broke-something.md) | Repairs that broke something else |
+| [seed-lacks-an-outcome-after-fast-clocks](seed-lacks-an-outcome-after-fast-clocks.md) | Seed 132002408: a replica lacks an outcome |
 
 ## Designs that are gone
 
