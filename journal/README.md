@@ -657,3 +657,4 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [A prepared edit waited for a call that had died with its process](bug-prepared-edit-waited-for-a-dead-call.md)
 - [A snapshot carried a vote into a later term](bug-snapshot-carried-a-vote-forward.md)
 - [A leader that had been suspended shortened a timed claim](bug-suspended-leader-shortened-a-claim.md)
+- [A call that timed out behind the outbox left no trace in its session](bug-waiting-call-left-no-trace.md)

@@ -90,6 +90,14 @@ export class Editor {
           if (call.isGiven && !this.cluster.firstCopies.get(call.edit)) {
             this.cluster.firstCopies.remember(this.#bound(call.edit, this.#tokenOfReplay(call.edit, call.own) || call.own, call.place));
           }
+          const first = call.isGiven && this.cluster.firstCopies.get(call.edit);
+          if (first && isSameChange(first, call.edit)) {
+            call.handover = toText(this.#withCluster(first));
+            if (!log.get(call.id)) {
+              log.noteIfForeign(first, call.own);
+              this.#adopt(first, 0, call.place);
+            }
+          }
           throw late;
         }
         await this.#send(call, isSealed || this.#recall(call));

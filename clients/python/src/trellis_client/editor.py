@@ -119,6 +119,11 @@ class Editor:
             if call.is_given and not self._cluster.first_copies.get(call.edit):
                 token = self._token_of_replay(past, call.edit, call.own) or call.own
                 self._cluster.first_copies.remember(self._bound(call.edit, token, call.place))
+            if call.is_given and (first := self._cluster.first_copies.get(call.edit)) and is_same_change(first, call.edit):
+                call.handover = to_text(self._with_cluster(first))
+                if not past.log.get(call.id):
+                    past.log.note_if_foreign(first, call.own)
+                    self._adopt(first, 0, call.place)
             raise
 
     async def _send(self, past: Past, call: Call, is_sealed: bool) -> None:

@@ -130,13 +130,27 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
             Err(error) if terms.is_given => {
                 let error = error.under_given_id(edit.id().unwrap_or_default());
                 // Its repeat must not take what the session sees later.
-                let log = session.past.log();
+                let mut log = session.past.log();
                 let token = token_of_replay(&session, &log, &edit, &own).unwrap_or_else(|| own.clone());
                 let is_first = session.client.first_copies().get(&edit).is_none();
                 if is_first && bind(&log, &mut edit, token, place, Vec::new()).is_ok() {
-                    session.client.first_copies().remember(edit.into(), None);
+                    session.client.first_copies().remember(edit.clone().into(), None);
                 }
-                Err(handing_over(&session, error, own, None))
+                let first = session.client.first_copies().get(&edit);
+                let first = first.filter(|it| super::spelled_out(&it.edit) == super::spelled_out(&edit));
+                if let Some(FirstCopy { edit, .. }) = &first
+                    && !log.knows(edit.id().unwrap_or_default())
+                {
+                    log.note_if_foreign(edit, &own);
+                    adopt(
+                        &session,
+                        &mut log,
+                        Entry { edit: edit.clone(), knew: 0 },
+                        session.client.cluster().id,
+                        place,
+                    );
+                }
+                Err(handing_over(&session, error, own, first))
             }
             Err(error) => Err(error),
         };
