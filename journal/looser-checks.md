@@ -27,7 +27,7 @@ Found by two models that wrote none of the changes, and ran nothing. The first w
 - **The simulator's probe turns `brief` after that refusal** (`claim_at` in `crates/sim/src/demands.rs`). So its demands for progress no longer need an answer with the list. **Justified:** the claim must still be decided in time, the refusal goes to the checker, and the last reads fail on a doubt that lasts.
 - **`a_claim_whose_turn_is_given_up_does_not_run_again` repeats before it looks up** (`crates/sim/tests/bugs/logged_turns.rs`). The repeat's barrier has then expired the id, so the lookup cannot but agree. No story now looks up a lost claim first. It could hide `not_found` for a claim that had won, though today's code seems right. **Not justified:** the story could be told in both orders. It now is.
 - **A dispute passes for a count** (`stories.rs` and `limits.rs` in `crates/lattice/tests/lattice`). Three stories that showed a miscount now demand a doubt, and then a `set`. `limit_the_repeat_of_a_forgotten_add` demanded that an add which only the copy took counts, which was right, and now demands a dispute. **Justified in part:** both histories have the same bytes, and a refusal is better than a guess. But one returning disk can stop a list's reads and checkouts until a person acts. [The fault model](../docs/faults.md) says so, but the guarantees do not, and the known issue is gone.
-- **`stale_token` beside a dispute** (`crates/lattice/tests/lattice/world.rs`). A dispute of any item excuses it. It could hide the needless refusal of an edit of another item. **Justified in part:** the store refuses only for the disputed item, and the test could demand that.
+- **`stale_token` beside a dispute** (`crates/lattice/tests/lattice/world.rs`). A dispute of any item excused it, which could hide the needless refusal of an edit of another item. **Taken back:** the request must touch the disputed item.
 - **Two tests have narrower inputs.**
   - `an_id_that_a_node_made_leaves_only_a_watermark` (`writers.rs`) sends only first copies, so repeats are no longer held to its 100 bytes. **Justified:** a dispute needs their marks, which fall under the cap on ids.
   - `limit_a_removed_item_comes_back` (`crates/sim/tests/bugs/holes.rs`) has an add without an id. **Justified:** the old story stays, and demands a dispute.

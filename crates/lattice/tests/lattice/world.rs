@@ -489,6 +489,15 @@ impl World {
         Ok(())
     }
 
+    fn disputes(&self, replica: &Replica, item: &str) -> bool {
+        let (mut object, claim) =
+            (replica.object.clone(), list::Operation::Claim { item, shopper: "ann", for_s: None });
+        // Of all doubts, only a dispute is left once every replica has every edit.
+        object.disputed_item().is_some()
+            && (self.kind != list::KIND
+                || object.is_in_doubt(&replica.frontier().seen, Some(&claim.encode())))
+    }
+
     fn send(
         &mut self,
         index: usize,
@@ -525,7 +534,7 @@ impl World {
                                 && !request.only_seen
                                 && (taken.is_err()
                                     || tried.shown() != due
-                                    || before.object.clone().disputed_item().is_some()),
+                                    || parts.iter().any(|(item, _)| self.disputes(&before, item))),
                         )
                     }
                     _ => ("", false),
