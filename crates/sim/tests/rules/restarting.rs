@@ -422,11 +422,9 @@ fn a_word_for_an_heir_is_none_for_the_old_disk_of_the_last_tenant() {
 }
 
 /// Two seats have heirs that are not yet full members, and nobody counts. Each heir has all that its last tenant had to give,
-/// so neither need wait for the other. South's disk is destroyed, so it takes an operator. A word would let them rejoin without
-/// the heirs' answers, and an accepted loss does not.
-#[test]
-fn all_five_rejoin_though_two_seats_are_changing_hands() {
-    tell(
+/// so neither need wait for the other. South's disk is destroyed, so it takes an operator.
+fn all_five_restart_while_two_seats_are_changing_hands(remedy: &str) {
+    tell(&format!(
         "
         with two nodes a region
         bob@west add eggs 1  -> ok
@@ -449,11 +447,25 @@ fn all_five_rejoin_though_two_seats_are_changing_hands() {
         pass Any
         mend west-1 central-1 east-1 north-1 south-2
         wait 15000
-        accept-loss west-1 central-1 east-1
+        {remedy}
         wait 1000
         expect west rejoined
-    ",
-    );
+        wait 5000
+        expect north-2 rejoined
+        ann@north-2 claim eggs  -> lost to bob
+    "
+    ));
+}
+
+/// A word would let them rejoin without the heirs' answers, and an accepted loss does not.
+#[test]
+fn all_five_rejoin_though_two_seats_are_changing_hands() {
+    all_five_restart_while_two_seats_are_changing_hands("accept-loss west-1 central-1 east-1");
+}
+
+#[test]
+fn words_are_enough_though_two_seats_are_changing_hands() {
+    all_five_restart_while_two_seats_are_changing_hands("vouch west-1 central-1 east-1");
 }
 
 /// North asks while a round trip takes six seconds, and the answers are lost. The links then mend.
