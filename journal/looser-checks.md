@@ -4,7 +4,7 @@ Found by two models that wrote none of the changes, and ran nothing. The first w
 
 - **Seeds waited out a known bug** (`outlast_the_ids_of_fast_devices`). After an accepted loss, a seed with wrong devices waited until every id that was sent lay in the past. **Taken back:** the store is fixed, and the wait is gone.
 - **`behind` after a plain retry** (`crates/check/src/list/refusals.rs`, `is_copy`). Any second attempt under an id now counts as a second copy, even at the same node with a sound disk. Before, it had to be at another node, or passed on. It could hide a needless doubt, which blocks reads and claims, on a list with 10 to 64 edits. **Not justified:** one sound replica makes one copy. It has since been narrowed again.
-- **The simulator accepts a loss if words are not enough** (`doubts_despite_words` in `crates/sim/src/demands/doubts.rs`). That took only one harmed disk, and [hid a bug](bug-unfilled-founder-refused-a-word.md). It now takes harm that the world has done to a majority of the shard's nodes, and no other shard may be stuck without a cause. **Justified in part:** the guarantees allow it for a majority's harm. But harm is known by node and not by shard, so it passes over [a known issue](seeds-that-did-not-settle.md#91030698-on-0a842926-open).
+- **The simulator accepts a loss if words are not enough** (`doubts_despite_words` in `crates/sim/src/demands/doubts.rs`). That took only one harmed disk, and [hid a bug](bug-unfilled-founder-refused-a-word.md). It now takes harm that the world has done to a majority of the shard's nodes, and no other shard may be stuck without a cause. **Justified:** the guarantees allow it for a majority's harm. Rot at first counted for all of a node's shards, which passed over [seed 91030698](seeds-that-did-not-settle.md). It now counts only for the shard whose file it hit. A hole in a log still counts for all, since they share that file.
 - **Stored sizes in `tombstones`** (`crates/bench/src/cast/tombstones.rs`, `crates/cli/tests/scenarios.rs`). Both limits were raised after the test had failed. Those on a claim's bytes are as they were.
   - A changed quantity was allowed 52,480 bytes and 9,000 for ids, where it could add 16,384. About 25 KB beyond the ids were measured, and their cause was only read. It could hide a doubling of what is never summed. **Taken back in part:** [some of the bytes are gone](bug-decreases-kept-summed-spans.md), and the limit is 36,864 beside the ids. That is **still not justified:** [the scenario's target](../docs/scenarios.md) is 16 KiB, and `known_issue_512_unsummed_changes` takes 28,419 bytes, so 8 KB more could pass unseen.
   - `stored_vs_fresh` first takes off 18,000 bytes for ids, so a list of 12 times a fresh one's size reads as 1.00. At the scenario's full size it now takes off 300,000, where it took 49,152. **Justified** by the 30 days of an id, but the figure no longer means what its name says.

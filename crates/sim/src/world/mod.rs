@@ -300,9 +300,14 @@ impl World {
             // Rot may lie unread through any number of lives.
             let machine = self.machine(node);
             if machine.has_lost_rows && machine.process().is_some_and(|it| !it.store.holes().is_empty()) {
-                self.note_harm(node);
+                self.note_rot(node);
             }
         }
+    }
+
+    pub fn note_rot(&mut self, node: NodeId) {
+        let machine = &self.machines[usize::from(node.0)];
+        self.harmed.extend(machine.rotten_shards.iter().map(|shard| ((node, *shard), machine.life)));
     }
 
     pub fn note_harm(&mut self, node: NodeId) {
