@@ -15,7 +15,7 @@ Found by two models that wrote none of the changes, and ran nothing. The first w
 - **Words beside one harmed disk** (`crates/sim/src/demands/doubts.rs`, `crates/model/src/harm`, about twenty stories, `order-06`, `order-07`, `field-17`, and `backups.rs` and `identity.rs` in `crates/cli/tests/end_to_end`). None demands any more that such a shard goes on by itself. **Justified:** the wait prevents a second winner, and the guarantees now say so. The simulator and the model now excuse only harm that may hide an entry, and the model catches the wider wait as `wait-beside-any-hole`. The simulator still takes a replica's own account of how far its lost log may have gone. It gives one word for each outage, and none that would rescue another shard.
   - `operators-21` now puts a note behind its hole, and gives no word. So it no longer meets a hole without one. **Justified:** that may hide an entry, and the case is about what follows the accepted loss.
   - `an_heir_counts_by_the_log_of_a_tenant_that_has_left_and_then_restarted` now has no harm and no word. `all_five_rejoin_though_two_seats_are_changing_hands` needs a destroyed disk, so it accepts that loss. Its author saw it fail again without its fix. **Justified:** it tests the heirs again, and its twin `words_are_enough_though_two_seats_are_changing_hands` has only `vouch`, as the guarantees say. Both now end with a claim that must lose.
-- **The benchmark's operator** (`crates/bench/src/faults/vouching.rs`) vouches for every node that is rejoining, once a spoiled node has been forgetful for 2 to 4 s. It does not ask whether a majority was down, or whether a shard has stopped. It could hide a sound node that fails to rejoin. **Wider than the guarantees.**
+- **The benchmark's operator** (`crates/bench/src/faults/vouching.rs`) vouched for every node that was rejoining, once a spoiled node had been forgetful for 2 to 4 s. That could hide a sound node that fails to rejoin. **Taken back:** at both looks, the spoiled node and unsettled ones must leave no majority of regions. It counts by region, since a status does not name the shards.
 - **The audit's operator** (`tests/audit/cluster.py`) vouches after 15 s if a harmed disk was among three regions that were down or may have been rejoining at once. Each sound disk gets one word. **Justified,** but from outside it cannot tell which harm may hide an entry.
 - **`majority_orders` allows that wait** (`tests/audit/rules_of_service.py`, `timeline.py`). Without that, one run of `power_disks` had 1,014 false alarms. At first a harmed disk passed for rejoining until the next rest, which could hide a repaired disk that stops its shards again. The audit now asks it every second, and the excuse and the operator's word end once it has met all peers and has nothing left to make up. A disk with rot gets them back when it restarts, since rot may lie unread. **Justified:** the guarantees allow the wait while the disk does not count.
 - **The simulator's operator acts in two more cases,** each after [a seed had failed](seeds-that-did-not-settle.md).
