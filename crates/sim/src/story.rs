@@ -71,6 +71,7 @@
 //!
 //! A node is `west`, `west-2` or `leader`. Every story begins with `west` leading, ends healed, and is held to
 //! all of `demands`. One that fails prints its events, and with `TRACE=messages` every message too (or `none`).
+//! With `LEADERS=placed`, leaders move as in a seed. A story then ends where it goes otherwise, and `demands` still hold.
 
 mod edits;
 mod steering;
@@ -128,7 +129,10 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     let (opening, plot): (Vec<_>, Vec<_>) =
         lines.filter(|it| !it.is_empty()).partition(|it| it.starts_with("with "));
     let (mut shape, mut is_founded, mut skews) = (Shape::plain(), true, Vec::new());
-    shape.leader_tolerance = Duration::MAX;
+    let may_stray = std::env::var("LEADERS").as_deref() == Ok("placed");
+    if !may_stray {
+        shape.leader_tolerance = Duration::MAX;
+    }
     for line in opening {
         match line.split_whitespace().collect::<Vec<_>>()[1..] {
             ["placed", "leaders"] => shape.leader_tolerance = Shape::plain().leader_tolerance,
@@ -176,7 +180,10 @@ fn tell_once(story: &str, seed: u64, detail: Detail) -> Checked {
     teller.world.start_sessions();
     for line in plot {
         teller.world.trace.event(teller.world.now(), || format!("STORY {line}"));
-        teller.act(line)?;
+        match teller.act(line) {
+            Err(failure) if may_stray && failure.what == "the story went otherwise" => break,
+            told => told?,
+        }
     }
     teller.act("heal")?;
     teller.world.stop_sessions();
