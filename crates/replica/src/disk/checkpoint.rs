@@ -169,6 +169,7 @@ struct Draft {
     rows: Vec<Row>,
     /// Of the objects that would take too long to encode on this thread.
     copies: Vec<CopiedRow>,
+    copied_bytes: usize,
     given_up: Vec<GivenUpOutcomes>,
     histories: Vec<(Key, u64)>,
     slice: usize,
@@ -418,6 +419,7 @@ impl<O: Object> Shard<O> {
                     > BACKLOGS_ENCODED_HERE * cx.settings.limits.backlog_edits
                 {
                     draft.copies.push((key.clone(), Box::new(slot.copy_row())));
+                    draft.copied_bytes += slot.object.heap_bytes();
                 } else {
                     cx.scratch.clear();
                     slot.encode_row(&mut cx.scratch);
@@ -458,7 +460,7 @@ impl<O: Object> Shard<O> {
     fn cut_checkpoint(
         &mut self,
         cx: &mut Context,
-        Draft { mut rows, copies, given_up, histories, .. }: Draft,
+        Draft { mut rows, copies, copied_bytes, given_up, histories, .. }: Draft,
     ) {
         let (id, replica) = (self.replica.id, &mut self.replica);
         // Or a log that begins with the next generation would not show that it can continue this one.
@@ -514,7 +516,8 @@ impl<O: Object> Shard<O> {
         };
         rows.push(base_row(id, wire::encode(&base)));
         let expired = cx.expiry.droppable();
-        cx.checkpoint_pace.note_cut(rows.iter().flat_map(|row| &row.value).map(Vec::len).sum());
+        let encoded_bytes: usize = rows.iter().flat_map(|row| &row.value).map(Vec::len).sum();
+        cx.checkpoint_pace.note_cut(encoded_bytes + copied_bytes);
         cx.outbox
             .run(Job { shard: id, work: Work::Checkpoint { rows, copies, expired, erasures, given_up } });
         replica.log_bookmark_again(cx);

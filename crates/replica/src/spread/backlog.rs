@@ -461,5 +461,6 @@ mod tests {
         let (_, encode) =
             rig.output().jobs.into_iter().find_map(copy).expect("encoding has held up the thread");
         assert!(encode() == expected);
+        assert!(rig.cx.checkpoint_pace.unstored_bytes() > expected.len(), "the copy is not counted");
     }
 }
