@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from ledger import Ledger, Sight
 from rig import need, within
 
-STEPS_OF_TABS = {"queue": 9, "look": 5, "kill": 1, "tab_prepares": 3, "tab_calls": 1, "tab_reads": 0.3}
+STEPS_OF_TABS = {"queue": 11.5, "look": 5, "kill": 1, "tab_prepares": 3, "tab_calls": 1, "tab_reads": 0.3}
 OTHER_STEPS = {"prepare": 4, "send": 3, "send_itself": 1, "device_looks": 2, "call": 2, "handler_looks": 2, "hand_over": 1, "replay": 1, "check_out": 0.5}
 
 
@@ -15,9 +15,13 @@ class User:
     app: object
     session: Sight = field(default_factory=Sight)
     outbox: Sight = field(default_factory=Sight)
-    has_edited: bool = False
+    has_called: bool = False
     called: set = field(default_factory=set)
     """Of a tab: what it has made through its session."""
+    only_prepared: list = field(default_factory=list)
+    """Its prepared edits that no call of its own can have sent, oldest first. A queued edit takes those only if it was shown them."""
+    read: set = field(default_factory=set)
+    """What its reads and claims have shown."""
 
 
 @dataclass
@@ -33,6 +37,9 @@ class Edit:
     parts: list = field(default_factory=list)
     made: set = field(default_factory=set)
     takes: set = field(default_factory=set)
+
+    def items(self) -> set[str]:
+        return {part["item"] for part in self.parts}
 
     def has_counted_for(self, sight):
         sight.needs |= self.made
@@ -56,8 +63,8 @@ class Household:
         self.ledger, self.steps = Ledger(self.check), []
         self.prepared, self.unsent, self.sent, self.stored_calls = {}, [], [], []
         self.adds = self.round = 0
-        # No call need be answered while faults go on.
-        self.needs_a_lull = False
+        # The process whose call is overdue. It need not be answered unless one of its ways works.
+        self.stalled = None
         self.stores = [Store(tempfile.mkdtemp(dir=folder)) for _ in range(2)]
         for store in self.stores:
             store.tabs = [self.open_tab(store) for _ in range(2)]
@@ -113,9 +120,9 @@ class Household:
             return "answer" in last
 
         if not within(4, is_answered):
-            self.needs_a_lull = True
-            self.check(within(90, is_answered), f"a {op} is never answered, even without faults: {last}")
-            self.needs_a_lull = False
+            self.stalled = app
+            self.check(within(90, is_answered), f"a {op} is never answered, though one of its ways works: {last}")
+            self.stalled = None
         return last["answer"]
 
     def open_tab(self, store, needs=()):
@@ -141,8 +148,10 @@ class Household:
     def queue(self, store, tab):
         if self.random.random() < 0.6:
             self.look(store, tab)
-        if tab.has_edited:
-            tab.outbox.may_know |= tab.session.knows | tab.session.may_know
+        # Only the library can tell when a view has surely caught up with the session's answers.
+        if tab.has_called:
+            unseen = {mark for edit in tab.only_prepared for mark in edit.made} - tab.read
+            tab.outbox.may_know |= tab.session.knows - unseen | tab.session.may_know
         edit = self.make(tab.outbox, self.choose(tab.outbox))
         is_double_click = not edit.made and self.random.random() < 0.5
         for _ in range(1 + is_double_click):
@@ -163,7 +172,11 @@ class Household:
         edit = self.make(tab.session, self.choose(tab.session))
         self.settle(tab.app, "batch", edit.parts, only_seen=True)
         edit.has_counted_for(tab.session)
-        tab.has_edited = True
+        tab.has_called, items = True, edit.items()
+        for earlier in tab.only_prepared[::-1]:
+            if earlier.items() & items:
+                items |= earlier.items()
+                tab.only_prepared.remove(earlier)
         tab.called |= edit.made
         tab.outbox.knows |= edit.made
 
@@ -172,11 +185,12 @@ class Household:
         self.look(store, tab)
 
     def prepare_in(self, user, writer):
-        choices, user.has_edited = self.choose(user.session), True
+        choices = self.choose(user.session)
         report = user.app.call("prepare", parts_of(choices), writer=writer)
         if text := report.get("answer"):
             self.prepared[text] = self.make(user.session, choices)
             self.unsent.append(text)
+            user.only_prepared.append(self.prepared[text])
         return report
 
     def prepare(self):
@@ -215,10 +229,11 @@ class Household:
             answer = user.app.call("claim", item, "ann", brief=kind == "brief", for_s=1).get("answer")
         if answer and kind != "brief":
             self.note(kind, list(answer["list"]["items"].items())[-4:])
-            user.session.knows |= self.ledger.show(f"a {kind}", user.session, answer["list"]["items"])
+            user.read |= self.ledger.show(f"a {kind}", user.session, answer["list"]["items"])
         elif answer and answer["outcome"]["verdict"] == "won":
             self.note(kind, told := {item: answer["outcome"]["quantity"]})
-            user.session.knows |= self.ledger.show("a brief claim", user.session, told, only=item)
+            user.read |= self.ledger.show("a brief claim", user.session, told, only=item)
+        user.session.knows |= user.read
 
     def call(self):
         """The handler stores each call's id and token first. It may crash before it learns the result."""
