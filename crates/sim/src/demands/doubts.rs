@@ -30,7 +30,7 @@ impl World {
             && replicas.iter().any(may_hide_an_entry)
     }
 
-    fn is_seat_harmed(&self, tenant: &Tenant, shard: ShardId) -> bool {
+    pub(super) fn is_seat_harmed(&self, tenant: &Tenant, shard: ShardId) -> bool {
         let was_harmed = |node: &NodeId| self.is_harmed(*node, shard) || self.is_gone(*node);
         tenant.predecessors.iter().chain([&tenant.node]).any(was_harmed)
     }

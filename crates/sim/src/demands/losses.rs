@@ -3,11 +3,13 @@
 //! An operator who believed every report of a loss would hide a repair that had merely given up. So the world looks
 //! at the replicas' memory and disks for itself.
 
+use std::time::Duration;
+
 use trellis_check::history::{self, Attempt};
 use trellis_lattice::{Key, list};
 use trellis_mesh::NodeId;
 use trellis_replica::store::{Store, Table};
-use trellis_replica::{Action, Answer, Frontier, RequestId, ShardId, View, lineage_of};
+use trellis_replica::{Action, Answer, Frontier, RequestId, ShardId, Tenant, View, lineage_of};
 
 use super::TIME_TO_RECOVER;
 use super::{LOOK_EVERY, TIME_TO_DECIDE, TIME_TO_NOTICE};
@@ -15,6 +17,9 @@ use crate::dice::ms;
 use crate::failure::{Checked, demand};
 use crate::feature::Feature;
 use crate::world::{Ailment, Forgetting, Input, Step, Trouble, World};
+
+/// `docs/recovery.md` allows ten seconds by the cluster's time, which is behind by as long as the clocks' votes travel.
+const PUNCTUAL_MILLIS: u64 = 9000;
 
 impl World {
     /// Whether some replica reports a loss, and each shard of which that is said has really had one.
@@ -72,10 +77,41 @@ impl World {
         let unix_millis = self.accepted_millis.max(self.unix_micros() / 1000);
         for status in Vec::from_iter(self.statuses(node).flat_map(|it| it.shards)) {
             let has_stopped = status.seat.is_some() && !status.ordering || status.awaits_acceptance;
-            if has_stopped || self.keys_of(status.shard).iter().any(|key| self.has_no_whole_copy(key)) {
+            if self.may_have_lost_history(status.shard)
+                && (has_stopped || self.keys_of(status.shard).iter().any(|key| self.has_no_whole_copy(key)))
+            {
                 self.given_up_millis.insert(status.shard, unix_millis);
             }
         }
+    }
+
+    /// Whether the world has done enough to the shard that disks, log entries or names may have to be given up.
+    /// A cut is not enough, nor is a minority's harm beside replicas that count.
+    fn may_have_lost_history(&self, shard: ShardId) -> bool {
+        let is_any_harmed = self.map.tenants(shard).iter().any(|it| self.may_seat_have_lost(it, shard));
+        self.may_logs_need_acceptance(shard)
+            || self.doubts_restarted_disks(shard)
+            || self.may_most_be_blank(shard)
+            || is_any_harmed && self.outages.contains(&shard)
+    }
+
+    pub(super) fn may_seat_have_lost(&self, tenant: &Tenant, shard: ShardId) -> bool {
+        self.is_seat_harmed(tenant, shard) || self.machine(tenant.node).rotten_shards.contains(&shard)
+    }
+
+    /// Beside a harmed disk, an heir counts too: it may have got nothing from its predecessor.
+    pub(super) fn may_most_be_blank(&self, shard: ShardId) -> bool {
+        let (harmed, sound): (Vec<_>, Vec<_>) =
+            self.map.tenants(shard).iter().partition(|it| self.may_seat_have_lost(it, shard));
+        let heirs = sound.iter().filter(|it| it.succession.is_some()).count();
+        !harmed.is_empty() && harmed.len() + heirs >= self.shape.majority()
+    }
+
+    /// Whether the id may be of a lost turn, and was so far ahead when it was sent that it may be refused as `invalid`.
+    pub fn is_ahead_of_a_lost_turn(&self, key: &Key, id: RequestId, sent: Duration) -> bool {
+        let sent_micros = self.unix_micros() - (self.now() - sent).as_micros() as u64;
+        let slowest_millis = sent_micros.saturating_sub(self.misled.max_lag_micros) / 1000;
+        id.unix_millis() > slowest_millis + PUNCTUAL_MILLIS && self.may_be_of_a_lost_turn(key, id)
     }
 
     /// A claim without an outcome that lay behind a lost turn reserves its items under no name. So the history goes on as if

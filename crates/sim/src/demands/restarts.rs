@@ -18,6 +18,8 @@ use crate::world::{Ailment, Trouble, World};
 const TIME_TO_REJOIN: Duration = ms(5000);
 /// A seat's new tenant first waits for the last one, whose links may be worse.
 const TIME_TO_INHERIT: Duration = ms(6000);
+/// A replica goes by a peer's last answer until it has the next.
+const TIME_TO_ASK_AGAIN: Duration = ms(3000);
 
 impl World {
     /// [`review_outages`](Self::review_outages) takes a restarted replica's word that it does not count yet. One that failed
@@ -111,6 +113,36 @@ impl World {
                 self.vouch_for(node);
             }
         }
+    }
+
+    /// The operator asks a node whether it takes a word, and a refusal excuses a wait. So the world judges each refusal by what it
+    /// has done to the disk: rot in the store is no reason while a shard without any waits.
+    pub fn demand_that_words_are_taken(&mut self) -> Checked {
+        let earlier = std::mem::take(&mut self.refuses_words_since);
+        for node in Vec::from_iter(self.shape.nodes().filter(|node| self.refuses_a_word_without_cause(*node)))
+        {
+            let since = earlier.get(&node).copied().unwrap_or(self.now());
+            self.refuses_words_since.insert(node, since);
+            let is_brief = self.now() < since + TIME_TO_ASK_AGAIN;
+            demand!(is_brief, "a sound disk would refuse a word", "n{}\n{}", node.0, self.describe_nodes());
+        }
+        Ok(())
+    }
+
+    fn refuses_a_word_without_cause(&self, node: NodeId) -> bool {
+        let (machine, shards) =
+            (self.machine(node), Vec::from_iter(self.statuses(node).flat_map(|it| it.shards)));
+        let is_sound = |shard| !self.is_harmed(node, shard) && !machine.rotten_shards.contains(&shard);
+        !machine.has_forgotten
+            && shards.iter().any(|it| it.awaits_word && is_sound(it.shard))
+            && !ShardStatus::take_a_word(shards.iter())
+            && !shards.iter().any(|it| self.is_loss_shared(node, it.shard))
+    }
+
+    /// Whether a sound disk may have a part in others' harm: it has inherited from a harmed one, or a majority is harmed.
+    fn is_loss_shared(&self, node: NodeId, shard: ShardId) -> bool {
+        let harmed = || self.map.tenants(shard).iter().filter(|it| self.may_seat_have_lost(it, shard));
+        harmed().any(|it| it.node == node && !it.predecessors.is_empty()) || self.may_most_be_blank(shard)
     }
 
     /// None if `trellis vouch` would refuse, since the node knows better.

@@ -9,7 +9,7 @@ use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 use trellis_replica::backup::{Item, export};
 use trellis_replica::store::{Row, Store, Table};
-use trellis_replica::{Outcome, RequestId, Seats, ShardId};
+use trellis_replica::{IdTimes, Outcome, RequestId, Seats, ShardId};
 use trellis_storage::StoreError;
 
 use super::TIME_TO_RECOVER;
@@ -25,9 +25,15 @@ const OUTCOME_BYTES: usize = 80;
 pub struct Stored {
     pub object_bytes: BTreeMap<Key, usize>,
     pub outcomes: BTreeMap<(Key, RequestId), Outcome>,
+    /// The times of the ids whose outcomes may have been dropped, here or by the source of an object's copy.
+    forgotten: BTreeMap<Key, IdTimes>,
 }
 
 impl Stored {
+    fn has_forgotten(&self, (key, id): &(Key, RequestId)) -> bool {
+        self.forgotten.get(key).is_some_and(|times| times.contains(id.unix_millis()))
+    }
+
     pub fn bytes(&self) -> usize {
         let outcomes = self.outcomes.values().map(|outcome| OUTCOME_BYTES + outcome.bytes.len());
         self.object_bytes.values().copied().chain(outcomes).sum()
@@ -46,18 +52,25 @@ impl World {
                 .iter()
                 .flat_map(|stored| stored.outcomes.keys())
                 .filter(|(key, _)| self.clients.keys.contains(key));
-            let is_kept = |name: &&(Key, RequestId)| {
+            let receipt_of = |name: &(Key, RequestId)| {
                 let mut copies = stores.iter().filter_map(|stored| stored.outcomes.get(name));
-                let receipt =
-                    copies.find(|it| trellis_lattice::round_of_receipt(&name.0, &it.bytes).is_some());
-                receipt.map_or(name.1.unix_millis(), |it| {
+                copies.find(|it| trellis_lattice::round_of_receipt(&name.0, &it.bytes).is_some())
+            };
+            let is_kept = |name: &&(Key, RequestId)| {
+                receipt_of(name).map_or(name.1.unix_millis(), |it| {
                     it.receipt_millis() + trellis_replica::receipts::LIFE_MILLIS
                 }) > horizon
             };
             for name in answered.chain(stored).filter(is_kept) {
-                let first = stores[0].outcomes.get(name);
+                let first = stores.iter().find_map(|it| it.outcomes.get(name));
                 for (node, stored) in nodes.iter().zip(&stores) {
                     let own = stored.outcomes.get(name);
+                    let has_expired = self.was_outlived_by_all_clocks(name.1)
+                        && stored.has_forgotten(name)
+                        && receipt_of(name).is_none();
+                    if own.is_none() && has_expired {
+                        continue;
+                    }
                     demand!(own.is_some(), "a replica lacks an outcome", "n{}: {name:?}", node.0);
                     demand!(
                         own == first,
@@ -128,7 +141,8 @@ impl World {
         let mut stored = Stored::default();
         let exported = export(&process.store, shard, self.map.format.required, |item| {
             match item {
-                Item::Object(key, ..) => {
+                Item::Object(key, head, _) => {
+                    stored.forgotten.insert(key.clone(), head.forgotten);
                     let row =
                         process.store.get(Table::Objects, &[&shard.0.to_be_bytes(), key.as_bytes()].concat());
                     stored.object_bytes.insert(key, row.ok().flatten().map_or(0, |row| row.len()));
@@ -139,6 +153,7 @@ impl World {
                         .outcomes
                         .insert((key, kept.outcome.id), Outcome { unheard: Seats::NONE, ..kept.outcome });
                 }
+                Item::Horizon(times) => stored.forgotten.values_mut().for_each(|it| it.join(&times)),
                 _ => {}
             }
             ControlFlow::Continue(())

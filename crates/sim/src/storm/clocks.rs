@@ -32,6 +32,8 @@ pub struct Misled {
     expired: BTreeSet<(Key, RequestId)>,
     /// The furthest that a clock of each region has been ahead.
     max_lead_micros: [u64; REGIONS.len()],
+    /// The furthest that any clock has been behind.
+    pub max_lag_micros: u64,
     common_leads: Vec<CommonLead>,
     /// The regions in which a clock has been wrong. A vote outlasts its clock's correction for as long as a cut does.
     wrong_regions: BTreeSet<usize>,
@@ -98,6 +100,8 @@ impl World {
             let lead = self.lead_micros(node);
             let max = &mut self.misled.max_lead_micros[self.shape.region_of(node)];
             *max = lead.max(*max);
+            let lag = self.unix_micros().saturating_sub(self.clock_of(node).system_micros);
+            self.misled.max_lag_micros = lag.max(self.misled.max_lag_micros);
             if self.clock_of(node).system_micros.abs_diff(self.unix_micros()) > MAX_RIGHT_CLOCK_ERROR_MICROS {
                 self.misled.wrong_regions.insert(self.shape.region_of(node));
             }
@@ -141,6 +145,15 @@ impl World {
         self.misled.common_leads.iter().any(|CommonLead { span, lead }| {
             let is_skipped = span.end < now && (span.end + device_lead..span.start + lead).contains(&born);
             *lead > 0 && born + life.as_micros() as u64 <= span.end.min(now) + lead && !is_skipped
+        })
+    }
+
+    /// Whether all clocks were ahead, and ran through the whole life of this id's outcome. A store may then have dropped it,
+    /// though its time is yet to come.
+    pub fn was_outlived_by_all_clocks(&self, id: RequestId) -> bool {
+        let end = id.unix_millis() * 1000 + self.shape.outcome_life.as_micros() as u64;
+        self.misled.common_leads.iter().any(|CommonLead { span, lead }| {
+            (span.start + lead..span.end.min(self.unix_micros()) + lead).contains(&end)
         })
     }
 

@@ -22,6 +22,10 @@ const WAYS_TO_SPOIL: usize = 4;
 const STORY_PAGE_BYTES: u64 = 4096;
 const TINY_PAGE_BYTES: u64 = 64;
 
+fn shard_of_file(name: &str) -> Option<ShardId> {
+    Some(ShardId(name.strip_prefix("shard-")?.split('.').next()?.parse().ok()?))
+}
+
 impl Storm {
     /// A copy of a file that has a bad page must not get a second, which would be more than parity mends.
     pub fn copy_rot(&mut self, from: NodeId, to: NodeId) {
@@ -46,15 +50,12 @@ impl World {
     /// Spoils up to a whole file. Each shard has its own minority of regions for this.
     pub(super) fn rot_bursts(&mut self, victim: NodeId) {
         for node in self.victims_of_rot(victim) {
-            let is_prone = |name: &str| {
-                let shard = name.strip_prefix("shard-").and_then(|rest| rest.split('.').next()?.parse().ok());
-                shard.is_some_and(|shard| self.may_rot(node, ShardId(shard)))
-            };
+            let is_prone = |name: &str| shard_of_file(name).is_some_and(|shard| self.may_rot(node, shard));
             let Some((name, length)) = self.dice.any(self.files_of(node, is_prone)) else { continue };
             let burst = self.draw_burst(length);
             self.rot(node, &name, burst);
             self.trace.counts.add("world: bursts of damage", 1);
-            self.note_damage(node);
+            self.note_damage(node, shard_of_file(&name));
         }
     }
 
@@ -71,6 +72,7 @@ impl World {
         let prefix = format!("shard-{}.", shard.0);
         let mut from_end = None;
         for &node in nodes {
+            self.machine_mut(node).rotten_shards.insert(shard);
             for (name, length) in
                 self.files_of(node, |it| it.starts_with(&prefix) && !it.ends_with("damaged"))
             {
@@ -98,7 +100,7 @@ impl World {
             // Parity can undo a bit that is flipped at the same place in every page.
             self.rot_in_any_of(WAYS_TO_SPOIL - 1, node, &name, 0..length);
         }
-        self.note_damage(node);
+        self.note_damage(node, Vec::from_iter(self.map.shard_ids()));
     }
 
     /// Spoils all that has been written to its shards' files since its disk was copied.
@@ -108,7 +110,7 @@ impl World {
             let kept = copied.iter().find(|(it, _)| *it == name).map_or(0, |(_, length)| *length);
             self.rot_in_any_of(WAYS_TO_SPOIL - 1, node, &name, kept..length);
         }
-        self.note_damage(node);
+        self.note_damage(node, Vec::from_iter(self.map.shard_ids()));
     }
 
     /// Spoils each block that has this text, by more than parity mends. Says whether there was any.
@@ -123,7 +125,7 @@ impl World {
     }
 
     fn rot_where(&mut self, node: NodeId, begins: impl Fn(&[u8]) -> bool) -> bool {
-        let (disk, mut is_hit) = (self.machine(node).store_disk.clone(), false);
+        let (disk, mut hit) = (self.machine(node).store_disk.clone(), Vec::new());
         for (name, length) in self.files_of(node, |name| name.starts_with("shard-")) {
             let (mut disk, mut bytes) = (disk.lock(), vec![0; length as usize]);
             disk.read(&name, 0, &mut bytes).expect("a story's disk has no bad sectors");
@@ -132,16 +134,18 @@ impl World {
                 let below = at + if self.shape.tiny_limits { TINY_PAGE_BYTES } else { STORY_PAGE_BYTES };
                 disk.garble(&name, at..at + 1, |_, byte| byte ^ 1);
                 disk.garble(&name, below..below + 1, |_, byte| byte ^ 2);
-                is_hit = true;
+                hit.extend(shard_of_file(&name));
             }
         }
-        self.note_damage(node);
+        let is_hit = !hit.is_empty();
+        self.note_damage(node, hit);
         is_hit
     }
 
-    fn note_damage(&mut self, node: NodeId) {
+    fn note_damage(&mut self, node: NodeId, shards: impl IntoIterator<Item = ShardId>) {
         self.machine_mut(node).has_lost_rows = true;
-        self.note_harm(node);
+        self.machine_mut(node).rotten_shards.extend(shards);
+        self.note_rot(node);
         let (since_us, at_us) = (self.spread_until.as_micros() as u64, self.now().as_micros() as u64);
         self.history.push(Fault::DiskDamaged { node: self.shape.name_of(node).into(), since_us, at_us });
     }

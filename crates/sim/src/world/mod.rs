@@ -105,6 +105,7 @@ pub struct World {
     pub have_counted: BTreeSet<(ShardId, NodeId, u64, u64)>,
     /// Since when each life of a replica that does not count has had all that it needs to rejoin.
     pub could_rejoin_since: BTreeMap<(ShardId, NodeId, u64), Duration>,
+    pub refuses_words_since: BTreeMap<NodeId, Duration>,
     pub last_frame_at: Duration,
     /// Every shard has once been settled everywhere. Until then each founder is needed, with its number.
     pub is_founded: bool,
@@ -191,6 +192,7 @@ impl World {
             outages: BTreeSet::new(),
             have_counted: BTreeSet::new(),
             could_rejoin_since: BTreeMap::new(),
+            refuses_words_since: BTreeMap::new(),
             log_holes: Default::default(),
             last_frame_at: Duration::ZERO,
             is_founded: false,
@@ -273,6 +275,7 @@ impl World {
                 self.review_disks();
                 self.review_outages();
                 self.demand_rejoining()?;
+                self.demand_that_words_are_taken()?;
                 self.compare_leaders()?;
                 self.review_calm();
                 self.review_heirs();
@@ -304,9 +307,14 @@ impl World {
             // Rot may lie unread through any number of lives.
             let machine = self.machine(node);
             if machine.has_lost_rows && machine.process().is_some_and(|it| !it.store.holes().is_empty()) {
-                self.note_harm(node);
+                self.note_rot(node);
             }
         }
+    }
+
+    pub fn note_rot(&mut self, node: NodeId) {
+        let machine = &self.machines[usize::from(node.0)];
+        self.harmed.extend(machine.rotten_shards.iter().map(|shard| ((node, *shard), machine.life)));
     }
 
     pub fn note_harm(&mut self, node: NodeId) {

@@ -873,3 +873,35 @@ fn a_doubt_ends_though_an_import_has_brought_its_row() {
     "
     ));
 }
+
+/// Seed 132002408. South is down while the others drop outcomes. So it keeps ann's, which they lack, and never gets dan's.
+#[test]
+fn an_outcome_that_fast_clocks_have_outlived_does_not_run_again_once_they_are_right() {
+    let [some, many] = [6, 20].map(|it| "bob@west claim tea session aged -50000 \n wait 5000 \n".repeat(it));
+    let repeats = "
+        dan@south again  -> id_expired | absent
+        ann@north again  -> id_expired | absent
+        ann@south again  -> id_expired | absent
+        given-up ann dan  # the checker would call these ids young, though they ran eight lives ago";
+    for repeats in ["", repeats] {
+        tell(&format!(
+            "
+            with outcomes for 12000
+            with checkpoints every 500
+            with skew 50000 west east north south central
+            {some}
+            ann@west claim jam aged -50000         -> absent
+            wait 2000
+            crash south
+            {some}
+            dan@west claim jam session aged -50000 -> absent
+            bob@west add jam 1 aged -50000         -> ok
+            {many}
+            heal
+            settle
+            {repeats}
+            cat@east claim jam                     -> won 1
+        "
+        ));
+    }
+}
