@@ -4,7 +4,7 @@ Found by three models that wrote none of the changes, and ran nothing. The first
 
 - **Seeds waited out a known bug** (`outlast_the_ids_of_fast_devices`). After an accepted loss, a seed with wrong devices waited until every id that was sent lay in the past. **Taken back:** the store is fixed, and the wait is gone.
 - **`behind` after a plain retry** (`crates/check/src/list/refusals.rs`, `is_copy`). Any second attempt under an id now counts as a second copy, even at the same node with a sound disk. Before, it had to be at another node, or passed on. It could hide a needless doubt, which blocks reads and claims, on a list with 10 to 64 edits. **Not justified:** one sound replica makes one copy. It has since been narrowed again.
-- **The simulator accepts a loss if words are not enough** (`doubts_despite_words` in `crates/sim/src/demands/doubts.rs`). That took only one harmed disk, and [hid a bug](bug-unfilled-founder-refused-a-word.md). It now takes harm that the world has done to a majority of the shard's nodes, and no other shard may be stuck without a cause. **Justified in part:** the guarantees allow it for a majority's harm. But rot in one shard excuses all of its node's. That passed over [a bug](seeds-that-did-not-settle.md#91030698-on-0a842926-fixed), and it took a stricter trial, which is not in CI, to show a gap in the fix.
+- **The simulator accepts a loss if words are not enough** (`doubts_despite_words` in `crates/sim/src/demands/doubts.rs`). That took only one harmed disk, and [hid a bug](bug-unfilled-founder-refused-a-word.md). It now takes harm that the world has done to a majority of the shard's nodes, and no other shard may be stuck without a cause. **Justified in part:** the guarantees allow it for a majority's harm. But rot in one shard excused all of its node's. That passed over [a bug](seeds-that-did-not-settle.md#91030698-on-0a842926-fixed), and it took a stricter trial to show a gap in the fix. **Taken back:** rot now excuses only the shard that it has hit.
 - **Stored sizes in `tombstones`** (`crates/bench/src/cast/tombstones.rs`, `crates/cli/tests/scenarios.rs`). Both limits were raised after the test had failed. Those on a claim's bytes are as they were.
   - A changed quantity was allowed 52,480 bytes and 9,000 for ids, where it could add 16,384. About 25 KB beyond the ids were measured, and their cause was only read. It could hide a doubling of what is never summed. **Taken back:** [the bytes are gone](bug-decreases-kept-summed-spans.md), and the limit is 16,384 beside the ids.
   - `stored_vs_fresh` first takes off 18,000 bytes for ids, so a list of 12 times a fresh one's size reads as 1.00. At the scenario's full size it now takes off 300,000, where it took 49,152. **Justified** by the 30 days of an id, but the figure no longer means what its name says.
@@ -31,7 +31,7 @@ Found by three models that wrote none of the changes, and ran nothing. The first
 - **Two tests have narrower inputs.**
   - `an_id_that_a_node_made_leaves_only_a_watermark` (`writers.rs`) sends only first copies, so repeats are no longer held to its 100 bytes. **Justified:** a dispute needs their marks, which fall under the cap on ids.
   - `limit_a_removed_item_comes_back` (`crates/sim/tests/bugs/holes.rs`) has an add without an id. **Justified:** the old story stays, and demands a dispute.
-- **The 3,000 fixed seeds** (`crates/sim/src/feature.rs`). About a quarter now draw `overload`, `upgrade` or `apps`, under which shedding is allowed or less is checked. Those ran only besides before. **Justified** by the new mixtures, but it is a trade. About 950 more seeds would make up for it.
+- **The 3,000 fixed seeds** (`crates/sim/src/feature.rs`). About a quarter now draw `overload`, `upgrade` or `apps`, under which shedding is allowed or less is checked. Those ran only besides before. **Justified** by the new mixtures, but it is a trade. **Taken back:** CI now runs 4,000.
 - **`import_search.rs`** (`crates/lattice/tests/lattice`). An item that was once withheld is held only between the cluster's own adds and all that were untaken until then, a needless doubt passes after it, and a second run behind a doubt need only leave quantities alone. It could hide an import that withholds too much. Its odd histories, which are new, may end in needless doubts, as long as under a fifth of their imports are in doubt. Its second restore, also new, stops at any doubt and does not count it. **Justified in part:** an import may name what it cannot bring, but may count nothing twice.
 - **The audit's `overload`** (`tests/audit/stories.py`, `rival.py`) starves by a rival in place of signals. Share, period and rules are the same. No profile now has a flood under rapid stops, which gave late answers. **Justified** by the recorded profile, in which the signals kept one thread from ever running. A real CPU quota was not tried.
 - **Carried decreases** (`crates/check/src/list/view.rs`). After a checkout whose receipt nobody got, or which may or may not have had it, a decrease may count in any part, where it was all or nothing. It could hide a miscount up to that decrease. **Justified:** a checkout carries just what the decrease has not taken, which the history does not show.
@@ -55,17 +55,19 @@ The conformance table's prepared ids are above.
 
 - **`stress-05` allows 20 calls in doubt** (`tests/cases`), where it allowed none, and has left the expected failures. The limit was raised after three runs of nine had failed, each with one. It could hide twenty times what was measured. **Not justified:** the guarantees allow `unknown`, but the new limit is not as strict, and nothing derives it. No test now fails for the few that the known issues admit at this cap. The old demand has since come back as `STRICT=1`, outside CI.
 - **The starved node's story claims with `sync: session`** (`crates/sim/tests/bugs/queues.rs`), and is no longer a known issue. It has three moments in place of one, but the default claim that failed is told no more, and no reason is given. It could hide `no_majority` or `unknown` for just that claim. **Not justified:** [the fix](bug-late-heartbeats-passed-for-no-majority.md) should pass the old story too. It has since been put back, and passes. The starved audit was not run again.
-- **`id_expired` in all of a shard** (`crates/sim/src/demands/losses.rs`, `may_be_given_up`). Any id from before `accept-loss` that has no stored outcome may get it, if the shard had lost an object, or one node that took the word said that it did not order there. It could hide needless expiry in a sound shard that was only cut off at that node, or beside one lost list. **Justified in part:** such an id must not run again, and may never get an outcome. But `docs/recovery.md` allows it only where disks, log entries or names were given up, and the simulator takes the node's own account.
-- **`invalid` for an id of a lost turn** (`crates/sim/src/clients/mod.rs`, `demands.rs`). `IdAhead` passes for `overloaded`, and counts as a healed cluster's last word. Nothing checks that the id is ahead, so it could hide `invalid` for a right one. Unlike an expired id, it may be decided later. The fast device's story in `logged_turns.rs` now expects it too. **Justified in part:** expiring such ids shut out right ones. But a refused repeat of a lost claim no longer bars the next one, which may run when its time comes. That is a known issue.
-- **The simulator's operator asks the product who takes a word** (`crates/sim/src/demands/restarts.rs`, `ShardStatus::take_a_word`). It had its own copy of the rule. A needless refusal now also excuses the wait, or an accepted loss. **Justified in part:** the rule refuses less than before, and the world must still have harmed a majority. But no seed can catch a mistake in it there.
-- **`members-08` takes a new id after every `id_expired`** (`tests/cases`). It could hide the expiry of ids from after the word, for up to 15 s, also in shards that lost nothing. **Justified in part:** ids from before the loss must now expire, but one new id for each word would do.
+- **`id_expired` in all of a shard** (`crates/sim/src/demands/losses.rs`, `may_be_given_up`). Any id from before `accept-loss` that has no stored outcome may get it, if the shard had lost an object, or one node that took the word said that it did not order there. It could hide needless expiry in a sound shard that was only cut off at that node, or beside one lost list. **Justified in part:** such an id must not run again, and may never get an outcome. But `docs/recovery.md` allows it only where disks, log entries or names were given up, and the simulator took the node's own account. **Taken back:** the world must also have harmed most of that shard's seats, lost an entry, or harmed a disk in an outage. A new tenant beside a harmed disk counts as harmed.
+- **`invalid` for an id of a lost turn** (`crates/sim/src/clients/mod.rs`, `demands.rs`). `IdAhead` passes for `overloaded`, and counts as a healed cluster's last word. Nothing checks that the id is ahead, so it could hide `invalid` for a right one. Unlike an expired id, it may be decided later. The fast device's story in `logged_turns.rs` now expects it too. **Justified in part:** expiring such ids shut out right ones. But a refused repeat of a lost claim no longer bars the next one, which may run when its time comes. That is a known issue. **Taken back:** the id must have been over 9 s ahead when it was sent, by the slowest clock so far.
+- **The simulator's operator asks the product who takes a word** (`crates/sim/src/demands/restarts.rs`, `ShardStatus::take_a_word`). It had its own copy of the rule. A needless refusal now also excuses the wait, or an accepted loss. **Justified in part:** the rule refuses less than before, and the world must still have harmed a majority. But no seed could catch a mistake in it there. **Taken back:** `demand_that_words_are_taken` judges each refusal by what the world has done to the disk, and at once [found a bug](bug-sound-disks-passed-for-old.md).
+- **`members-08` takes a new id after every `id_expired`** (`tests/cases`). It could hide the expiry of ids from after the word, for up to 15 s, also in shards that lost nothing. **Justified in part:** ids from before the loss must now expire, but one new id for each word would do. **Taken back:** it now takes just that one.
 - **`libraries-31`** (`tests/cases`, `shoppers.py`, `ledger.py`) checks many more kinds of call, and the view under a queued removal. Three things are looser.
   - Its histories have 100 steps where they had 120, and a quarter of them queue an edit, where 30% did. No reason is given.
   - Once a tab has called or prepared any edit, each of its later queued removals may take all that its session knows. The libraries allow that only after an answered edit that the view may lack. It could hide a removal that takes a prepared add which no view showed.
   - A call that has had no answer for 4 s gets a lull in the faults. That came after four runs of eight had failed on busy cores. It could hide a library that does not find the one node which works, and it ends every long doubt early.
   - **Justified in part:** no promise covers a call whose every way is faulty, and those calls are new. The shorter histories and the lasting excuse have no such ground.
-- **`afterfix-92` marks the newer list by a text** (`tests/cases`), where it was an item that the view then had to show. The case as it was would still fail. It could hide a view that withholds others' edits for too long. **Justified in part:** a view now keeps its old list until the removal is answered, as `clients/README.md` says. But that sentence came with the fix.
-- **`libraries-19` gives its second process a patience of 10 s** (`tests/cases`), so the library never sends its claim twice. It could hide `stale_token` for a replay at a node that is merely slow. **Justified in part:** that refusal is new and documented, and `refix-65` allows it. But this case no longer shows what default settings do.
+  - **Taken back:** it has 120 steps again, of which 30% queue an edit. A prepared edit excuses nothing. After an answered call, a queued removal may take what that tab was shown or has sent. That still lasts, since only the library knows when a view has caught up.
+    An overdue call is left one way that works, the last in its list, while the others stay faulty. Cuts between nodes still end then, since its session may need an edit behind one.
+- **`afterfix-92` marks the newer list by a text** (`tests/cases`), where it was an item that the view then had to show. The case as it was would still fail. It could hide a view that withholds others' edits for too long. **Justified in part:** a view now keeps its old list until the removal is answered, as `clients/README.md` says. But that sentence came with the fix. **Taken back** as far as that allows: the mark is an item again, which the view must show within 10 s of the answers.
+- **`libraries-19` gives its second process a patience of 10 s** (`tests/cases`), so the library never sends its claim twice. It could hide `stale_token` for a replay at a node that is merely slow. **Justified in part:** that refusal is new and documented, and `refix-65` allows it. But this case no longer showed what default settings do. **Taken back:** CI also runs `DEFAULTS=1`. It allows the refusal only after a claim that outlasted the patience, and then demands the documented way on.
 - **`clients-07` repeats its own ordered read** for up to 60 s. **Justified:** that only learns the holder, and the comparison is the same.
 - **`core-06` waits for a node's id to be forgotten**, and not a caller's. **Justified:** counters now keep callers' ids, and the writer's edit must still be taken.
 - **The counter's known issue became two tests** (`crates/lattice/tests/lattice/writers.rs`). One demands the exact count. The other demands a dispute, and then a value in which the repeat has counted twice. **Justified in part:** the old test took a dispute too. But the only way out of it gives the wrong value, which a person must correct.

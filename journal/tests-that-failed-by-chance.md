@@ -63,4 +63,4 @@ It ended in a `KeyError`. Six copies on one core repeated that five times. Each 
 ## `libraries-31` with eight copies on two busy cores
 
 Four runs of eight ended with a checkout that was not answered in 90 s. Links had stalled for up to 32 s, each try had one second, and the faults went on. No promise covers that.
-A call that has had no answer for 4 s now gets a lull in the faults, and must be answered in that.
+A call that has had no answer for 4 s then got a lull in all faults. It is now left just one way that works, and must find that.
