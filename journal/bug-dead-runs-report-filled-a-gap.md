@@ -10,4 +10,4 @@ The simulator found it, in `a_loss_is_reported_if_holes_take_both_copies_of_a_sh
 
 **Test.** That story.
 
-**Not covered, by reading.** A peer that loses the edit after such a report, and before anybody has fetched it.
+A peer could also [lose the edit after a current report](bug-one-peers-word-filled-a-gap.md).

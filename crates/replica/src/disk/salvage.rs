@@ -404,8 +404,14 @@ impl Replica {
         let lives = self.tenancy.seat.map(|_| self.lives.digest());
         let is_current =
             |it: &&Source| !it.progress.seated || lives.is_none_or(|own| it.progress.lives == own);
-        let is_filled =
-            |dot: &Dot| self.sources.known.iter().filter(is_current).any(|it| it.progress.have.has(*dot));
+        // One peer may yet lose its copy, and only this node would miss it. Without a seat, it fetches none of its own.
+        let (is_seated, majority) = (self.tenancy.seat.is_some(), self.majority());
+        let is_filled = |dot: &Dot| {
+            let peers = self.sources.known.iter().filter(is_current);
+            let copies = peers.filter(|it| it.progress.have.has(*dot)).count();
+            let is_here = is_seated && dot.number <= self.streams.have_of(dot.origin);
+            copies >= if is_here { 1 } else { majority }
+        };
         self.checkpoints.salvage.gaps.retain(|dot| !is_filled(dot));
         let may_fill =
             |it: &Source| self.checkpoints.salvage.gaps.iter().any(|dot| it.progress.have.has(*dot));

@@ -1724,6 +1724,42 @@ fn a_loss_is_reported_if_holes_take_both_copies_of_a_shards_last_edit() {
     );
 }
 
+/// Central tells west's next run that it has the edit, and loses it before anybody has fetched it.
+#[test]
+fn a_loss_is_reported_if_the_peer_that_could_fill_a_gap_loses_the_edit_too() {
+    for (harm, backup) in [
+        ("", "backup"),
+        ("erase apples central", "backup falls short"),
+        ("wipe central", "backup falls short\ngiven-up +apples"),
+    ] {
+        tell(&format!(
+            "
+            with log holes
+            with 2 lists
+            cut west central
+            wait 3000
+            ann@west add apples 1     -> ok
+            wait 3000
+            bob@central:1 add eggs 6  -> ok
+            wait 1000
+            crash west
+            erase apples west
+            drop Fetched Listed from central
+            reconnect
+            start west
+            await west rejoined
+            wait 3000
+            crash central
+            {harm}
+            heal
+            settle
+            rest
+            {backup}
+        "
+        ));
+    }
+}
+
 /// South has the only whole row, and the claim's entry without its confirmation. The leader has trimmed that, and can commit
 /// no `Settle` until the other three have copied the list from south.
 #[test]
