@@ -22,10 +22,12 @@ The step is taken only where the answer was `session_lost`, and sends nothing un
 A seat's earlier tenant was asked, but not waited for. If it was out of reach with the last copy of an edit that another node took, the session was called lost, and the edit merged later.
 Found with a story, while looking for siblings. It is now waited for. The price is that every lost session of its shards gets `behind` until that node returns or is declared destroyed.
 
-## What is open
+## A map that lags
 
-A replica whose map does not yet name a successor does not ask it either. If no peer has heard that successor's progress, it says `session_lost`: `known_issue_a_session_is_not_lost_at_a_replica_that_knows_of_no_successor`.
-A seat's answer would have to name its successor. That was not built.
+A replica whose map did not yet name a successor did not ask it either. If no peer had heard that successor's progress, it said `session_lost`. A model that followed this lead showed it with a story.
+From format 5 on, each answer to a fetch ends with the successors that its sender knows. One that the asker does not know counts like edits that are still pending there, so the session gets `behind` until the maps agree.
+It costs a few bytes in each answer while the shard moves. A successor of which no seat has heard is like an edit that is still on the wire.
+The test is `a_session_is_not_lost_at_a_replica_that_knows_of_no_successor`.
 
 ## Test
 
@@ -41,5 +43,5 @@ In `crates/sim/tests/bugs/moving.rs`. These four got `session_lost` without the 
 
 ## Cost
 
-No format or message changed. While a shard moves, `session_lost` takes one more round trip. While its successor does not answer, a lost session gets `behind` instead, until that node is back or the move is called off.
+While a shard moves, `session_lost` takes one more round trip. While its successor does not answer, a lost session gets `behind` instead, until that node is back or the move is called off.
 If the seat's tenant is leaving and its dead successor is the region's only other node, nothing calls it off but `trellis node add` of that tenant. An attack on the fix showed that, and found no wrong answer.

@@ -107,8 +107,12 @@ impl Tenancy {
         self.listeners().chain(self.predecessors()).any(|named| named == node)
     }
 
+    pub fn successors(&self) -> impl Iterator<Item = NodeId> {
+        self.tenants.iter().filter_map(|tenant| tenant.successor)
+    }
+
     pub fn is_successor(&self, node: NodeId) -> bool {
-        self.tenants.iter().any(|tenant| tenant.successor == Some(node))
+        self.successors().any(|successor| successor == node)
     }
 
     /// The tenant whose seat `successor` is to take. The two are in one region.

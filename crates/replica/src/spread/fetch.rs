@@ -5,11 +5,13 @@
 //! unless the object has been collected since the asker's turn.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use trellis_format::FORMAT_5;
 use trellis_lattice::{Key, Malformed, Object, Origin, Point, Seen};
 use trellis_mesh::{Lane, NodeId};
 
@@ -25,7 +27,7 @@ use crate::object::retired::Unspoken;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
 use crate::repair::lineage::lineage_of;
-use crate::{Frontier, IdTimes, MAX_COUNT, Seat, Seats};
+use crate::{Frontier, IdTimes, MAX_COUNT, Seat, Seats, wire};
 
 /// However many requests wait on an object, it is fetched at most this often.
 pub(super) const PACE: Duration = Duration::from_millis(20);
@@ -72,7 +74,7 @@ pub struct Fetched {
 }
 
 /// What holes in logs, an old disk or a gap in a stream may have kept out of an answer.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Caveats {
     /// It has edits of this object from behind the damage, which are not in it yet. These are the ones that the asker lacks.
     pub salvaging: Option<Vec<Bytes>>,
@@ -84,6 +86,24 @@ pub struct Caveats {
     pub waiting_origins: Vec<Origin>,
     /// It [may have edits in a job](Visit::may_have_edits_in_a_job), of any origin.
     pub has_pending: bool,
+    /// Since format 5. The nodes that are about to take a seat, by its map. They may have edits that no seat has.
+    #[serde(deserialize_with = "wire::unless_ended", skip_serializing_if = "Vec::is_empty")]
+    pub successors: Vec<NodeId>,
+}
+
+impl fmt::Debug for Caveats {
+    /// An answer of format 4 must read as it does in that format's fixtures.
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { salvaging, is_set_back, is_unverified, waiting_origins, has_pending, successors } = self;
+        let mut caveats = out.debug_struct("Caveats");
+        caveats.field("salvaging", salvaging).field("is_set_back", is_set_back);
+        caveats.field("is_unverified", is_unverified).field("waiting_origins", waiting_origins);
+        caveats.field("has_pending", has_pending);
+        if !successors.is_empty() {
+            caveats.field("successors", successors);
+        }
+        caveats.finish()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -155,7 +175,7 @@ pub struct Fetching {
     pub unverified: Seats,
     /// The [waiting origins](Caveats::waiting_origins) of the seats' last answers.
     pub waiting_origins: Vec<(Seat, Origin)>,
-    /// Those whose last answers spoke of [pending edits](Caveats::has_pending).
+    /// Those whose last answers spoke of [pending edits](Caveats::has_pending), or of a successor that is unknown here.
     pub with_pending: Seats,
     pub successors: SuccessorAnswers,
     wanted: Seats,
@@ -330,7 +350,9 @@ impl<O: Object> Visit<'_, O> {
         let is_unverified = !self.replica.standing.verified || self.replica.is_refilling();
         let (is_set_back, waiting_origins) = (self.replica.may_lack_lost_turns(), self.waiting_origins());
         let has_pending = self.may_have_edits_in_a_job();
-        let caveats = Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending };
+        let successors = self.replica.tenancy.successors().filter(|_| self.cx.format() >= FORMAT_5).collect();
+        let caveats =
+            Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending, successors };
         if is_backlog && fetched.body.object_bytes().is_some() {
             return self.answer_apart(Answer { peer: to, fetched, caveats }, fetch.lane);
         }
@@ -369,7 +391,11 @@ impl<O: Object> Visit<'_, O> {
         caveats: Caveats,
         copy: Option<MergedCopy>,
     ) {
-        let Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending } = caveats;
+        let Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending, successors } =
+            caveats;
+        // A successor that this replica's map lacks is not asked, so the search is not over until the maps agree.
+        let is_unknown = |node: &NodeId| !self.replica.tenancy.listeners().any(|it| it == *node);
+        let has_pending = has_pending || successors.iter().any(is_unknown);
         self.pool_unmerged(salvaging.as_deref().unwrap_or_default());
         if let (true, Body::Whole { object, .. }) = (std::mem::take(&mut fetched.is_abridged), &fetched.body)
         {
