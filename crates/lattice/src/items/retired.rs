@@ -6,6 +6,11 @@
 //! An origin that has no row left is forgotten outright. One that has is an *elder*. Its dots keep their
 //! names, because a removal from before the retirement may still turn up, and it stays in the inner vectors
 //! that rows and deltas go by. A removal that has seen its retirement has seen its dots.
+//!
+//! After an accepted loss the numbers leap, so that none is used twice. The object keeps those that it has skipped, since
+//! a token that names one has seen a history that is lost.
+
+use std::ops::Range;
 
 use super::count::Fate;
 use super::row::Row;
@@ -13,6 +18,9 @@ use super::{Context, Items};
 use crate::points::Points;
 use crate::wire::{Put, Reader};
 use crate::{Dot, Malformed, Origin, Point, Seen};
+
+/// The stored count of elders grows by this for each range of skipped numbers. Only format 5 has any.
+const SKIP_UNIT: u64 = 1 << 32;
 
 /// Nearly every object has retired nothing, and pays one pointer and no stored byte for it.
 #[derive(Clone, Debug, Default)]
@@ -22,6 +30,8 @@ pub(super) struct Retired(Option<Box<Roll>>);
 struct Roll {
     /// Each with the number of its retirement, oldest first.
     elders: Vec<(Dot, u64)>,
+    /// The numbers that no retirement of this object has had, below its last. There is at most one range for each accepted loss.
+    skipped: Vec<Range<u64>>,
     /// The version vectors without the elders.
     outer: Points,
     /// Some row may have seen a retirement that the object has yet to take.
@@ -29,8 +39,8 @@ struct Roll {
 }
 
 impl Retired {
-    fn new(elders: Vec<(Dot, u64)>, inner: &Points) -> Self {
-        let mut retired = Self(Some(Box::new(Roll { elders, ..Roll::default() })));
+    fn new(elders: Vec<(Dot, u64)>, skipped: Vec<Range<u64>>, inner: &Points) -> Self {
+        let mut retired = Self(Some(Box::new(Roll { elders, skipped, ..Roll::default() })));
         retired.follow(inner);
         retired
     }
@@ -39,9 +49,13 @@ impl Retired {
         self.0.as_ref().map_or(&[], |roll| &roll.elders)
     }
 
+    fn skipped(&self) -> &[Range<u64>] {
+        self.0.as_ref().map_or(&[], |roll| &roll.skipped)
+    }
+
     pub fn heap_bytes(&self) -> usize {
         let bytes = |roll: &Roll| size_of::<Roll>() + size_of_val(&roll.elders[..]) + roll.outer.heap_bytes();
-        self.0.as_deref().map_or(0, bytes)
+        self.0.as_deref().map_or(0, bytes) + size_of_val(self.skipped())
     }
 
     pub fn prefetch(&self) {
@@ -110,7 +124,11 @@ impl Retired {
 
     pub fn write(&self, inner: &Points, out: &mut Vec<u8>) {
         if inner.agreed.retirements() > 0 {
-            out.put_number(self.elders().len() as u64);
+            out.put_number(self.elders().len() as u64 + self.skipped().len() as u64 * SKIP_UNIT);
+            for range in self.skipped() {
+                out.put_number(range.start);
+                out.put_number(range.end);
+            }
             for (dot, retirement) in self.elders() {
                 inner.origins().put_dot(out, *dot);
                 out.put_number(*retirement);
@@ -122,17 +140,24 @@ impl Retired {
         if inner.agreed.retirements() == 0 {
             return Ok(Self::default());
         }
-        let mut elders = Vec::new();
-        for _ in 0..reader.number()? {
+        let (counts, mut elders, mut skipped) = (reader.number()?, Vec::new(), Vec::new());
+        for _ in 0..counts / SKIP_UNIT {
+            skipped.push(reader.number()?..reader.number_up_to(inner.agreed.retirements())?);
+        }
+        for _ in 0..counts % SKIP_UNIT {
             let dot =
                 Some(inner.origins().read_dot(reader)?).filter(|it| it.is_edit() && inner.agreed.has(*it));
             elders.push((dot.ok_or(Malformed)?, reader.number()?));
         }
-        Ok(Self::new(elders, inner))
+        Ok(Self::new(elders, skipped, inner))
     }
 }
 
 impl Items {
+    pub fn has_skipped_retirement(&self, seen: &Seen) -> bool {
+        self.retired.skipped().iter().any(|it| it.contains(&seen.retirements()))
+    }
+
     pub fn retire(&mut self, last_dots: &Seen) {
         let (old_seen, old_retired) = (self.seen.clone(), self.retired.clone());
         let mut in_use = Seen::default();
@@ -149,10 +174,13 @@ impl Items {
         let is_due = |dot: &Dot| dot.is_edit() && old_seen.agreed.has(*dot);
         elders.extend(last_dots.iter().filter(is_due).map(|dot| (dot, mark.number)));
         self.seen.join(&Seen::from_iter([mark]), Point::Agreed);
-        let idle = Retired::new(elders.clone(), &self.seen).idle_elders(&self.seen.agreed, &in_use);
+        let idle =
+            Retired::new(elders.clone(), Vec::new(), &self.seen).idle_elders(&self.seen.agreed, &in_use);
         elders.retain(|(dot, _)| !idle.has(*dot));
         self.seen.forget(&idle);
-        self.retired = Retired::new(elders, &self.seen);
+        let mut skipped = old_retired.skipped().to_vec();
+        skipped.extend(Some(last_mark.saturating_add(1)..mark.number).filter(|it| !it.is_empty()));
+        self.retired = Retired::new(elders, skipped, &self.seen);
         if let Some(settled) = &mut self.settled {
             settled.left.idle_origins = 0;
             for seen in [&mut settled.bought, &mut settled.passed, &mut settled.left.awaited] {

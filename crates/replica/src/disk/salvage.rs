@@ -676,7 +676,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// Says whether the object now has it.
     fn rescue(&mut self, change: &Change) -> bool {
-        let (dot, fits) = (change.dot, self.covers_session(&change.author));
+        let (dot, fits) = (change.dot, self.can_show_all(&change.author));
         let is_new = !self.is_salvaged(change);
         let is_uncounted = !dot.origin.is_shadow() && dot >= self.replica.streams.next_of(dot.origin);
         // One that came by a fetch is logged too, so that a start counts it again.

@@ -125,9 +125,13 @@ impl<O: Object> Visit<'_, O> {
     }
 
     pub fn covers_session(&self, session: &Frontier) -> bool {
-        self.slot.head.turn >= session.turn
-            && session.seen.iter().all(|dot| self.can_show(dot))
-            && !self.lacks_found_edit_of(&session.seen)
+        self.can_show_all(session) && !self.slot.object.has_skipped_retirement(&session.seen)
+    }
+
+    pub fn can_show_all(&self, frontier: &Frontier) -> bool {
+        self.slot.head.turn >= frontier.turn
+            && frontier.seen.iter().all(|dot| self.can_show(dot))
+            && !self.lacks_found_edit_of(&frontier.seen)
     }
 
     /// Whether `seen` names an edit that was lost here and has turned up elsewhere. The shard's `have` counts it, so it would
@@ -193,7 +197,10 @@ impl<O: Object> Visit<'_, O> {
     /// Replaces a session's retired dots by the turn and the retirement that stand for them.
     pub fn shorten(&self, session: &mut Frontier) {
         let is_retired = |dot: Dot| !self.slot.seen().has(dot) && self.can_show(dot);
-        if self.slot.has_retired() && session.seen.iter().any(is_retired) {
+        if self.slot.has_retired()
+            && session.seen.iter().any(is_retired)
+            && !self.slot.object.has_skipped_retirement(&session.seen)
+        {
             session.seen.retain(|dot| !is_retired(dot));
             session.seen.add(Dot { origin: Origin::RETIRED, number: self.slot.seen().retirements() });
             session.turn = session.turn.max(self.lasting_turn());

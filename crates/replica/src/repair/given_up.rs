@@ -5,7 +5,7 @@
 //!
 //! - An earlier id that has no outcome may have run, and must not run again.
 //! - A token names all retired edits by the number of a retirement, and the count of those goes back in a loss. So later
-//!   retirements are numbered from that time. A lower number that no copy has reached is then of the lost history.
+//!   retirements are numbered from that time. A lower number that the object has skipped, or that no copy has reached, is then of the lost history.
 
 use trellis_format::FORMAT_5;
 use trellis_lattice::{Object, Point, Seen};
@@ -48,6 +48,7 @@ impl<O: Object> Visit<'_, O> {
     pub fn lacks_retirement_before_loss(&self, token: &Seen) -> bool {
         let horizon = self.replica.losses.horizon(Horizon::Retirements);
         horizon > 0 && (self.slot.seen().retirements() + 1..horizon).contains(&token.retirements())
+            || self.slot.object.has_skipped_retirement(token)
     }
 
     /// Under such a token an edit would take all that is agreed here, also what was added after the loss. None while the peers are asked.
@@ -86,8 +87,7 @@ impl<O: Object> Visit<'_, O> {
 }
 
 #[test]
-#[should_panic(expected = "the session is not told")]
-fn known_issue_a_lost_retirement_is_still_missed_after_the_next() {
+fn a_lost_retirement_is_still_missed_after_the_next() {
     use trellis_lattice::{Dot, Origin};
     let retirement = |number| Seen::from_iter([Dot { origin: Origin::RETIRED, number }]);
     let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));

@@ -72,6 +72,7 @@ impl<O: Object> Shard<O> {
         let is_readable = !slot.is_long()
             && slot.head.turn >= session.turn
             && slot.seen().covers(&session.seen)
+            && !slot.object.has_skipped_retirement(&session.seen)
             && !slot.object.may_be_in_doubt();
         is_readable.then_some(Visit { replica: &mut self.replica, cx, slot })
     }

@@ -73,6 +73,9 @@ impl SuccessorAnswers {
 impl<O: Object> Visit<'_, O> {
     /// Looks for what the session has seen and this replica lacks. Gives the refusal once no peer has it.
     pub fn seek_session(&mut self, caller: &Caller, out_of_reach: Refusal) -> Option<Refusal> {
+        if self.slot.object.has_skipped_retirement(&caller.token.frontier.seen) {
+            return Some(Refusal::SessionLost);
+        }
         let missing: Vec<_> =
             caller.token.frontier.seen.iter().filter(|dot| dot.is_edit() && !self.can_show(*dot)).collect();
         let in_reach = self.replica.peers_in_reach(self.cx);

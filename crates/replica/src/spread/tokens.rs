@@ -68,7 +68,11 @@ impl<O: Object> Visit<'_, O> {
             token.let_go_of_copies(answered);
             self.shorten(&mut token.frontier);
         }
-        let (frontier, clock) = (self.lasting_frontier(), self.slot.object.clock());
+        let (mut frontier, clock) = (self.lasting_frontier(), self.slot.object.clock());
+        if self.slot.object.has_skipped_retirement(&token.frontier.seen) {
+            // A later retirement would take the lost one's place, and the session would never be told.
+            frontier.seen.retain(|dot| dot.is_edit());
+        }
         token.note_edit(accepted, made, &frontier, clock, || self.unreplicated_edits());
         token.note_spread(self.replica.stability.everywhere());
         token
