@@ -141,6 +141,11 @@ impl CatchUp {
     }
 }
 
+/// Such a peer looks well by its heartbeats, but helps no entry to commit.
+fn is_blocked(cx: &Context, node: NodeId) -> bool {
+    cx.outbox.queues.blocked().iter().any(|(blocked, _)| *blocked == node)
+}
+
 impl Replica {
     pub fn is_catching_up(&self) -> bool {
         self.catch_up.active.is_some() || self.catch_up.is_wanted
@@ -233,6 +238,9 @@ impl Replica {
         let Some(source) = self.catch_up.active.as_ref().map(Pull::source) else { return };
         if !cx.reaches(source) {
             return self.pause_catch_up();
+        }
+        if self.group.awaited_snapshot().is_some() && self.catch_up_stalled_for(cx) > GRACE {
+            cx.outbox.queues.doubt(source);
         }
         if self.should_leave_source(cx) {
             let doublings = self.catch_up.left.map_or(0, |(_, count)| count);
@@ -352,7 +360,9 @@ impl Replica {
 
     /// Whether the shard needs this replica's vote. It then waits for no turn, and for no slow source.
     fn is_snapshot_urgent(&self, cx: &Context) -> bool {
-        self.group.awaited_snapshot().is_some() && self.voters(cx, Health::Well).len() <= self.majority()
+        let voters = self.voters(cx, Health::Well);
+        let able = voters.iter().filter(|seat| !is_blocked(cx, self.tenancy.node(*seat)));
+        self.group.awaited_snapshot().is_some() && able.count() <= self.majority()
     }
 
     /// Whether too few peers have the snapshot that is awaited here for Raft to commit anything. One source with
@@ -369,7 +379,7 @@ impl Replica {
 
     /// Claims may be waiting for a snapshot, so it is not taken from an ailing peer if a well one has it.
     fn has_better_source(&self, cx: &Context, node: NodeId) -> bool {
-        let is_well = |node| cx.health(node) == Health::Well;
+        let is_well = |node| cx.health(node) == Health::Well && !is_blocked(cx, node);
         let snapshot = self.group.awaited_snapshot().filter(|_| !is_well(node));
         snapshot.is_some_and(|index| {
             self.sources

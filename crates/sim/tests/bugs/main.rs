@@ -10,3 +10,4 @@ mod moving;
 mod ordering;
 mod queues;
 mod spreading;
+mod transfers;

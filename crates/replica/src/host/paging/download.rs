@@ -186,7 +186,11 @@ impl Downloads {
             Paging::Polled { id, sent } => {
                 let Some(download) = find(&self.all, id).map(|at| &mut self.all[at]) else { return };
                 download.heard = now;
-                download.asked.retain(|_, asked| *asked >= sent);
+                // A sender drops the requests for which it has no room, and would drop as many of the next.
+                if download.asked.extract_if(.., |_, asked| *asked < sent).count() > 0 {
+                    let pace = self.links.entry(from).or_default();
+                    pace.window = pace.window.min(FIRST_WINDOW);
+                }
             }
             Paging::Gone { id } => self.all.retain(|it| (it.from, it.id) != (from, id) || it.is_whole()),
             Paging::Announce { .. } | Paging::Want { .. } | Paging::Poll { .. } | Paging::End { .. } => {}
