@@ -7,13 +7,12 @@ import { asShown, encloses, isDivisible, sightOf } from "./parts.js";
 
 const MAX_REFUSALS = 1000;
 const MAX_REPEATS = 32;
+const MAX_STEPS = 1000;
 
 /** The answer to an ordered operation that the caller has repeated. The session's token has not seen what it showed. */
 export interface Repeat {
   sight: string;
   showsList: boolean;
-  /** The library had tried the call again by itself, so its caller may have made it only once. */
-  wasRetried: boolean;
   at: Moment;
 }
 
@@ -27,8 +26,6 @@ interface Limit {
 /** What the session had seen before a new edit made it see the answers to repeats. */
 interface BeforeRepeats {
   sight: string;
-  /** When the first of those came, unless the session has seen anything else since. */
-  first?: Moment;
   last: Moment;
 }
 
@@ -36,6 +33,8 @@ export class Replays {
   readonly #stored: string;
   readonly #opened = new Moment();
   #hasSeenMore = false;
+  /** The ids of its ordered operations, until one is tried twice. Its caller may then get that answer for the first time. */
+  #steps: Set<string> | undefined = new Set();
   #lists = 0;
   /** The ids that got `stale_token`, each with the number of lists until then. */
   readonly #refused = new Map<string, number>();
@@ -53,19 +52,25 @@ export class Replays {
     return this.#repeats.splice(0);
   }
 
+  /** For the call of an ordered operation. One without a `given` id is no replay. */
+  noteStep(given: string): void {
+    if (this.#steps && given && !this.#steps.has(given) && this.#steps.size < MAX_STEPS) this.#steps.add(given);
+    else this.#steps = undefined;
+  }
+
   /** For any answer that may have seen others' edits which its request had not. */
   noteAnswer(token: string, showsList: boolean, wasRetried = false): void {
     if (encloses(token)) {
-      this.#repeats.push({ sight: sightOf(asShown(token)), showsList, wasRetried, at: new Moment() });
+      this.#repeats.push({ sight: sightOf(asShown(token)), showsList, at: new Moment() });
+      if (wasRetried) this.#steps = undefined;
     } else if (isDivisible(token)) {
       this.#hasSeenMore = true;
-      if (this.#before) this.#before.first = undefined;
     }
   }
 
   /** How many of them an edit has seen, or may have. One without a `given` id is no replay. */
   repeatsBefore(given: string, clock: Clock): number {
-    return this.#repeats.map(({ at, wasRetried }) => wasRetried || !(given && clock.predates(given, at))).lastIndexOf(true) + 1;
+    return given && this.#isReplay(given, clock) ? 0 : this.#repeats.length;
   }
 
   get excessRepeats(): number {
@@ -75,8 +80,7 @@ export class Replays {
   /** Gives the oldest repeats, for a session with this token to see. */
   release(count: number, token: string): Repeat[] {
     const repeats = this.#repeats.splice(0, count);
-    this.#before = { ...(this.#before ?? { sight: sightOf(token), first: repeats[0]!.at }), last: repeats.at(-1)!.at };
-    if (repeats.some(({ wasRetried }) => wasRetried)) this.#before.first = undefined;
+    this.#before = { sight: this.#before?.sight ?? sightOf(token), last: repeats.at(-1)!.at };
     return repeats;
   }
 
@@ -85,13 +89,17 @@ export class Replays {
     if ((this.#refused.get(id) ?? this.#lists) !== this.#lists) return undefined;
     if (this.#stored && this.#hasSeenMore && clock.predates(id, this.#opened)) return { sight: this.#stored, isUnclear: true };
     if (!this.#before || !clock.predates(id, this.#before.last)) return undefined;
-    const { sight, first } = this.#before;
-    return { sight, isUnclear: !(first && clock.predates(id, first)) };
+    return { sight: this.#before.sight, isUnclear: !this.#isReplay(id, clock) };
   }
 
   /** Once it has been shown another list, the caller has decided anew. */
   noteRefusal(id: string): void {
     this.#refused.set(id, this.#lists);
     if (this.#refused.size > MAX_REFUSALS) this.#refused.delete(this.#refused.keys().next().value!);
+  }
+
+  /** Whether the id is older than the session, and that has done nothing but make stored calls once more. */
+  #isReplay(id: string, clock: Clock): boolean {
+    return !!this.#steps && !this.#hasSeenMore && clock.predates(id, this.#opened);
   }
 }

@@ -137,6 +137,7 @@ export abstract class Subject {
   protected decide<A>(verb: string, fields: Body, id?: string): Promise<A> {
     return this.#call("ordered", id, fields, async (call) => {
       const { answers } = this.#past.log;
+      this.#past.replays.noteStep(call.isGiven ? call.id : "");
       const answer = await this.#ask<A>(call, (token) => ({ rest: `/${verb}`, body: { ...fields, token } }), "outcome");
       if (!call.isGiven) this.#past.log.noteAgreed(answers);
       return answer;

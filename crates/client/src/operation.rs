@@ -47,6 +47,9 @@ async fn perform(session: Session, mut call: Call) -> Result<Answer, Error> {
     }
     let mut terms = Terms::new(&call, Instant::now() + session.client.deadline);
     let (is_new_step, answers) = (call.is_ordered() && !terms.is_given, session.past.log().answers());
+    if call.is_ordered() {
+        session.past.replays(|it| it.note_step(call.id().filter(|_| terms.is_given)));
+    }
     let (token, mut sent) = session.token_to_send(terms.deadline).await.map_err(|error| match call.id() {
         Some(id) if terms.is_given => error.under_given_id(id),
         _ => error,

@@ -10,6 +10,7 @@ from .parts import DIVISIBLE, as_shown, encloses, sight_of
 
 MAX_REFUSALS = 1000
 MAX_REPEATS = 32
+MAX_STEPS = 1000
 
 
 @dataclass(frozen=True)
@@ -18,8 +19,6 @@ class Repeat:
 
     sight: str
     shows_list: bool
-    was_retried: bool
-    """The library had tried the call again by itself, so its caller may have made it only once."""
     at: Moment
 
 
@@ -36,8 +35,6 @@ class BeforeRepeats:
     """What the session had seen before a new edit made it see the answers to repeats."""
 
     sight: str
-    first: Moment | None
-    """When the first of those came, unless the session has seen anything else since."""
     last: Moment
 
 
@@ -45,6 +42,8 @@ class Replays:
     def __init__(self, resumed: str) -> None:
         self._stored, self._opened = sight_of(resumed), Moment.now()
         self._has_seen_more = False
+        # The ids of its ordered operations, until one is tried twice. Its caller may then get that answer for the first time.
+        self._steps: set[str] | None = set()
         self._lists = 0
         # The ids that got `stale_token`, each with the number of lists until then.
         self._refused: dict[str, int] = {}
@@ -59,19 +58,24 @@ class Replays:
         self._lists, self._has_seen_more, self._before = self._lists + 1, True, None
         return repeats
 
+    def note_step(self, given: str) -> None:
+        """For the call of an ordered operation. One without a `given` id is no replay."""
+        if self._steps is not None and given and given not in self._steps and len(self._steps) < MAX_STEPS:
+            self._steps.add(given)
+        else:
+            self._steps = None
+
     def note_answer(self, token: str, shows_list: bool, was_retried: bool = False) -> None:
         """For any answer that may have seen others' edits which its request had not."""
         if encloses(token):
-            self._repeats.append(Repeat(sight_of(as_shown(token)), shows_list, was_retried, Moment.now()))
+            self._repeats.append(Repeat(sight_of(as_shown(token)), shows_list, Moment.now()))
+            self._steps = None if was_retried else self._steps
         elif token.startswith(DIVISIBLE):
             self._has_seen_more = True
-            if self._before:
-                self._before.first = None
 
     def repeats_before(self, given: str, clock: Clock) -> int:
         """How many of them an edit has seen, or may have. One without a `given` id is no replay."""
-        seen = (count for count, it in enumerate(self._repeats, 1) if it.was_retried or not (given and clock.predates(given, it.at)))
-        return max(seen, default=0)
+        return 0 if given and self._is_replay(given, clock) else len(self._repeats)
 
     def excess_repeats(self) -> int:
         return max(0, len(self._repeats) - MAX_REPEATS)
@@ -79,10 +83,8 @@ class Replays:
     def release(self, count: int, token: str) -> list[Repeat]:
         """Gives the oldest repeats, for a session with this token to see."""
         repeats, self._repeats = self._repeats[:count], self._repeats[count:]
-        self._before = self._before or BeforeRepeats(sight_of(token), repeats[0].at, repeats[-1].at)
+        self._before = self._before or BeforeRepeats(sight_of(token), repeats[-1].at)
         self._before.last = repeats[-1].at
-        if any(it.was_retried for it in repeats):
-            self._before.first = None
         return repeats
 
     def limit(self, id: str, clock: Clock) -> Limit | None:
@@ -92,7 +94,7 @@ class Replays:
         if self._stored and self._has_seen_more and clock.predates(id, self._opened):
             return Limit(self._stored, is_unclear=True)
         if (before := self._before) and clock.predates(id, before.last):
-            return Limit(before.sight, is_unclear=not (before.first and clock.predates(id, before.first)))
+            return Limit(before.sight, is_unclear=not self._is_replay(id, clock))
         return None
 
     def note_refusal(self, id: str) -> None:
@@ -100,3 +102,7 @@ class Replays:
         self._refused[id] = self._lists
         if len(self._refused) > MAX_REFUSALS:
             del self._refused[next(iter(self._refused))]
+
+    def _is_replay(self, id: str, clock: Clock) -> bool:
+        """Whether the id is older than the session, and that has done nothing but make stored calls once more."""
+        return self._steps is not None and not self._has_seen_more and clock.predates(id, self._opened)

@@ -98,6 +98,7 @@ class Subject:
         with self._call("ordered", id, fields) as call:
             log = self._past.get().log
             answers = log.answers()
+            self._past.get().replays.note_step(call.id if call.is_given else "")
             answer = await self._ask(call, lambda token: (f"/{verb}", {**fields, "token": token}), "outcome")
             if not call.is_given:
                 log.note_agreed(answers)

@@ -10,13 +10,12 @@ use crate::parts::{as_shown, encloses, is_divisible, joined, sight_of};
 
 const MAX_REFUSALS: usize = 1000;
 const MAX_REPEATS: usize = 32;
+const MAX_STEPS: usize = 1000;
 
 /// The answer to an ordered operation that the caller has repeated. The session's token has not seen what it showed.
 pub(crate) struct Repeat {
     pub sight: String,
     pub shows_list: bool,
-    /// The library had tried the call again by itself, so its caller may have made it only once.
-    was_retried: bool,
     at: Moment,
 }
 
@@ -30,15 +29,15 @@ pub(crate) struct Limit {
 /// What the session had seen before a new edit made it see the answers to repeats.
 struct BeforeRepeats {
     sight: String,
-    /// When the first of those came, unless the session has seen anything else since.
-    first: Option<Moment>,
     last: Moment,
 }
 
-#[derive(Default)]
 pub(crate) struct Replays {
-    stored: Option<(String, Moment)>,
+    stored: String,
+    opened: Moment,
     has_seen_more: bool,
+    /// The ids of its ordered operations, until one is tried twice. Its caller may then get that answer for the first time.
+    steps: Option<Vec<String>>,
     lists: u64,
     /// The ids that got `stale_token`, each with the number of lists until then. The latest is first.
     refused: VecDeque<(String, u64)>,
@@ -46,11 +45,18 @@ pub(crate) struct Replays {
     before: Option<BeforeRepeats>,
 }
 
+impl Default for Replays {
+    fn default() -> Self {
+        let (stored, has_seen_more, lists, refused, repeats, before) = Default::default();
+        let (opened, steps) = (Moment::now(), Some(Vec::new()));
+        Self { stored, opened, has_seen_more, steps, lists, refused, repeats, before }
+    }
+}
+
 impl Replays {
     pub fn note_resumed(&mut self, tokens: &str) {
-        let earlier = self.stored.take().map(|it| it.0).unwrap_or_default();
-        self.stored =
-            Some((joined([earlier, sight_of(tokens)]), Moment::now())).filter(|it| !it.0.is_empty());
+        self.stored = joined([std::mem::take(&mut self.stored), sight_of(tokens)]);
+        self.opened = Moment::now();
     }
 
     /// Gives the repeats that the session now sees.
@@ -62,25 +68,29 @@ impl Replays {
         std::mem::take(&mut self.repeats)
     }
 
+    /// For the call of an ordered operation. One without a `given` id is no replay.
+    pub fn note_step(&mut self, given: Option<&str>) {
+        match (&mut self.steps, given) {
+            (Some(steps), Some(id)) if steps.len() < MAX_STEPS && steps.iter().all(|it| it != id) => {
+                steps.push(id.into())
+            }
+            _ => self.steps = None,
+        }
+    }
+
     /// For any answer that may have seen others' edits which its request had not.
     pub fn note_answer(&mut self, token: &str, shows_list: bool, was_retried: bool) {
         if encloses(token) {
-            self.repeats.push(Repeat {
-                sight: sight_of(&as_shown(token)),
-                shows_list,
-                was_retried,
-                at: Moment::now(),
-            });
+            self.repeats.push(Repeat { sight: sight_of(&as_shown(token)), shows_list, at: Moment::now() });
+            self.steps.take_if(|_| was_retried);
         } else if is_divisible(token) {
             self.has_seen_more = true;
-            self.before.iter_mut().for_each(|it| it.first = None);
         }
     }
 
     /// How many of them an edit has seen, or may have. One without a `given` id is no replay.
     pub fn repeats_before(&self, given: Option<&str>, clock: &Clock) -> usize {
-        let is_seen = |it: &Repeat| it.was_retried || given.is_none_or(|id| !clock.predates(id, &it.at));
-        self.repeats.iter().rposition(is_seen).map_or(0, |at| at + 1)
+        if given.is_some_and(|id| self.is_replay(id, clock)) { 0 } else { self.repeats.len() }
     }
 
     pub fn excess_repeats(&self) -> usize {
@@ -89,11 +99,8 @@ impl Replays {
 
     /// Gives the oldest repeats, at least one, for a session with this token to see.
     pub fn release(&mut self, count: usize, token: &str) -> Vec<Repeat> {
-        let (first, last) = (Some(self.repeats[0].at), self.repeats[count - 1].at);
-        self.before.get_or_insert_with(|| BeforeRepeats { sight: sight_of(token), first, last }).last = last;
-        if self.repeats[..count].iter().any(|it| it.was_retried) {
-            self.before.iter_mut().for_each(|it| it.first = None);
-        }
+        let last = self.repeats[count - 1].at;
+        self.before.get_or_insert_with(|| BeforeRepeats { sight: sight_of(token), last }).last = last;
         self.repeats.drain(..count).collect()
     }
 
@@ -102,21 +109,21 @@ impl Replays {
         if self.refused.iter().find(|it| it.0 == id).is_some_and(|it| it.1 != self.lists) {
             return None;
         }
-        if let Some((sight, _)) =
-            self.stored.as_ref().filter(|(_, at)| self.has_seen_more && clock.predates(id, at))
-        {
-            return Some(Limit { sight: sight.clone(), is_unclear: true });
+        if !self.stored.is_empty() && self.has_seen_more && clock.predates(id, &self.opened) {
+            return Some(Limit { sight: self.stored.clone(), is_unclear: true });
         }
         let before = self.before.as_ref().filter(|it| clock.predates(id, &it.last))?;
-        Some(Limit {
-            sight: before.sight.clone(),
-            is_unclear: before.first.is_none_or(|at| !clock.predates(id, &at)),
-        })
+        Some(Limit { sight: before.sight.clone(), is_unclear: !self.is_replay(id, clock) })
     }
 
     /// Once it has been shown another list, the caller has decided anew.
     pub fn note_refusal(&mut self, id: &str) {
         self.refused.push_front((id.into(), self.lists));
         self.refused.truncate(MAX_REFUSALS);
+    }
+
+    /// Whether the id is older than the session, and that has done nothing but make stored calls once more.
+    fn is_replay(&self, id: &str, clock: &Clock) -> bool {
+        self.steps.is_some() && !self.has_seen_more && clock.predates(id, &self.opened)
     }
 }
