@@ -6,12 +6,17 @@ import { Failed } from "./errors.js";
 import { itemsOf, partsOf, takes, type Change } from "./sealed.js";
 import { settlesWithin } from "./waiting.js";
 
-const stillQueued = (): Failed => new Failed("behind", "an edit of this item is still pending in the outbox; flush that first, or queue this edit too");
+export const stillQueued = (): Failed => new Failed("behind", "an edit of this item is still pending in the outbox; flush that first, or queue this edit too");
+
+export const endBy = (ahead: readonly Pending[], until: number): Promise<boolean> => settlesWithin(until - performance.now(), Promise.all(ahead.map(({ ended }) => ended)));
 
 export class Pending {
   /** Those of which it leaves something to take. */
   readonly items: ReadonlySet<string>;
+  /** Once it is answered. */
+  id = "";
   waiters = 0;
+  hasEnded = false;
   /** Its outbox has been closed. */
   isAbandoned = false;
   /** Those that have come while a call waited for this one. */
@@ -40,15 +45,19 @@ export class Backlog {
 
   end(pending: Pending): void {
     this.#pending.delete(pending);
+    pending.hasEnded = true;
     pending.end();
   }
 
+  aheadOf(edit: Change): Pending[] {
+    return [...this.#pending].filter((it) => it.isTakenBy(edit));
+  }
+
   /** Begins to wait, if there is anything to wait for. The promise gives the failure, if any. */
-  waitFor(edit: Change, until: number): Promise<Failed | undefined> | undefined {
-    const ahead = [...this.#pending].filter((it) => it.isTakenBy(edit));
+  waitFor(ahead: readonly Pending[], edit: Change, until: number): Promise<Failed | undefined> | undefined {
     if (ahead.length === 0) return undefined;
     for (const it of ahead) it.waiters += 1;
-    return settlesWithin(until - performance.now(), Promise.all(ahead.map(({ ended }) => ended))).then((haveEnded) => {
+    return endBy(ahead, until).then((haveEnded) => {
       for (const it of ahead) it.waiters -= 1;
       const isOvertaken = [...new Set(ahead.flatMap(({ later }) => later))].some((it) => !this.#pending.has(it) && !ahead.includes(it) && it.isTakenBy(edit));
       if (isOvertaken) return new Failed("behind", "another tab has sent a later edit of this item first; look at the view, and decide again");

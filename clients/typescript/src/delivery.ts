@@ -1,5 +1,6 @@
 // Getting a bound edit to a node that may lack the earlier ones which it names.
 
+import { QUEUED, lacksIds } from "./awaited.js";
 import { supersedes, takesFrom } from "./effects.js";
 import { Failed, Oversize, type Code } from "./errors.js";
 import { needsOf, withoutMaybe } from "./parts.js";
@@ -38,6 +39,7 @@ export class Delivery {
   /** Sends the edit and, if its node lacks those that it names, those first. */
   async run(): Promise<Answer> {
     const [{ call }, { log }] = [this, this.past];
+    if (lacksIds(call.edit)) await this.#complete(call);
     for (let round = 0; round < MAX_ROUNDS && call.edit.after?.some((id) => log.get(id)); round++) {
       try {
         return await this.cluster.sendEdit(call, this.path, "behind");
@@ -47,6 +49,11 @@ export class Delivery {
       await this.#sendEarlier(log.neededBy(call.edit));
     }
     return this.cluster.sendEdit(call, this.path);
+  }
+
+  async #complete(call: EditCall): Promise<void> {
+    call.edit = await this.cluster.awaited.toSend(call.edit, call.until);
+    this.past.log.unanswered.amend(call.edit);
   }
 
   /** An id leaves an `after` only if that changes nothing in what the later edit takes. */
@@ -69,8 +76,8 @@ export class Delivery {
     if (takers.length === 0) return true;
     if (takers.some((it) => supersedes(it, copy))) {
       // This means the same as a copy that another replica has taken, and the later edit decides about what it leaves.
-      const forced = limitedToSeen({ ...copy, token: withoutMaybe(copy.token) });
-      if ((forced.token !== copy.token || !copy.only_seen) && !(await this.#sendAside(entry, forced))) return false;
+      const forced = limitedToSeen({ ...notAfter(copy, new Set([QUEUED])), token: withoutMaybe(copy.token) });
+      if ((forced.token !== copy.token || !copy.only_seen || lacksIds(copy)) && !(await this.#sendAside(entry, forced))) return false;
     }
     return (await this.#hearsAll()) && isOfOneReplica(await this.#sendAside(entry, copy));
   }
@@ -86,6 +93,8 @@ export class Delivery {
 
   async #sendAside(entry: Entry, copy: Sealed): Promise<Failed | undefined> {
     const [{ call, past }, aside] = [this, this.call.aside(copy, entry.doubt)];
+    const incomplete = lacksIds(copy) && (await this.#complete(aside).catch(asFailure));
+    if (incomplete) return incomplete;
     const isForeign = past.log.unanswered.foreign.has(aside.id);
     const end = await this.cluster.sendEdit(aside, this.path, "behind").catch(asFailure);
     if (end instanceof Failed) return end;

@@ -1,5 +1,6 @@
 // A session's edits, each from the call to its answer.
 
+import { lacksIds } from "./awaited.js";
 import { pack, unpack } from "./carried.js";
 import { Delivery, asFailure, isNeverTaken, startsAfresh } from "./delivery.js";
 import { undoesADecrease } from "./effects.js";
@@ -48,7 +49,7 @@ export class Editor {
       const limited = isGiven && this.#tokenOfReplay(unbound, this.past.token);
       [bound, knew] = [limitedToSeen(this.#bound(unbound, limited || this.past.token, place, calls)), limited ? 0 : log.answers];
     }
-    const [edit, awaited] = [this.#withCluster(bound), this.#withEarlier(calls)];
+    const [edit, awaited] = [this.#toStore(bound), this.#withEarlier(calls)];
     const text = pack(edit, this.#unstored(edit, awaited));
     // Nothing may fail once the edit is the session's.
     if (isValid(edit)) {
@@ -80,19 +81,22 @@ export class Editor {
     if (isSealed) [call.edit, call.isSealed, call.isBound] = [this.#unpack(call.edit), true, true];
     call.place = log.unanswered.nextPlace();
     underWay.add(call);
-    const queued = isSealed ? undefined : backlog.waitFor(call.edit, call.until);
-    if (queued) call.own = this.past.token;
+    const ahead = isSealed ? [] : backlog.aheadOf(call.edit);
+    const queued = backlog.waitFor(ahead, call.edit, call.until);
+    const earlier = queued ? this.#noteStart(call) : [];
     const send = async () => {
       try {
         const late = queued && (await queued);
         if (late) {
           // It ends in Unknown, and its repeat must not take what the session sees later.
           if (call.isGiven && !this.cluster.firstCopies.get(call.edit)) {
-            this.cluster.firstCopies.remember(this.#bound(call.edit, this.#tokenOfReplay(call.edit, call.own) || call.own, call.place));
+            const token = this.#tokenOfReplay(call.edit, call.own) || call.own;
+            const bound = this.#bound(call.edit, token, call.place, earlier.filter(({ id }) => log.answerTo(id)));
+            this.cluster.firstCopies.remember(this.cluster.awaited.remember(bound, ahead));
           }
           const first = call.isGiven && this.cluster.firstCopies.get(call.edit);
           if (first && isSameChange(first, call.edit)) {
-            call.handover = toText(this.#withCluster(first));
+            call.handover = toText(this.#toStore(first));
             if (!log.get(call.id)) {
               log.noteIfForeign(first, call.own);
               this.#adopt(first, 0, call.place);
@@ -114,6 +118,14 @@ export class Editor {
     if (this.past.isCrowded) await this.tokenToSend(call).catch(asFailure);
   }
 
+  /** Keeps the token of a call that must wait. Gives the session's earlier edits which that does not cover. */
+  #noteStart(call: EditCall): EditCall[] {
+    this.#seeRepeats(call.edit, call.isGiven);
+    call.own = this.past.token;
+    const underWay = [...this.past.underWay].filter((it) => !it.isSealed && mustFollow(call.edit, it.edit));
+    return [...this.past.log.unanswered.before(call.edit, call.place).map(({ edit, doubt }) => call.aside(edit, doubt)), ...underWay];
+  }
+
   async #send(call: EditCall, isSealed: boolean): Promise<void> {
     const { past } = this;
     call.own = past.token;
@@ -122,7 +134,7 @@ export class Editor {
     let knew = isSealed ? 0 : past.log.answers;
     [call.hasSeen, call.own] = [past.hasSeen && !isSealed, past.token];
     const carried = await this.tokenToSend(call).catch((failure: unknown) => {
-      call.handover = isSealed ? toText(this.#withCluster(call.edit)) : "";
+      call.handover = isSealed ? toText(this.#toStore(call.edit)) : "";
       throw failure;
     });
     call.own = carried.token;
@@ -177,13 +189,13 @@ export class Editor {
 
   /** The copy that a call has sent, or else the one that it would send now. */
   #sealedNow({ edit, place, isBound, isGiven, hasSeen }: EditCall, named: readonly EditCall[]): Sealed {
-    if (isBound) return this.#withCluster(hasSeen ? limitedToSeen(edit) : edit);
+    if (isBound) return this.#toStore(hasSeen ? limitedToSeen(edit) : edit);
     const first = isGiven && this.cluster.firstCopies.get(edit);
-    if (first) return this.#withCluster(first);
+    if (first) return this.#toStore(first);
     this.#seeRepeats(edit, isGiven);
     const limited = isGiven && this.#tokenOfReplay(edit, this.past.token);
     const bound = this.#bound(edit, limited || this.past.token, place, named.filter((it) => it.place < place && mustFollow(edit, it.edit)));
-    return this.#withCluster(this.past.hasSeen && !limited ? limitedToSeen(bound) : bound);
+    return this.#toStore(this.past.hasSeen && !limited ? limitedToSeen(bound) : bound);
   }
 
   /** These calls, and those under way that they must follow in turn. The oldest is first. */
@@ -201,7 +213,7 @@ export class Editor {
     const { log } = this.past;
     const plain = calls.filter(({ isSealed }) => !isSealed).map((call) => this.#sealedNow(call, calls));
     const needed = log.neededBy({ ...edit, after: [...plain, edit].flatMap(({ after = [] }) => after) });
-    return [...needed.filter((it) => log.unanswered.unstored.has(it.edit.id)).map((it) => this.#withCluster(it.edit)), ...plain];
+    return [...needed.filter((it) => log.unanswered.unstored.has(it.edit.id)).map((it) => this.#toStore(it.edit)), ...plain];
   }
 
   #unpack(prepared: Sealed): Sealed {
@@ -231,6 +243,10 @@ export class Editor {
     const first = call.isGiven && this.cluster.firstCopies.get(call.edit);
     if (!first) return false;
     if (!isSameChange(first, call.edit)) throw new Failed("id_reused", "this id belongs to another edit; use a new one");
+    if (lacksIds(this.cluster.awaited.withIds(first)) && this.past.replays.isDecidedAnew(call.id)) {
+      this.cluster.firstCopies.forget(first);
+      return false;
+    }
     [call.edit, call.isBound] = [call.edit.only_seen ? limitedToSeen(first) : first, true];
     return true;
   }
@@ -245,8 +261,8 @@ export class Editor {
     return { ...edit, token: joined([token, ...beneath]), after: after.length > 0 ? after : undefined };
   }
 
-  #withCluster(edit: Sealed): Sealed {
-    return { ...edit, cluster: edit.cluster || this.cluster.discovery.current.id || undefined };
+  #toStore(edit: Sealed): Sealed {
+    return { ...this.cluster.awaited.withIds(edit), cluster: edit.cluster || this.cluster.discovery.current.id || undefined };
   }
 
   #noteFailure(call: EditCall, knew: number, failure: Failed, isSealed: boolean): void {
@@ -254,7 +270,8 @@ export class Editor {
     const isTurnedDown = isNeverTaken(failure) || (mayBeTakenLater(code) && !isSealed);
     const isVoid = startsAfresh(code) || (isTurnedDown && !mayHaveLanded);
     const isOpen = !isVoid && call.mayBeRepeat;
-    if (isOpen) firstCopies.remember(edit);
+    // A copy that lacks ids must be refused until its caller has read the list.
+    if (isOpen || (code === "stale_token" && lacksIds(edit))) firstCopies.remember(edit);
     else if (startsAfresh(code) || code === "invalid") firstCopies.forget(edit);
     // Another replica may take the copy that a prepared edit carries.
     const isCarried = call.isNamed && code === "stale_token";
@@ -264,6 +281,6 @@ export class Editor {
     if (isSealed || !isRefused || log.get(edit.id)) log.noteUnanswered(entry);
     if (!this.past.knowsOf(call)) log.unanswered.retire(edit.id);
     const first = firstCopies.get(edit);
-    if (first) call.handover = toText(this.#withCluster(first));
+    if (first) call.handover = toText(this.#toStore(first));
   }
 }

@@ -4,9 +4,9 @@
 
 import type { Sealed } from "./sealed.js";
 
-const MAX_REMEMBERED = 10_000;
+export const MAX_REMEMBERED = 10_000;
 
-const keyOf = ({ list, counter, id }: Sealed): string => JSON.stringify([list, counter, id]);
+export const keyOf = ({ list, counter, id }: Sealed): string => JSON.stringify([list, counter, id]);
 
 export class FirstCopies {
   readonly #copies = new Map<string, Sealed>();

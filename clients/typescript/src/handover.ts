@@ -120,7 +120,7 @@ export class Handover {
         known.entry = { ...known.entry, id };
         this.past.knownQueued.add(id);
         if (pending.has(number)) continue;
-        known.token = this.#handOver(known, state);
+        [known.token, known.pending.id] = [this.#handOver(known, state), id];
         this.past.backlog.end(known.pending);
       }
     }

@@ -86,10 +86,14 @@ export class Replays {
 
   /** For an edit that may have been made before the session saw all that it has by now. */
   limit(id: string, clock: Clock): Limit | undefined {
-    if ((this.#refused.get(id) ?? this.#lists) !== this.#lists) return undefined;
+    if (this.isDecidedAnew(id)) return undefined;
     if (this.#stored && this.#hasSeenMore && clock.predates(id, this.#opened)) return { sight: this.#stored, isUnclear: true };
     if (!this.#before || !clock.predates(id, this.#before.last)) return undefined;
     return { sight: this.#before.sight, isUnclear: !this.#isReplay(id, clock) };
+  }
+
+  isDecidedAnew(id: string): boolean {
+    return (this.#refused.get(id) ?? this.#lists) !== this.#lists;
   }
 
   /** Once it has been shown another list, the caller has decided anew. */

@@ -2,6 +2,7 @@
 //
 // All clients decide this alike. `clients/conformance/cases.md` in the repository is the table that they are held to.
 
+import { Awaited } from "./awaited.js";
 import { Moment, plainId, type Clock } from "./clock.js";
 import type { Credentials } from "./credentials.js";
 import { Discovery, replaced } from "./discovery.js";
@@ -167,6 +168,7 @@ export class Call {
 
 export class Cluster {
   readonly firstCopies = new FirstCopies();
+  readonly awaited = new Awaited();
   readonly discovery: Discovery;
 
   constructor(

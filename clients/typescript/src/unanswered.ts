@@ -57,6 +57,12 @@ export class Unanswered {
     }
   }
 
+  /** Takes the `after` of a copy that names more. */
+  amend({ id, after }: Sealed): void {
+    const known = this.#entries.get(id);
+    if (known) this.#entries.set(id, { ...known, edit: { ...known.edit, after } });
+  }
+
   /** No new edit names it any more. */
   retire(id: string): void {
     const known = this.#entries.get(id);

@@ -15,20 +15,27 @@ use crate::{call, edit};
 #[derive(Default)]
 pub(crate) struct Backlog(Vec<Arc<Pending>>);
 
+/// Has the edit's id once that is answered, or an empty text once it has failed.
+type End = watch::Receiver<Option<String>>;
+
 /// Each call that waits for it holds a reference.
 struct Pending {
     /// Those of which it leaves something to take.
     items: BTreeSet<String>,
-    is_settled: watch::Receiver<bool>,
+    end: End,
     /// Copies of those that have come while a call waited for this one.
     later: Mutex<Vec<Pending>>,
 }
 
 /// The outbox's end. If it is dropped unsettled, the calls that wait for it fail.
-pub(crate) struct Ticket(watch::Sender<bool>);
+pub(crate) struct Ticket(watch::Sender<Option<String>>);
 
 #[derive(Default)]
 pub(crate) struct Ahead(Vec<Arc<Pending>>);
+
+/// What becomes of some pending edits. To hold this is not to wait for them.
+#[derive(Clone, Default)]
+pub(crate) struct Ends(Vec<End>);
 
 impl Backlog {
     pub fn add(&mut self, edits: &[BatchEdit]) -> Ticket {
@@ -36,10 +43,9 @@ impl Backlog {
             self.0.retain(|it| it.is_open());
         }
         let leaving = edits.iter().filter(|it| !matches!(it.op(), Op::Remove | Op::Unset));
-        let (ticket, is_settled) = watch::channel(false);
+        let (ticket, end) = watch::channel(None);
         let items = BTreeSet::from_iter(leaving.map(|it| it.item().to_owned()));
-        let pending =
-            || Pending { items: items.clone(), is_settled: is_settled.clone(), later: Mutex::default() };
+        let pending = || Pending { items: items.clone(), end: end.clone(), later: Mutex::default() };
         self.open().filter(|it| has_waiters(it)).for_each(|it| it.later().push(pending()));
         self.0.push(pending().into());
         Ticket(ticket)
@@ -69,7 +75,7 @@ impl Pending {
     }
 
     fn is_open(&self) -> bool {
-        self.is_settled.has_changed().is_ok() && !*self.is_settled.borrow()
+        self.end.has_changed().is_ok() && self.end.borrow().is_none()
     }
 
     fn is_taken_by(&self, edit: &Call) -> bool {
@@ -78,8 +84,25 @@ impl Pending {
 }
 
 impl Ticket {
-    pub fn settle(&self) {
-        self.0.send_replace(true);
+    pub fn settle(&self, id: &str) {
+        self.0.send_replace(Some(id.into()));
+    }
+}
+
+impl Ends {
+    /// Until each is settled, or its outbox is closed.
+    pub async fn wait(mut self, deadline: Instant) -> Result<(), Error> {
+        for end in &mut self.0 {
+            if tokio::time::timeout_at(deadline.into(), end.wait_for(Option::is_some)).await.is_err() {
+                return Err(still_queued());
+            }
+        }
+        Ok(())
+    }
+
+    /// Of the answered ones, if all are settled.
+    pub fn ids(&self) -> Option<Vec<String>> {
+        self.0.iter().map(|end| end.borrow().clone()).filter(|id| id.as_deref() != Some("")).collect()
     }
 }
 
@@ -88,16 +111,14 @@ impl Ahead {
         self.0.is_empty()
     }
 
+    pub fn ends(&self) -> Ends {
+        Ends(self.0.iter().map(|it| it.end.clone()).collect())
+    }
+
     pub async fn wait(self, edit: &Call, deadline: Instant) -> Result<(), Error> {
-        for pending in &self.0 {
-            let mut is_settled = pending.is_settled.clone();
-            let settling = tokio::time::timeout_at(deadline.into(), is_settled.wait_for(|it| *it));
-            if !matches!(settling.await, Ok(Ok(_))) {
-                return Err(still_queued());
-            }
-        }
-        let is_ahead =
-            |later: &Pending| self.0.iter().any(|it| it.is_settled.same_channel(&later.is_settled));
+        self.ends().wait(deadline).await?;
+        self.ends().ids().ok_or_else(still_queued)?;
+        let is_ahead = |later: &Pending| self.0.iter().any(|it| it.end.same_channel(&later.end));
         let has_overtaken = |it: &Pending| !it.is_open() && it.is_taken_by(edit) && !is_ahead(it);
         if self.0.iter().any(|it| it.later().iter().any(has_overtaken)) {
             let why = "another process has sent a later edit of this item first; look at the view, and decide again";

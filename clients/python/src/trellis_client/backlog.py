@@ -19,6 +19,8 @@ STILL_QUEUED = "an edit of this item is still pending in the outbox; flush that 
 class Pending:
     items: set[str]
     """Those of which it leaves something to take."""
+    id: str = ""
+    """Once it is answered."""
     waiters: int = 0
     ended: asyncio.Event = field(default_factory=asyncio.Event)
     is_abandoned: bool = False
@@ -60,14 +62,19 @@ class Backlog:
                 raise Failed("behind", STILL_QUEUED)
 
 
-async def wait_for(ahead: list[Pending], edit: Edit, until: float) -> None:
+async def wait_until_ended(ahead: list[Pending], until: float) -> None:
     for it in ahead:
         try:
-            await asyncio.wait_for(it.ended.wait(), until - time.monotonic())
+            if not it.ended.is_set():
+                await asyncio.wait_for(it.ended.wait(), until - time.monotonic())
         except asyncio.TimeoutError:
             raise Failed("behind", STILL_QUEUED) from None
-        if it.is_abandoned:
-            raise Failed("behind", STILL_QUEUED)
+
+
+async def wait_for(ahead: list[Pending], edit: Edit, until: float) -> None:
+    await wait_until_ended(ahead, until)
+    if any(it.is_abandoned for it in ahead):
+        raise Failed("behind", STILL_QUEUED)
     if any(it.ended.is_set() and _takes_from(edit, it) for it in {later for it in ahead for later in it.later} - set(ahead)):
         raise Failed("behind", "another tab has sent a later edit of this item first; look at the view, and decide again")
 

@@ -3,6 +3,7 @@
 import time
 from contextlib import suppress
 
+from .awaited import QUEUED, lacks_ids
 from .effects import supersedes, takes_from
 from .errors import Failed, Oversize
 from .parts import needs_of, without_maybe
@@ -33,6 +34,7 @@ class Delivery:
     async def run(self) -> Json:
         """Sends the edit and, if its node lacks those that it names, those first."""
         call, log = self._call, self._past.log
+        call.edit = await self._completed(call.edit)
         for _ in range(MAX_ROUNDS):
             if not any(map(log.get, call.edit.get("after", []))):
                 break
@@ -43,6 +45,12 @@ class Delivery:
                     raise
             await self._send_earlier(log.needed_by(call.edit))
         return await self._cluster.send_edit(call, self._path)
+
+    async def _completed(self, edit: Edit) -> Edit:
+        if lacks_ids(edit):
+            edit = await self._cluster.awaited.to_send(edit, self._call.until)
+            self._past.log.unanswered.amend(edit)
+        return edit
 
     async def _send_earlier(self, earlier: list[Entry]) -> None:
         """An id leaves an `after` only if that changes nothing in what the later edit takes."""
@@ -65,7 +73,7 @@ class Delivery:
             return True
         if any(supersedes(it, copy) for it in takers):
             # This means the same as a copy that another replica has taken, and the later edit decides about what it leaves.
-            forced = limited_to_seen({**copy, "token": without_maybe(copy["token"])})
+            forced = limited_to_seen({**_not_after(copy, {QUEUED}), "token": without_maybe(copy["token"])})
             if forced != copy and not await self._send_aside(entry, forced):
                 return False
         again = await self._send_aside(entry, copy) if await self._hears_all() else None
@@ -84,6 +92,7 @@ class Delivery:
         call, past, aside = self._call, self._past, self._call.aside(copy, entry.doubt)
         is_foreign = aside.id in past.log.unanswered.foreign
         try:
+            aside.edit = await self._completed(copy)
             token = (await self._cluster.send_edit(aside, self._path, yields_on="behind"))["token"]
         except Failed as failure:
             return failure

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
+from .awaited import lacks_ids
 from .backlog import Pending, wait_for
 from .carried import pack, unpack
 from .delivery import STARTS_AFRESH, Delivery, is_never_taken
@@ -58,7 +59,7 @@ class Editor:
             limited = self._token_of_replay(past, edit, past.token()) if is_given else ""
             token, knew = (limited, 0) if limited else (past.token(), past.log.answers())
             sealed = limited_to_seen(self._bound(edit, token, place, [call.id for call in calls]))
-        sealed, calls = self._with_cluster(sealed), _with_earlier(past, calls)
+        sealed, calls = self._to_store(sealed), _with_earlier(past, calls)
         text = pack(sealed, self._unstored(past, sealed, calls))
         # Nothing may fail once the edit is the session's.
         if is_valid(sealed):
@@ -91,13 +92,13 @@ class Editor:
         past.under_way[call.place] = call
         try:
             with past.backlog.ahead_of(None if is_sealed else call.edit) as queued:
-                call.own = past.token() if queued else call.own
+                earlier = self._note_start(past, call) if queued else []
                 # The earlier calls have earlier deadlines, so the wait needs none.
                 for run in runs:
                     if run.start:
                         await run.start.wait()
                 if queued:
-                    await self._wait_for_outbox(past, call, queued)
+                    await self._wait_for_outbox(past, call, queued, earlier)
             await self._send(past, call, is_sealed or self._recall(call))
         finally:
             del past.under_way[call.place]
@@ -111,16 +112,24 @@ class Editor:
             with suppress(Failed):
                 await self._token_to_send(call)
 
-    async def _wait_for_outbox(self, past: Past, call: Call, queued: list[Pending]) -> None:
+    def _note_start(self, past: Past, call: Call) -> list[Call]:
+        """Keeps the token of a call that must wait. Gives the session's earlier edits which that does not cover."""
+        self._see_repeats(past, call.edit, call.is_given)
+        call.own = past.token()
+        under_way = [it for it in past.under_way.values() if not it.is_sealed and _must_follow(call.edit, it.edit)]
+        return [call.aside(it.edit) for it in past.log.unanswered.before(call.edit, call.place)] + under_way
+
+    async def _wait_for_outbox(self, past: Past, call: Call, queued: list[Pending], earlier: list[Call]) -> None:
         try:
             await wait_for(queued, call.edit, call.until)
         except Failed:
             # It ends in Unknown, and its repeat must not take what the session sees later.
             if call.is_given and not self._cluster.first_copies.get(call.edit):
                 token = self._token_of_replay(past, call.edit, call.own) or call.own
-                self._cluster.first_copies.remember(self._bound(call.edit, token, call.place))
+                bound = self._bound(call.edit, token, call.place, [it.id for it in earlier if past.log.answer_to(it.id)])
+                self._cluster.first_copies.remember(self._cluster.awaited.remember(bound, queued))
             if call.is_given and (first := self._cluster.first_copies.get(call.edit)) and is_same_change(first, call.edit):
-                call.handover = to_text(self._with_cluster(first))
+                call.handover = to_text(self._to_store(first))
                 if not past.log.get(call.id):
                     past.log.note_if_foreign(first, call.own)
                     self._adopt(first, 0, call.place)
@@ -135,7 +144,7 @@ class Editor:
             call.has_seen = past.has_seen and not is_sealed
             call.own, mark = await self._token_to_send(call)
         except Failed:
-            call.own, call.handover = past.token(), to_text(self._with_cluster(call.edit)) if is_sealed else ""
+            call.own, call.handover = past.token(), to_text(self._to_store(call.edit)) if is_sealed else ""
             raise
         if limited := self._token_of_replay(past, call.edit, call.own) if call.is_given and not is_sealed else "":
             call.own, call.has_seen = without_maybe(limited), False
@@ -208,14 +217,14 @@ class Editor:
             limited = self._token_of_replay(past, edit, past.token()) if call.is_given else ""
             earlier = [it.id for it in named if it.place < call.place and _must_follow(edit, it.edit)]
             edit, has_seen = self._bound(edit, limited or past.token(), call.place, earlier), past.has_seen and not limited
-        return self._with_cluster(limited_to_seen(edit) if has_seen else edit)
+        return self._to_store(limited_to_seen(edit) if has_seen else edit)
 
     def _unstored(self, past: Past, edit: Edit, calls: list[Call]) -> list[Edit]:
         """The plain calls that a prepared edit waits for."""
         unanswered = past.log.unanswered
         plain = [self._sealed_now(past, call, calls) for call in calls if not call.is_sealed]
         needed = past.log.needed_by({**edit, "after": [id for it in [*plain, edit] for id in it.get("after", [])]})
-        return [self._with_cluster(it.edit) for it in needed if it.edit["id"] in unanswered.unstored] + plain
+        return [self._to_store(it.edit) for it in needed if it.edit["id"] in unanswered.unstored] + plain
 
     def _unpack(self, prepared: Edit) -> Edit:
         log, (edit, earlier) = self._past.get().log, unpack(prepared)
@@ -242,6 +251,9 @@ class Editor:
             return False
         if not is_same_change(first, call.edit):
             raise Failed("id_reused", "this id belongs to another edit; use a new one")
+        if lacks_ids(self._cluster.awaited.with_ids(first)) and self._past.get().replays.is_decided_anew(call.id):
+            self._cluster.first_copies.forget(first)
+            return False
         call.edit = limited_to_seen(first) if call.edit.get("only_seen") else first
         return True
 
@@ -255,15 +267,16 @@ class Editor:
             raise Failed("too_large", f"over {MAX_AFTER} of the session's edits of this item have no answer; send those first")
         return {**edit, "token": token, **({"after": after} if after else {})}
 
-    def _with_cluster(self, edit: Edit) -> Edit:
-        return {**edit, "cluster": edit.get("cluster") or self._cluster.discovery.current().id}
+    def _to_store(self, edit: Edit) -> Edit:
+        return {**self._cluster.awaited.with_ids(edit), "cluster": edit.get("cluster") or self._cluster.discovery.current().id}
 
     def _note_failure(self, call: Call, knew: int, failure: Failed, is_sealed: bool) -> None:
         code = failure.code
         is_turned_down = is_never_taken(failure) or (code in TAKEN_LATER and not is_sealed)
         is_void = code in STARTS_AFRESH or (is_turned_down and not call.in_doubt)
         is_open = not is_void and (call.in_doubt or call.is_given)
-        if is_open:
+        # A copy that lacks ids must be refused until its caller has read the list.
+        if is_open or (code == "stale_token" and lacks_ids(call.edit)):
             self._cluster.first_copies.remember(call.edit)
         elif code in STARTS_AFRESH or code == "invalid":
             self._cluster.first_copies.forget(call.edit)
@@ -277,7 +290,7 @@ class Editor:
         if not self._past.get().knows_of(call):
             log.unanswered.retire(call.id)
         if first := self._cluster.first_copies.get(call.edit):
-            call.handover = to_text(self._with_cluster(first))
+            call.handover = to_text(self._to_store(first))
 
 
 def _may_get_stale(edit: Edit) -> bool:

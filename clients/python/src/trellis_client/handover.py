@@ -107,7 +107,7 @@ class Handover:
                 known.entry = replace(known.entry, id=ids[number])
                 self._past.known_queued.add(ids[number])
                 if number not in pending:
-                    known.token = self._hand_over(known, state)
+                    known.token, known.pending.id = self._hand_over(known, state), ids[number]
                     self._past.backlog.end(known.pending)
 
     def _hand_over(self, known: Known, state: Queue) -> str:

@@ -89,13 +89,16 @@ class Replays:
 
     def limit(self, id: str, clock: Clock) -> Limit | None:
         """For an edit that may have been made before the session saw all that it has by now."""
-        if self._refused.get(id, self._lists) != self._lists:
+        if self.is_decided_anew(id):
             return None
         if self._stored and self._has_seen_more and clock.predates(id, self._opened):
             return Limit(self._stored, is_unclear=True)
         if (before := self._before) and clock.predates(id, before.last):
             return Limit(before.sight, is_unclear=not self._is_replay(id, clock))
         return None
+
+    def is_decided_anew(self, id: str) -> bool:
+        return self._refused.get(id, self._lists) != self._lists
 
     def note_refusal(self, id: str) -> None:
         """Once it has been shown another list, the caller has decided anew."""

@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
+from .awaited import Awaited
 from .clock import Clock, Moment, plain_id
 from .credentials import Credentials
 from .discovery import Discovery, replaced
@@ -121,7 +122,7 @@ class Call:
 class Cluster:
     def __init__(self, nodes: Sequence[Node], clock: Clock, credentials: Credentials, deadline: float) -> None:
         self.nodes, self.clock, self.credentials, self.deadline = nodes, clock, credentials, deadline
-        self.first_copies = FirstCopies()
+        self.first_copies, self.awaited = FirstCopies(), Awaited()
         self.discovery = Discovery(nodes)
 
     def begin(self, name: str, kind: Kind, id: str | None = None) -> Call:

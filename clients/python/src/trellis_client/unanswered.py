@@ -75,6 +75,11 @@ class Unanswered:
         else:
             self._add(new)
 
+    def amend(self, edit: Edit) -> None:
+        """Takes the `after` of a copy that names more."""
+        if known := self._entries.get(edit["id"]):
+            self._entries[edit["id"]] = replace(known, edit={**known.edit, "after": edit["after"]})
+
     def retire(self, id: str) -> None:
         """No new edit names it any more."""
         if known := self._entries.get(id):

@@ -6,19 +6,24 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, ReadRequest};
 
+use super::awaited::{QUEUED, complete};
 use super::effects::{supersedes, takes_from};
 use super::log::Entry;
 use super::validity::is_oversize;
 use crate::client::Ended;
 use crate::parts::{needs_of, without_maybe};
 use crate::terms::{Generation, Terms};
-use crate::{CallExt, Sent, Session, call, retry};
+use crate::{CallExt, Error, Sent, Session, call, retry};
 
 /// An edit follows its earlier ones to at most this many nodes. Then it looks for a node that has them.
 const MAX_ROUNDS: usize = 3;
 
 /// Sends an edit and, if its node lacks those that it names, those first.
 pub(super) async fn deliver(session: &Session, mut edit: Call, mut terms: Terms) -> Ended {
+    if let Err(last) = complete(session, &mut edit, terms.deadline).await {
+        let result = Err(Error::unknown(edit.id().unwrap_or_default(), last));
+        return Ended { call: edit, result, trail: terms.trail };
+    }
     for _ in 0..MAX_ROUNDS {
         if !call::after(&edit).iter().any(|id| session.past.log().knows(id)) {
             break;
@@ -71,7 +76,11 @@ impl Aside<'_> {
     /// Gives the code of its failure.
     async fn send(&mut self, copy: &Call) -> Option<ErrorCode> {
         let terms = Terms { yields_on: Some(ErrorCode::Behind), ..self.terms.aside(self.doubt) };
-        let ended = self.session.submit(terms, copy.clone()).await;
+        let mut copy = copy.clone();
+        if let Err(error) = complete(self.session, &mut copy, terms.deadline).await {
+            return Some(error.code());
+        }
+        let ended = self.session.submit(terms, copy).await;
         let answer = match ended.result {
             Ok(answer) => answer,
             Err(error) => return Some(error.last().code()),
@@ -99,6 +108,7 @@ impl Aside<'_> {
             let mut forced = copy.clone();
             *forced.token_mut() = without_maybe(copy.token());
             call::limit_to_seen(&mut forced);
+            strike(&mut forced, &[QUEUED.into()]);
             if forced != *copy && self.send(&forced).await.is_none() {
                 return false;
             }

@@ -2,14 +2,16 @@
 //!
 //! With its session's newer token, such a repeat would take what has been added since the first call.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use trellis_api::request::Call;
 use uuid::Uuid;
 
-use crate::CallExt;
+use super::awaited::QUEUED;
+use crate::backlog::Ends;
 use crate::clock::parse_id;
+use crate::{CallExt, call};
 
 const MIN_REMEMBERED: usize = 10_000;
 
@@ -39,6 +41,8 @@ pub(crate) struct FirstCopy {
 pub(crate) struct FirstCopies {
     newer: HashMap<Key, FirstCopy>,
     older: HashMap<Key, FirstCopy>,
+    /// The latest is first.
+    awaited: VecDeque<(Key, Ends)>,
 }
 
 impl FirstCopies {
@@ -52,6 +56,20 @@ impl FirstCopies {
             self.older = std::mem::take(&mut self.newer);
         }
         self.newer.insert(Key::of(&edit), FirstCopy { edit, cluster });
+    }
+
+    /// For a call that has waited for these queued edits in vain.
+    pub fn remember_behind(&mut self, mut edit: Call, ahead: Ends) {
+        self.awaited.push_front((Key::of(&edit), ahead));
+        self.awaited.truncate(MIN_REMEMBERED);
+        let after = [call::after(&edit), &[QUEUED.into()]].concat();
+        call::set_after(&mut edit, after);
+        self.remember(edit.into(), None);
+    }
+
+    pub fn awaited_by(&self, edit: &Call) -> Option<Ends> {
+        let key = Key::of(edit);
+        self.awaited.iter().find(|it| it.0 == key).map(|it| it.1.clone())
     }
 
     pub fn forget(&mut self, edit: &Call) {

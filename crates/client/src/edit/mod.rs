@@ -3,6 +3,7 @@
 // An edit's id, body, token and `after` fix its meaning, so any copy may go to any node at any time. The modules
 // below choose those once, keep them for whoever sends the edit again, and keep a session's edits in their order.
 
+mod awaited;
 mod carried;
 mod delivery;
 pub(crate) mod effects;

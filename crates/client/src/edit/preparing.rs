@@ -6,7 +6,6 @@ use std::time::Instant;
 use trellis_api::request::Call;
 use trellis_api::{Error, ErrorCode};
 
-use super::carried;
 use super::first_copies::FirstCopy;
 use super::log::{Entry, Log};
 use super::sealed::Sealed;
@@ -14,6 +13,7 @@ use super::sending::{bind, if_known, see_repeats, token_of_replay};
 use super::unanswered::Unanswered;
 use super::under_way::UnderWay;
 use super::validity::is_valid;
+use super::{awaited, carried};
 use crate::parts::without_maybe;
 use crate::terms::Terms;
 use crate::{CallExt, Session, call};
@@ -42,7 +42,9 @@ pub(crate) fn prepare(session: &Session, mut edit: Call) -> Result<String, Error
         call::limit_to_seen(&mut edit);
     }
     let cluster = session.client.cluster().id;
-    let text = carried::pack(&edit, &unstored(session, &log, &edit)?, &cluster);
+    let mut calls = unstored(session, &log, &edit)?;
+    calls.iter_mut().chain([&mut edit]).for_each(|it| awaited::fill_in(session, it));
+    let text = carried::pack(&edit, &calls, &cluster);
     // Nothing may fail once the edit is the session's.
     if is_valid(&edit) {
         // The sender of a later text must have one that can get `stale_token`, or it would wait for that for ever.

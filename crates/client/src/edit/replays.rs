@@ -106,7 +106,7 @@ impl Replays {
 
     /// For an edit that may have been made before the session saw all that it has by now.
     pub fn limit(&self, id: &str, clock: &Clock) -> Option<Limit> {
-        if self.refused.iter().find(|it| it.0 == id).is_some_and(|it| it.1 != self.lists) {
+        if self.is_decided_anew(id) {
             return None;
         }
         if !self.stored.is_empty() && self.has_seen_more && clock.predates(id, &self.opened) {
@@ -114,6 +114,10 @@ impl Replays {
         }
         let before = self.before.as_ref().filter(|it| clock.predates(id, &it.last))?;
         Some(Limit { sight: before.sight.clone(), is_unclear: !self.is_replay(id, clock) })
+    }
+
+    pub fn is_decided_anew(&self, id: &str) -> bool {
+        self.refused.iter().find(|it| it.0 == id).is_some_and(|it| it.1 != self.lists)
     }
 
     /// Once it has been shown another list, the caller has decided anew.

@@ -12,9 +12,9 @@ use super::effects::undoes_a_decrease;
 use super::first_copies::FirstCopy;
 use super::log::{Entry, Log};
 use super::preparing::{adopt, sealed_now};
-use super::sealed;
 use super::unanswered::{MAX_AFTER, Unanswered};
 use super::under_way::UnderWay;
+use super::{awaited, sealed};
 use crate::backlog::Ahead;
 use crate::call::{self, Takes};
 use crate::client::{Ended, stopped};
@@ -93,6 +93,30 @@ pub(crate) enum Kind {
     Queued(String),
 }
 
+/// The token of a call that must wait, and the session's earlier edits which that does not cover.
+#[derive(Default)]
+struct Start {
+    token: String,
+    unanswered: Vec<String>,
+    under_way: Vec<Arc<UnderWay>>,
+}
+
+impl Start {
+    fn of(session: &Session, edit: &Call, call: &UnderWay) -> Self {
+        see_repeats(session, edit, call.is_given);
+        let (log, items) = (session.past.log(), super::items(edit));
+        let earlier = log.under_way.range(..call.place).map(|(_, it)| it.clone());
+        let under_way =
+            earlier.filter(|it| !it.is_sealed && items.iter().any(|item| it.is_about(item))).collect();
+        Self { token: session.token(), unanswered: log.unanswered.before(edit, call.place), under_way }
+    }
+
+    fn answered_since(&self, log: &Log) -> Vec<String> {
+        let under_way = self.under_way.iter().map(|it| it.id()).filter(|id| !self.unanswered.contains(id));
+        self.unanswered.iter().cloned().chain(under_way).filter(|id| log.answer_to(id).is_some()).collect()
+    }
+}
+
 pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Result<Answer, Error> {
     let (client, caller) = (session.client.clone(), Arc::new(()));
     let terms = Terms::new(&edit, Instant::now() + client.deadline);
@@ -118,7 +142,8 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
         (under_way, (!is_queued).then(|| session.past.join_order(&edit)), ahead)
     };
     let (place, terms) = (under_way.place, Terms { under_way: Some(under_way.clone()), ..terms });
-    let own = if ahead.is_empty() { String::new() } else { session.token() };
+    let start = if ahead.is_empty() { Start::default() } else { Start::of(&session, &edit, &under_way) };
+    let ends = ahead.ends();
     let (joining, deadline) = (session.clone(), terms.deadline);
     // The session must learn what became of the edit even if the caller stops waiting for it.
     let task = client.runtime.spawn(async move {
@@ -131,10 +156,11 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
                 let error = error.under_given_id(edit.id().unwrap_or_default());
                 // Its repeat must not take what the session sees later.
                 let mut log = session.past.log();
+                let (answered, own) = (start.answered_since(&log), start.token);
                 let token = token_of_replay(&session, &log, &edit, &own).unwrap_or_else(|| own.clone());
                 let is_first = session.client.first_copies().get(&edit).is_none();
-                if is_first && bind(&log, &mut edit, token, place, Vec::new()).is_ok() {
-                    session.client.first_copies().remember(edit.clone().into(), None);
+                if is_first && bind(&log, &mut edit, token, place, answered).is_ok() {
+                    session.client.first_copies().remember_behind(edit.clone(), ends);
                 }
                 let first = session.client.first_copies().get(&edit);
                 let first = first.filter(|it| super::spelled_out(&it.edit) == super::spelled_out(&edit));
@@ -189,6 +215,17 @@ fn keep_if_named(session: &Session, log: &mut Log, call: &UnderWay, error: Error
     handing_over(session, error, session.token(), Some(first))
 }
 
+fn recall(session: &Session, repeat: &Call) -> Option<FirstCopy> {
+    let mut first = session.client.first_copies().get(repeat)?;
+    awaited::fill_in(session, Arc::make_mut(&mut first.edit));
+    let id = repeat.id()?;
+    if awaited::lacks_ids(&first.edit) && session.past.replays(|it| it.is_decided_anew(id)) {
+        session.client.first_copies().forget(repeat);
+        return None;
+    }
+    Some(first)
+}
+
 async fn send(
     session: &Session,
     mut edit: Call,
@@ -198,7 +235,7 @@ async fn send(
 ) -> Result<Answer, Error> {
     if !is_sealed
         && terms.is_given
-        && let Some(FirstCopy { edit: first, cluster }) = session.client.first_copies().get(&edit)
+        && let Some(FirstCopy { edit: first, cluster }) = recall(session, &edit)
     {
         if super::spelled_out(&first) != super::spelled_out(&edit) {
             return Err(Error::refused(
@@ -286,7 +323,8 @@ async fn send(
             let is_void = matches!(code, ErrorCode::StaleToken | ErrorCode::SessionLost)
                 || trail.doubt.is_none() && is_turned_down;
             let is_open = !is_void && error.code() == ErrorCode::Unknown;
-            if is_open {
+            // A copy that lacks ids must be refused until its caller has read the list.
+            if is_open || code == ErrorCode::StaleToken && awaited::lacks_ids(&edit) {
                 session.client.first_copies().remember(edit.clone(), cluster);
             } else if matches!(code, ErrorCode::StaleToken | ErrorCode::SessionLost | ErrorCode::Invalid) {
                 session.client.first_copies().forget(&edit);
@@ -341,7 +379,10 @@ async fn reach(session: &Session, cluster: &str, deadline: Instant) -> Result<()
 fn handing_over(session: &Session, mut error: Error, own: String, first: Option<FirstCopy>) -> Error {
     if let Error::Unknown { token, .. } = &mut error {
         let current = session.client.cluster().id;
-        let to_text = |it: FirstCopy| sealed::to_text(&it.edit, it.cluster.as_deref().unwrap_or(&current));
+        let to_text = |mut it: FirstCopy| {
+            awaited::fill_in(session, Arc::make_mut(&mut it.edit));
+            sealed::to_text(&it.edit, it.cluster.as_deref().unwrap_or(&current))
+        };
         let first = first.map(to_text).unwrap_or_default();
         *token = format!("{own},{first}").trim_matches(',').into();
     }

@@ -3,6 +3,7 @@
 //! None is dropped for lack of room: a later `remove` would be answered, and leave it standing.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
 use trellis_api::request::Call;
 
@@ -78,6 +79,13 @@ impl UnansweredEdits {
                 }
             }
             None => self.add(new),
+        }
+    }
+
+    /// Takes the `after` of a copy that names more.
+    pub fn amend(&mut self, edit: &Call) {
+        if let Some(known) = self.get_mut(edit.id().unwrap_or_default()) {
+            call::set_after(Arc::make_mut(&mut known.entry.edit), call::after(edit).to_vec());
         }
     }
 

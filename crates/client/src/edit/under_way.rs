@@ -53,6 +53,10 @@ impl UnderWay {
         edit.id_mut().filter(|_| !*is_named).map(|own| id.clone_into(own)).is_some()
     }
 
+    pub fn id(&self) -> String {
+        self.state().edit.id().unwrap_or_default().into()
+    }
+
     pub fn is_about(&self, item: &str) -> bool {
         super::parts(&self.state().edit).iter().any(|it| it.item() == item)
     }

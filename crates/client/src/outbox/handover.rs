@@ -155,19 +155,16 @@ impl Handover {
             }
         }
         // The latest first, so that a call which wakes can tell whether it has been overtaken.
-        self.known
-            .values()
-            .rev()
-            .filter(|it| it.token.is_some())
-            .flat_map(|it| &it.ticket)
-            .for_each(Ticket::settle);
+        for known in self.known.values().rev().filter(|it| it.token.is_some()) {
+            known.ticket.iter().for_each(|it| it.settle(&known.entry.id));
+        }
     }
 
     /// Gives their tokens.
     fn drop_unless(&mut self, stays: impl Fn(&u64) -> bool) -> HashSet<String> {
         let mut log = self.session.past.log();
         let forget = |(_, Known { entry, token, ticket, .. })| {
-            ticket.iter().for_each(Ticket::settle);
+            ticket.iter().filter(|_| token.is_none()).for_each(|it| it.settle(""));
             log.known_queued.remove(&entry.id);
             token.inspect(|_| _ = log.unanswered.remove(&entry.id))
         };
