@@ -14,4 +14,4 @@ Taking the store's newer list instead, as [after a read](bug-early-view-voided-q
 **Cost.** Such an entry stores more tokens. Those of format 4 have no parts, so there it also takes what only the outbox has got, as in the last release.
 A session's edit that has no answer yet is not taken: another tab, which may send the entry, could not send that one first.
 
-**Open.** The view that such an edit keeps lacks the session's add, so under a decrease it shows too little (`refix-67`). The store's list cannot tell that add from another's. The kept view would have to apply the session's own edits.
+The view under such an edit [showed too little](bug-view-lacked-its-sessions-add.md), since it lacked the session's own edits.

@@ -144,7 +144,7 @@ export class Editor {
     if (seesLess) knew = 0;
     const isForeign = isSealed && !call.isQueued && past.log.noteIfForeign(call.edit, call.own);
     if (!isSealed) [call.edit, call.isBound] = [this.#bound(call.edit, limited || call.own, call.place), true];
-    const firstToken = call.edit.token;
+    const [firstToken, viewed] = [call.edit.token, isSealed ? "" : past.unshown.viewed];
     // An answer stands only for the tokens that its request carried.
     const sent = !isSealed || firstToken === call.own ? carried.sent : NOTHING_SENT;
     const { token } = await new Delivery(this.cluster, this.path, past, call).run().catch((failure: unknown) => {
@@ -156,6 +156,7 @@ export class Editor {
     if (call.edit.token !== firstToken) past.replays.noteAnswer(token, false);
     const edit = limitedToSeen(call.edit);
     if (takes(edit) !== "nothing") this.cluster.firstCopies.remember(edit);
+    past.unshown.noteAnswer(edit, viewed);
     await past.editAnswered(seesLess ? NOTHING_SENT : sent, call.isQueued ? needsOf(token) : token, { edit, place: call.place, knew }, isForeign);
   }
 

@@ -76,8 +76,8 @@ export class Outbox {
     try {
       const [fields, viewed] = [spelledOut(oneOrBatch(edit)), this.#seen.actedOn(this.#state, this.#carrier.past.listsGiven)];
       checkShape(fields);
-      const sight = this.#handover.sightBeyond(viewed);
-      return (await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight), viewed)).queued;
+      const [sight, own] = [this.#handover.sightBeyond(viewed), this.#carrier.past.unshown.lacked];
+      return (await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight, own), viewed)).queued;
     } catch (error) {
       throw error instanceof Failed ? new Refused(error.code as RefusalCode, error.message) : error;
     }

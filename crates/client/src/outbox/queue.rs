@@ -230,7 +230,14 @@ impl Queue {
     }
 
     /// `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away.
-    pub fn push(&mut self, edits: &[BatchEdit], seen: &Queue, sight: &str) -> Result<(), trellis_api::Error> {
+    /// It lacks these `own` edits of the session.
+    pub fn push(
+        &mut self,
+        edits: &[BatchEdit],
+        seen: &Queue,
+        sight: &str,
+        own: &[BatchEdit],
+    ) -> Result<(), trellis_api::Error> {
         if self.entries.len() >= MAX_ENTRIES {
             let why = format!("the outbox holds {MAX_ENTRIES} edits; wait until it has sent them");
             return Err(trellis_api::Error::new(ErrorCode::TooLarge, why));
@@ -248,7 +255,7 @@ impl Queue {
         if !entry.takes_nothing()
             && (is_limited || look(seen.expected(), edits) != look(self.expected(), edits))
         {
-            self.bind(&mut entry, seen)?;
+            self.bind(&mut entry, seen, own)?;
         }
         self.left = (entry.is_unclear || self.has_unclear())
             .then(|| self.to_leave(&seen.without_unclear()))
@@ -259,7 +266,7 @@ impl Queue {
     }
 
     /// Limits a new entry to a view that differs from the store in its items.
-    fn bind(&mut self, entry: &mut Entry, seen: &Queue) -> Result<(), trellis_api::Error> {
+    fn bind(&mut self, entry: &mut Entry, seen: &Queue, own: &[BatchEdit]) -> Result<(), trellis_api::Error> {
         let [shown, present] = [seen, self].map(|queue| {
             let about = queue.entries.iter().filter(|it| it.shares_an_item_with(&entry.edits));
             BTreeMap::from_iter(about.map(|it| (it.number, it)))
@@ -279,7 +286,7 @@ impl Queue {
         }
         (entry.token, entry.cluster) = (seen.shown.token.clone(), seen.cluster.clone());
         entry.unseen = present.into_keys().filter(|number| !shown.contains_key(number)).collect();
-        self.foresee(entry, seen);
+        self.foresee(entry, seen, own);
         self.recall(entry, seen);
         Ok(())
     }
@@ -302,12 +309,15 @@ impl Queue {
         self.recalled.sort_by_key(|it| it.number);
     }
 
-    fn foresee(&self, entry: &mut Entry, seen: &Queue) {
+    fn foresee(&self, entry: &mut Entry, seen: &Queue, own: &[BatchEdit]) {
         let (unseen, others): (Vec<_>, Vec<_>) =
             self.entries.iter().map(Entry::as_queued).partition(|it| entry.unseen.contains(&it.number));
         let now = expected(&self.shown, &others);
-        let then = Some(seen.expected()).filter(|it| it.round == now.round).unwrap_or_default();
-        entry.is_unclear = is_contested(&entry.edits, &now, &then, &unseen)
+        let (made, queued) = (&[Entry { edits: own.into(), ..Entry::default() }][..], &seen.entries[..]);
+        let views =
+            [[queued, &[]], [made, queued], [queued, made]].map(|it| expected(&seen.shown, &it.concat()));
+        let views = views.map(|it| Some(it).filter(|it| it.round == now.round).unwrap_or_default());
+        entry.is_unclear = views.iter().all(|then| is_contested(&entry.edits, &now, then, &unseen))
             || self.entries.iter().any(|it| it.is_unclear && it.shares_an_item_with(&entry.edits));
         let is_replaced = |item: &Item| {
             entry.edits.iter().any(|it| matches!(it.op(), Op::Set | Op::Remove) && it.item() == item.name)

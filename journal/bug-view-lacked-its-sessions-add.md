@@ -1,0 +1,17 @@
+# A view lacked its session's add under a queued decrease
+
+Status: fixed, unless another shopper has edited the item too. It was found by a model testing the libraries' repairs.
+
+**How it showed.** Ann's view had milk 1. She called `add milk 5`, and queued a decrease by 2 without a signal. Her view had no milk.
+
+**Cause.** The store's list had 6 where her view had 1. The outbox took that for another's change, and so kept the older list.
+
+**Fix.** The session keeps the new edits that it has begun, and had answered, since its last view of a new list. If those explain the store's quantity, the result is known, and the view shows the store's list.
+What the queued edit takes is as it was, so a mistake here cannot cost an add.
+
+**Test.** `refix-67`.
+
+**Cost.** A session with an outbox holds up to 1,000 such edits. Repeats and prepared edits are not among them, since the view may have had an earlier copy.
+
+**Open.** Beside another's change, the older list is still kept (`refix-67:OTHER=1`). Applying the session's edits to that list was weighed, and not built.
+Its token would no longer match it, and the order of those edits among the queued ones is not known. A later removal that found the store looking the same would then take adds that nobody had seen.
