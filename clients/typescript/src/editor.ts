@@ -156,6 +156,7 @@ export class Editor {
     if (call.edit.token !== firstToken) past.replays.noteAnswer(token, false);
     const edit = limitedToSeen(call.edit);
     if (takes(edit) !== "nothing") this.cluster.firstCopies.remember(edit);
+    this.cluster.firstCopies.noteAnswer(edit);
     past.unshown.noteAnswer(edit, viewed);
     await past.editAnswered(seesLess ? NOTHING_SENT : sent, call.isQueued ? needsOf(token) : token, { edit, place: call.place, knew }, isForeign);
   }
@@ -234,7 +235,7 @@ export class Editor {
       if (!edit) continue;
       log.noteIfForeign(edit);
       log.noteUnanswered({ edit, place: log.unanswered.nextPlace(), knew: 0, isRefused: true });
-      log.unanswered.unstored.add(id);
+      if (!this.cluster.firstCopies.isAnswered(edit)) log.unanswered.unstored.add(id);
       named.push(...(edit.after ?? []));
     }
   }

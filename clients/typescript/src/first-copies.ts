@@ -10,6 +10,7 @@ export const keyOf = ({ list, counter, id }: Sealed): string => JSON.stringify([
 
 export class FirstCopies {
   readonly #copies = new Map<string, Sealed>();
+  readonly #answered = new Set<string>();
 
   get(repeat: Sealed): Sealed | undefined {
     return this.#copies.get(keyOf(repeat));
@@ -20,7 +21,16 @@ export class FirstCopies {
     if (this.#copies.size > MAX_REMEMBERED) this.forget(this.#copies.values().next().value!);
   }
 
+  noteAnswer(edit: Sealed): void {
+    if (this.get(edit)) this.#answered.add(keyOf(edit));
+  }
+
+  isAnswered(edit: Sealed): boolean {
+    return this.#answered.has(keyOf(edit));
+  }
+
   forget(edit: Sealed): void {
+    this.#answered.delete(keyOf(edit));
     this.#copies.delete(keyOf(edit));
   }
 }

@@ -162,6 +162,7 @@ class Editor:
                 past.replays.note_answer(token, shows_list=False)
             if (edit := limited_to_seen(call.edit)).get("only_seen"):
                 self._cluster.first_copies.remember(edit)
+            self._cluster.first_copies.note_answer(edit)
             past.unshown.note_answer(edit, viewed)
             entry = Entry(edit, call.place, knew)
             await past.edit_answered(NOTHING_SENT if sees_less else sent, needs_of(token) if call.is_queued else token, entry, is_foreign)
@@ -243,7 +244,8 @@ class Editor:
             if not log.get(id := named.pop()) and (earlier := self._cluster.first_copies.get({**first, "id": id})):
                 log.note_if_foreign(earlier)
                 log.note_unanswered(Entry(earlier, log.unanswered.next_place(), is_refused=True))
-                log.unanswered.unstored.add(id)
+                if not self._cluster.first_copies.is_answered(earlier):
+                    log.unanswered.unstored.add(id)
                 named += earlier.get("after", [])
 
     def _recall(self, call: Call) -> bool:

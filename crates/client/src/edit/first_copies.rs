@@ -37,25 +37,46 @@ pub(crate) struct FirstCopy {
     pub cluster: Option<Arc<str>>,
 }
 
+struct Remembered {
+    copy: FirstCopy,
+    is_answered: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct FirstCopies {
-    newer: HashMap<Key, FirstCopy>,
-    older: HashMap<Key, FirstCopy>,
+    newer: HashMap<Key, Remembered>,
+    older: HashMap<Key, Remembered>,
     /// The latest is first.
     awaited: VecDeque<(Key, Ends)>,
 }
 
 impl FirstCopies {
     pub fn get(&self, repeat: &Call) -> Option<FirstCopy> {
-        let key = Key::of(repeat);
-        self.newer.get(&key).or_else(|| self.older.get(&key)).cloned()
+        self.find(repeat).map(|it| it.copy.clone())
+    }
+
+    pub fn is_answered(&self, edit: &Call) -> bool {
+        self.find(edit).is_some_and(|it| it.is_answered)
+    }
+
+    fn find(&self, edit: &Call) -> Option<&Remembered> {
+        let key = Key::of(edit);
+        self.newer.get(&key).or_else(|| self.older.get(&key))
+    }
+
+    pub fn note_answer(&mut self, edit: &Call) {
+        let key = Key::of(edit);
+        if let Some(known) = self.newer.get_mut(&key).or_else(|| self.older.get_mut(&key)) {
+            known.is_answered = true;
+        }
     }
 
     pub fn remember(&mut self, edit: Arc<Call>, cluster: Option<Arc<str>>) {
         if self.newer.len() == MIN_REMEMBERED {
             self.older = std::mem::take(&mut self.newer);
         }
-        self.newer.insert(Key::of(&edit), FirstCopy { edit, cluster });
+        self.newer
+            .insert(Key::of(&edit), Remembered { copy: FirstCopy { edit, cluster }, is_answered: false });
     }
 
     /// For a call that has waited for these queued edits in vain.

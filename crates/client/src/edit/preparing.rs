@@ -74,11 +74,12 @@ fn take_over_earlier(session: &Session, log: &mut Log, first: &Call) {
         else {
             continue;
         };
+        let is_answered = session.client.first_copies().is_answered(&edit);
         named.extend_from_slice(call::after(&edit));
         log.note_if_foreign(&edit, "");
         let (entry, place) = (Entry { edit, knew: 0 }, log.unanswered.next_place());
         log.note_unanswered(Unanswered { entry, place, doubt: None, is_refused: true });
-        log.unanswered.unstored.insert(id);
+        log.unanswered.unstored.extend((!is_answered).then_some(id));
     }
 }
 

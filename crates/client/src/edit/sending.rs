@@ -301,6 +301,7 @@ async fn send(
             if call::takes(&edit) != Takes::Nothing {
                 session.client.first_copies().remember(edit.clone(), cluster);
             }
+            session.client.first_copies().note_answer(&edit);
             session.past.unshown(|it| it.note_answer(&edit, &viewed));
             let (sent, needs) =
                 (if sees_less { Sent::default() } else { sent }, queued.map(|_| needs_of(token)));
