@@ -20,4 +20,4 @@ An id at the time of queuing would let `prepare` work. But it would have an offl
 **Two lost adds.** Another model found that a call which waited took its token too late. After a timeout under the caller's id, its repeat took all later adds (`refix-60`), so it now keeps the token of its start.
 If another tab sent a later add first, it took that too (`refix-64`), so it is now refused.
 
-**Open.** Such a repeat leaves the add that it had waited for (`refix-60:EXACT=1`). Its first copy should gain that add's id once there is one.
+Such a repeat then [left the add that it had waited for](bug-waiting-call-missed-the-queued-edit.md).

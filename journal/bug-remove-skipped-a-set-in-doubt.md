@@ -29,3 +29,17 @@ Otherwise the library makes an ordered read, and strikes it only if all regions 
 
 An edit that takes only a part of such a one gets `behind` while a region is unheard, until its caller settles the earlier call.
 The ordered read cannot know of a copy that is still on its way. If the later edit fails after the set was sent with `only_seen`, the set counts beside what it had not seen.
+`replays-07` and `replays-08` show those two, and are expected to fail.
+
+## Why no library can end them
+
+A library cannot tell a lost copy from a late one. Before it sends the later edit, it has four choices, and each gets one history wrong.
+
+| It could | Which is wrong if |
+|---|---|
+| Strike the set | The copy is late, and arrives once a replica would take it (`replays-07`) |
+| Send it with `only_seen` | The copy is lost, and nothing replaces the set (`replays-08`, `replays-03:LOST=1`) |
+| Send it with the node's token | Others have added since the call, and lose their adds |
+| Wait until its id has expired | The copy is lost: the item takes no edit for a minute (`replays-03:LOST=1`) |
+
+A fix needs a new record at the nodes, by which an edit takes its part of a named one that arrives later.
