@@ -78,7 +78,7 @@ Models that tested the real system or fixed it left these. None has a test.
 - A carried decrease's repeat may get `id_reused`.
 - Of 900 histories with carried decreases, 35 differed from a twin with no checkout. Those that were read had concurrent adds.
 - A `brief` repeat that a lookup answers gives its session no sight of the list.
-- Entries' numbers may collide between tabs after storage is cleared. 500 idle outboxes on SQLite take 0.68 of a core, where they took 0.13.
+- 500 idle outboxes on SQLite take 0.68 of a core, where they took 0.13.
 - 48 households that sent long edits together took a node of 256 MiB to 462, where `0a842926` took 875.
 - `operators-17` failed one run of eight on slow disks.
 

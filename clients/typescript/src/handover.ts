@@ -106,6 +106,7 @@ export class Handover {
   }
 
   noteState(state: Queue): void {
+    for (const [number, { holder }] of this.#known) if (holder.writer !== state.writer) this.#drop(number);
     const ids = new Map([...state.done, ...state.entries.map(({ number, id }) => [number, id] as const)]);
     const pending = new Set(state.pending.map(({ number }) => number));
     for (const entry of state.entries) {

@@ -121,7 +121,7 @@ export class Queue {
   asLeft(): Queue | undefined {
     if (!this.left || this.unclear.length === 0) return undefined;
     const left = Queue.parse(this.left);
-    return Object.assign(left, { entries: [...left.entries, ...this.entries.map(asQueued)], queued: this.queued, shared: this.shared });
+    return Object.assign(left, { entries: [...left.entries, ...this.entries.map(asQueued)], queued: this.queued, shared: this.shared, writer: this.writer });
   }
 
   /** The ids of all the edits that have been made under `session` since, if those are known. */
@@ -271,6 +271,10 @@ export class Queue {
   #bind(entry: Entry, seen: Queue, own: readonly Change[]): void {
     const [shown, present] = [about(entry.edit, seen.entries), about(entry.edit, this.entries)];
     const gone = notAmong(present, shown);
+    // An emptied store counts from 1 again, so such a number may be another tab's.
+    if (seen.writer !== this.writer && (gone.length < shown.length || this.done.some(([number]) => gone.some((it) => it.number === number)))) {
+      throw new Failed("stale_token", "the store has been emptied since the last view; look at the view again");
+    }
     const ids = new Map([...gone.filter(({ isAnswered }) => isAnswered).map(({ number, id }) => [number, id] as const), ...this.done]);
     // One that has no id here has failed, unless `done` has had no room for it.
     const isForgotten = this.done.length === MAX_ENTRIES && gone.some(({ number }) => !ids.has(number) && number < this.done[0]![0]);

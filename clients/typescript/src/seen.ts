@@ -50,7 +50,7 @@ export class Seen {
   /** Whoever has seen a list has seen every state that looks the same. */
   noteState(state: Queue): void {
     this.handover.noteState(state);
-    this.#kept = state.unclear.length > 0 ? this.#kept?.withoutFailed(state) : undefined;
+    this.#kept = state.unclear.length > 0 && this.#kept?.writer === state.writer ? this.#kept.withoutFailed(state) : undefined;
     if (this.#viewed && state.limited.length === 0 && looksAlike(this.withOwn(this.#viewed).expected(), state.expected())) this.noteView(state, this.#listsGiven);
   }
 

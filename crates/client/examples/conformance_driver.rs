@@ -142,7 +142,7 @@ async fn obey(opened: &Mutex<Opened>, order: &Value) -> Result<Value, Error> {
         }
         ("queue" | "view" | "flush" | "dismiss", _) => {
             let outbox = opened.lock().unwrap().outboxes[number].clone();
-            Ok(on_outbox(&outbox, order).await)
+            on_outbox(&outbox, order).await
         }
         ("together", subject) => {
             let calls = order["calls"].as_array().unwrap().iter();
@@ -255,12 +255,13 @@ async fn on_list(session: &Session, order: &Value) -> Result<Value, Error> {
     Ok(json!({"id": id, "outcome": step.map(outcome), "unheard": unheard, "list": after.map(list)}))
 }
 
-async fn on_outbox(outbox: &Outbox, order: &Value) -> Value {
+async fn on_outbox(outbox: &Outbox, order: &Value) -> Result<Value, Error> {
     let first = &order["args"][0];
-    match text(&order["op"]) {
+    Ok(match text(&order["op"]) {
         "queue" => {
             let edits = first.as_array().map_or(std::slice::from_ref(first), Vec::as_slice);
-            outbox.queue(Vec::from_iter(edits.iter().map(part))).await.unwrap().into()
+            let queued = outbox.queue(Vec::from_iter(edits.iter().map(part))).await;
+            queued.map_err(|error| Error::Refused(error.downcast().unwrap()))?.into()
         }
         "flush" => {
             outbox.flush().await;
@@ -276,7 +277,7 @@ async fn on_outbox(outbox: &Outbox, order: &Value) -> Value {
                 .collect();
             json!({"list": list(view.list), "pending": view.pending, "failed": failed, "problem": view.problem})
         }
-    }
+    })
 }
 
 async fn on_counter(counter: &Counter, order: &Value) -> Result<Value, Error> {

@@ -95,6 +95,8 @@ class Handover:
         return any(call.place < place and items_of(call.edit) & items_of(entry.edit) for call in self._past.under_way.values())
 
     def note_state(self, state: Queue) -> None:
+        for number in [number for number, it in self._known.items() if it.holder.writer != state.writer]:
+            self._drop(number)
         ids = dict(state.done) | {entry.number: entry.id for entry in state.entries}
         pending = {entry.number for entry in state.pending()}
         for entry in state.entries:

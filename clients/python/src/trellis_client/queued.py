@@ -138,7 +138,7 @@ class Queue:
         if not (self.left and self.unclear()):
             return None
         left = Queue.parse(self.left)
-        return replace(left, entries=left.entries + [it.as_queued() for it in self.entries], queued=self.queued, shared=self.shared)
+        return replace(left, entries=left.entries + [it.as_queued() for it in self.entries], queued=self.queued, shared=self.shared, writer=self.writer)
 
     def answered_since(self, earlier: "Queue") -> set[str] | None:
         """The ids of all the edits that have been made under `session` since, if those are known."""
@@ -284,6 +284,9 @@ class Queue:
         """Limits a new entry to a view that differs from the store in its items."""
         shown, present = _about(entry.edit, seen.entries), _about(entry.edit, self.entries)
         shown_numbers, present_numbers = ({other.number for other in entries} for entries in (shown, present))
+        # An emptied store counts from 1 again, so such a number may be another tab's.
+        if seen.writer != self.writer and shown_numbers & (present_numbers | dict(self.done).keys()):
+            raise Failed("stale_token", "the store has been emptied since the last view; look at the view again")
         gone = [other for other in shown if other.number not in present_numbers]
         ids = {other.number: other.id for other in gone if other.is_answered} | dict(self.done)
         # One that has no id here has failed, unless `done` has had no room for it.

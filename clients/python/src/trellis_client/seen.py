@@ -46,7 +46,7 @@ class Seen:
     def note_state(self, state: Queue) -> None:
         """Whoever has seen a list has seen every state that looks the same."""
         self._handover.note_state(state)
-        self._kept = self._kept.without_failed(state) if self._kept and state.unclear() else None
+        self._kept = self._kept.without_failed(state) if self._kept and self._kept.writer == state.writer and state.unclear() else None
         if self._viewed and not state.limited() and self.with_own(self._viewed).expected() == state.expected():
             self.view_of(state, self._lists_given)
 

@@ -137,6 +137,9 @@ impl Handover {
     }
 
     pub fn note_state(&mut self, queue: &Arc<Queue>) {
+        let stored = self.known.iter().filter(|(_, it)| it.holder.writer == queue.writer);
+        let stored = HashSet::<u64>::from_iter(stored.map(|(number, _)| *number));
+        self.drop_unless(|number| stored.contains(number));
         for entry in &queue.entries {
             if let Some(known) = self.known.get_mut(&entry.number) {
                 (known.entry, known.holder) = (entry.clone(), queue.clone());

@@ -103,7 +103,7 @@ pub struct FailedEdit {
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct Queue {
     #[prost(string, tag = "1")]
-    writer: String,
+    pub writer: String,
     #[prost(message, required, tag = "2")]
     pub shown: Shown,
     /// Covers `shown` and the answered entries.
@@ -205,7 +205,7 @@ impl Queue {
     pub fn as_left(&self) -> Option<Queue> {
         let mut left = *self.left.clone().filter(|_| self.has_unclear())?;
         left.entries.extend(self.entries.iter().map(Entry::as_queued));
-        (left.queued, left.shared) = (self.queued, self.shared);
+        (left.queued, left.shared, left.writer) = (self.queued, self.shared, self.writer.clone());
         Some(left)
     }
 
@@ -271,6 +271,13 @@ impl Queue {
             let about = queue.entries.iter().filter(|it| it.shares_an_item_with(&entry.edits));
             BTreeMap::from_iter(about.map(|it| (it.number, it)))
         });
+        // An emptied store counts from 1 again, so such a number may be another process's.
+        let is_taken =
+            |number| present.contains_key(number) || self.done.iter().any(|it| it.number == *number);
+        if seen.writer != self.writer && shown.keys().any(is_taken) {
+            let why = "the store has been emptied since the last view; look at the view again";
+            return Err(trellis_api::Error::new(ErrorCode::StaleToken, why));
+        }
         let mut is_too_much = shown.len() > MAX_AFTER;
         for gone in shown.values().filter(|it| !present.contains_key(&it.number)) {
             let done = self.done.iter().find(|it| it.number == gone.number).map(|it| &it.id);

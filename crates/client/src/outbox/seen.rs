@@ -77,8 +77,11 @@ impl Seen {
     /// Whoever has seen a list has seen every state that looks the same.
     pub fn note_state(&mut self, queue: &Arc<Queue>) {
         self.handover.note_state(queue);
-        self.kept =
-            self.kept.take().filter(|_| queue.has_unclear()).map(|it| it.without_failed(queue).into());
+        self.kept = self
+            .kept
+            .take()
+            .filter(|it| it.writer == queue.writer && queue.has_unclear())
+            .map(|it| it.without_failed(queue).into());
         if queue.limited().next().is_none()
             && self.viewed.as_ref().is_some_and(|viewed| self.with_own(viewed).expected() == queue.expected())
         {
