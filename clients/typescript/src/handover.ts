@@ -17,6 +17,8 @@ interface Known {
   token?: string;
   /** In the session's order, if the caller has queued it. */
   place?: number;
+  /** The number of the session's latest answer by then. */
+  saw?: number;
 }
 
 export class Handover {
@@ -99,6 +101,13 @@ export class Handover {
     this.#known.get(entry.number)!.place = this.past.log.unanswered.nextPlace();
   }
 
+  noteSaw(number: number, saw: number): void {
+    const known = this.#known.get(number);
+    if (!known) return;
+    known.saw = saw;
+    this.past.log.noteSaw(known.entry.id, saw);
+  }
+
   /** Whether a call of its items is under way that was made before it was queued. That must not take it. */
   isBehindACall({ number, edit }: Entry): boolean {
     const place = this.#known.get(number)?.place ?? 0;
@@ -133,6 +142,7 @@ export class Handover {
     if (stored && !log.answerTo(entry.id)) log.noteAnswer({ edit: this.#sealed(known, state), place: 0, knew: 0 }, stored, false);
     const answer = log.answerTo(entry.id);
     log.noteSeen(entry.id);
+    log.noteSaw(entry.id, known.saw);
     if (answer) this.past.see(editOf(answer));
     // Another tab had the answer, too long ago.
     else log.noteUnanswered({ edit: this.#sealed(known, state), place: log.unanswered.nextPlace(), knew: 0 });

@@ -17,6 +17,8 @@ interface Answer {
 export interface Answered extends Entry, Answer {
   /** From this answer on the session has seen it. One that it knows only from a list has none: the list's token names that. */
   seenAt?: number;
+  /** A queued edit has seen what the session had by this answer, though its token may need less. */
+  saw?: number;
   /** What a rescue must leave covered. */
   kept: string;
 }
@@ -105,6 +107,11 @@ export class Log {
   noteSeen(id: string): void {
     const entry = this.#answered.get(id);
     if (entry) entry.seenAt ??= ++this.answers;
+  }
+
+  noteSaw(id: string, saw = 0): void {
+    const entry = this.#answered.get(id);
+    if (entry) entry.saw = saw;
   }
 
   answerTo(id: string): string {

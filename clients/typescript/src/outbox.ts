@@ -77,7 +77,10 @@ export class Outbox {
       const [fields, viewed] = [spelledOut(oneOrBatch(edit)), this.#seen.actedOn(this.#state, this.#carrier.past.listsGiven)];
       checkShape(fields);
       const [sight, own] = [this.#handover.sightBeyond(viewed), this.#carrier.past.unshown.lacked];
-      return (await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight, own), viewed)).queued;
+      const saw = this.#carrier.past.log.answers;
+      const { queued } = await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight, own), viewed);
+      this.#handover.noteSaw(queued, saw);
+      return queued;
     } catch (error) {
       throw error instanceof Failed ? new Refused(error.code as RefusalCode, error.message) : error;
     }

@@ -53,7 +53,7 @@ export function isReplaced(old: Answered, removals: ByItem): boolean {
 }
 
 function hasSeen(later: Answered, earlier: Answered): boolean {
-  return (earlier.seenAt ?? Infinity) <= later.knew || (later.edit.after ?? []).includes(earlier.edit.id);
+  return (earlier.seenAt ?? Infinity) <= Math.max(later.knew, later.saw ?? 0) || (later.edit.after ?? []).includes(earlier.edit.id);
 }
 
 /** Takes those that need not wait for an earlier one of them, and so can share a round trip. */

@@ -23,6 +23,8 @@ class Known:
     """By which the session has seen it, once it is answered. It is empty if the session can only name it."""
     place: int = 0
     """In the session's order, if the caller has queued it."""
+    saw: int = 0
+    """The number of the session's latest answer by then."""
 
 
 class Handover:
@@ -89,6 +91,11 @@ class Handover:
         self.note_entry(entry, state)
         self._known[entry.number].place = self._past.log.unanswered.next_place()
 
+    def note_saw(self, number: int, saw: int) -> None:
+        if known := self._known.get(number):
+            known.saw = saw
+            self._past.log.note_saw(known.entry.id, saw)
+
     def is_behind_a_call(self, entry: Entry) -> bool:
         """Whether a call of its items is under way that was made before it was queued. That must not take it."""
         place = known.place if (known := self._known.get(entry.number)) else 0
@@ -119,6 +126,7 @@ class Handover:
         if answer:
             self._past.see(edit_of(answer))
             log.note_seen(entry.id)
+            log.note_saw(entry.id, known.saw)
         else:
             # Another process had the answer, too long ago.
             log.note_unanswered(Unanswered(self._sealed(known, state), log.unanswered.next_place()))

@@ -73,6 +73,10 @@ class Log:
             self._answers += 1
             self._answered[id] = replace(entry, seen_at=self._answers)
 
+    def note_saw(self, id: str, saw: int) -> None:
+        if entry := self._answered.get(id):
+            self._answered[id] = replace(entry, saw=saw)
+
     def to_resend(self) -> tuple[list[Entry], list[str]]:
         """The answered edits, each after those that it names, and tokens for all others that the session has made."""
         ordered: list[Entry] = []

@@ -80,4 +80,4 @@ def is_replaced(old: Entry, removals: ByItem) -> bool:
 
 
 def _has_seen(later: Entry, earlier: Entry) -> bool:
-    return (earlier.seen_at is not None and earlier.seen_at <= later.knew) or earlier.edit["id"] in later.edit.get("after", [])
+    return (earlier.seen_at is not None and earlier.seen_at <= max(later.knew, later.saw)) or earlier.edit["id"] in later.edit.get("after", [])

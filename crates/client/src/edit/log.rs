@@ -57,6 +57,8 @@ pub(crate) struct Answered {
     pub token: String,
     /// From this answer on the session has seen it. One that it knows only from a list has none: the list's token names that.
     pub seen_at: Option<u64>,
+    /// A queued edit has seen what the session had by this answer, though its token may need less.
+    pub saw: u64,
     /// A rescue must leave the token that it was sent with covered.
     keeps_its_token: bool,
 }
@@ -97,6 +99,7 @@ impl Log {
                 number: self.answers,
                 token: token.into(),
                 seen_at,
+                saw: 0,
                 keeps_its_token: false,
             });
         }
@@ -175,6 +178,10 @@ impl Log {
             self.answers += 1;
             self.answered[at].seen_at.get_or_insert(self.answers);
         }
+    }
+
+    pub fn note_saw(&mut self, id: &str, saw: u64) {
+        self.index_of(id).into_iter().for_each(|at| self.answered[at].saw = saw);
     }
 
     /// The latest first.

@@ -166,7 +166,7 @@ fn copy_of(old: &Answered, resent: &ByItem, latest_token: &str) -> Call {
 }
 
 fn has_seen(later: &Answered, earlier: &Answered) -> bool {
-    earlier.seen_at.is_some_and(|it| it <= later.entry.knew)
+    earlier.seen_at.is_some_and(|it| it <= later.entry.knew.max(later.saw))
         || call::after(&later.entry.edit).iter().any(|id| id == earlier.entry.id())
 }
 

@@ -23,6 +23,8 @@ struct Known {
     token: Option<String>,
     /// In the session's order, if the caller has queued it.
     place: u64,
+    /// The number of the session's latest answer by then.
+    saw: u64,
 }
 
 pub(super) struct Handover {
@@ -121,6 +123,7 @@ impl Handover {
             ticket: Some(self.session.past.backlog(|it| it.add(&entry.edits))),
             token: None,
             place: 0,
+            saw: 0,
         });
     }
 
@@ -128,6 +131,13 @@ impl Handover {
         self.note_entry(entry, queue);
         let place = self.session.past.log().unanswered.next_place();
         self.known.entry(entry.number).and_modify(|it| it.place = place);
+    }
+
+    pub fn note_saw(&mut self, number: u64, saw: u64) {
+        if let Some(known) = self.known.get_mut(&number) {
+            known.saw = saw;
+            self.session.past.log().note_saw(&known.entry.id, saw);
+        }
     }
 
     /// Whether a call of its items is under way that was made before it was queued. That must not take it.
@@ -175,7 +185,7 @@ impl Handover {
     }
 }
 
-fn hand_over(session: &Session, Known { entry, holder, .. }: &Known, queue: &Queue) -> String {
+fn hand_over(session: &Session, Known { entry, holder, saw, .. }: &Known, queue: &Queue) -> String {
     let mut log = session.past.log();
     let sealed = || log::Entry { edit: queue.sealed_from(&session.list, entry, holder).into(), knew: 0 };
     if let Some(stored) =
@@ -186,6 +196,7 @@ fn hand_over(session: &Session, Known { entry, holder, .. }: &Known, queue: &Que
     if let Some(token) = log.answer_to(&entry.id).map(edit_of) {
         session.past.see(&token);
         log.note_seen(&entry.id);
+        log.note_saw(&entry.id, *saw);
         return token;
     }
     // Another process had the answer, too long ago.

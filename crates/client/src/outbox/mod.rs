@@ -110,6 +110,7 @@ impl Outbox {
     /// It fails if the store does, with [`io::ErrorKind::QuotaExceeded`] if the queue is full, or with
     /// [`io::ErrorKind::InvalidInput`] if the last view is too old to tell what the edits should take away.
     pub async fn queue(&self, edits: impl IntoIterator<Item = BatchEdit>) -> io::Result<u64> {
+        let saw = self.shared.session.past.log().answers();
         let viewed = {
             let state = self.shared.state.borrow();
             lock(&self.shared.seen).acted_on(&state.queue, self.shared.session.past.lists_given())
@@ -124,7 +125,9 @@ impl Outbox {
                 _ => io::Error::new(io::ErrorKind::InvalidInput, error),
             })
         };
-        Ok(self.shared.try_update(push, queued_on).await?.queued)
+        let number = self.shared.try_update(push, queued_on).await?.queued;
+        lock(&self.shared.seen).handover.note_saw(number, saw);
+        Ok(number)
     }
 
     /// The caller's next edits take away only what this shows.
