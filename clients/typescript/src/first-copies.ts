@@ -2,7 +2,7 @@
 //
 // With its session's newer token, such a repeat would take what has been added since the first call.
 
-import type { Sealed } from "./sealed.js";
+import { takes, type Sealed } from "./sealed.js";
 
 export const MAX_REMEMBERED = 10_000;
 
@@ -10,6 +10,9 @@ export const keyOf = ({ list, counter, id }: Sealed): string => JSON.stringify([
 
 export class FirstCopies {
   readonly #copies = new Map<string, Sealed>();
+  // Oldest first. Increases are counted apart, so that they crowd out no edit that takes something.
+  readonly #increases = new Set<string>();
+  readonly #others = new Set<string>();
   readonly #answered = new Set<string>();
 
   get(repeat: Sealed): Sealed | undefined {
@@ -18,7 +21,8 @@ export class FirstCopies {
 
   remember(edit: Sealed): void {
     this.#copies.set(keyOf(edit), edit);
-    if (this.#copies.size > MAX_REMEMBERED) this.forget(this.#copies.values().next().value!);
+    const keys = (takes(edit) === "nothing" ? this.#increases : this.#others).add(keyOf(edit));
+    if (keys.size > MAX_REMEMBERED) this.forget(this.#copies.get(keys.values().next().value!)!);
   }
 
   noteAnswer(edit: Sealed): void {
@@ -30,7 +34,6 @@ export class FirstCopies {
   }
 
   forget(edit: Sealed): void {
-    this.#answered.delete(keyOf(edit));
-    this.#copies.delete(keyOf(edit));
+    for (const keys of [this.#copies, this.#increases, this.#others, this.#answered]) keys.delete(keyOf(edit));
   }
 }

@@ -5,7 +5,7 @@ With its session's newer token, such a repeat would take what has been added sin
 
 from collections import OrderedDict
 
-from .sealed import Edit
+from .sealed import Edit, takes
 
 MAX_REMEMBERED = 10_000
 
@@ -14,16 +14,20 @@ Key = tuple[str | None, str | None, str]
 
 class FirstCopies:
     def __init__(self) -> None:
-        self._copies: OrderedDict[Key, Edit] = OrderedDict()
+        self._copies: dict[Key, Edit] = {}
+        # Oldest first. Increases are counted apart, so that they crowd out no edit that takes something.
+        self._increases: OrderedDict[Key, None] = OrderedDict()
+        self._others: OrderedDict[Key, None] = OrderedDict()
         self._answered: set[Key] = set()
 
     def get(self, repeat: Edit) -> Edit | None:
         return self._copies.get(_key(repeat))
 
     def remember(self, edit: Edit) -> None:
-        self._copies[_key(edit)] = edit
-        if len(self._copies) > MAX_REMEMBERED:
-            self._answered.discard(self._copies.popitem(last=False)[0])
+        keys = self._increases if takes(edit) == "nothing" else self._others
+        self._copies[_key(edit)], keys[_key(edit)] = edit, None
+        if len(keys) > MAX_REMEMBERED:
+            self.forget(self._copies[next(iter(keys))])
 
     def note_answer(self, edit: Edit) -> None:
         if _key(edit) in self._copies:
@@ -33,7 +37,8 @@ class FirstCopies:
         return _key(edit) in self._answered
 
     def forget(self, edit: Edit) -> None:
-        self._copies.pop(_key(edit), None)
+        for keys in self._copies, self._increases, self._others:
+            keys.pop(_key(edit), None)
         self._answered.discard(_key(edit))
 
 

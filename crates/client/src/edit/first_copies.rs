@@ -43,9 +43,16 @@ struct Remembered {
 }
 
 #[derive(Default)]
-pub(crate) struct FirstCopies {
+struct Latest {
     newer: HashMap<Key, Remembered>,
     older: HashMap<Key, Remembered>,
+}
+
+#[derive(Default)]
+pub(crate) struct FirstCopies {
+    /// Increases are counted apart, so that they crowd out no edit that takes something.
+    increases: Latest,
+    others: Latest,
     /// The latest is first.
     awaited: VecDeque<(Key, Ends)>,
 }
@@ -61,22 +68,29 @@ impl FirstCopies {
 
     fn find(&self, edit: &Call) -> Option<&Remembered> {
         let key = Key::of(edit);
-        self.newer.get(&key).or_else(|| self.older.get(&key))
+        [&self.others, &self.increases]
+            .into_iter()
+            .find_map(|it| it.newer.get(&key).or_else(|| it.older.get(&key)))
+    }
+
+    fn maps(&mut self) -> impl Iterator<Item = &mut HashMap<Key, Remembered>> {
+        [&mut self.others, &mut self.increases].into_iter().flat_map(|it| [&mut it.newer, &mut it.older])
     }
 
     pub fn note_answer(&mut self, edit: &Call) {
         let key = Key::of(edit);
-        if let Some(known) = self.newer.get_mut(&key).or_else(|| self.older.get_mut(&key)) {
+        if let Some(known) = self.maps().find_map(|it| it.get_mut(&key)) {
             known.is_answered = true;
         }
     }
 
     pub fn remember(&mut self, edit: Arc<Call>, cluster: Option<Arc<str>>) {
-        if self.newer.len() == MIN_REMEMBERED {
-            self.older = std::mem::take(&mut self.newer);
+        let is_increase = call::takes(&edit) == call::Takes::Nothing;
+        let Latest { newer, older } = if is_increase { &mut self.increases } else { &mut self.others };
+        if newer.len() == MIN_REMEMBERED {
+            *older = std::mem::take(newer);
         }
-        self.newer
-            .insert(Key::of(&edit), Remembered { copy: FirstCopy { edit, cluster }, is_answered: false });
+        newer.insert(Key::of(&edit), Remembered { copy: FirstCopy { edit, cluster }, is_answered: false });
     }
 
     /// For a call that has waited for these queued edits in vain.
@@ -95,7 +109,6 @@ impl FirstCopies {
 
     pub fn forget(&mut self, edit: &Call) {
         let key = Key::of(edit);
-        self.newer.remove(&key);
-        self.older.remove(&key);
+        self.maps().for_each(|it| _ = it.remove(&key));
     }
 }
