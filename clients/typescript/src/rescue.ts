@@ -5,7 +5,7 @@ import { Failed } from "./errors.js";
 import type { Answered } from "./log.js";
 import { MAYBE, joined, needsNothing, runOf, sightOf } from "./parts.js";
 import { MAX_TOKENS_JOINED, type Carried, type Past } from "./past.js";
-import { ByItem, MAX_TOGETHER, copyOf, isReplaced, takeIndependent, tokenOfCopy } from "./resending.js";
+import { ByItem, MAX_TOGETHER, copyOf, isReplaced, needed, takeIndependent, tokenOfCopy } from "./resending.js";
 import type { Call, Cluster } from "./retry.js";
 import { takes } from "./sealed.js";
 
@@ -45,7 +45,7 @@ export class Rescue {
     // A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
     const spread = new Set(answered.slice(0, -MAX_TOGETHER).filter(({ edit }) => !this.past.log.wasResent && this.cluster.clock.ageOf(edit.id) > SPREAD_MS));
     for (const { token } of spread) tokens.push(token);
-    const left = answered.filter((entry) => !spread.has(entry) && !copies.has(entry.edit.id) && !isReplaced(entry, removals));
+    const left = needed(answered, removals).filter((entry) => !spread.has(entry) && !copies.has(entry.edit.id));
     const runs = await this.#runsOf(answered).catch(asFailure);
     if (runs instanceof Failed) return "";
     const deliver = (old: Answered) => new Delivery(this.cluster, this.path, this.past, this.stranded.aside(copyOf(old, resent, joined([latest, runs])))).run();
@@ -58,7 +58,7 @@ export class Rescue {
           resent.add(old);
         } else if (end.code === "id_expired" || end.unixMs) {
           // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-          copies.set(old.edit.id, old.token);
+          if (!isReplaced(old, removals)) copies.set(old.edit.id, old.token);
         } else {
           for (const [id, token] of copies) soFar.set(id, token);
           return "";

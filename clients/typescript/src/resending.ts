@@ -52,6 +52,15 @@ export function isReplaced(old: Answered, removals: ByItem): boolean {
   return takes(old.edit) === "nothing" && partsOf(old.edit).every((part) => removals.of(part.item ?? "").some((later) => takesAway(later, part)));
 }
 
+/** All but the replaced ones. A node wants those that a new copy names, so they are resent too. Their removal then names them. */
+export function needed(answered: readonly Answered[], removals: ByItem): Answered[] {
+  const ids = new Set<string>();
+  for (const entry of [...answered].reverse()) {
+    if (ids.has(entry.edit.id) || !isReplaced(entry, removals)) for (const id of [entry.edit.id, ...(entry.edit.after ?? [])]) ids.add(id);
+  }
+  return answered.filter(({ edit }) => ids.has(edit.id));
+}
+
 function hasSeen(later: Answered, earlier: Answered): boolean {
   return (earlier.seenAt ?? Infinity) <= Math.max(later.knew, later.saw ?? 0) || (later.edit.after ?? []).includes(earlier.edit.id);
 }

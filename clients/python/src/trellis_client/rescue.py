@@ -13,6 +13,7 @@ from .resending import (
     ByItem,
     copy_of,
     is_replaced,
+    needed,
     take_independent,
     token_of_copy,
 )
@@ -53,7 +54,7 @@ class Rescue:
         (answered, tokens), copies = log.to_resend(), log.copies_under(latest)
         removals = ByItem(entry for entry in answered if takes(entry.edit) == "all")
         resent = ByItem(entry for entry in answered if entry.edit["id"] in copies)
-        left = [entry for entry in answered if entry.edit["id"] not in copies and not is_replaced(entry, removals)]
+        left = [entry for entry in needed(answered, removals) if entry.edit["id"] not in copies]
         if not log.was_resent:
             # A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
             spread = {it.number: it.token for it in answered[:-MAX_TOGETHER] if self.cluster.clock.age_of(it.edit["id"]) > SPREAD_SECONDS}
@@ -73,7 +74,8 @@ class Rescue:
                     raise end
                 elif end.code == "id_expired" or end.unix_millis:
                     # So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
-                    done[old.edit["id"]] = old.token
+                    if not is_replaced(old, removals):
+                        done[old.edit["id"]] = old.token
                 else:
                     copies.update(done)
                     return ""

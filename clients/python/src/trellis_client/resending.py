@@ -68,6 +68,17 @@ def take_independent(entries: list[Entry]) -> list[Entry]:
     return found
 
 
+def needed(answered: list[Entry], removals: ByItem) -> list[Entry]:
+    """All but the replaced ones. A node wants those that a new copy names, so they are resent too. Their removal then names them."""
+    named: set[str] = set()
+    found = []
+    for entry in reversed(answered):
+        if entry.edit["id"] in named or not is_replaced(entry, removals):
+            found.append(entry)
+            named.update(entry.edit.get("after", []))
+    return found[::-1]
+
+
 def is_replaced(old: Entry, removals: ByItem) -> bool:
     """Whether the session has since taken all of this increase away. A new copy could escape that removal until the heal.
 

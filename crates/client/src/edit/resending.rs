@@ -48,7 +48,8 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
     let removals = ByItem::of(answered.iter().filter(|it| call::takes(&it.entry.edit) == call::Takes::All));
     let (resent, mut left): (Vec<_>, Vec<_>) =
         answered.iter().partition(|old| copies.contains_key(old.entry.id()));
-    left.retain(|old| !is_replaced(old, &removals));
+    let needed = needed(&answered, &removals);
+    left.retain(|old| needed.contains(old.entry.id()));
     if !session.past.log().was_resent {
         // A long past has most likely spread. If not, its first answers keep the session stranded, and the next rescue sends it.
         let is_old = |it: &&Answered| {
@@ -79,7 +80,9 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
                 }
                 // So old an edit has most likely spread. If not, its first answer keeps the session waiting for it.
                 Err(error) if error.code() == ErrorCode::IdExpired || error.last().unix_millis > 0 => {
-                    copies.insert(old.entry.id().into(), old.token.clone());
+                    if !is_replaced(old, &removals) {
+                        copies.insert(old.entry.id().into(), old.token.clone());
+                    }
                 }
                 Err(_) => {
                     *session.past.log().copies_under(&latest) = copies;
@@ -163,6 +166,18 @@ fn copy_of(old: &Answered, resent: &ByItem, latest_token: &str) -> Call {
     call::set_after(&mut copy, after);
     call::set_answered(&mut copy, format!("{},{latest_token}", whole(&old.token)));
     copy
+}
+
+/// The ids of all but the replaced ones. A node wants those that a new copy names, so they are resent too. Their removal then names them.
+fn needed<'a>(answered: &'a [Answered], removals: &ByItem) -> HashSet<&'a str> {
+    let mut needed = HashSet::new();
+    for old in answered.iter().rev() {
+        if needed.contains(old.entry.id()) || !is_replaced(old, removals) {
+            needed.insert(old.entry.id());
+            needed.extend(call::after(&old.entry.edit).iter().map(String::as_str));
+        }
+    }
+    needed
 }
 
 fn has_seen(later: &Answered, earlier: &Answered) -> bool {
