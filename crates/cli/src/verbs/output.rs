@@ -85,8 +85,8 @@ impl<'a> Output<'a> {
         let round = self.round.get().filter(|_| matches!(error, Error::Unknown { .. }));
         let add_round = round.map(|round| format!("; add --round {round}")).unwrap_or_default();
         match error {
-            Error::Refused(last) | Error::Unknown { last, .. } if last.code() == ErrorCode::StaleToken => {
-                remark!("error: {last}: add --only-seen, or give --token {}", last.token)
+            _ if error.last().code() == ErrorCode::StaleToken => {
+                remark!("error: {error}: add --only-seen, or give --token {}", error.last().token)
             }
             Error::Unknown { token, .. } if !token.is_empty() => {
                 remark!("error: {error}; add --token {token}{add_round}")
