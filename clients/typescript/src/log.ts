@@ -1,13 +1,14 @@
 // The edits that a session may have to send again by itself.
 
 import { onlyUndoesADecrease } from "./effects.js";
-import { seesNothing } from "./parts.js";
+import { runOf, seesNothing } from "./parts.js";
 import { isAbout, itemsOf, type Sealed } from "./sealed.js";
 import { Unanswered, type Entry } from "./unanswered.js";
 
 export const MAX_ANSWERED = 10_000;
 const MAX_KEPT_TOKENS = 64;
 const MAX_AGREED = 256;
+const MAX_RUNS = 8;
 
 interface Answer {
   number: number;
@@ -19,6 +20,8 @@ export interface Answered extends Entry, Answer {
   seenAt?: number;
   /** A queued edit has seen what the session had by this answer, though its token may need less. */
   saw?: number;
+  /** Of its latest repeats. What a node notes for those is no other session's edit either. */
+  runs: string[];
   /** What a rescue must leave covered. */
   kept: string;
 }
@@ -56,9 +59,12 @@ export class Log {
   /** One that was sent for another's sake had no turn. So an edit whose token is older may have yet to name it. */
   noteAnswer({ edit, place, knew }: Entry, token: string, isAside: boolean, kept = ""): void {
     if (!isAside) knew = Math.max(knew, this.unanswered.pop(edit.id)?.knew ?? 0);
-    if (!this.#answered.has(edit.id)) {
+    const first = this.#answered.get(edit.id);
+    if (first) {
+      first.runs = [...first.runs, runOf(token)].slice(-MAX_RUNS);
+    } else {
       const number = ++this.answers;
-      this.#answered.set(edit.id, { edit, place, knew, number, token, kept, seenAt: seesNothing(token) ? undefined : number });
+      this.#answered.set(edit.id, { edit, place, knew, number, token, kept, runs: [], seenAt: seesNothing(token) ? undefined : number });
     }
     if (this.#answered.size > MAX_ANSWERED) {
       const oldest = this.#answered.values().next().value!;

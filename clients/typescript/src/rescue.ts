@@ -75,7 +75,7 @@ export class Rescue {
 
   /** A list that overtook an edit's answer has shown it as another's. By these a node lets go of it all the same. */
   async #runsOf(answered: readonly Answered[]): Promise<string> {
-    let runs = answered.flatMap(({ token }) => runOf(token) || []);
+    let runs = answered.flatMap((it) => [runOf(it.token), ...it.runs]).filter(Boolean);
     while (runs.length > MAX_RUNS_SENT) {
       const parts = [];
       while (runs.length > 0) parts.push(joined(runs.splice(0, MAX_TOKENS_JOINED)));

@@ -4,13 +4,14 @@ from collections import OrderedDict, deque
 from dataclasses import replace
 
 from .effects import only_undoes_a_decrease
-from .parts import sees_nothing
+from .parts import run_of, sees_nothing
 from .sealed import Edit, items_of
 from .unanswered import Entry, Unanswered
 
 MAX_ANSWERED = 10_000
 MAX_KEPT_TOKENS = 64
 MAX_AGREED = 256
+MAX_RUNS = 8
 
 
 class Log:
@@ -51,7 +52,9 @@ class Log:
         """One that was sent for another's sake had no turn. So an edit whose token is older may have yet to name it."""
         if known := (self.unanswered.get if is_aside else self.unanswered.pop)(edit["id"]):
             knew = max(knew, known.knew)
-        if edit["id"] not in self._answered:
+        if first := self._answered.get(edit["id"]):
+            self._answered[edit["id"]] = replace(first, runs=(*first.runs, run_of(token))[-MAX_RUNS:])
+        else:
             self._answers += 1
             seen_at = None if sees_nothing(token) else self._answers
             self._answered[edit["id"]] = Entry(edit, knew=knew, number=self._answers, token=token, seen_at=seen_at, kept=kept)

@@ -87,7 +87,7 @@ class Rescue:
 
     async def _runs_of(self, answered: list[Entry]) -> str:
         """A list that overtook an edit's answer has shown it as another's. By these a node lets go of it all the same."""
-        runs = [run for it in answered if (run := run_of(it.token))]
+        runs = [run for it in answered for run in (run_of(it.token), *it.runs) if run]
         while len(runs) > MAX_RUNS_SENT:
             parts = (joined(runs[at : at + MAX_TOKENS_JOINED]) for at in range(0, len(runs), MAX_TOKENS_JOINED))
             runs = await asyncio.gather(*(self.join(part, self.stranded.until) for part in parts))

@@ -25,6 +25,8 @@ class Entry:
     """Of its answer."""
     seen_at: int | None = None
     """From this answer on the session has seen it. One that it knows only from a list has none: the list's token names that."""
+    runs: tuple[str, ...] = ()
+    """Of its latest repeats. What a node notes for those is no other session's edit either."""
     saw: int = 0
     """A queued edit has seen what the session had by this answer, though its token may need less."""
     kept: str = ""

@@ -8,13 +8,14 @@ use trellis_api::request::Call;
 use super::effects::only_undoes_a_decrease;
 use super::unanswered::{Unanswered, UnansweredEdits};
 use super::under_way::UnderWay;
-use crate::parts::sees_nothing;
+use crate::parts::{run_of, sees_nothing};
 use crate::terms::Generation;
 use crate::{CallExt, call};
 
 pub(crate) const MAX_ANSWERED: usize = 10_000;
 const MAX_KEPT_TOKENS: usize = 64;
 const MAX_AGREED: usize = 256;
+const MAX_RUNS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Log {
@@ -59,6 +60,8 @@ pub(crate) struct Answered {
     pub seen_at: Option<u64>,
     /// A queued edit has seen what the session had by this answer, though its token may need less.
     pub saw: u64,
+    /// Of its latest repeats. What a node notes for those is no other session's edit either.
+    pub runs: Vec<String>,
     /// A rescue must leave the token that it was sent with covered.
     keeps_its_token: bool,
 }
@@ -90,7 +93,11 @@ impl Log {
         if !is_aside && let Some(known) = self.unanswered.remove(entry.id()) {
             entry.knew = entry.knew.max(known.entry.knew);
         }
-        if !self.numbers.contains_key(entry.id()) {
+        if let Some(at) = self.index_of(entry.id()) {
+            let runs = &mut self.answered[at].runs;
+            runs.extend(run_of(token));
+            runs.drain(..runs.len().saturating_sub(MAX_RUNS));
+        } else {
             self.answers += 1;
             self.numbers.insert(entry.id().into(), self.answers);
             let seen_at = (!sees_nothing(token)).then_some(self.answers);
@@ -100,6 +107,7 @@ impl Log {
                 token: token.into(),
                 seen_at,
                 saw: 0,
+                runs: Vec::new(),
                 keeps_its_token: false,
             });
         }

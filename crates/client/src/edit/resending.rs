@@ -105,7 +105,8 @@ async fn resend_under(session: &Session, terms: &Terms, latest: String) -> Optio
 
 /// A list that overtook an edit's answer has shown it as another's. By these a node lets go of it all the same.
 async fn runs_of(session: &Session, terms: &Terms, answered: &[Answered]) -> Option<String> {
-    let mut runs = Vec::from_iter(answered.iter().filter_map(|it| run_of(&it.token)));
+    let mut runs =
+        Vec::from_iter(answered.iter().flat_map(|it| run_of(&it.token).into_iter().chain(it.runs.clone())));
     while runs.len() > MAX_RUNS_SENT {
         let joins = runs.chunks(MAX_TOGETHER).map(|part| session.join(part.join(","), terms.deadline));
         runs = try_join_all(joins).await.ok()?;
