@@ -57,7 +57,7 @@ The conformance table's prepared ids are above.
 - **The starved node's story claims with `sync: session`** (`crates/sim/tests/bugs/queues.rs`), and is no longer a known issue. It has three moments in place of one, but the default claim that failed is told no more, and no reason is given. It could hide `no_majority` or `unknown` for just that claim. **Not justified:** [the fix](bug-late-heartbeats-passed-for-no-majority.md) should pass the old story too. It has since been put back, and passes. The starved audit was not run again.
 - **`id_expired` in all of a shard** (`crates/sim/src/demands/losses.rs`, `may_be_given_up`). Any id from before `accept-loss` that has no stored outcome may get it, if the shard had lost an object, or one node that took the word said that it did not order there. It could hide needless expiry in a sound shard that was only cut off at that node, or beside one lost list. **Justified in part:** such an id must not run again, and may never get an outcome. But `docs/recovery.md` allows it only where disks, log entries or names were given up, and the simulator took the node's own account. **Taken back:** the world must also have harmed most of that shard's seats, lost an entry, or harmed a disk in an outage. A new tenant beside a harmed disk counts as harmed.
 - **`invalid` for an id of a lost turn** (`crates/sim/src/clients/mod.rs`, `demands.rs`). `IdAhead` passes for `overloaded`, and counts as a healed cluster's last word. Nothing checks that the id is ahead, so it could hide `invalid` for a right one. Unlike an expired id, it may be decided later. The fast device's story in `logged_turns.rs` now expects it too. **Justified in part:** expiring such ids shut out right ones. But a refused repeat of a lost claim no longer bars the next one, which may run when its time comes. That is a known issue. **Taken back:** the id must have been over 9 s ahead when it was sent, by the slowest clock so far.
-- **The simulator's operator asks the product who takes a word** (`crates/sim/src/demands/restarts.rs`, `ShardStatus::take_a_word`). It had its own copy of the rule. A needless refusal now also excuses the wait, or an accepted loss. **Justified in part:** the rule refuses less than before, and the world must still have harmed a majority. But no seed could catch a mistake in it there. **Taken back:** `demand_that_words_are_taken` judges each refusal by what the world has done to the disk, and at once [found a bug](bug-sound-disks-passed-for-old.md).
+- **The simulator's operator asks the product who takes a word** (`crates/sim/src/demands/restarts.rs`, `ShardStatus::take_a_word`). It had its own copy of the rule. A needless refusal now also excuses the wait, or an accepted loss. **Justified in part:** the rule refuses less than before, and the world must still have harmed a majority. But no seed could catch a mistake in it there. **Taken back:** `demand_that_words_are_taken` judges each refusal by what the world has done to the disk, and at once [found a bug](bug-answer-was-outrun-by-its-own-life.md).
 - **`members-08` takes a new id after every `id_expired`** (`tests/cases`). It could hide the expiry of ids from after the word, for up to 15 s, also in shards that lost nothing. **Justified in part:** ids from before the loss must now expire, but one new id for each word would do. **Taken back:** it now takes just that one.
 - **`libraries-31`** (`tests/cases`, `shoppers.py`, `ledger.py`) checks many more kinds of call, and the view under a queued removal. Three things are looser.
   - Its histories have 100 steps where they had 120, and a quarter of them queue an edit, where 30% did. No reason is given.
