@@ -5,7 +5,7 @@
 //! is cut to what the link has been delivering, and what the delay does then tells its cause:
 //!
 //! - It goes: the queue was this connection's own. The window grows again, gently at first.
-//! - It came in one step, and stays just as it is: the route is longer. That is the new base, and the cut is undone.
+//! - It came in one step or is long, and stays just as it is: the route is longer. That is the new base, and the cut is undone.
 //! - It stays otherwise: the queue is another flow's, which would take all that is yielded. While that lasts, the
 //!   window goes by loss, as TCP's does.
 //!
@@ -99,11 +99,25 @@ struct Episode {
     in_flight_before: f64,
     quiet_rounds_before: u32,
     cuts: u32,
+    /// A long delay that its latest rounds have all kept, and the most that was in flight in the first of them.
+    plateau: Option<(f64, f64)>,
+}
+
+impl Episode {
+    /// Whether a long delay has stayed as it was while much less came to be in flight. A queue of its own would have shrunk.
+    fn has_outlasted_cuts(&mut self, round: &Round, queue: f64) -> bool {
+        let within = (queue / 10.).min(LEVEL_WITHIN);
+        let is_even = queue > MAX_QUEUE / 2. && round.delays / round.acked < round.min_delay + 2. * within;
+        let kept = self.plateau.filter(|(delay, _)| (round.min_delay - delay).abs() < within);
+        self.plateau = is_even.then(|| kept.unwrap_or((round.min_delay, round.max_in_flight)));
+        self.plateau.is_some_and(|(_, in_flight)| round.max_in_flight < 0.7 * in_flight)
+    }
 }
 
 /// The window is cut only once the packets from before it `began` are acknowledged. If those all took alike, the route is longer.
 struct Swamp {
     began: Instant,
+    in_flight: f64,
     cut_to: Option<f64>,
 }
 
@@ -256,7 +270,9 @@ impl Congestion {
         let (level_from, level_delay) = self.level;
         let is_level =
             self.newest_acked >= level_from + LEVEL_FOR && level_delay > self.base() + MAX_QUEUE / 2.;
-        if self.swamp.take_if(|swamp| is_level && level_from < swamp.began).is_some() {
+        if let Some(swamp) = self.swamp.take_if(|swamp| is_level && level_from < swamp.began) {
+            // A sender that stalled behind a cap sees the same, and an unused window would let all that has waited leave at once.
+            self.window = self.window.min(swamp.in_flight.max(MIN_WINDOW));
             self.longer_route = Some((level_delay, now + 3 * BASE_KEPT_FOR));
         }
         self.longer_route.take_if(|(delay, until)| now > *until || level_delay < *delay - MAX_QUEUE);
@@ -264,12 +280,15 @@ impl Congestion {
         self.overdue = if self.in_flight < MIN_WINDOW / 2. { 0. } else { awaited - usual };
         let (is_swamped, limit) = (self.is_swamped(), self.limit());
         if is_swamped {
-            let swamp = self.swamp.get_or_insert(Swamp { began: now, cut_to: None });
+            let swamp =
+                self.swamp.get_or_insert(Swamp { began: now, in_flight: self.in_flight, cut_to: None });
             swamp.cut_to = (self.overdue > 2. * MAX_QUEUE).then_some(limit).or(swamp.cut_to);
         }
         let ended = self.swamp.take_if(|swamp| !is_swamped || self.newest_acked > swamp.began);
         if let Some(window) = ended.and_then(|swamp| swamp.cut_to) {
             (self.window, self.quiet_rounds, self.was_cut_for_queue) = (self.window.min(window), 0, true);
+            // No round may have seen how far the delay rose beyond its first step.
+            self.episode.iter_mut().for_each(|episode| episode.step = None);
         }
     }
 
@@ -430,6 +449,7 @@ impl Congestion {
                 in_flight_before: round.max_in_flight,
                 quiet_rounds_before: self.quiet_rounds,
                 cuts: 0,
+                plateau: None,
             });
             // If the window is far from used up, one slow round is likelier a busy machine than a full link.
             if round.max_in_flight > 0.75 * self.window {
@@ -442,7 +462,7 @@ impl Congestion {
         episode.step.take_if(|step| round.min_delay > *step + queue / 2.);
         let is_level =
             episode.step.is_some_and(|step| (round.min_delay - step).abs() < (queue / 10.).min(0.004));
-        if has_cut && is_level {
+        if episode.has_outlasted_cuts(round, queue) || has_cut && is_level {
             (self.window, self.quiet_rounds) = (episode.window_before, episode.quiet_rounds_before);
             (self.bases, self.episode) = ([round.min_delay; 2], None);
             self.bases_back = [round.min_way_back.unwrap_or(f64::MAX); 2];

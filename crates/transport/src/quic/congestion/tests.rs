@@ -262,3 +262,50 @@ fn a_much_longer_route_does_not_pass_for_a_deep_queue() {
         }
     }
 }
+
+#[test]
+fn a_much_longer_route_holds_edits_back_for_a_few_round_trips_at_most() {
+    let mut late = Vec::new();
+    for (demand, before, stall) in
+        [(0.03, 20., 0), (0.1, 20., 0), (0.1, 20., 5), (0.1, 150., 20), (2., 60., 5)]
+    {
+        for added in [300., 500., 800.] {
+            let short = Link { demand, round_trip: before, stall, ..WIDE };
+            let (mut model, longer) = (Model::on(short), Link { round_trip: before + added, ..short });
+            let (at_first, later) = (model.run(longer, 12), model.run(longer, 40));
+            if at_first.max_wait > 8. * longer.round_trip || later.max_wait > longer.round_trip {
+                late.push((demand, before, stall, added, at_first.max_wait, later.max_wait));
+            }
+        }
+    }
+    assert!(late.is_empty(), "{late:?}");
+}
+
+#[test]
+fn a_sudden_cap_between_busy_machines_never_passes_for_a_route_that_takes_all_that_waits() {
+    let mut deep = Vec::new();
+    for (round_trip, stall) in [(60., 20), (60., 60), (80., 100), (150., 40), (150., 150)] {
+        let wide = Link { demand: 0.16, round_trip, max_queue: 60_000., ..WIDE };
+        for calm_seconds in 3..40 {
+            let mut model = Model::on(Link { demand: 10., ..wide });
+            model.run(wide, calm_seconds);
+            let seen = model.run(Link { capacity: 0.04, stall, ..wide }, 15);
+            deep.extend((seen.max_queue > 2500.).then_some((
+                round_trip,
+                stall,
+                calm_seconds,
+                seen.max_queue,
+            )));
+        }
+    }
+    assert!(deep.is_empty(), "{deep:?}");
+}
+
+/// Only a cut of the window tells it from a queue. See journal/bug-longer-route-closed-the-window.md.
+#[test]
+#[should_panic(expected = "edits are held back")]
+fn known_issue_a_much_longer_route_holds_no_edit_back() {
+    let short = Link { demand: 0.1, stall: 20, ..WIDE };
+    let (mut model, longer) = (Model::on(short), Link { round_trip: 950., ..short });
+    assert!(model.run(longer, 12).max_wait < longer.round_trip, "edits are held back");
+}
