@@ -29,3 +29,12 @@ With the fix, at scale 0.04 and after a cut of 40 s, 2,541 reads and edits were 
 ## Cost
 
 A merge is slower at an overloaded node, and so is all else in its bulk lane, such as repairs and the pages of long messages. Reads and edits can still be shed.
+
+## Two promises
+
+A review held this against the guarantee that requests which wait for other regions never crowd out edits. That is about the places and the memory that they hold while they wait, and it is kept
+in a merge too (`claims_that_never_end_leave_edits_their_places_even_on_the_same_list`). The favour is about CPU, and begins only when a worker's queue has been late for 0.6 s.
+
+A worker that is asked for more than it can do must refuse something. Without the favour it sheds edits all the same, and claims with them, as in the first row above. To shed no edit it would have to
+shed all claims first, which is the starving that the brief forbids, and that would still fail once edits and reads alone are too many. So no order keeps both, and the guarantees now say which it is.
+Shedding reads before edits is possible, and was not tried. `known_issue_a_busy_worker_sheds_no_edit_for_a_merge` shows what is left.

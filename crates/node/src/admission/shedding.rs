@@ -298,6 +298,18 @@ mod tests {
         assert!(matches!(shed_claims_and_served_others(2), (1.., 10_000..)));
     }
 
+    /// Its clients alone take all of the worker's time, and a catch-up adds a 24th. See journal/bug-merge-got-claims-shed.md.
+    #[test]
+    #[should_panic(expected = "an edit is shed")]
+    fn known_issue_a_busy_worker_sheds_no_edit_for_a_merge() {
+        let (mut shedding, mut now) = (Shedding::new(Overload::ListShare, 2048), Duration::ZERO);
+        for number in 0..400_000 {
+            let waited = now - Duration::from_micros(24 * number);
+            assert!(shedding.judge_wait(number, number % 16 == 0, waited, now).is_ok(), "an edit is shed");
+            now += Duration::from_micros(25);
+        }
+    }
+
     #[test]
     fn a_lone_client_that_waits_for_each_long_batch_is_never_shed() {
         let (mut shedding, mut now) =
