@@ -27,8 +27,7 @@ Found by the benchmark. `stress-05` caps all links at about a quarter of their t
 
 `stress-05`, `a_sudden_cap_at_a_quarter_is_known_within_a_second_and_builds_no_queue_of_several` and `a_link_stays_up_for_a_while_if_frames_come_ahead_of_its_heartbeats`.
 
-**`stress-05` is looser than it was as an expected failure.** It demanded no `unknown`, and three runs of nine had one. It now allows 20.
-An offer that has left cannot be refused, and whether it arrives in time depends on a cap that comes after it.
+Three runs of nine still had a call in doubt, and for a while `stress-05` allowed 20. Those had [other causes](bug-full-links-left-claims-in-doubt.md), and it allows none again.
 
 ## Cost
 
@@ -42,6 +41,8 @@ Now the cut waits until the packets from before the bound are acknowledged. If t
 
 In four runs after that no claim was refused, but **in three, edits were still 12 to over 20 s late**. Before the bound they were 0.5 s late. By reading, the bound leaves a gap in the flight,
 after which the rounds do not find the step and cut the window. Making the level delay the base at once left two runs of three as late, and was dropped.
+
+That is [fixed in part](bug-longer-route-closed-the-window.md).
 
 `stress-05` then had 0, 1 and 10 calls in doubt. A fourth run had 237, while seven clusters shared six cores and edits were shed.
 

@@ -86,9 +86,30 @@ pub(crate) fn commit_millis(leader: usize, rows: &[Option<&RoundTrips>]) -> Opti
 
 /// One narrow link is no reason to lead elsewhere, since it would be as narrow from there. Nor is a shorter wait at links that
 /// are full too: it would grow there, and shards would be handed round for as long as the links stayed full.
-pub(crate) fn full_links_millis(are_full: impl Iterator<Item = bool>) -> u16 {
-    let excess: i32 = are_full.map(|is_full| if is_full { 1 } else { -1 }).sum();
-    if excess > 0 { FULL_LINKS_PENALTY_MILLIS } else { 0 }
+#[derive(Debug, Default)]
+pub(crate) struct FullLinks {
+    is_penalised: bool,
+}
+
+impl FullLinks {
+    /// The links between nodes that lead nothing clear first, and would fill again. So a penalty lasts until most are clear.
+    pub fn penalty_millis(&mut self, are_full: impl Iterator<Item = bool>) -> u16 {
+        let (full, all) = are_full.fold((0, 0), |(full, all), is_full| (full + u32::from(is_full), all + 1));
+        self.is_penalised = 2 * full > all || self.is_penalised && full > 0 && 2 * full == all;
+        if self.is_penalised { FULL_LINKS_PENALTY_MILLIS } else { 0 }
+    }
+}
+
+/// Whether a cost of leading is so high that it is a penalty's, and no mere distance.
+pub fn is_shunned(cost: Duration) -> bool {
+    cost >= Duration::from_millis(FULL_LINKS_PENALTY_MILLIS.into())
+}
+
+#[test]
+fn a_node_whose_links_were_full_stays_penalised_until_most_are_clear() {
+    let mut links = FullLinks::default();
+    let penalised = [4, 2, 1, 2].map(|full| links.penalty_millis((0..4).map(|link| link < full)) > 0);
+    assert_eq!(penalised, [true, true, false, false]);
 }
 
 #[test]
@@ -102,7 +123,7 @@ fn overloaded_nodes_leave_no_one_node_all_the_shards() {
 
 #[test]
 fn full_links_cost_a_leader_something_only_if_its_majority_needs_one() {
-    let cost = |full| full_links_millis((0..4).map(|link| link < full));
+    let cost = |full| FullLinks::default().penalty_millis((0..4).map(|link| link < full));
     assert_eq!([2, 3, 4].map(cost), [0, FULL_LINKS_PENALTY_MILLIS, FULL_LINKS_PENALTY_MILLIS]);
 }
 

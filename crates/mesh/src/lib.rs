@@ -29,7 +29,7 @@ mod stumbles;
 pub use clocks::{ClockRule, Now, Region};
 pub use condition::Condition;
 pub use heartbeat::{LONGEST_HEARTBEAT, Malformed};
-pub use leading::cost_to_match;
+pub use leading::{cost_to_match, is_shunned};
 pub use mesh::{Mesh, Settings};
 pub use peers::{Clock, Health, Lane, Link, NodeId, Peers};
 pub use quality::{Quality, Waits};

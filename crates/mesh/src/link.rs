@@ -212,6 +212,11 @@ impl DirectLink {
         })
     }
 
+    /// It is down, though each end hears the other.
+    pub fn is_surely_late(&self, now: Duration) -> bool {
+        self.lost_at.is_some() && self.is_hearing(now) && self.peer_hears
+    }
+
     /// Up, has not been coming and going, and is quick enough for a claim. A full one will be, once claims are refused.
     pub fn is_steady(&self, now: Duration) -> bool {
         self.up

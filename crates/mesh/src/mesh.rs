@@ -7,7 +7,7 @@ use crate::blockages::{Blockage, Way};
 use crate::clocks::{Clocks, Offset};
 use crate::condition::Fitness;
 use crate::heartbeat::{Heartbeat, LONGEST_INTERVAL, MAX_BLOCKAGES, MOST_WANTED, Pulse, micros};
-use crate::leading::{RoundTrips, are_round_trips_due, commit_millis, full_links_millis};
+use crate::leading::{FullLinks, RoundTrips, are_round_trips_due, commit_millis};
 use crate::neighbour::Neighbour;
 use crate::{
     Clock, ClockRule, Condition, Health, Link, Malformed, NodeId, Now, Peers, Quality, Region, Waits, route,
@@ -49,6 +49,7 @@ pub struct Mesh {
     /// When every node that shares shards with this one last had a route.
     all_reached_at: Duration,
     fitness: Fitness,
+    full_links: FullLinks,
     round_trips: RoundTrips,
     /// The beat at which those last changed.
     round_trips_since: u64,
@@ -71,6 +72,7 @@ impl Mesh {
             spare_relays: Vec::new(),
             all_reached_at: now.uptime,
             fitness: Fitness::default(),
+            full_links: FullLinks::default(),
             round_trips: Vec::new(),
             round_trips_since: 0,
             clocks: Clocks::new(settings.regions),
@@ -149,7 +151,7 @@ impl Mesh {
         }
     }
 
-    /// Of this node's frames for the direct link to `node`.
+    /// Of this node's frames for the direct link to `node`. Call it about every 100 ms.
     pub fn note_waits(&mut self, node: NodeId, waits: Waits) {
         if let Some(neighbour) = self.neighbours.get_mut(&node) {
             neighbour.link.meter.note_waits(waits);
@@ -374,6 +376,7 @@ impl Mesh {
             neighbour.measure(now);
             self.changed |= self.peers.set_silent(*id, neighbour.is_silent(now));
             self.changed |= self.peers.set_may_be_late(*id, neighbour.link.may_be_late(now));
+            self.changed |= self.peers.set_surely_late(*id, neighbour.link.is_surely_late(now));
             if !neighbour.is_clear(now) || neighbour.link.is_doubted(now) {
                 news |= now >= neighbour.wanted_until;
                 neighbour.wanted_until = now + WANTED_FOR;
@@ -469,7 +472,8 @@ impl Mesh {
             commit_millis(own, &rows).unwrap_or(0).saturating_add(self.fitness.stalls.penalty_millis(now));
         let linked =
             self.neighbours.values().filter(|it| it.link.is_up() && it.region != Some(self.settings.region));
-        let millis = millis.saturating_add(full_links_millis(linked.map(|it| it.link.quality().is_full())));
+        let millis = millis
+            .saturating_add(self.full_links.penalty_millis(linked.map(|it| it.link.quality().is_full())));
         if self.peers.cost_of_leading(self.settings.node).as_millis().abs_diff(millis.into()) > WOBBLE_MILLIS
         {
             self.changed |= self.peers.set_cost_of_leading(self.settings.node, millis);

@@ -55,6 +55,7 @@ struct Peer {
     cost_of_leading: Duration,
     is_silent: bool,
     may_be_late: bool,
+    is_surely_late: bool,
     /// Which process was at the other end of the latest connection.
     process: u64,
     /// A host may look so seldom that it finds the same process as last time.
@@ -81,6 +82,11 @@ impl Peers {
     /// Its direct link is down, but only just, or with heartbeats that still pass.
     pub fn may_be_late(&self, node: NodeId) -> bool {
         self.0.get(usize::from(node.0)).is_some_and(|it| it.may_be_late)
+    }
+
+    /// Its direct link is down, but heartbeats pass both ways, so that is no cut.
+    pub fn is_surely_late(&self, node: NodeId) -> bool {
+        self.0.get(usize::from(node.0)).is_some_and(|it| it.is_surely_late)
     }
 
     /// For how long the order lane's frames to or from it are waiting because the first link on the way is full.
@@ -127,6 +133,11 @@ impl Peers {
     /// Says whether that is a change.
     pub(crate) fn set_may_be_late(&mut self, node: NodeId, may_be_late: bool) -> bool {
         std::mem::replace(&mut self.entry(node).may_be_late, may_be_late) != may_be_late
+    }
+
+    /// Says whether that is a change.
+    pub(crate) fn set_surely_late(&mut self, node: NodeId, is_late: bool) -> bool {
+        std::mem::replace(&mut self.entry(node).is_surely_late, is_late) != is_late
     }
 
     /// Says whether that is a change.

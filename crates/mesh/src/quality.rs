@@ -10,6 +10,9 @@ const BAD_DELAY: Duration = Duration::from_millis(30);
 const BAD_WAITS: Waits = Waits { claims: Duration::from_millis(600), edits: Duration::from_millis(500) };
 /// Every change of a wait wakes every host, so it is told in such steps.
 const WAIT_STEP_MILLIS: u128 = 25;
+/// With each reading, while the link stays full. Its queue of claims empties because they are being held back, and if that
+/// were told at once, all of them would be offered together.
+const WAIT_FALLS_BY_ONE_IN: u32 = 16;
 /// Sending urgent messages twice hides this much loss. Each percent beyond it is worth a detour of `COST_PER_PERCENT`.
 const HIDDEN_LOSS: f64 = 0.01;
 const COST_PER_PERCENT: Duration = Duration::from_millis(40);
@@ -132,6 +135,7 @@ pub(crate) struct Meter {
     periods: [Packets; PERIODS_KEPT],
     period_ends: Duration,
     usual_round_trip: Option<Duration>,
+    claims_wait: Duration,
     quality: Quality,
 }
 
@@ -143,8 +147,11 @@ impl Meter {
 
     pub fn note_waits(&mut self, waits: Waits) {
         let steps = |wait: Duration| u16::try_from(wait.as_millis() / WAIT_STEP_MILLIS).unwrap_or(u16::MAX);
+        let is_crowded = waits.edits >= BAD_WAITS.edits;
+        let lingering = self.claims_wait - self.claims_wait / WAIT_FALLS_BY_ONE_IN;
+        self.claims_wait = if is_crowded { waits.claims.max(lingering) } else { waits.claims };
         (self.quality.claims_wait_steps, self.quality.edits_wait_steps) =
-            (steps(waits.claims), steps(waits.edits));
+            (steps(self.claims_wait), steps(waits.edits));
     }
 
     pub fn note_round_trip(&mut self, round_trip: Duration) {
@@ -192,4 +199,17 @@ impl Meter {
             counted
         }
     }
+}
+
+#[test]
+fn the_wait_of_claims_falls_slowly_while_the_link_stays_full() {
+    let mut meter = Meter::default();
+    let mut backlog_after = |claims, edits| {
+        meter
+            .note_waits(Waits { claims: Duration::from_millis(claims), edits: Duration::from_millis(edits) });
+        meter.quality().backlog().as_millis()
+    };
+    assert_eq!([backlog_after(800, 2000), backlog_after(0, 2000), backlog_after(900, 2000)], [800, 750, 900]);
+    assert!((0..60).any(|_| backlog_after(0, 2000) == 0));
+    assert_eq!([backlog_after(800, 2000), backlog_after(0, 0)], [800, 0]);
 }

@@ -16,7 +16,7 @@ use crate::object::task::{Parked, Task};
 use crate::object::visit::Visit;
 use crate::replica::{Replica, node_of};
 use crate::spread::stream::Change;
-use crate::{Action, BatchId, Refusal, Request, Seats, ShardId, ShardStatus};
+use crate::{Action, BatchId, Refusal, Request, Seat, Seats, ShardId, ShardStatus};
 
 /// How often a shard with nothing waiting looks after its peers, its log and its checkpoint.
 const CHORES_EVERY: Duration = Duration::from_millis(100);
@@ -55,8 +55,8 @@ pub struct Shard<O> {
     pub cache: Cache<O>,
     last_input: Duration,
     pub replica: Replica,
-    /// When to look again at what waits on its objects, unless this term ends first.
-    next_look: (Duration, u64),
+    /// When to look again at what waits on its objects, unless this term or its leader changes first.
+    next_look: (Duration, (u64, Option<Seat>)),
     last_look: Duration,
     awaits_leader: bool,
     /// Since when it has had a seat and been unable to order.
@@ -77,7 +77,7 @@ impl<O: Object> Shard<O> {
             stirred: Stirred::No,
             last_input: cx.now(),
             next_chores: Duration::ZERO,
-            next_look: (Duration::MAX, 0),
+            next_look: (Duration::MAX, (0, None)),
             last_look: Duration::ZERO,
             awaits_leader: false,
             unable_since: Some(cx.now()),
@@ -321,8 +321,9 @@ impl<O: Object> Shard<O> {
                 visit.finish(&mut self.cache.lists);
             }
         }
-        if self.next_look.1 != self.replica.group.term() {
-            self.next_look = (Duration::ZERO, self.replica.group.term());
+        let leadership = (self.replica.group.term(), self.replica.group.leader());
+        if self.next_look.1 != leadership {
+            self.next_look = (Duration::ZERO, leadership);
         }
         self.awaits_leader |= self.replica.tenancy.seat.is_some() && self.replica.group.leader().is_none();
     }

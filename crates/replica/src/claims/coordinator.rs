@@ -104,8 +104,15 @@ impl Ask {
         offers.find(|it| Some(it.offer.operation.attempt) == attempt)
     }
 
-    pub fn next_look(&self, term: u64) -> Duration {
-        let underway = self.offered.as_ref().filter(|offered| offered.offer.term == term);
+    /// The last offer, unless it went to an earlier term, or to a candidate that has lost this one.
+    fn live_offer(&self, term: u64, leader: Option<Seat>) -> Option<&Offered> {
+        self.offered
+            .as_deref()
+            .filter(|it| it.offer.term == term && leader.is_none_or(|seat| seat == it.leader))
+    }
+
+    pub fn next_look(&self, term: u64, leader: Option<Seat>) -> Duration {
+        let underway = self.live_offer(term, leader);
         underway.map_or(Duration::ZERO, |offered| self.caller.deadline().min(offered.at + OFFER_AGAIN))
     }
 }
@@ -167,7 +174,7 @@ impl<O: Object> Visit<'_, O> {
         }
         asks.retain_mut(|ask| {
             let underway =
-                ask.offered.as_ref().is_some_and(|it| it.offer.term == term && now < it.at + timeout);
+                ask.live_offer(term, self.replica.group.leader()).is_some_and(|it| now < it.at + timeout);
             let next = self.obstacle(ask, underway).unwrap_or_else(|| {
                 self.offer(ask, is_contended);
                 Next::Wait
@@ -230,7 +237,10 @@ impl<O: Object> Visit<'_, O> {
         let if_gathering = |seats| if gathers { seats } else { Seats::NONE };
         let witnesses = if_gathering(speakers.without(me).without(leader));
         // A replica whose log lags would not see its tentative entry in time.
-        let leader_gathers = !witnesses.is_empty() && (is_contended || !self.replica.keeps_up_with_log());
+        // Behind a full link the edits lag, so many entries would be withdrawn, and cross its queue again.
+        let is_link_full = !self.replica.backlog_of_offers(self.cx).is_zero();
+        let leader_gathers =
+            !witnesses.is_empty() && (is_contended || is_link_full || !self.replica.keeps_up_with_log());
         // The leader then waits for edits that have further to come than these. Each offer would repeat hundreds of them.
         let leaves_edits_out = leader == me || leader_gathers && is_contended;
         let (unheard, harmed) = self.unheard_and_harmed(speakers);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use trellis_lattice::Object;
-use trellis_mesh::Health;
+use trellis_mesh::{Health, NodeId, Peers};
 
 use super::coordinator::{Ask, Next, TokenCheck};
 use crate::object::fingerprint::Fingerprint;
@@ -95,9 +95,11 @@ impl<O: Object> Visit<'_, O> {
             let reached = self.replica.seats_at_least(self.cx, Health::Ailing).len();
             let (in_reach, can_rejoin) =
                 (reached >= self.replica.majority(), reached > self.replica.majority());
-            if !in_reach && self.is_majority_only_late() {
+            if !in_reach && self.has_majority_with(Peers::may_be_late) {
                 let timeout = if ask.offers > 0 { ELECTION_TIMEOUT } else { REJOIN_TIMEOUT };
-                return if waited < timeout { Some(Next::Wait) } else { refuse(Refusal::TimedOut) };
+                // A minority must not be told to try here again. The mesh soon knows which it is.
+                let is_slow = waited >= timeout && self.has_majority_with(Peers::is_surely_late);
+                return if is_slow { refuse(Refusal::TimedOut) } else { Some(Next::Wait) };
             }
             return wait_until(match () {
                 _ if self.cx.is_greeting() && can_rejoin || ask.offers > 0 && in_reach => ELECTION_TIMEOUT,
@@ -116,6 +118,9 @@ impl<O: Object> Visit<'_, O> {
             return if waited < ROOM_TIMEOUT { Some(Next::Wait) } else { refuse(Refusal::LinkFull) };
         }
         ask.has_room = true;
+        if ask.offers == 0 && self.replica.would_end_in_doubt(self.cx, waited) {
+            return refuse(Refusal::LinkFull);
+        }
         if ask.barrier.is_none() && !self.covers_session(&ask.caller.token.frontier) {
             let Some(refusal) = self.seek_session(&ask.caller, Refusal::SessionUnreachable) else {
                 return Some(Next::Wait);
@@ -163,18 +168,15 @@ impl<O: Object> Visit<'_, O> {
         let leader = self.replica.group.likely_leader().map(|seat| self.replica.tenancy.node(seat));
         // A candidate keeps offers, so an id that cannot be judged before the election ends must not go to one.
         match leader.filter(|node| self.cx.reaches(*node) && !self.has_unstored_lineage() && !is_ahead) {
-            Some(_) if ask.offers == 0 && self.replica.would_end_in_doubt(self.cx, waited) => {
-                refuse(Refusal::TimedOut)
-            }
             Some(_) => None,
             None => wait_until(ELECTION_TIMEOUT),
         }
     }
 
-    /// Whether it is too soon to say that this replica is cut off from a majority.
-    fn is_majority_only_late(&self) -> bool {
+    /// Whether those in reach would be a majority with the ones that are only late.
+    fn has_majority_with(&self, is_late: fn(&Peers, NodeId) -> bool) -> bool {
         let nodes = self.replica.tenancy.seats().iter().map(|seat| self.replica.tenancy.node(seat));
-        nodes.filter(|node| self.cx.reaches(*node) || self.cx.peers.may_be_late(*node)).count()
+        nodes.filter(|node| self.cx.reaches(*node) || is_late(&self.cx.peers, *node)).count()
             >= self.replica.majority()
     }
 
@@ -234,7 +236,7 @@ fn a_list_that_is_full_of_claims_refuses_a_new_one_and_no_other_step() {
     assert!(!refuses(&mut rig, CLAIMS + 1), "a minority cannot tell");
     rig.slot.busy().asks.clear();
     (rig.replica().standing.rejoined, rig.replica().standing.disk.filled) = (crate::Seats::first(5), true);
-    (1..5).for_each(|node| rig.hear(trellis_mesh::NodeId(node), |_| ()));
+    (1..5).for_each(|node| rig.hear(NodeId(node), |_| ()));
     assert!(!refuses(&mut rig, 0));
     assert!(refuses(&mut rig, CLAIMS));
 }
@@ -267,7 +269,7 @@ fn lagging_for_a_claim(seen: trellis_lattice::Seen) -> crate::rig::Rig {
 
 #[test]
 fn a_session_whose_edits_are_all_here_is_not_called_unreachable_when_its_barrier_times_out() {
-    let elsewhere = crate::rig::edits(trellis_mesh::NodeId(1), 1);
+    let elsewhere = crate::rig::edits(NodeId(1), 1);
     for (seen, refusal) in [(elsewhere, Refusal::SessionUnreachable), (Default::default(), Refusal::TimedOut)]
     {
         let mut rig = lagging_for_a_claim(seen);

@@ -142,7 +142,8 @@ impl<O: Object> Visit<'_, O> {
         if !only_orders {
             return Duration::ZERO;
         }
-        let asks = busy.asks.iter().map(|ask| ask.next_look(self.replica.group.term()));
+        let asks =
+            busy.asks.iter().map(|ask| ask.next_look(self.replica.group.term(), self.replica.group.leader()));
         asks.chain(busy.leader.as_ref().map(|it| it.next_look())).min().unwrap_or(Duration::MAX)
     }
 

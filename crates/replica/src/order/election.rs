@@ -11,7 +11,7 @@ use raft::StateRole;
 use raft::eraftpb::MessageType;
 use rand::Rng;
 use smallvec::SmallVec;
-use trellis_mesh::{Health, cost_to_match};
+use trellis_mesh::{Health, cost_to_match, is_shunned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::group::raft_id;
@@ -503,6 +503,11 @@ impl Replica {
                 _ => MOVE_WITHIN,
             };
             if self.is_fit(cx, me) && now < idle_at.min(steady_at + within.mul_f32(lot)) {
+                return;
+            }
+            // Over a full link a handover takes seconds and often fails, while the claims that it holds up end in doubt.
+            let is_worth_it = is_shunned(cost(me)) && !is_shunned(cost(best));
+            if self.is_fit(cx, me) && !is_worth_it && !cx.peers.backlog(self.tenancy.node(best)).is_zero() {
                 return;
             }
             // The next leader confirms what is tentative, and names in `unheard` whoever has since reported an edit.

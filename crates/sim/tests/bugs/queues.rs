@@ -139,6 +139,22 @@ fn a_starved_node_does_not_deny_its_majority() {
     }
 }
 
+/// West hears the same as in a cut. See journal/bug-late-heartbeats-passed-for-no-majority.md.
+#[test]
+#[should_panic(expected = "no_majority")]
+fn known_issue_starved_peers_do_not_pass_for_a_lost_majority() {
+    tell(
+        "
+        pause central north south
+        wait 2000
+        ann@west claim milk session
+        wait 100
+        mend central north south
+        ann -> absent | overloaded
+    ",
+    );
+}
+
 #[test]
 fn a_claim_outlasts_a_moment_without_heartbeats() {
     tell(
@@ -151,6 +167,21 @@ fn a_claim_outlasts_a_moment_without_heartbeats() {
         ann -> absent
     ",
     );
+}
+
+#[test]
+fn a_minority_says_no_majority_however_young_its_cut_is() {
+    for fault in ["cut", "mute"] {
+        for millis in (600..=2400).step_by(300) {
+            tell(&format!(
+                "
+                {fault} east
+                wait {millis}
+                ann@east claim milk  -> no_majority
+            "
+            ));
+        }
+    }
 }
 
 #[test]
