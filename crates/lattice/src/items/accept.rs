@@ -10,6 +10,7 @@ use super::count::Fate;
 use super::delta::{put_part, read_change};
 use super::erased::Masks;
 use super::forgotten::Memory;
+use super::import::misses_a_stand_in;
 use super::pile::Pile;
 use super::row::{Age, Kind, Row};
 use super::work::{NAME_FOLLOWED, NAME_TAKEN};
@@ -293,7 +294,7 @@ impl Items {
         }
     }
 
-    /// See [`sealed::rebind`].
+    /// See [`sealed::rebind`]. An imported sum has no seal, and cannot be divided either.
     fn check_seals(
         &self,
         terms: &Terms,
@@ -301,6 +302,9 @@ impl Items {
         rows: &[Row],
     ) -> Result<Vec<Option<NewBinding>>, Rejected> {
         let refusal = if terms.must_be_fresh() { Rejected::StaleToken } else { Rejected::TokenTooOld };
+        if misses_a_stand_in(pile, rows) {
+            return Err(refusal);
+        }
         if self.settled().has_seal { sealed::rebind(pile, rows).map_err(|_| refusal) } else { Ok(Vec::new()) }
     }
 

@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use trellis_lattice::import::{Doubt, Kinship, Lacked, Remembered};
 use trellis_lattice::list::{Edit, Operation};
-use trellis_lattice::{Dot, EditRequest, Object, Origin, Point, Token, Writer, counter};
+use trellis_lattice::{Dot, EditRequest, Object, Origin, Point, Rejected, Token, Writer, counter};
 
 use crate::replica::{Entry, Replica, id, sealed};
 
@@ -271,4 +271,74 @@ fn an_add_that_an_erased_removal_saw_does_not_come_from_another_folder() {
     decide(&mut west, Operation::Erase);
     let doubts = [&west, &east].map(|folder| try_import(&mut live, folder, None).doubt);
     assert_eq!(doubts, [Some(Doubt::Carried), Some(Doubt::Earlier)]);
+}
+
+/// The cluster has 1,000 of milk, which the folder has summed with 160 more.
+fn a_restored_list_and_its_summed_folder() -> (Replica, Replica) {
+    let mut folder = Replica::list(1);
+    change(&mut folder, "milk", 1000);
+    let live = fork(&folder);
+    for _ in 0..8 {
+        (0..20).for_each(|_| change(&mut folder, "milk", 1));
+        folder.collect(16);
+    }
+    (live, folder)
+}
+
+#[test]
+fn an_edit_that_saw_only_what_an_imported_sum_has_replaced_is_refused() {
+    let item = "milk";
+    for (edit, left) in [
+        (Edit::Remove { item }, 0),
+        (Edit::Set { item, quantity: 3 }, 3),
+        (Edit::Change { item, by: -500 }, 660),
+    ] {
+        let (mut live, folder) = a_restored_list_and_its_summed_folder();
+        let token = live.read(Token::default()).unwrap();
+        import(&mut live, &folder);
+        let request = sealed(1, &[edit]);
+        assert!(matches!(live.submit(&request, &token), Err(Rejected::TokenTooOld)));
+        let token = live.read(token).unwrap();
+        live.submit(&request, &token).unwrap();
+        assert_eq!(live.shown().quantity(item), left);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the removal has taken nothing")]
+fn known_issue_a_removal_that_crosses_an_imported_sum_takes_what_it_saw() {
+    let (mut west, folder) = a_restored_list_and_its_summed_folder();
+    let mut east = Replica { origin: Origin(2000), ..west.clone() };
+    import(&mut west, &folder);
+    east.plain(Edit::Remove { item: "milk" });
+    west.merge(&east);
+    assert_eq!(west.shown().quantity("milk"), 160, "the removal has taken nothing");
+}
+
+#[test]
+fn a_removed_edit_does_not_return_from_a_second_folder_that_has_collected_its_repeat() {
+    let (edit, writer) = (Edit::Add { item: "milk", quantity: 1 }.encode(), Some(Writer(7)));
+    for (id, writer, number) in [(None, writer, 1), (Some(id(5, 5)), writer, 0), (Some(id(5, 5)), None, 0)] {
+        for (removers, left) in [([true, false], 0), ([false, true], 0), ([false, false], 1)] {
+            let request = EditRequest { edit: edit.clone(), id, writer, number, ..Default::default() };
+            let (mut live, mut doubt) = (Replica::list(1000), None);
+            for (history, removes) in [10, 20].into_iter().zip(removers) {
+                let mut folder = Replica::list(history);
+                folder.submit(&request, &Token::default()).unwrap();
+                if removes {
+                    folder.plain(Edit::Remove { item: "milk" });
+                }
+                restart(&mut folder);
+                let kinship = Kinship { history, may_bequeath: true, ..kinship(&live, &folder) };
+                let lacked = live.object.lacked_of(&folder.object, &kinship);
+                live.object.merge(&lacked.delta, &live.retired()).unwrap();
+                live.have.join(live.object.seen(Point::Merged));
+                doubt = doubt.or(lacked.doubt);
+            }
+            match doubt {
+                Some(doubt) => assert_eq!((doubt, writer, left), (Doubt::Repeat, None, 0)),
+                None => assert_eq!(live.shown().quantity("milk"), left, "{request:?} {removers:?}"),
+            }
+        }
+    }
 }

@@ -33,7 +33,9 @@ pub(super) use bequest::is_bequest;
 use draft::Draft;
 use marks::Marks;
 use repeats::Repeats;
-use side::{Had, Side};
+use side::{Had, LONG_AGO, Side};
+use stand_ins::is_of_an_import;
+pub(super) use stand_ins::misses_a_stand_in;
 
 use super::Items;
 use super::count::Fate;
@@ -206,11 +208,16 @@ impl<'a> Pair<'a> {
 
     fn check_repeat(&self, of: &Side, row: &Row) -> Result<(), Doubt> {
         let is_old = row.age == Age::Old && row.id > EditId::SUM;
-        self.doubt_repeat_if(of.may_have_dropped_id_of(row) || is_old && self.repeats().may_have(row))
+        let was_imported = row.age == LONG_AGO && row.id > EditId::SUM;
+        self.doubt_repeat_if(
+            of.may_have_dropped_id_of(row)
+                || is_old && self.repeats().may_have(row)
+                || was_imported && self.repeats().has_mark_of(row),
+        )
     }
 
     fn is_old_repeat(&self, row: &Row) -> bool {
-        row.age == Age::Old && self.repeats().has(row)
+        [Age::Old, LONG_AGO].contains(&row.age) && self.repeats().has(row)
     }
 
     /// For a live row of which the other copy has none: whether that has had its edit, under any dot.
@@ -228,10 +235,12 @@ impl<'a> Pair<'a> {
         if is_possible && !self.kinship.counts_possible_repeats { Err(Doubt::Repeat) } else { Ok(()) }
     }
 
-    /// There are none unless the live object has collected an edit of its own.
+    /// There are none unless the live object has collected an edit of its own, or has imported from a third history.
     fn repeats(&self) -> &Repeats {
+        let imports = || self.own.items.seen.merged.iter().filter(is_of_an_import).collect();
         self.repeats.get_or_init(|| match self.has_passed_only_theirs() {
-            true => Repeats::default(),
+            true if self.are_all_theirs(&imports()) => Repeats::default(),
+            true => Repeats::between(&self.own, &self.theirs).only_named(),
             false => Repeats::between(&self.own, &self.theirs),
         })
     }

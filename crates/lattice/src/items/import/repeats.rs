@@ -53,10 +53,15 @@ impl Repeats {
     }
 
     pub fn may_have(&self, row: &Row) -> bool {
-        self.is_open
-            || self.is_open_to_unlisted && !row.is_listed
-            || self.has(row)
-            || self.possible.contains(&Ids::mark_of(row.id))
+        self.is_open || self.is_open_to_unlisted && !row.is_listed || self.has_mark_of(row)
+    }
+
+    pub fn has_mark_of(&self, row: &Row) -> bool {
+        self.has(row) || self.possible.contains(&Ids::mark_of(row.id))
+    }
+
+    pub fn only_named(self) -> Self {
+        Self { is_open: false, is_open_to_unlisted: false, ..self }
     }
 
     /// A mask does not count, since it does not say of which item it is.

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::bequest::is_bequest;
 use super::migrated::portable;
 use super::side::Had;
-use super::stand_ins::is_stand_in;
+use super::stand_ins::{is_stand_in, is_taker};
 use super::takers::{Taker, takers};
 use super::{Draft, Pair, is_imported, is_of_sum};
 use crate::import::{Claimed, Doubt, Lacked};
@@ -445,10 +445,6 @@ impl<'a> Item<'a> {
 
 fn stands((row, fate): &(Row, Fate)) -> bool {
     *fate != Fate::Spent && row.kind != Kind::Seal
-}
-
-fn is_taker(row: &Row) -> bool {
-    matches!(row.kind, Kind::Set | Kind::Remove | Kind::Decrease)
 }
 
 fn place(row: &Row) -> Place {
