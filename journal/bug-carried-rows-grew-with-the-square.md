@@ -6,8 +6,8 @@ Status: fixed. No release had it. Found by a model testing the core.
 
 **Cause.** A carried decrease that others had displaced from the receipt got the names and spans of all those others.
 
-**Fix.** It gets those of the first 16, and of the ones that took its share.
+**Fix.** At first it got only those of the first 16, and of the ones that took its share. That [gave a wrong quantity](bug-displaced-decrease-took-nothing.md), so it now refers to the others by a number.
 
 **Test.** `tests/cases/replica-10`.
 
-**Cost.** Beyond 16, such a decrease stays idle if none of the adds that those had seen comes to stand, though another's does.
+**Cost.** None that is known.

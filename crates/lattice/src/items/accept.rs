@@ -184,7 +184,7 @@ impl Items {
         let has_all = terms.submission.ahead.is_empty();
         let is_from_after = token.is_from_after(terms.id, request.answered.as_deref());
         match named {
-            Some(named) if named != name => Err(Rejected::IdReused),
+            Some(named) if !named.may_be(name) => Err(Rejected::IdReused),
             // Its only copy may be on another disk, and an answer would say that it is on this one.
             Some(_) if judged == Err(Rejected::UnverifiedId) => Err(Rejected::UnverifiedId),
             Some(_) if judged.is_err() && has_all => Ok(Some(base)),

@@ -7,7 +7,7 @@ use crate::wire::{Origins, Put, Reader};
 use crate::{Dot, EditId, Malformed, Seen, Span};
 
 /// Sized parts, read only when they are needed: the dots that it saw, the ids that it names, the dots that it awaits,
-/// its [`Order`], and from format 5 on the spans that it saw, the edits that it could not name and its [`Notes`].
+/// its [`Order`], and from format 5 on the spans that it saw, the edits that it could not name, and its [`Notes`] with its loans.
 /// Empty parts at the end are left out.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Binding<'a> {
@@ -77,7 +77,15 @@ impl NewBinding {
         unnamed: &[u8],
     ) -> Self {
         let mut bytes = SmallVec::new();
-        write(&mut bytes, Origins::default(), (saw, spans), (names, unnamed), awaits, order, Notes::empty());
+        write(
+            &mut bytes,
+            Origins::default(),
+            (saw, spans),
+            (names, unnamed),
+            awaits,
+            order,
+            (Notes::empty(), &[]),
+        );
         Self(bytes)
     }
 
@@ -116,7 +124,22 @@ impl<'a> Binding<'a> {
         notes: Notes,
     ) -> NewBinding {
         let mut bytes = SmallVec::new();
-        write(&mut bytes, Origins::default(), seen, (names, self.unnamed()), awaits, order, notes);
+        write(
+            &mut bytes,
+            Origins::default(),
+            seen,
+            (names, self.unnamed()),
+            awaits,
+            order,
+            (notes, self.loans()),
+        );
+        NewBinding(bytes)
+    }
+
+    pub fn with_loans(&self, awaits: impl Iterator<Item = Dot>, loans: &[u8]) -> NewBinding {
+        let (mut bytes, seen, names) =
+            (SmallVec::new(), (self.saw(), self.spans()), (self.names(), self.unnamed()));
+        write(&mut bytes, Origins::default(), seen, names, awaits, self.order(), (self.notes(), loans));
         NewBinding(bytes)
     }
 
@@ -170,6 +193,11 @@ impl<'a> Binding<'a> {
         Notes::from_bits_retain(part.first().copied().unwrap_or(0))
     }
 
+    /// The bytes of a carried decrease's [loans](super::loans).
+    pub fn loans(&self) -> &'a [u8] {
+        self.part(6).get(1..).unwrap_or_default()
+    }
+
     /// The edits that it covers whatever dots their copies have.
     #[inline]
     pub fn names(&self) -> impl Iterator<Item = EditId> + use<'a> {
@@ -218,7 +246,7 @@ impl<'a> Binding<'a> {
                 (self.names(), self.unnamed()),
                 self.awaits(),
                 self.order(),
-                self.notes(),
+                (self.notes(), self.loans()),
             );
         }
     }
@@ -243,7 +271,7 @@ fn write(
     (names, unnamed): (impl Iterator<Item = EditId>, &[u8]),
     awaits: impl Iterator<Item = Dot>,
     Order { awaited, followed, held, clock }: Order,
-    notes: Notes,
+    (notes, loans): (Notes, &[u8]),
 ) {
     let (mut part, mut skipped) = (SmallVec::<[u8; 128]>::new(), 0);
     let mut end = |part: &mut SmallVec<[u8; 128]>| {
@@ -268,6 +296,7 @@ fn write(
     end(&mut part);
     part.put(unnamed);
     end(&mut part);
-    part.extend((!notes.is_empty()).then_some(notes.bits()));
+    part.extend((!notes.is_empty() || !loans.is_empty()).then_some(notes.bits()));
+    part.put(loans);
     end(&mut part);
 }

@@ -9,13 +9,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::binding::{Binding, NewBinding, Notes};
+use super::binding::{NewBinding, Notes};
 use super::count::{self, Effect, Fate};
+use super::loans::Loans;
 use super::pile::{Judged, Pile};
 use super::row::{Edit, Kind, Row, edit_of, unpack};
 use super::{Items, MAX_BATCH};
-use crate::spans::Spans;
-use crate::{EditId, Point, Seen};
+use crate::{Point, Seen};
 
 /// A carried row has its decrease's dot, and so a part that neither a batch nor a [sum](super::sum) has.
 const FIRST_PART: u8 = 150;
@@ -74,6 +74,13 @@ struct Remainder {
     is_displaced: bool,
 }
 
+impl Remainder {
+    /// Whether that decrease has taken from the receipt.
+    fn is_less_than(&self, decrease: &Row) -> bool {
+        self.amount < -decrease.amount
+    }
+}
+
 /// The others are served first, since they have seen nothing else. Then each waiting one takes what it finds at its place.
 fn remainders(pile: Pile, agreed: &Judged) -> BTreeMap<Edit, Remainder> {
     let whole = |row: &Row| (edit_of(row), Remainder { amount: -row.amount, is_displaced: false });
@@ -105,81 +112,56 @@ fn remainders(pile: Pile, agreed: &Judged) -> BTreeMap<Edit, Remainder> {
 
 fn waiting<'a>(pile: Pile, agreed: &'a Judged) -> impl Iterator<Item = &'a Row<'a>> {
     let standing = agreed.iter().filter(|(row, fate)| row.kind == Kind::Decrease && *fate != Fate::Spent);
-    standing.map(|it| &it.0).filter(move |row| waits(pile, row))
+    let standing = standing.map(|it| &it.0);
+    let open = Loans::of(standing.clone().copied().filter(|row| is_carried(row) && waits(pile, row))).lent;
+    standing.filter(move |row| waits(pile, row) || !Loans::of([**row]).borrowed.is_disjoint(&open))
 }
 
-/// What some decreases have seen, and the checkout lacks.
-#[derive(Default)]
-struct Expected {
-    saw: Seen,
-    spans: Spans,
-    names: BTreeSet<EditId>,
+/// The [loan](super::loans) of one checkout.
+struct NewLoan {
+    number: u64,
+    /// The earlier loans by which its lenders may have counted.
+    inherited: BTreeSet<u64>,
+    /// What its lenders wait for. Its borrowers must be kept as long.
     awaits: Seen,
 }
 
-impl Expected {
-    fn by<'a>(pile: Pile, decreases: impl Iterator<Item = &'a Row<'a>>) -> Self {
-        let (agreed, mut all, mut spans) = (&pile.cx.seen.agreed, Self::default(), Vec::new());
-        for Row { binding, .. } in decreases {
-            all.saw.join(&binding.saw().filter(|dot| !agreed.has(*dot)).collect());
-            all.awaits.join(&binding.awaits().filter(|dot| !agreed.has(*dot)).collect());
-            spans.extend(binding.spans().filter(|span| !agreed.has(span.last_dot())));
-            all.names.extend(binding.names());
-        }
-        all.spans.extend(spans);
-        all.names.retain(|id| *id > EditId::SUM && !pile.rows_with(*id).any(|row| agreed.has(row.dot)));
-        all
+impl NewLoan {
+    /// None if no decrease is displaced.
+    fn of(pile: Pile, agreed: &Judged, left: &BTreeMap<Edit, Remainder>) -> Option<Self> {
+        let lenders = || waiting(pile, agreed).filter(|row| left[&edit_of(row)].is_less_than(row)).copied();
+        let awaits = lenders().flat_map(|row| row.binding.awaits());
+        left.values().any(|it| it.is_displaced).then(|| Self {
+            number: Loans::of(waiting(pile, agreed).copied()).unused_number(),
+            inherited: Loans::of(lenders()).borrowed,
+            awaits: awaits.filter(|dot| !pile.cx.seen.agreed.has(*dot)).collect(),
+        })
     }
 
-    fn beside(&self, own: Binding) -> NewBinding {
-        let saw = Seen::from_iter(own.saw().chain(self.saw.iter()));
-        let awaits = Seen::from_iter(own.awaits().chain(self.awaits.iter()));
-        let (mut spans, own_names) = (self.spans.clone(), BTreeSet::from_iter(own.names()));
-        spans.extend(own.spans());
-        let names = own.names().chain(self.names.difference(&own_names).copied());
-        own.with_all((saw.iter(), spans.iter()), names, awaits.iter(), own.order(), own.notes())
-    }
-}
-
-/// Each displaced decrease expects what the first few do that have taken from the receipt, and those that have taken its
-/// share. If each expected what all do, the rows would grow with the square of their number.
-fn expected_by_displaced(
-    pile: Pile,
-    agreed: &Judged,
-    left: &BTreeMap<Edit, Remainder>,
-) -> BTreeMap<Edit, Expected> {
-    const FIRST_TAKERS: usize = 16;
-    let taken = |row: &Row| -row.amount - left[&edit_of(row)].amount;
-    let mut copies = Vec::from_iter(waiting(pile, agreed).filter(|row| taken(row) > 0));
-    copies.sort_by_key(|row| (edit_of(row), row.place, row.dot));
-    let mut takers = Vec::from_iter(copies.chunk_by(|a, b| edit_of(a) == edit_of(b)));
-    takers.sort_by_key(|it| (it[0].place, it[0].dot));
-    let (mut next, mut spare) = (0, 0);
-    let displaced = left.iter().filter(|(_, left)| left.is_displaced).map(|(edit, left)| {
-        let first = next - usize::from(spare > 0);
-        spare -= left.amount;
-        while let Some(taker) = takers.get(next).filter(|_| spare < 0) {
-            (next, spare) = (next + 1, spare + taken(taker[0]));
+    fn bind(&self, row: &Row, left: &Remainder) -> NewBinding {
+        let (mut loans, mut awaits) = (Loans::of([*row]), Seen::from_iter(row.binding.awaits()));
+        loans.lent.extend(left.is_less_than(row).then_some(self.number));
+        if left.is_displaced {
+            loans.borrowed.extend(self.inherited.iter().chain([&self.number]));
+            awaits.join(&self.awaits);
         }
-        let others = takers.iter().take(FIRST_TAKERS).chain(&takers[first..next]);
-        (*edit, Expected::by(pile, others.flat_map(|it| it.iter().copied())))
-    });
-    displaced.collect()
+        row.binding.with_loans(awaits.iter(), &loans.encode())
+    }
 }
 
 fn rows_after_checkout(item: &[u8], pile: Pile) -> Vec<u8> {
     let mut agreed = Judged::new();
     pile.judge_agreed(&mut agreed);
     let (left, mut rows) = (remainders(pile, &agreed), Vec::new());
-    let expected = expected_by_displaced(pile, &agreed, &left);
-    // A displaced decrease has only the others' sight. They stay, with nothing to take, to hold those adds down or doubt them.
+    let loan = NewLoan::of(pile, &agreed, &left);
+    // A displaced decrease borrows the others' sight. They stay, with nothing to take, also to hold those adds down or doubt them.
     let may_rely_on_others = waiting(pile, &agreed).any(|row| {
         let left = &left[&edit_of(row)];
         left.is_displaced || left.amount > 0 && is_carried(row)
     });
     let left_of = |row: &Row| left.get(&edit_of(row)).filter(|it| it.amount > 0 || may_rely_on_others);
     let bindings =
-        Vec::from_iter(agreed.iter().map(|(row, _)| Some(expected.get(&edit_of(row))?.beside(row.binding))));
+        Vec::from_iter(agreed.iter().map(|(row, _)| Some(loan.as_ref()?.bind(row, left_of(row)?))));
     for (&(row, fate), binding) in agreed.iter().zip(&bindings) {
         rows.extend((!is_carried(&row)).then_some(row));
         if let Some(left) = left_of(&row).filter(|_| fate != Fate::Spent) {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 
 use super::binding::{Binding, Notes, Order};
+use super::carry::is_carried;
 use super::count::{Context, Fate};
 use super::dispute::{Remains, is_sum_cut, is_suspect, may_count_twice};
 use super::erased::is_mask;
@@ -268,7 +269,9 @@ impl Pass<'_> {
             let (rest, order) =
                 (row.binding.names().skip(order.awaited), Order { awaited: lacking.len(), ..order });
             let names = lacking.into_iter().chain(came).chain(rest).filter(|id| *id != EditId::SUM);
-            let names = names.chain(summed.is_named_by(pile.cx, &row).then_some(EditId::SUM));
+            // Its lenders may be in the sum. No removal can make it idle now without taking the sum too.
+            let may_borrow = summed.has_increases() && is_carried(&row) && fate == Fate::Counts;
+            let names = names.chain((may_borrow || summed.is_named_by(pile.cx, &row)).then_some(EditId::SUM));
             let seen = (row.binding.saw(), row.binding.spans());
             let mut binding = row.binding.with_all(seen, names, self.awaited(&row, agreed), order, notes);
             if let Some(increases) = increases {

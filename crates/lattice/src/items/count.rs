@@ -2,7 +2,7 @@
 //!
 //! 1. Copies with one id are one *edit*. The copy with the lowest place, and then dot, speaks for it.
 //! 2. An edit is *spent* if a checkout or another edit's removal covers any copy. Otherwise it *stands*.
-//! 3. A standing decrease is *idle* unless a copy of it covers some standing increase.
+//! 3. A standing decrease is *idle* unless a copy of it covers some standing increase, or a [loan](super::loans) backs it.
 //! 4. The quantity is a replay of the other standing edits by [place](super::order), increases first, which stops at zero.
 //!    A set gives what it has above the largest set before it.
 //! 5. A field shows its standing put with the highest place, and then id.
@@ -12,6 +12,7 @@
 use super::OWN_FIELDS;
 use super::binding::Binding;
 use super::carry::is_carried;
+use super::loans::back_borrowers;
 use super::retired::Retired;
 use super::row::{Kind, Row};
 use super::work::Work;
@@ -87,6 +88,7 @@ pub(super) fn judge(cx: Context, rows: &[Row], fates: &mut [Fate]) {
             }
         }
     }
+    let mut may_borrow = false;
     for (at, row) in rows.iter().enumerate().filter(|(_, row)| row.kind == Kind::Decrease) {
         let is_backed = |copy: &Row| {
             let mut standing = rows.iter().zip(&*fates).filter(|(_, fate)| **fate != Fate::Spent);
@@ -97,7 +99,11 @@ pub(super) fn judge(cx: Context, rows: &[Row], fates: &mut [Fate]) {
             && !rows.iter().any(|copy| copy.is_copy_of(row) && is_backed(copy))
         {
             fates[at] = Fate::Idle;
+            may_borrow |= is_carried(row);
         }
+    }
+    if may_borrow {
+        back_borrowers(rows, fates);
     }
 }
 

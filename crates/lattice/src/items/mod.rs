@@ -14,7 +14,7 @@
 //! - [`piles`] stores the rows, [`pile`] reads one item's, and [`shown`] spares a read the walk over them;
 //! - [`delta`] moves rows between replicas, and [`shadow`] saves one whose predecessor is lost;
 //! - [`import`] takes rows from another history;
-//! - [`carry`] keeps a decrease through a checkout that lacks its increase;
+//! - [`carry`] keeps a decrease through a checkout that lacks its increase, and [`loans`] gives it the sight of those that displaced it;
 //! - [`collect`] drops what no replica needs any more, with [`sum`] for long piles, [`spared`] for what that leaves out, and [`sealed`] for the edits that meet one;
 //! - [`increases`] shortens the decreases that a sum leaves;
 //! - [`erased`] takes the text out of rows that must stay;
@@ -38,6 +38,7 @@ mod ids;
 mod import;
 mod increases;
 mod index;
+mod loans;
 mod long;
 mod mend;
 mod order;

@@ -26,6 +26,12 @@ pub(crate) struct Name {
 impl Name {
     /// Of a batch.
     pub const ANY_ITEM: u16 = 0;
+
+    /// Whether that request may be the edit that this names. The row of a carried decrease is named as a batch is.
+    pub fn may_be(self, request: Self) -> bool {
+        (self.id, self.body) == (request.id, request.body)
+            && [request.item, Self::ANY_ITEM].contains(&self.item)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

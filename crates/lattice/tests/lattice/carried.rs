@@ -2,15 +2,15 @@
 
 use rand::prelude::*;
 use trellis_lattice::list::{Edit, Operation, Outcome};
-use trellis_lattice::{EditRequest, Object, Seen, Token};
+use trellis_lattice::{EditRequest, Object, Rejected, Seen, Token};
 
 use crate::replica::{Entry, Replica, Sent, Shown, sealed};
 
-fn change(serial: u64, by: i64) -> EditRequest {
+pub fn change(serial: u64, by: i64) -> EditRequest {
     sealed(serial, &[Edit::Change { item: "milk", by }])
 }
 
-fn send(replica: &mut Replica, request: &EditRequest, token: &mut Token) -> Option<Sent> {
+pub fn send(replica: &mut Replica, request: &EditRequest, token: &mut Token) -> Option<Sent> {
     let (accepted, sent) = replica.submit(request, token).unwrap();
     *token = replica.token_of_edit(token.clone(), request, accepted);
     sent
@@ -30,7 +30,7 @@ fn has_milk(replica: &Replica) -> bool {
 }
 
 /// Gives the milk in the receipt.
-fn check_out(replica: &mut Replica) -> i64 {
+pub fn check_out(replica: &mut Replica) -> i64 {
     let operation = Operation::Checkout { shopper: "bob", round: replica.object.round() };
     let outcome = replica.take(&entry_of(replica, operation));
     Shown::of(Outcome::decode(&outcome).unwrap().receipt.unwrap()).quantity("milk")
@@ -83,6 +83,20 @@ fn a_carried_decrease_is_still_its_edit() {
     west.plain(Edit::Add { item: "milk", quantity: 4 });
     west.apply(&add);
     assert_eq!(west.shown().quantity("milk"), 4);
+}
+
+#[test]
+fn a_token_that_was_shown_a_carried_decrease_tells_its_repeat_from_a_reused_id() {
+    for operation in [Operation::Checkout { shopper: "bob", round: 0 }, Operation::Erase] {
+        for spent_rows in [0, 40, 400] {
+            let (mut west, add, _) = decreased_at_west(1, spent_rows, -3);
+            west.take(&entry_of(&west, operation));
+            west.apply(&add);
+            let token = west.read(Token::default()).unwrap();
+            let refusal = |by| Replica::list(3).submit(&change(3, by), &token).err();
+            assert_eq!([-3, -4].map(refusal), [Rejected::LacksFirstCopy, Rejected::IdReused].map(Some));
+        }
+    }
 }
 
 /// Each session decreases at west, and by no more than it has added on either side.

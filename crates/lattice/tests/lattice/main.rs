@@ -2,6 +2,7 @@
 
 mod anything;
 mod carried;
+mod displaced;
 mod hostile;
 mod import_search;
 mod imports;

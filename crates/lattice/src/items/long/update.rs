@@ -69,11 +69,18 @@ impl<'t, 'a> Update<'t, 'a> {
     }
 
     fn finish(mut self) {
+        self.judge_decreases();
+        // No borrower's fate bears on a loan, so once is enough.
+        self.wake_borrowers();
+        self.judge_decreases();
+        self.settle();
+        self.recount_sets();
+    }
+
+    fn judge_decreases(&mut self) {
         while let Some((dot, part)) = self.unbacked.pop() {
             self.judge_decrease(dot, part);
         }
-        self.settle();
-        self.recount_sets();
     }
 
     /// The other copies of the row's edit. Those that are spent have no entry.
@@ -109,7 +116,8 @@ impl<'t, 'a> Update<'t, 'a> {
                 if speaks { Fate::Duplicate } else { copy.fate },
             );
             // The new copy may have seen more.
-            self.unbacked.extend((copy.fate == Fate::Idle).then_some((copy.dot, copy.part)));
+            self.unbacked
+                .extend((copy.fate == Fate::Idle || is_carried(row)).then_some((copy.dot, copy.part)));
         }
         self.note_order(row);
         self.wake_by_span(row);
@@ -296,7 +304,8 @@ impl<'t, 'a> Update<'t, 'a> {
             Some(backer) => watch(backer),
             None => bindings.iter().flat_map(|it| it.saw()).chain(names().map(name_as_dot)).for_each(watch),
         }
-        let fate = if backer.is_some() { Fate::Counts } else { Fate::Idle };
+        let has_loan = is_carried(&row) && self.file_loans(&row, backer.is_some());
+        let fate = if backer.is_some() || has_loan { Fate::Counts } else { Fate::Idle };
         if fate != entry.fate {
             self.set_fate(entry, fate);
         }
