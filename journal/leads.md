@@ -75,7 +75,6 @@ From a review of the changes up to `1e422c1`.
 Models that tested the real system or fixed it left these. None has a test.
 
 - An unread put still takes memory for each run of its session's edits that the replica lacks.
-- Of 900 histories with carried decreases, 35 differed from a twin with no checkout. Those that were read had concurrent adds.
 - A `brief` repeat that a lookup answers gives its session no sight of the list.
 - 500 idle outboxes on SQLite take 0.68 of a core, where they took 0.13.
 - 48 households that sent long edits together took a node of 256 MiB to 462, where `0a842926` took 875.

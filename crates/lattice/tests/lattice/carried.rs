@@ -257,21 +257,21 @@ fn rounds_during_a_cut(seed: u64, erases: bool) -> Result<(), String> {
     if left == [due; 2] { Ok(()) } else { Err(format!("seed {seed} leaves {left:?}, not {due}: {told:?}")) }
 }
 
-fn search_rounds(erases: bool) {
+pub fn search(history: impl Fn(u64) -> Result<(), String>) {
     let histories = std::env::var("HISTORIES").map_or(10_000, |it| it.parse().unwrap());
-    let mut failures = Vec::from_iter((0..histories).filter_map(|it| rounds_during_a_cut(it, erases).err()));
+    let mut failures = Vec::from_iter((0..histories).filter_map(|it| history(it).err()));
     failures.sort_by_key(String::len);
     assert!(failures.is_empty(), "{} fail: {:#?}", failures.len(), &failures[..failures.len().min(8)]);
 }
 
 #[test]
 fn changes_add_up_though_adds_are_repeated_between_checkouts() {
-    search_rounds(false);
+    search(|seed| rounds_during_a_cut(seed, false));
 }
 
 #[test]
 fn changes_add_up_over_erases_which_keep_no_text() {
-    search_rounds(true);
+    search(|seed| rounds_during_a_cut(seed, true));
 }
 
 /// The decrease has no id, and only its repeat reaches west. North has a row of the milk throughout, and west has none.

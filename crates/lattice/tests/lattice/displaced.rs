@@ -1,10 +1,12 @@
 //! Carried decreases whose share of a receipt others have taken.
 
+use std::collections::VecDeque;
+
 use rand::prelude::*;
 use trellis_lattice::Token;
 use trellis_lattice::list::Edit;
 
-use crate::carried::{change, check_out, send};
+use crate::carried::{change, check_out, search, send};
 use crate::replica::{Replica, Sent, sealed};
 
 /// More than all the decreases of a test come to.
@@ -114,4 +116,40 @@ fn a_checkout_adds_a_bounded_row_for_each_decrease_that_it_carries() {
     let before = west.bytes().len();
     check_out(&mut west);
     assert!(west.bytes().len() < 3 * before, "{before} bytes became {}", west.bytes().len());
+}
+
+/// Each session decreases at west, and by no more than it has added anywhere. Then west gets the others' adds one by one.
+fn rounds_during_a_heal(seed: u64) -> Result<(), String> {
+    let (r, mut sides) = (&mut SmallRng::seed_from_u64(seed), [1, 2, 3].map(Replica::list));
+    (0..40 * (seed % 2)).for_each(|_| _ = sides[0].plain(Edit::Remove { item: "milk" }));
+    let (mut sessions, mut told) = (vec![(Token::default(), 0); r.random_range(1..6)], Vec::new());
+    let mut streams = [(); 3].map(|()| VecDeque::new());
+    for serial in 1..r.random_range(3..30) {
+        let session = r.random_range(0..sessions.len());
+        let (token, balance) = &mut sessions[session];
+        let (side, by) = match *balance > 0 && r.random() {
+            true => (0, -r.random_range(1..=*balance)),
+            false => (r.random_range(0..3), r.random_range(1..6)),
+        };
+        *balance += by;
+        streams[side].extend(send(&mut sides[side], &change(serial, by), token));
+        told.push(format!("{session}: {by} at {side}"));
+    }
+    let ([mut west, ..], mut bought) = (sides, 0);
+    while let Some(side) = (1..3).filter(|it| !streams[*it].is_empty()).choose(r) {
+        if r.random() {
+            bought += check_out(&mut west);
+            told.push(format!("{bought} bought"));
+        }
+        r.random_ratio(1, 5).then(|| west.collect_in(true, 256));
+        west.apply(&streams[side].pop_front().unwrap());
+        told.push(format!("an add of {side} comes"));
+    }
+    let (due, total) = (sessions.iter().map(|it| it.1).sum::<i64>(), bought + west.shown().quantity("milk"));
+    if total == due { Ok(()) } else { Err(format!("seed {seed} comes to {total}, not {due}: {told:?}")) }
+}
+
+#[test]
+fn changes_add_up_though_their_adds_come_over_many_rounds() {
+    search(rounds_during_a_heal);
 }
