@@ -424,7 +424,9 @@ impl Token {
     }
 
     fn join_but_for_spans(&mut self, other: &Self) {
-        let role_under = |role: Role, saw: &Seen, of: &Frontier| match saw.covers(&of.seen) {
+        // A token of format 5 may come of a part, whose frontier need not cover the edits that it names.
+        let are_whole = !self.is_extended() && !other.is_extended();
+        let role_under = |role: Role, saw: &Seen, of: &Frontier| match are_whole && saw.covers(&of.seen) {
             true => role.min(Role::Own),
             false => role,
         };
