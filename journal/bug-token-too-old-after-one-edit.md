@@ -39,6 +39,9 @@ At first the sum went after the spared decreases, which then took from adds that
 So beside one other origin, a token may lack 255 adds, or about 128 mixed changes. More origins share that room. It is less than is promised (`known_issue_a_removal_that_lacks_200`).
 Without the bound, an item that four regions change would keep about 30 KB, where the scenario `tombstones` allows 16. If some rows said what their replica had, connected origins would need none of the room.
 
+Every restart makes an origin, and each took an equal share. After 16 restarts a token that lacked ten adds was refused, as a model that read the repairs found (`refix-86`).
+A retired origin's row now comes last for the room, if a decrease has seen it which 256 edits of its own origin follow. Adds do not say what they saw, so an item that has had only adds is not helped.
+
 ## Tests
 
 `merges-05`, also with `REMOVE=1`. `a_removal_that_lacks_a_cut_off_replicas_few_edits`, `an_item_that_replicas_change_apart`, and the oracle of `tests/lattice/search.rs`.
