@@ -18,5 +18,7 @@ Each jump there added a quarter of a second, and went up to any id's time, also 
 | Let the first copy speak wherever it is | It rises above adds that followed the repeat, and takes from them |
 | Refuse a repeat until its first copy has come | There may be none, and a cut-off replica must take edits |
 | Put the list's lead in the id | Exact. But the node that makes the id may not hold the list, and passes answers on unread. It would have to draw the id again. This is the one to try |
+| The same, as a later time in the id | The row would not be collected until that time, which may be years away |
+| The same, in the id's random bits | It has only 42 left. A rounded lead would fit, but would grow with each repeat |
 
 **Cost.** None that is known.

@@ -11,4 +11,13 @@ To wait for the list would slow every add there, and do nothing behind a cut. A 
 
 **Test.** `tests/cases/replica-01`.
 
+**What stays.** `known_issue_an_add_at_an_empty_disk` shows the list whose places are ahead. An empty disk behind a cut knows nothing of them, so for any place that it picks there is a history with a decrease above. These were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Go a fixed time ahead | An earlier refill under the wrong clock has done so too |
+| Count refills in a place's high bits, from the map | The time takes 57 of its 60 bits, and a repeat's jump would have to know the count |
+| Raise the add once the disk is refilled | The lowest copy speaks, and edits that have seen the add are already placed |
+| Put every such add after all decreases that did not see it | No one order of places does that, so the rule for long items and sums would have to be written anew |
+
 **Cost.** The places of a list that was edited at such a disk take 9 bytes from then on, where they took up to 4.

@@ -418,6 +418,28 @@ fn known_issue_the_repeat_of_a_decrease_takes_as_much_after_a_clock_went_back() 
     assert_eq!(milk_after_a_repeat_behind(&[repeat_from(NOON - 3000)], 60_000), 2, "it takes less");
 }
 
+/// East takes milk by a clock that is so far ahead, and two shoppers each take it off. After noon an empty disk takes an add.
+fn milk_after_an_add_at_an_empty_disk(lead_millis: u64) -> i64 {
+    let unverified =
+        |origin, millis| Replica { unix_millis: Some(millis), is_unverified: true, ..Replica::list(origin) };
+    let [mut west, mut east] = [unverified(1, NOON + 5000), unverified(2, NOON + lead_millis)];
+    east.plain(add("milk", 1));
+    let token = east.read(Token::default()).unwrap();
+    for serial in [1, 2] {
+        east.submit(&sealed(serial, &[Edit::Change { item: "milk", by: -1 }]), &token).unwrap();
+    }
+    west.plain(add("milk", 1));
+    west.merge(&east);
+    west.shown().quantity("milk")
+}
+
+#[test]
+#[should_panic(expected = "an earlier decrease takes it")]
+fn known_issue_an_add_at_an_empty_disk_shows_after_a_clock_went_back() {
+    assert_eq!(milk_after_an_add_at_an_empty_disk(0), 1);
+    assert_eq!(milk_after_an_add_at_an_empty_disk(60_000), 1, "an earlier decrease takes it");
+}
+
 #[test]
 fn the_repeat_of_a_decrease_that_had_no_id_is_never_shown_to_take_its_sessions_later_add() {
     for between in [0, 9, 30, 2000] {
