@@ -168,7 +168,10 @@ fn remarks(Sent { foreign: Foreign { key, .. }, imported }: &Sent) -> Vec<String
     let erase = imported.lacks_erase.then(|| {
         format!("{object}: NOT IMPORTED in full, since the folder has erased it, and its text, claims or receipts are still here; erase it again")
     });
-    doubt.into_iter().chain(erase).chain(claims).chain(withheld).chain(taken).collect()
+    let race = imported.has_met_a_step.then(|| {
+        format!("{object}: NOT IMPORTED in full, since an ordered operation ran meanwhile, and may have taken again what the folder's had taken; check it")
+    });
+    doubt.into_iter().chain(race).chain(erase).chain(claims).chain(withheld).chain(taken).collect()
 }
 
 /// What the folder shows and the cluster does not. What only the cluster has gained is no difference.

@@ -4,9 +4,10 @@
 //! peers fetch it too. The object has then seen all that the folder has, so a second import finds nothing new.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use trellis_lattice::import::{Doubt, Kinship, Lacked};
-use trellis_lattice::{Malformed, Object, Point, Seen, seen_of_delta};
+use trellis_lattice::{Dot, Malformed, Object, Point, Seen, seen_of_delta};
 
 use super::Host;
 use super::foreign::Foreign;
@@ -28,6 +29,15 @@ pub struct Import<O> {
     relation: Relation,
     /// What the live store has at the positions of the folder's last steps.
     live_outcomes: Vec<Outcome>,
+    unagreed: OnceLock<Unagreed>,
+}
+
+/// A merge that takes what the folder's steps took. Until it is agreed, a step elsewhere may take the same again.
+struct Unagreed {
+    touch: Dot,
+    /// The live object's position when the two were compared.
+    position: u64,
+    imported: Imported,
 }
 
 impl<O: Object> Import<O> {
@@ -47,12 +57,12 @@ impl<O: Object> Import<O> {
         };
         let live_outcomes =
             foreign.logged.as_deref().into_iter().chain([&foreign]).filter_map(read).collect();
-        Ok(Self { foreign, object, logged, relation, live_outcomes })
+        Ok(Self { foreign, object, logged, relation, live_outcomes, unagreed: OnceLock::new() })
     }
 }
 
 /// A live object after an import.
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Imported {
     pub edits: u64,
     /// See [`Lacked`].
@@ -60,6 +70,8 @@ pub struct Imported {
     pub withheld: Vec<Vec<u8>>,
     pub still_claimed: Vec<Vec<u8>>,
     pub lacks_erase: bool,
+    /// A step has run that may not have seen what the folder's steps took.
+    pub has_met_a_step: bool,
     /// What the folder had only [logged](Foreign::logged) is of no account.
     pub is_log_outdated: bool,
     /// Why it was left as it is.
@@ -72,12 +84,16 @@ pub struct Imported {
 impl Imported {
     /// Whether nothing is left for an operator to put right.
     pub fn is_whole(&self) -> bool {
-        self.doubt.is_none() && self.withheld.is_empty() && self.still_claimed.is_empty() && !self.lacks_erase
+        self.doubt.is_none()
+            && self.withheld.is_empty()
+            && self.still_claimed.is_empty()
+            && !self.lacks_erase
+            && !self.has_met_a_step
     }
 }
 
 impl<O: Object> Host<O> {
-    /// Merges what only the folder has. None while the object is being read, or the folder's ids expire: ask again.
+    /// Merges what only the folder has. None while the object is being read, the folder's ids expire, or the merge is being agreed: ask again.
     ///
     /// Some dots then count as seen though they have no rows, and a peer that had those rows would differ for good.
     /// So the shard must first have [come up to](Self::come_up_to) every other replica.
@@ -112,6 +128,9 @@ impl<O: Object> Visit<'_, O> {
         if self.lacks_object() || self.replica.damage.is_provisional(&self.slot.key) {
             return Err(Refusal::Damaged);
         }
+        if let Some(unagreed) = import.unagreed.get() {
+            return Ok(self.once_agreed(unagreed));
+        }
         let Import { foreign, relation, .. } = import;
         if !self.expire_ids_of(foreign.logged.as_deref().unwrap_or(foreign), import) {
             return Ok(None);
@@ -131,6 +150,8 @@ impl<O: Object> Visit<'_, O> {
             (result, other) = (compare(logged, object), object);
         }
         let Lacked { delta, edits, taken, withheld, still_claimed, lacks_erase, doubt, .. } = result;
+        let newest = foreign.logged.as_deref().unwrap_or(foreign);
+        let brings_steps = !delta.is_empty() && !self.kinship(newest, import).has_their_steps;
         if !delta.is_empty() {
             self.check_room()?;
             let fetched = Fetched {
@@ -153,17 +174,35 @@ impl<O: Object> Visit<'_, O> {
         }
         let mut view = Vec::new();
         self.slot.object.view(Point::Merged, &mut view);
-        Ok(Some(Imported {
+        let imported = Imported {
             edits,
             taken,
             withheld,
             still_claimed,
             lacks_erase,
+            has_met_a_step: false,
             is_log_outdated,
             doubt,
             view,
             gone: self.slot.object.gone_from(other),
-        }))
+        };
+        if !brings_steps {
+            return Ok(Some(imported));
+        }
+        let (origin, position) = (self.replica.origin, self.slot.head.position);
+        let touch = Dot { origin, number: self.slot.seen().get(origin) };
+        Ok(self.once_agreed(import.unagreed.get_or_init(|| Unagreed { touch, position, imported })))
+    }
+
+    fn once_agreed(&mut self, Unagreed { touch, position, imported }: &Unagreed) -> Option<Imported> {
+        if self.slot.object.seen(Point::Agreed).has(*touch) {
+            return Some(Imported {
+                has_met_a_step: self.slot.head.position != *position,
+                ..imported.clone()
+            });
+        }
+        self.ask_unawaited(Barrier::for_token(Refusal::Behind));
+        None
     }
 
     fn kinship(&self, foreign: &Foreign, import: &Import<O>) -> Kinship {
@@ -186,6 +225,11 @@ impl<O: Object> Visit<'_, O> {
         let may_run =
             |it: &Range<u64>| it.end > self.cx.expiry.expired_before() && !self.slot.head.expired.covers(it);
         let Some(times) = all.intervals().find(may_run) else { return true };
+        self.ask_unawaited(Barrier::expiring(times));
+        false
+    }
+
+    fn ask_unawaited(&mut self, barrier: Barrier) {
         if !self.is_asking_for(Ticket::UNAWAITED) {
             let caller = Caller {
                 ticket: Ticket::UNAWAITED,
@@ -193,9 +237,8 @@ impl<O: Object> Visit<'_, O> {
                 arrived: self.cx.now(),
                 view_bytes: 0,
             };
-            self.ask_barrier(caller, Barrier::expiring(times));
+            self.ask_barrier(caller, barrier);
             self.advance_asks();
         }
-        false
     }
 }
