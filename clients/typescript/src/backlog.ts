@@ -1,7 +1,8 @@
 // The edits that the caller has queued or been shown, and that are still pending in an outbox.
 //
-// Those get their ids only when they are sent, so the session cannot name them. An edit that must take one waits for it.
+// Those get their ids only when they are sent, so the session cannot name them. An edit that must take one, or that one could take, waits for it.
 
+import { decreases } from "./effects.js";
 import { Failed } from "./errors.js";
 import { itemsOf, partsOf, takes, type Change } from "./sealed.js";
 import { settlesWithin } from "./waiting.js";
@@ -13,6 +14,7 @@ export const endBy = (ahead: readonly Pending[], until: number): Promise<boolean
 export class Pending {
   /** Those of which it leaves something to take. */
   readonly items: ReadonlySet<string>;
+  readonly #lowered: readonly string[];
   /** Once it is answered. */
   id = "";
   waiters = 0;
@@ -25,7 +27,12 @@ export class Pending {
   readonly ended = new Promise<void>((resolve) => (this.end = resolve));
 
   constructor(edit: Change) {
+    this.#lowered = decreases(edit).map(({ item }) => item ?? "");
     this.items = new Set(partsOf(edit).flatMap(({ op, item }) => (op === "remove" || op === "unset" ? [] : [item ?? ""])));
+  }
+
+  mustPrecede(edit: Change): boolean {
+    return this.isTakenBy(edit) || this.#lowered.some((item) => itemsOf(edit).has(item));
   }
 
   isTakenBy(edit: Change): boolean {
@@ -50,7 +57,7 @@ export class Backlog {
   }
 
   aheadOf(edit: Change): Pending[] {
-    return [...this.#pending].filter((it) => it.isTakenBy(edit));
+    return [...this.#pending].filter((it) => it.mustPrecede(edit));
   }
 
   /** Begins to wait, if there is anything to wait for. The promise gives the failure, if any. */
@@ -68,7 +75,7 @@ export class Backlog {
   /** `prepare` can neither wait, nor seal a call that waits. */
   check(prepared: Change): void {
     for (const it of this.#pending) {
-      if (it.isTakenBy(prepared) || (it.waiters > 0 && [...itemsOf(prepared)].some((item) => it.items.has(item)))) throw stillQueued();
+      if (it.mustPrecede(prepared) || (it.waiters > 0 && [...itemsOf(prepared)].some((item) => it.items.has(item)))) throw stillQueued();
     }
   }
 }

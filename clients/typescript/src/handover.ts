@@ -3,10 +3,11 @@
 // Of all else that the outbox holds, the session has only the part of a token that says what it needs.
 
 import type { Pending } from "./backlog.js";
+import { decreases } from "./effects.js";
 import { editOf, joined, needsOf, sightOf } from "./parts.js";
 import { NOTHING_SENT, type Past } from "./past.js";
 import { Queue, type Entry } from "./queued.js";
-import { isAbout, itemsOf, type Sealed } from "./sealed.js";
+import { MAX_AFTER, isAbout, itemsOf, takes, type Sealed } from "./sealed.js";
 
 interface Known {
   entry: Entry;
@@ -112,6 +113,13 @@ export class Handover {
   isBehindACall({ number, edit }: Entry): boolean {
     const place = this.#known.get(number)?.place ?? 0;
     return [...this.past.underWay].some((call) => call.place < place && isAbout(call.edit, itemsOf(edit)));
+  }
+
+  /** A queued increase also names its session's earlier decreases that have no answer. Those could take it otherwise. */
+  afterOf({ number }: Entry, sealed: Sealed): string[] {
+    const earlier = takes(sealed) === "nothing" ? this.past.log.unanswered.before(sealed, this.#known.get(number)?.place ?? 0) : [];
+    const ids = earlier.flatMap(({ edit }) => (decreases(edit).length > 0 ? [edit.id] : []));
+    return [...new Set([...(sealed.after ?? []), ...ids])].slice(0, MAX_AFTER);
   }
 
   noteState(state: Queue): void {

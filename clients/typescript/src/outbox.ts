@@ -174,7 +174,7 @@ export class Outbox {
       const edit = state.sealed(this.#name, entry);
       // Else its answer would need what the session has forgotten.
       const token = this.#handover.forgotten(state) ? sightOf(edit.token) : edit.token;
-      return this.#carrier.send(toText({ ...edit, token })).finally(() => this.#tried.add(entry.id));
+      return this.#carrier.send(toText({ ...edit, token, after: this.#handover.afterOf(entry, edit) })).finally(() => this.#tried.add(entry.id));
     };
     try {
       await send(entry);

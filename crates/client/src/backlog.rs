@@ -1,6 +1,6 @@
 //! The edits that the caller has queued or been shown, and that are still pending in an outbox.
 //!
-//! Those get their ids only when they are sent, so the session cannot name them. An edit that must take one waits for it.
+//! Those get their ids only when they are sent, so the session cannot name them. An edit that must take one, or that one could take, waits for it.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -22,6 +22,8 @@ type End = watch::Receiver<Option<String>>;
 struct Pending {
     /// Those of which it leaves something to take.
     items: BTreeSet<String>,
+    /// Those that it decreases.
+    lowered: BTreeSet<String>,
     end: End,
     /// Copies of those that have come while a call waited for this one.
     later: Mutex<Vec<Pending>>,
@@ -45,20 +47,27 @@ impl Backlog {
         let leaving = edits.iter().filter(|it| !matches!(it.op(), Op::Remove | Op::Unset));
         let (ticket, end) = watch::channel(None);
         let items = BTreeSet::from_iter(leaving.map(|it| it.item().to_owned()));
-        let pending = || Pending { items: items.clone(), end: end.clone(), later: Mutex::default() };
+        let decreases = edits.iter().filter(|it| it.op() == Op::Change && it.by() < 0);
+        let lowered = BTreeSet::from_iter(decreases.map(|it| it.item().to_owned()));
+        let pending = || Pending {
+            items: items.clone(),
+            lowered: lowered.clone(),
+            end: end.clone(),
+            later: Mutex::default(),
+        };
         self.open().filter(|it| has_waiters(it)).for_each(|it| it.later().push(pending()));
         self.0.push(pending().into());
         Ticket(ticket)
     }
 
     pub fn ahead_of(&self, edit: &Call) -> Ahead {
-        Ahead(self.open().filter(|it| it.is_taken_by(edit)).cloned().collect())
+        Ahead(self.open().filter(|it| it.must_precede(edit)).cloned().collect())
     }
 
     /// `prepare` can neither wait, nor seal a call that waits.
     pub fn check(&self, prepared: &Call) -> Result<(), Error> {
         let is_about = |it: &Pending| edit::items(prepared).iter().any(|item| it.items.contains(item));
-        match self.open().any(|it| it.is_taken_by(prepared) || has_waiters(it) && is_about(it)) {
+        match self.open().any(|it| it.must_precede(prepared) || has_waiters(it) && is_about(it)) {
             true => Err(still_queued()),
             false => Ok(()),
         }
@@ -76,6 +85,10 @@ impl Pending {
 
     fn is_open(&self) -> bool {
         self.end.has_changed().is_ok() && self.end.borrow().is_none()
+    }
+
+    fn must_precede(&self, edit: &Call) -> bool {
+        self.is_taken_by(edit) || edit::parts(edit).iter().any(|part| self.lowered.contains(part.item()))
     }
 
     fn is_taken_by(&self, edit: &Call) -> bool {

@@ -1,6 +1,6 @@
 """The edits that the caller has queued or been shown, and that are still pending in an outbox.
 
-Those get their ids only when they are sent, so the session cannot name them. An edit that must take one waits for it.
+Those get their ids only when they are sent, so the session cannot name them. An edit that must take one, or that one could take, waits for it.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
+from .effects import decreases
 from .errors import Failed
 from .sealed import Edit, items_of, parts_of, takes
 
@@ -19,6 +20,8 @@ STILL_QUEUED = "an edit of this item is still pending in the outbox; flush that 
 class Pending:
     items: set[str]
     """Those of which it leaves something to take."""
+    lowered: set[str]
+    """Those that it decreases."""
     id: str = ""
     """Once it is answered."""
     waiters: int = 0
@@ -34,7 +37,8 @@ class Backlog:
         self._pending: set[Pending] = set()
 
     def add(self, edit: Edit) -> Pending:
-        self._pending.add(pending := Pending({part.get("item", "") for part in parts_of(edit) if part["op"] not in ("remove", "unset")}))
+        left = {part.get("item", "") for part in parts_of(edit) if part["op"] not in ("remove", "unset")}
+        self._pending.add(pending := Pending(left, {part.get("item", "") for part in decreases(edit)}))
         for it in self._pending:
             if it.waiters:
                 it.later.append(pending)
@@ -46,7 +50,7 @@ class Backlog:
 
     @contextmanager
     def ahead_of(self, edit: Edit | None) -> Iterator[list[Pending]]:
-        ahead = [it for it in self._pending if edit and _takes_from(edit, it)]
+        ahead = [it for it in self._pending if edit and _must_follow(edit, it)]
         for it in ahead:
             it.waiters += 1
         try:
@@ -58,7 +62,7 @@ class Backlog:
     def check(self, prepared: Edit) -> None:
         """`prepare` can neither wait, nor seal a call that waits."""
         for it in self._pending:
-            if (it.waiters and it.items & items_of(prepared)) or _takes_from(prepared, it):
+            if (it.waiters and it.items & items_of(prepared)) or _must_follow(prepared, it):
                 raise Failed("behind", STILL_QUEUED)
 
 
@@ -77,6 +81,10 @@ async def wait_for(ahead: list[Pending], edit: Edit, until: float) -> None:
         raise Failed("behind", STILL_QUEUED)
     if any(it.ended.is_set() and _takes_from(edit, it) for it in {later for it in ahead for later in it.later} - set(ahead)):
         raise Failed("behind", "another tab has sent a later edit of this item first; look at the view, and decide again")
+
+
+def _must_follow(edit: Edit, pending: Pending) -> bool:
+    return _takes_from(edit, pending) or bool(items_of(edit) & pending.lowered)
 
 
 def _takes_from(edit: Edit, pending: Pending) -> bool:

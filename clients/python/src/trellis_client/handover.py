@@ -6,10 +6,11 @@ Of all else that the outbox holds, the session has only the part of a token that
 from dataclasses import dataclass, replace
 
 from .backlog import Pending
+from .effects import decreases
 from .parts import edit_of, joined, needs_of, sight_of
 from .past import NOTHING_SENT, Past
 from .queued import Entry, Queue
-from .sealed import Edit, items_of
+from .sealed import MAX_AFTER, Edit, items_of, takes
 from .unanswered import Entry as Unanswered
 
 
@@ -100,6 +101,12 @@ class Handover:
         """Whether a call of its items is under way that was made before it was queued. That must not take it."""
         place = known.place if (known := self._known.get(entry.number)) else 0
         return any(call.place < place and items_of(call.edit) & items_of(entry.edit) for call in self._past.under_way.values())
+
+    def after_of(self, entry: Entry, sealed: Edit) -> list[str]:
+        """A queued increase also names its session's earlier decreases that have no answer. Those could take it otherwise."""
+        known = self._known.get(entry.number)
+        earlier = self._past.log.unanswered.before(sealed, known.place) if known and takes(sealed) == "nothing" else []
+        return list(dict.fromkeys([*sealed["after"], *(it.edit["id"] for it in earlier if decreases(it.edit))]))[:MAX_AFTER]
 
     def note_state(self, state: Queue) -> None:
         for number in [number for number, it in self._known.items() if it.holder.writer != state.writer]:

@@ -204,7 +204,7 @@ class AsyncOutbox:
             # Else its answer would need what the session has forgotten.
             token = sight_of(edit["token"]) if self._handover.forgotten(state) else edit["token"]
             try:
-                await self._carrier.send(to_text({**edit, "token": token}))
+                await self._carrier.send(to_text({**edit, "token": token, "after": self._handover.after_of(entry, edit)}))
             finally:
                 self._tried.add(entry.id)
 

@@ -6,12 +6,15 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use trellis_api::request::Call;
+
 use super::queue::{Entry, Queue};
-use crate::Session;
 use crate::backlog::Ticket;
+use crate::edit::effects::has_a_decrease;
 use crate::edit::log;
-use crate::edit::unanswered::Unanswered;
+use crate::edit::unanswered::{MAX_AFTER, Unanswered};
 use crate::parts::{edit_of, joined, needs_of, sight_of};
+use crate::{Session, call};
 
 struct Known {
     entry: Entry,
@@ -144,6 +147,17 @@ impl Handover {
     pub fn is_behind_a_call(&self, entry: &Entry) -> bool {
         let (place, log) = (self.known.get(&entry.number).map_or(0, |it| it.place), self.session.past.log());
         log.under_way.range(..place).any(|(_, call)| entry.edits.iter().any(|it| call.is_about(it.item())))
+    }
+
+    /// A queued increase also names its session's earlier decreases that have no answer. Those could take it otherwise.
+    pub fn name_decreases(&self, entry: &Entry, sealed: &mut Call) {
+        let Some(known) = self.known.get(&entry.number).filter(|_| entry.takes_nothing()) else { return };
+        let (log, named) = (self.session.past.log(), call::after(sealed));
+        let mut earlier = log.unanswered.before(sealed, known.place);
+        earlier.retain(|id| {
+            !named.contains(id) && log.unanswered.get(id).is_some_and(|it| has_a_decrease(&it.entry.edit))
+        });
+        call::set_after(sealed, named.iter().cloned().chain(earlier).take(MAX_AFTER).collect());
     }
 
     pub fn note_state(&mut self, queue: &Arc<Queue>) {

@@ -79,6 +79,7 @@ async fn deliver(shared: &Shared, queue: &Queue, entry: &Entry) -> Result<(), Er
     let send = |entry: &Entry| {
         let (session, id) = (&shared.session, entry.id.clone());
         let mut edit = queue.sealed(&session.list, entry);
+        lock(&shared.seen).handover.name_decreases(entry, &mut edit);
         // Else its answer would need what the session has forgotten.
         if !shared.forgotten().is_empty() {
             *edit.token_mut() = parts::sight_of(edit.token());
