@@ -9,6 +9,8 @@ Status: fixed, unless another process sends the add. It was found by a model tes
 **Fix.** A call that adds now waits for a pending decrease of its item, as a removal waits for a pending add, and `prepare` refuses it.
 When an outbox sends an increase, it names its session's earlier decreases that have no answer, and so sends those first.
 
+A model attacking that jammed a whole outbox behind another's text that no node would take (`retest-02`). So others' texts are not named, and after `behind` the add goes without the names.
+
 **Test.** `baskets-07` and `baskets-08`.
 
 **Cost.** Without a connection, an add behind a queued decrease must be queued too.

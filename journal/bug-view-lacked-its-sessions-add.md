@@ -1,13 +1,14 @@
 # A view lacked its session's add under a queued decrease
 
-Status: fixed, unless another shopper has edited the item too. It was found by a model testing the libraries' repairs.
+Status: fixed, unless the item has another shopper's edit or a queued one too. It was found by a model testing the libraries' repairs.
 
 **How it showed.** Ann's view had milk 1. She called `add milk 5`, and queued a decrease by 2 without a signal. Her view had no milk.
 
 **Cause.** The store's list had 6 where her view had 1. The outbox took that for another's change, and so kept the older list.
 
 **Fix.** The session keeps the new edits that it has begun, and had answered, since its last view of a new list. If those explain the store's quantity, the result is known, and the view shows the store's list.
-What the queued edit takes is as it was, so a mistake here cannot cost an add.
+That holds only while the item has no other queued edit. A first version tried the session's edits before and after those, in the belief that a wrong guess could not cost an add.
+A model attacking it had another's add pass for the session's own. The view hid that add, and the next removal took it (`retest-01`).
 
 **Test.** `refix-67`.
 

@@ -118,7 +118,7 @@ export class Handover {
   /** A queued increase also names its session's earlier decreases that have no answer. Those could take it otherwise. */
   afterOf({ number }: Entry, sealed: Sealed): string[] {
     const earlier = takes(sealed) === "nothing" ? this.past.log.unanswered.before(sealed, this.#known.get(number)?.place ?? 0) : [];
-    const ids = earlier.flatMap(({ edit }) => (decreases(edit).length > 0 ? [edit.id] : []));
+    const ids = earlier.flatMap(({ edit }) => (decreases(edit).length > 0 && !this.past.log.unanswered.foreign.has(edit.id) ? [edit.id] : []));
     return [...new Set([...(sealed.after ?? []), ...ids])].slice(0, MAX_AFTER);
   }
 

@@ -170,14 +170,15 @@ export class Outbox {
   }
 
   async #deliver(state: Queue, entry: Entry): Promise<void> {
-    const send = (entry: Entry) => {
+    const send = (entry: Entry, namesMore = false) => {
       const edit = state.sealed(this.#name, entry);
       // Else its answer would need what the session has forgotten.
       const token = this.#handover.forgotten(state) ? sightOf(edit.token) : edit.token;
-      return this.#carrier.send(toText({ ...edit, token, after: this.#handover.afterOf(entry, edit) })).finally(() => this.#tried.add(entry.id));
+      return this.#carrier.send(toText({ ...edit, token, after: namesMore ? this.#handover.afterOf(entry, edit) : edit.after })).finally(() => this.#tried.add(entry.id));
     };
     try {
-      await send(entry);
+      // Only the first try names more, so that a decrease which no node takes cannot jam the queue.
+      await send(entry, true);
     } catch (error) {
       if (!(error instanceof Unknown && error.last === "behind")) throw error;
       // An earlier page may have sent those to a node that is now out of reach.

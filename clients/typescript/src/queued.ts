@@ -283,8 +283,9 @@ export class Queue {
     const unseen = notAmong(shown, present);
     [entry.unseen, entry.spared] = [unseen.map(({ number }) => number), spared(entry.edit, unseen)];
     const made = own.map((edit) => asQueued({ ...entry, edit }));
-    const orders = [seen.entries, [...made, ...seen.entries], [...seen.entries, ...made]];
-    entry.isUnclear = orders.every((entries) => this.#isUnclear(entry.edit, seen.with(entries), unseen));
+    // The order of the session's edits among queued ones is not known.
+    const views = shown.length > 0 ? [seen] : [seen, seen.with(made)];
+    entry.isUnclear = views.every((it) => this.#isUnclear(entry.edit, it, unseen));
     this.#recall(entry, seen, ids);
   }
 

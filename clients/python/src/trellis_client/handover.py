@@ -104,9 +104,9 @@ class Handover:
 
     def after_of(self, entry: Entry, sealed: Edit) -> list[str]:
         """A queued increase also names its session's earlier decreases that have no answer. Those could take it otherwise."""
-        known = self._known.get(entry.number)
+        known, foreign = self._known.get(entry.number), self._past.log.unanswered.foreign
         earlier = self._past.log.unanswered.before(sealed, known.place) if known and takes(sealed) == "nothing" else []
-        return list(dict.fromkeys([*sealed["after"], *(it.edit["id"] for it in earlier if decreases(it.edit))]))[:MAX_AFTER]
+        return list(dict.fromkeys([*sealed["after"], *(it.edit["id"] for it in earlier if decreases(it.edit) and it.edit["id"] not in foreign)]))[:MAX_AFTER]
 
     def note_state(self, state: Queue) -> None:
         for number in [number for number, it in self._known.items() if it.holder.writer != state.writer]:

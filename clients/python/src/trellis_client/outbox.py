@@ -199,17 +199,19 @@ class AsyncOutbox:
         await self._update(partial(Queue.note_answer, id=entry.id, token=past.log.answer_to(entry.id), session=session))
 
     async def _deliver(self, state: Queue, entry: Entry) -> None:
-        async def send(entry: Entry) -> None:
+        async def send(entry: Entry, names_more: bool = False) -> None:
             edit = state.sealed(self._name, entry)
             # Else its answer would need what the session has forgotten.
             token = sight_of(edit["token"]) if self._handover.forgotten(state) else edit["token"]
+            after = self._handover.after_of(entry, edit) if names_more else edit["after"]
             try:
-                await self._carrier.send(to_text({**edit, "token": token, "after": self._handover.after_of(entry, edit)}))
+                await self._carrier.send(to_text({**edit, "token": token, "after": after}))
             finally:
                 self._tried.add(entry.id)
 
         try:
-            await send(entry)
+            # Only the first try names more, so that a decrease which no node takes cannot jam the queue.
+            await send(entry, names_more=True)
         except Unknown as error:
             if error.last != "behind":
                 raise

@@ -159,9 +159,10 @@ class Queue:
         entry = Entry(self.queued + 1, edit, self.token, [], self.cluster, sight=sight if takes(edit) != "nothing" else "")
         if takes(edit) != "nothing" and (_about(edit, self.limited()) or _look(seen.expected(), edit) != _look(self.expected(), edit)):
             self._bind(entry, seen)
-            made = [Entry(0, it, "", [], seen.cluster) for it in own]
-            for entries in made + seen.entries, seen.entries + made:
-                entry.is_unclear = entry.is_unclear and self._is_unclear(entry, replace(seen, entries=entries))
+            # The order of the session's edits among queued ones is not known.
+            if entry.is_unclear and not _about(edit, seen.entries):
+                made = [Entry(0, it, "", [], seen.cluster) for it in own]
+                entry.is_unclear = self._is_unclear(entry, replace(seen, entries=made))
         self.left = self._to_leave(seen.without_unclear()) if entry.is_unclear or self.unclear() else ""
         self.queued += 1
         self.entries.append(entry)

@@ -155,7 +155,9 @@ impl Handover {
         let (log, named) = (self.session.past.log(), call::after(sealed));
         let mut earlier = log.unanswered.before(sealed, known.place);
         earlier.retain(|id| {
-            !named.contains(id) && log.unanswered.get(id).is_some_and(|it| has_a_decrease(&it.entry.edit))
+            !named.contains(id)
+                && !log.unanswered.foreign.contains(id)
+                && log.unanswered.get(id).is_some_and(|it| has_a_decrease(&it.entry.edit))
         });
         call::set_after(sealed, named.iter().cloned().chain(earlier).take(MAX_AFTER).collect());
     }

@@ -293,7 +293,8 @@ impl Queue {
         }
         (entry.token, entry.cluster) = (seen.shown.token.clone(), seen.cluster.clone());
         entry.unseen = present.into_keys().filter(|number| !shown.contains_key(number)).collect();
-        self.foresee(entry, seen, own);
+        // The order of the session's edits among queued ones is not known.
+        self.foresee(entry, seen, if shown.is_empty() { own } else { &[] });
         self.recall(entry, seen);
         Ok(())
     }
@@ -320,9 +321,8 @@ impl Queue {
         let (unseen, others): (Vec<_>, Vec<_>) =
             self.entries.iter().map(Entry::as_queued).partition(|it| entry.unseen.contains(&it.number));
         let now = expected(&self.shown, &others);
-        let (made, queued) = (&[Entry { edits: own.into(), ..Entry::default() }][..], &seen.entries[..]);
-        let views =
-            [[queued, &[]], [made, queued], [queued, made]].map(|it| expected(&seen.shown, &it.concat()));
+        let made = [&seen.entries[..], &[Entry { edits: own.into(), ..Entry::default() }]].concat();
+        let views = [seen.expected(), expected(&seen.shown, &made)];
         let views = views.map(|it| Some(it).filter(|it| it.round == now.round).unwrap_or_default());
         entry.is_unclear = views.iter().all(|then| is_contested(&entry.edits, &now, then, &unseen))
             || self.entries.iter().any(|it| it.is_unclear && it.shares_an_item_with(&entry.edits));

@@ -76,10 +76,12 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
 }
 
 async fn deliver(shared: &Shared, queue: &Queue, entry: &Entry) -> Result<(), Error> {
-    let send = |entry: &Entry| {
+    let send = |entry: &Entry, names_more: bool| {
         let (session, id) = (&shared.session, entry.id.clone());
         let mut edit = queue.sealed(&session.list, entry);
-        lock(&shared.seen).handover.name_decreases(entry, &mut edit);
+        if names_more {
+            lock(&shared.seen).handover.name_decreases(entry, &mut edit);
+        }
         // Else its answer would need what the session has forgotten.
         if !shared.forgotten().is_empty() {
             *edit.token_mut() = parts::sight_of(edit.token());
@@ -88,13 +90,14 @@ async fn deliver(shared: &Shared, queue: &Queue, entry: &Entry) -> Result<(), Er
             sending::perform(session.clone(), edit, sending::Kind::Queued(entry.cluster.id.clone()));
         async move { sending.await.inspect_err(|_| _ = lock(&shared.tried).insert(id)) }
     };
-    match send(entry).await {
+    // Only the first try names more, so that a decrease which no node takes cannot jam the queue.
+    match send(entry, true).await {
         Err(error) if error.last().code() == ErrorCode::Behind => {
             // An earlier process may have sent those to a node that is now out of reach.
             for earlier in queue.needed_by(entry) {
-                let _ = send(earlier).await;
+                let _ = send(earlier, false).await;
             }
-            send(entry).await.map(drop)
+            send(entry, false).await.map(drop)
         }
         result => result.map(drop),
     }
