@@ -39,4 +39,13 @@ It needs a mark on each batch from the host to the log's writer, and a slot that
 | A lost session got `behind`, and then `session_lost` | By reading, it gets `behind` while any peer has edits in a job or waiting on that origin (`spread/lost.rs`). That is safe. The audit's instance was not reproduced |
 
 These were not tried: logs that are gathered after a new leader has begun them, the small files on a full disk, a copy of `accepted.state`, two seeds of older builds, and rows that every replica fails to read within a second.
-By reading, a gap in the log is also dropped on a peer's word, before the edit is here. If that peer then loses it, no loss is reported.
+
+## A third look
+
+| Bug | What was found |
+|---|---|
+| A list that reads as empty after rot has taken every trace | [The refusal](bug-nameless-list-read-as-empty.md) was built once more. Its story, the other stories of `bugs` that were run and 400 seeds passed. It was not kept, since it is the very change that had reported a loss where no list was lost |
+| A fast device's lost claim | Nothing was built. To refuse only the ids from ahead in a whole shard would merely put the repeat off until its time, when [no disk tells it from a new one](bug-fast-devices-lost-claim-ran-again.md) |
+| Rounds that come again | No fix can be whole. A list that is lost with its receipts leaves the same disks as an untouched one, whose first round must be 0. A reader may have had the lost round 0 all the same. Where the receipts survive, the list could skip their rounds. That was not built |
+| `limit_sync_all_misses` | The cluster sees the same whether a folder was moved, or was copied and its original runs behind a cut. Only a refusal of every `sync: all` after any move would be right in both |
+| A backup passes for whole after rot in a log and a store | 384 stories crossed checkpoints, later edits, rot in rows and bases, holes, a lost spare note and a second crash. The damage could not be made in 128. In 248 the backup said that it was not whole, and in 8 the edit had survived. One cause was found apart from those: [one peer's word](bug-one-peers-word-filled-a-gap.md) |

@@ -315,30 +315,47 @@ fn known_issue_a_removal_that_crosses_an_imported_sum_takes_what_it_saw() {
     assert_eq!(west.shown().quantity("milk"), 160, "the removal has taken nothing");
 }
 
+/// Two folders have the same add, and have collected it. Gives the doubt of either import, or else the quantity after both.
+fn import_a_repeat(request: &EditRequest, removers: [bool; 2]) -> Result<i64, Doubt> {
+    let mut request =
+        EditRequest { edit: Edit::Add { item: "milk", quantity: 1 }.encode(), ..request.clone() };
+    let mut live = Replica::list(1000);
+    for (history, removes) in [10, 20].into_iter().zip(removers) {
+        let mut folder = Replica::list(history);
+        folder.submit(&request, &Token::default()).unwrap();
+        request.is_first_copy = false;
+        if removes {
+            folder.plain(Edit::Remove { item: "milk" });
+        }
+        restart(&mut folder);
+        let kinship = Kinship { history, may_bequeath: true, ..kinship(&live, &folder) };
+        let lacked = live.object.lacked_of(&folder.object, &kinship);
+        lacked.doubt.map_or(Ok(()), Err)?;
+        live.object.merge(&lacked.delta, &live.retired()).unwrap();
+        live.have.join(live.object.seen(Point::Merged));
+    }
+    Ok(live.shown().quantity("milk"))
+}
+
 #[test]
 fn a_removed_edit_does_not_return_from_a_second_folder_that_has_collected_its_repeat() {
-    let (edit, writer) = (Edit::Add { item: "milk", quantity: 1 }.encode(), Some(Writer(7)));
-    for (id, writer, number) in [(None, writer, 1), (Some(id(5, 5)), writer, 0), (Some(id(5, 5)), None, 0)] {
-        for (removers, left) in [([true, false], 0), ([false, true], 0), ([false, false], 1)] {
-            let request = EditRequest { edit: edit.clone(), id, writer, number, ..Default::default() };
-            let (mut live, mut doubt) = (Replica::list(1000), None);
-            for (history, removes) in [10, 20].into_iter().zip(removers) {
-                let mut folder = Replica::list(history);
-                folder.submit(&request, &Token::default()).unwrap();
-                if removes {
-                    folder.plain(Edit::Remove { item: "milk" });
-                }
-                restart(&mut folder);
-                let kinship = Kinship { history, may_bequeath: true, ..kinship(&live, &folder) };
-                let lacked = live.object.lacked_of(&folder.object, &kinship);
-                live.object.merge(&lacked.delta, &live.retired()).unwrap();
-                live.have.join(live.object.seen(Point::Merged));
-                doubt = doubt.or(lacked.doubt);
-            }
-            match doubt {
-                Some(doubt) => assert_eq!((doubt, writer, left), (Doubt::Repeat, None, 0)),
-                None => assert_eq!(live.shown().quantity("milk"), left, "{request:?} {removers:?}"),
-            }
-        }
+    let (own_id, writer) = (Some(id(5, 5)), Some(Writer(7)));
+    for (id, writer, number, result) in
+        [(None, writer, 1, Ok(0)), (own_id, writer, 0, Ok(0)), (own_id, None, 0, Err(Doubt::Repeat))]
+    {
+        let request = EditRequest { id, writer, number, ..Default::default() };
+        assert_eq!(import_a_repeat(&request, [true, false]), result);
+        assert_eq!(import_a_repeat(&request, [false, true]), result);
+        assert_eq!(import_a_repeat(&request, [false, false]), Ok(1));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the removed add is back")]
+fn known_issue_a_second_folder_is_in_doubt_if_it_may_repeat_an_id_that_a_node_made() {
+    let request =
+        EditRequest { id: Some(id(5, 5).made_by_a_node()), is_first_copy: true, ..Default::default() };
+    for removers in [[true, false], [false, true]] {
+        assert_ne!(import_a_repeat(&request, removers), Ok(1), "the removed add is back");
     }
 }

@@ -48,6 +48,10 @@ impl<O: Object> Visit<'_, O> {
         shown: Option<Token>,
     ) -> Token {
         let mut token = caller.token.clone();
+        if self.slot.object.has_skipped_retirement(&token.frontier.seen) {
+            // It must go on naming its lost retirement, and nothing can be read under it.
+            return token;
+        }
         token.cover(agreed, clock.max(self.slot.object.clock()));
         if let Some(shown) = shown.filter(|_| self.cx.format() >= FORMAT_5) {
             let mut both = token.clone();
