@@ -144,7 +144,7 @@ export class Editor {
     if (seesLess) knew = 0;
     const isForeign = isSealed && !call.isQueued && past.log.noteIfForeign(call.edit, call.own);
     if (!isSealed) [call.edit, call.isBound] = [this.#bound(call.edit, limited || call.own, call.place), true];
-    const [firstToken, viewed] = [call.edit.token, isSealed ? "" : past.unshown.viewed];
+    const firstToken = call.edit.token;
     // An answer stands only for the tokens that its request carried.
     const sent = !isSealed || firstToken === call.own ? carried.sent : NOTHING_SENT;
     const { token } = await new Delivery(this.cluster, this.path, past, call).run().catch((failure: unknown) => {
@@ -157,7 +157,6 @@ export class Editor {
     const edit = limitedToSeen(call.edit);
     if (takes(edit) !== "nothing") this.cluster.firstCopies.remember(edit);
     this.cluster.firstCopies.noteAnswer(edit);
-    past.unshown.noteAnswer(edit, viewed);
     await past.editAnswered(seesLess ? NOTHING_SENT : sent, call.isQueued ? needsOf(token) : token, { edit, place: call.place, knew }, isForeign);
   }
 

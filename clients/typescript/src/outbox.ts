@@ -76,9 +76,9 @@ export class Outbox {
     try {
       const [fields, viewed] = [spelledOut(oneOrBatch(edit)), this.#seen.actedOn(this.#state, this.#carrier.past.listsGiven)];
       checkShape(fields);
-      const [sight, own] = [this.#handover.sightBeyond(viewed), this.#carrier.past.unshown.lacked];
+      const sight = this.#handover.sightBeyond(viewed);
       const saw = this.#carrier.past.log.answers;
-      const { queued } = await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight, own), viewed);
+      const { queued } = await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight), viewed);
       this.#handover.noteSaw(queued, saw);
       return queued;
     } catch (error) {

@@ -137,14 +137,14 @@ export class Queue {
     return Object.assign(new Queue(), this, { entries });
   }
 
-  /** `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away. It lacks these `own` edits of the session. */
-  push(edit: Change, seen: Queue, sight: string, own: readonly Change[]): void {
+  /** `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away. */
+  push(edit: Change, seen: Queue, sight: string): void {
     if (this.entries.length >= MAX_ENTRIES) throw new Failed("too_large", `the outbox holds ${MAX_ENTRIES} edits; wait until it has sent them`);
     if (this.failed.length >= MAX_FAILURES) throw new Failed("too_large", `the outbox holds ${MAX_FAILURES} failed edits; dismiss them`);
     const entry: Entry = { number: this.queued + 1, edit, token: this.token, after: [], cluster: this.cluster, id: "", isAnswered: false };
     if (sight && takes(edit) !== "nothing") entry.sight = sight;
     const isAsSeen = () => about(edit, this.limited).length === 0 && looksAlike(look(seen.expected(), edit), look(this.expected(), edit));
-    if (takes(edit) !== "nothing" && !isAsSeen()) this.#bind(entry, seen, own);
+    if (takes(edit) !== "nothing" && !isAsSeen()) this.#bind(entry, seen);
     this.left = entry.isUnclear || this.unclear.length > 0 ? this.#toLeave(seen.withoutUnclear()) : "";
     this.queued += 1;
     this.entries.push(entry);
@@ -268,7 +268,7 @@ export class Queue {
   }
 
   /** Limits a new entry to a view that differs from the store in its items. */
-  #bind(entry: Entry, seen: Queue, own: readonly Change[]): void {
+  #bind(entry: Entry, seen: Queue): void {
     const [shown, present] = [about(entry.edit, seen.entries), about(entry.edit, this.entries)];
     const gone = notAmong(present, shown);
     // An emptied store counts from 1 again, so such a number may be another tab's.
@@ -282,10 +282,7 @@ export class Queue {
     [entry.token, entry.cluster, entry.after] = [seen.token, seen.cluster, gone.flatMap(({ number }) => ids.get(number) ?? [])];
     const unseen = notAmong(shown, present);
     [entry.unseen, entry.spared] = [unseen.map(({ number }) => number), spared(entry.edit, unseen)];
-    const made = own.map((edit) => asQueued({ ...entry, edit }));
-    // The order of the session's edits among queued ones is not known.
-    const views = shown.length > 0 ? [seen] : [seen, seen.with(made)];
-    entry.isUnclear = views.every((it) => this.#isUnclear(entry.edit, it, unseen));
+    entry.isUnclear = this.#isUnclear(entry.edit, seen, unseen);
     this.#recall(entry, seen, ids);
   }
 

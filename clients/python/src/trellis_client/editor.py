@@ -153,7 +153,7 @@ class Editor:
         is_foreign = is_sealed and not call.is_queued and past.log.note_if_foreign(call.edit, call.own)
         if not is_sealed:
             call.edit = self._bound(call.edit, limited or call.own, call.place)
-        first_token, viewed = call.edit["token"], "" if is_sealed else past.unshown.viewed
+        first_token = call.edit["token"]
         # An answer stands only for the tokens that its request carried.
         sent = mark if not is_sealed or first_token == call.own else NOTHING_SENT
         try:
@@ -163,7 +163,6 @@ class Editor:
             if (edit := limited_to_seen(call.edit)).get("only_seen"):
                 self._cluster.first_copies.remember(edit)
             self._cluster.first_copies.note_answer(edit)
-            past.unshown.note_answer(edit, viewed)
             entry = Entry(edit, call.place, knew)
             await past.edit_answered(NOTHING_SENT if sees_less else sent, needs_of(token) if call.is_queued else token, entry, is_foreign)
         except Failed as failure:

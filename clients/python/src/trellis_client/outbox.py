@@ -94,11 +94,11 @@ class AsyncOutbox:
     async def queue(self, edit: Json | Iterable[Json]) -> int:
         """Stores an edit such as `{"op": "add", "item": "milk"}`, or a batch of them. Gives its number."""
         viewed = self._seen.acted_on(self._state, self._carrier.past.lists_given)
-        sight, own = self._handover.sight_beyond(viewed), self._carrier.past.unshown.lacked()
+        sight = self._handover.sight_beyond(viewed)
         saw = self._carrier.past.log.answers()
         try:
             check_shape(fields := spelled_out(one_or_batch(edit)))
-            number = (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed), sight, own), viewed)).queued
+            number = (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed), sight), viewed)).queued
         except Failed as failure:
             raise Refused(failure.code, failure.message) from None
         self._handover.note_saw(number, saw)

@@ -147,11 +147,8 @@ class Queue:
         now, then = ({id for _, id in it.done} | {entry.id for entry in it.entries if entry.is_answered} for it in (self, earlier))
         return now - then
 
-    def push(self, edit: Json, seen: "Queue", sight: str, own: list[Edit]) -> None:
-        """`seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away.
-
-        It lacks these `own` edits of the session.
-        """
+    def push(self, edit: Json, seen: "Queue", sight: str) -> None:
+        """`seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away."""
         if len(self.entries) >= MAX_ENTRIES:
             raise Failed("too_large", f"the outbox holds {MAX_ENTRIES} edits; wait until it has sent them")
         if len(self.failed) >= MAX_FAILURES:
@@ -159,10 +156,6 @@ class Queue:
         entry = Entry(self.queued + 1, edit, self.token, [], self.cluster, sight=sight if takes(edit) != "nothing" else "")
         if takes(edit) != "nothing" and (_about(edit, self.limited()) or _look(seen.expected(), edit) != _look(self.expected(), edit)):
             self._bind(entry, seen)
-            # The order of the session's edits among queued ones is not known.
-            if entry.is_unclear and not _about(edit, seen.entries):
-                made = [Entry(0, it, "", [], seen.cluster) for it in own]
-                entry.is_unclear = self._is_unclear(entry, replace(seen, entries=made))
         self.left = self._to_leave(seen.without_unclear()) if entry.is_unclear or self.unclear() else ""
         self.queued += 1
         self.entries.append(entry)

@@ -289,7 +289,6 @@ async fn send(
     let is_foreign = is_sealed && queued.is_none() && session.past.log().note_if_foreign(&edit, &own);
     // An answer stands only for the tokens that its request carried.
     let sent = if !is_sealed || edit.token() == own { sent } else { Sent::default() };
-    let viewed = if is_sealed { String::new() } else { session.past.unshown(|it| it.viewed.clone()) };
     let Ended { call: mut edit, result, trail } = deliver(session, edit, terms).await;
     match result {
         Ok(answer) => {
@@ -302,7 +301,6 @@ async fn send(
                 session.client.first_copies().remember(edit.clone(), cluster);
             }
             session.client.first_copies().note_answer(&edit);
-            session.past.unshown(|it| it.note_answer(&edit, &viewed));
             let (sent, needs) =
                 (if sees_less { Sent::default() } else { sent }, queued.map(|_| needs_of(token)));
             session

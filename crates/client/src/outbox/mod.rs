@@ -116,11 +116,10 @@ impl Outbox {
             lock(&self.shared.seen).acted_on(&state.queue, self.shared.session.past.lists_given())
         };
         let sight = lock(&self.shared.seen).handover.sight_beyond(&viewed);
-        let own = self.shared.session.past.unshown(|it| it.lacked.clone());
         let (edits, shared, queued_on) = (Vec::from_iter(edits), self.shared.clone(), Some(viewed.clone()));
         let push = move |queue: &mut Queue| {
             let seen = lock(&shared.seen).with_own(&viewed);
-            queue.push(&edits, &seen, &sight, &own).map_err(|error| match error.code() {
+            queue.push(&edits, &seen, &sight).map_err(|error| match error.code() {
                 ErrorCode::TooLarge => io::Error::new(io::ErrorKind::QuotaExceeded, error),
                 _ => io::Error::new(io::ErrorKind::InvalidInput, error),
             })

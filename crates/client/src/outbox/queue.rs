@@ -230,14 +230,7 @@ impl Queue {
     }
 
     /// `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away.
-    /// It lacks these `own` edits of the session.
-    pub fn push(
-        &mut self,
-        edits: &[BatchEdit],
-        seen: &Queue,
-        sight: &str,
-        own: &[BatchEdit],
-    ) -> Result<(), trellis_api::Error> {
+    pub fn push(&mut self, edits: &[BatchEdit], seen: &Queue, sight: &str) -> Result<(), trellis_api::Error> {
         if self.entries.len() >= MAX_ENTRIES {
             let why = format!("the outbox holds {MAX_ENTRIES} edits; wait until it has sent them");
             return Err(trellis_api::Error::new(ErrorCode::TooLarge, why));
@@ -255,7 +248,7 @@ impl Queue {
         if !entry.takes_nothing()
             && (is_limited || look(seen.expected(), edits) != look(self.expected(), edits))
         {
-            self.bind(&mut entry, seen, own)?;
+            self.bind(&mut entry, seen)?;
         }
         self.left = (entry.is_unclear || self.has_unclear())
             .then(|| self.to_leave(&seen.without_unclear()))
@@ -266,7 +259,7 @@ impl Queue {
     }
 
     /// Limits a new entry to a view that differs from the store in its items.
-    fn bind(&mut self, entry: &mut Entry, seen: &Queue, own: &[BatchEdit]) -> Result<(), trellis_api::Error> {
+    fn bind(&mut self, entry: &mut Entry, seen: &Queue) -> Result<(), trellis_api::Error> {
         let [shown, present] = [seen, self].map(|queue| {
             let about = queue.entries.iter().filter(|it| it.shares_an_item_with(&entry.edits));
             BTreeMap::from_iter(about.map(|it| (it.number, it)))
@@ -293,8 +286,7 @@ impl Queue {
         }
         (entry.token, entry.cluster) = (seen.shown.token.clone(), seen.cluster.clone());
         entry.unseen = present.into_keys().filter(|number| !shown.contains_key(number)).collect();
-        // The order of the session's edits among queued ones is not known.
-        self.foresee(entry, seen, if shown.is_empty() { own } else { &[] });
+        self.foresee(entry, seen);
         self.recall(entry, seen);
         Ok(())
     }
@@ -317,14 +309,12 @@ impl Queue {
         self.recalled.sort_by_key(|it| it.number);
     }
 
-    fn foresee(&self, entry: &mut Entry, seen: &Queue, own: &[BatchEdit]) {
+    fn foresee(&self, entry: &mut Entry, seen: &Queue) {
         let (unseen, others): (Vec<_>, Vec<_>) =
             self.entries.iter().map(Entry::as_queued).partition(|it| entry.unseen.contains(&it.number));
         let now = expected(&self.shown, &others);
-        let made = [&seen.entries[..], &[Entry { edits: own.into(), ..Entry::default() }]].concat();
-        let views = [seen.expected(), expected(&seen.shown, &made)];
-        let views = views.map(|it| Some(it).filter(|it| it.round == now.round).unwrap_or_default());
-        entry.is_unclear = views.iter().all(|then| is_contested(&entry.edits, &now, then, &unseen))
+        let then = Some(seen.expected()).filter(|it| it.round == now.round).unwrap_or_default();
+        entry.is_unclear = is_contested(&entry.edits, &now, &then, &unseen)
             || self.entries.iter().any(|it| it.is_unclear && it.shares_an_item_with(&entry.edits));
         let is_replaced = |item: &Item| {
             entry.edits.iter().any(|it| matches!(it.op(), Op::Set | Op::Remove) && it.item() == item.name)
