@@ -17,3 +17,5 @@ A model attacking that jammed a whole outbox behind another's text that no node 
 
 **Open.** Those names are not stored, so another tab or a restarted process sends the add without them (`baskets-08:RESTART=1`).
 Stored names would jam the queue for as long as nobody sends the text, which may be 30 days. The store would have to hold the texts too.
+A queued `set`, or a batch that also takes something, names nothing more (`retest-05`). Such a name would change what it takes, and another tab's copy would lack it.
+An add that timed out behind a pending decrease is taken from another process without that name. Refusing it was tried, and left it refused on every repeat (`retest-04`).

@@ -5,7 +5,7 @@
 import { endBy, stillQueued, type Pending } from "./backlog.js";
 import { Failed } from "./errors.js";
 import { MAX_REMEMBERED, keyOf } from "./first-copies.js";
-import { MAX_AFTER, type Sealed } from "./sealed.js";
+import { MAX_AFTER, takes, type Sealed } from "./sealed.js";
 
 export const QUEUED = "queued";
 
@@ -32,6 +32,8 @@ export class Awaited {
   async toSend(edit: Sealed, until: number): Promise<Sealed> {
     if (!(await endBy(this.#ahead.get(keyOf(edit)) ?? [], until))) throw stillQueued();
     const whole = this.withIds(edit);
+    // An increase takes nothing, so it is not refused. It may then be concurrent with the queued decrease.
+    if (takes(whole) === "nothing") return { ...whole, after: whole.after?.filter((id) => id !== QUEUED) };
     if (lacksIds(whole)) throw new Failed("stale_token", "this edit had waited for an outbox that this client does not have open; read the list, and decide again");
     return whole;
   }

@@ -8,7 +8,7 @@ from collections import OrderedDict
 from .backlog import Pending, wait_until_ended
 from .errors import Failed
 from .first_copies import MAX_REMEMBERED
-from .sealed import MAX_AFTER, Edit
+from .sealed import MAX_AFTER, Edit, takes
 
 QUEUED = "queued"
 
@@ -38,6 +38,9 @@ class Awaited:
     async def to_send(self, edit: Edit, until: float) -> Edit:
         await wait_until_ended(self._ahead_of(edit), until)
         if lacks_ids(edit := self.with_ids(edit)):
+            if takes(edit) == "nothing":
+                # An increase takes nothing, so it is not refused. It may then be concurrent with the queued decrease.
+                return {**edit, "after": [id for id in edit["after"] if id != QUEUED]}
             raise Failed("stale_token", "this edit had waited for an outbox that this client does not have open; read the list, and decide again")
         return edit
 

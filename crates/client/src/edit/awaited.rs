@@ -35,7 +35,10 @@ pub(super) async fn complete(session: &Session, edit: &mut Call, deadline: Insta
     let ends = session.client.first_copies().awaited_by(edit);
     ends.unwrap_or_default().wait(deadline).await?;
     fill_in(session, edit);
-    if lacks_ids(edit) {
+    if call::takes(edit) == call::Takes::Nothing {
+        // An increase takes nothing, so it is not refused. It may then be concurrent with the queued decrease.
+        call::set_after(edit, call::after(edit).iter().filter(|id| *id != QUEUED).cloned().collect());
+    } else if lacks_ids(edit) {
         let why = "this edit had waited for an outbox that this client does not have open; read the list, and decide again";
         return Err(Error::new(ErrorCode::StaleToken, why));
     }
