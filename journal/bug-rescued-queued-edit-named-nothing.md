@@ -10,4 +10,5 @@ Status: fixed. It was found by a model testing the libraries.
 
 **Test.** `baskets-01`, also with `MIXED=1`.
 
-**Cost.** None. An edit that another tab has queued still names only what the store says.
+**Cost.** At first each queued add named all before it, and a model attacking that showed that 1,500 were no longer rescued in time. An increase now names no more increases than it did, and that rescue takes 3 to 8 s. `test_resending.py` holds the Python library to that.
+An edit that another tab has queued still names only what the store says.

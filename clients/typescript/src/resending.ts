@@ -62,7 +62,9 @@ export function needed(answered: readonly Answered[], removals: ByItem): Answere
 }
 
 function hasSeen(later: Answered, earlier: Answered): boolean {
-  return (earlier.seenAt ?? Infinity) <= Math.max(later.knew, later.saw ?? 0) || (later.edit.after ?? []).includes(earlier.edit.id);
+  // A long run of queued increases need not name each other.
+  const saw = later.saw && [later, earlier].some(({ edit }) => takes(edit) !== "nothing") ? later.saw : 0;
+  return (earlier.seenAt ?? Infinity) <= Math.max(later.knew, saw) || (later.edit.after ?? []).includes(earlier.edit.id);
 }
 
 /** Takes those that need not wait for an earlier one of them, and so can share a round trip. */

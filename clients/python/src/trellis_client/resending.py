@@ -91,4 +91,6 @@ def is_replaced(old: Entry, removals: ByItem) -> bool:
 
 
 def _has_seen(later: Entry, earlier: Entry) -> bool:
-    return (earlier.seen_at is not None and earlier.seen_at <= max(later.knew, later.saw)) or earlier.edit["id"] in later.edit.get("after", [])
+    # A long run of queued increases need not name each other.
+    saw = later.saw if later.saw and not takes(later.edit) == takes(earlier.edit) == "nothing" else 0
+    return (earlier.seen_at is not None and earlier.seen_at <= max(later.knew, saw)) or earlier.edit["id"] in later.edit.get("after", [])

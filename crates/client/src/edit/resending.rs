@@ -182,7 +182,10 @@ fn needed<'a>(answered: &'a [Answered], removals: &ByItem) -> HashSet<&'a str> {
 }
 
 fn has_seen(later: &Answered, earlier: &Answered) -> bool {
-    earlier.seen_at.is_some_and(|it| it <= later.entry.knew.max(later.saw))
+    // A long run of queued increases need not name each other.
+    let takes = |it: &Answered| call::takes(&it.entry.edit) != call::Takes::Nothing;
+    let saw = if takes(later) || takes(earlier) { later.saw } else { 0 };
+    earlier.seen_at.is_some_and(|it| it <= later.entry.knew.max(saw))
         || call::after(&later.entry.edit).iter().any(|id| id == earlier.entry.id())
 }
 
