@@ -84,3 +84,8 @@ Models that tested the real system or fixed it left these. None has a test.
 
 In a story `with two nodes a region`, the regions were cut into the chain north, central, west, south, east. After `move west`, one of 40 claims at west got `unknown`. It was not traced, nor run without the move.
 The story was meant to show [the audit's `no_majority`](audits.md), and did not.
+
+## A hole that stayed open
+
+**Seen:** in seed 325 `--with old-disks` on `1948302f`, the only failure of 400, one replica still had a hole in its store 17 s after two nodes were vouched for. Four nodes had crashed at once, and several disks were harmed.
+Every shard ordered, and reported lost edits that nobody accepted. It was not traced.

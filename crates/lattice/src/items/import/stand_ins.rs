@@ -32,7 +32,8 @@ pub fn is_stand_in(row: &Row) -> bool {
 /// the row has seen, and it would leave them.
 pub fn misses_a_stand_in(pile: Pile, rows: &[Row]) -> bool {
     // A batch's later rows have seen no less.
-    let has_seen_any = |row: &&Row| row.binding.saw().next().is_some();
+    let has_seen_any =
+        |row: &&Row| row.binding.saw().next().is_some() || row.binding.names().next().is_some();
     let Some(taker) = rows.iter().filter(|row| is_taker(row)).find(has_seen_any) else { return false };
     let imported = pile.cx.seen.merged.iter().filter(is_of_an_import);
     let unseen =
