@@ -88,4 +88,4 @@ The story was meant to show [the audit's `no_majority`](audits.md), and did not.
 ## A hole that stayed open
 
 **Seen:** in seed 325 `--with old-disks` on `1948302f`, the only failure of 400, one replica still had a hole in its store 17 s after two nodes were vouched for. Four nodes had crashed at once, and several disks were harmed.
-Every shard ordered, and reported lost edits that nobody accepted. It was not traced.
+Every shard ordered, and reported lost edits that nobody accepted. It was not traced. Its trace is the same without [the fix for gaps](bug-one-peers-word-filled-a-gap.md) and [that for outrun answers](bug-answer-was-outrun-by-its-own-life.md).
