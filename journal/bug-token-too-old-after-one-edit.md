@@ -40,7 +40,9 @@ So beside one other origin, a token may lack 255 adds, or about 128 mixed change
 Without the bound, an item that four regions change would keep about 30 KB, where the scenario `tombstones` allows 16. If some rows said what their replica had, connected origins would need none of the room.
 
 Every restart makes an origin, and each took an equal share. After 16 restarts a token that lacked ten adds was refused, as a model that read the repairs found (`refix-86`).
-A retired origin's row now comes last for the room, if a decrease has seen it which 256 edits of its own origin follow. Adds do not say what they saw, so an item that has had only adds is not helped.
+That is open. We let a retired origin's rows come last for the room, if a decrease had seen them which 256 edits of its own origin follow. The case passed.
+But a session may have seen its own adds behind a cut, which no reader had. A model that tested the fix got a new refusal so (`retest-31`), and it was undone.
+With one share for all such rows together, `refix-86` failed again. A row would have to say what its replica had, and not only its session.
 
 ## Tests
 

@@ -30,18 +30,9 @@ pub(super) fn rows_to_seal<'r, 'a>(
     let mut by_dot = Vec::from_iter(0..line.len());
     by_dot.sort_by_key(|at| Reverse((line[*at].dot, line[*at].part)));
     let by_origin = by_dot.chunk_by(|a, b| line[*a].dot.origin == line[*b].dot.origin);
-    // A token that lacks what such a decrease had seen nearly always lacks its origin's last `unsummed` too.
-    let old_decrease =
-        |rows: &[usize]| rows.iter().skip(unsummed).map(|at| line[*at]).find(|it| it.kind == Kind::Decrease);
-    let old_decreases = Vec::from_iter(by_origin.clone().filter_map(old_decrease));
     let mut last = Vec::from_iter(by_origin.flat_map(|it| it.iter().copied().take(unsummed).enumerate()));
     last.retain(|(_, at)| *at < older && !sealed.has(line[*at].dot));
-    // Otherwise every restart would take a share of the room from a replica that was cut off.
-    let is_outdated = |row: &Row| {
-        cx.retired.has(row.dot)
-            && old_decreases.iter().any(|it| row.dot.number <= cx.reach(it.binding, row.dot.origin))
-    };
-    last.sort_by_cached_key(|&(followers, at)| (is_outdated(line[at]), followers, at));
+    last.sort_by_key(|&(followers, at)| (followers, at));
 
     let newest: usize = line[line.len() - unsummed..].iter().map(|row| weight(row)).sum();
     let (mut room, mut first_spared) =

@@ -305,25 +305,6 @@ fn a_retired_origins_last_edit_is_spared_beside_busy_origins() {
 }
 
 #[test]
-fn earlier_restarts_leave_a_cut_off_replicas_edits_their_room() {
-    let [mut west, mut east] = [1, 2].map(Replica::list);
-    let changes = || [2, -1].into_iter().cycle().map(|by| Edit::Change { item: "milk", by });
-    for origin in 3..20 {
-        changes().take(20).for_each(|edit| _ = west.plain(edit));
-        west.origin = Origin(origin);
-    }
-    west.take(&Entry { delta: west.delta(), retired: Some(west.have.clone()), ..Entry::default() });
-    changes().take(800).for_each(|edit| _ = west.plain(edit));
-    (0..100).for_each(|_| _ = east.plain(add("milk")));
-    west.everywhere = west.have.clone();
-    let token = west.read(Token::default()).unwrap();
-    west.merge(&east);
-    (0..2).for_each(|_| _ = west.collect_in(true, 256));
-    west.submit(&sealed(9, &[Edit::Remove { item: "milk" }]), &token).unwrap();
-    assert_eq!(west.shown().quantity("milk"), 100);
-}
-
-#[test]
 #[should_panic(expected = "TokenTooOld")]
 fn known_issue_a_removal_that_lacks_200_changes_is_taken() {
     removal_that_lacks(200, &[3, -1]).unwrap();
