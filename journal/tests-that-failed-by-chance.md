@@ -64,3 +64,8 @@ It ended in a `KeyError`. Six copies on one core repeated that five times. Each 
 
 Four runs of eight ended with a checkout that was not answered in 90 s. Links had stalled for up to 32 s, each try had one second, and the faults went on. No promise covers that.
 A call that has had no answer for 4 s then got a lull in all faults. It is now left just one way that works, and must find that.
+
+## Repeats on 57c456bb
+
+Six at a time, on four cores that builds shared, these passed six runs each: `operators-09` and `operators-17` with their variants, `operators-22:CUT=1`, `operators-23:ABSENT=1` and `catch-up-03`. No further cause was found.
+`members-05` failed its setup in all six, when several of its clusters of 54 nodes shared those cores. Alone, it passed twice.
