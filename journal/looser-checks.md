@@ -1,7 +1,7 @@
 # Checks that are looser than on 757f6c95
 
 Found by three models that wrote none of the changes, and ran nothing. The first went as far as df9ded79. The second read from eae3ed30 to f1fb351a, and the third [from 2ef883f5](#checks-that-are-looser-than-on-2ef883f5) to cdaf154c. Each checked the entries that the authors had rewritten meanwhile.
-A fourth took several of them back, and read [from 7b1b53bb](#checks-and-promises-since-7b1b53bb) to 7b868913.
+A fourth took several of them back, and read [from 7b1b53bb](#checks-and-promises-since-7b1b53bb) to 6837b54f.
 
 - **Seeds waited out a known bug** (`outlast_the_ids_of_fast_devices`). After an accepted loss, a seed with wrong devices waited until every id that was sent lay in the past. **Taken back:** the store is fixed, and the wait is gone.
 - **`behind` after a plain retry** (`crates/check/src/list/refusals.rs`, `is_copy`). Any second attempt under an id now counts as a second copy, even at the same node with a sound disk. Before, it had to be at another node, or passed on. It could hide a needless doubt, which blocks reads and claims, on a list with 10 to 64 edits. **Not justified:** one sound replica makes one copy. It has since been narrowed again.
@@ -118,10 +118,10 @@ The known issues have since gained all that stays, except the handler's `stale_t
 
 ## Checks and promises since 7b1b53bb
 
-Read up to 7b868913. No older test or checker that others changed is looser. These need a note:
+Read up to 6837b54f. No older test or checker that others changed is looser. These need a note:
 
 - **A store may lack an outcome that fast clocks have outlived** (`crates/sim/src/demands/stores.rs`). [The old demand was wrong](seed-lacks-an-outcome-after-fast-clocks.md). The excuse needs the world's own record of the clocks, and the store's mark that it has forgotten those ids. Its story keeps two repeats from the checker of histories by `given-up`. The reader wrote this one, so it has had no second reader here.
 - **`demand_that_words_are_taken` allows a needless refusal for 3 s** (`crates/sim/src/demands/restarts.rs`). The check is new, and that time was for the bug which it found. It was not tried without it after the fix.
 - **`stress-05` allowed no call in doubt again, and its known issue was deleted.** Its author saw 8 runs of 8 pass. The reader saw 1 of 5 fail, with three such calls, on cores that builds shared. So the bug is not gone.
 - **The guarantees now say that a node without CPU to spare sheds calls of every kind,** and claims last during a merge. That ends their disagreement with `docs/limits.md`, but in favour of the weaker text.
-- **`refix-67` is an expected failure again,** as it was, since its fix was undone.
+- **`refix-67` and `refix-86` are expected failures again,** as they were, since their fixes were undone. The new search `known_issue_changes_add_up_though_their_adds_come_over_many_rounds` became one too, and so can no longer show another miscount in such histories.
