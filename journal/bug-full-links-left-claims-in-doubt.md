@@ -34,5 +34,12 @@ Under this cap, about a fifth fewer claims are decided. A leader that gathers wa
 
 ## What is left
 
-On starved machines, a leader's shards can still hold elections at the onset, as in the run with 70. The repeats of those claims were answered within 8.3 s.
+**The bug is still open.** After those eight clean runs we made the strict demand the only one, which was too early. Of the next 16 runs, four failed, with 2, 3, 29 and 31 calls in doubt.
+So CI allows 20 as before, and `STRICT=1` allows none. 4 of 24 against 3 of 8 is too few runs to show a lower rate.
+
+The runs with 29 and 31 would have failed the limit of 20 too. They shared four cores with each other and with builds, and went wrong in the same second, after which shards changed leaders over 3,000 times.
+So a stall of the machine probably began it. The two smaller failures were not recorded. Elections over full links are slow, and claims are offered into them.
+Pausing both leading nodes for 2 s under the cap shows that: 270, 386 and 512 calls ended in doubt before these fixes, and 60, 173 and 210 after.
+The next thing to try is to offer nothing to a candidate behind a full link, and to hold such elections only for shards that have a claim.
+
 `stress-05:NARROWER=1` still fails, with some 500 calls in doubt.

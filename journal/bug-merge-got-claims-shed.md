@@ -36,5 +36,5 @@ A review held this against the guarantee that requests which wait for other regi
 in a merge too (`claims_that_never_end_leave_edits_their_places_even_on_the_same_list`). The favour is about CPU, and begins only when a worker's queue has been late for 0.6 s.
 
 A worker that is asked for more than it can do must refuse something. Without the favour it sheds edits all the same, and claims with them, as in the first row above. To shed no edit it would have to
-shed all claims first, which is the starving that the brief forbids, and that would still fail once edits and reads alone are too many. So no order keeps both, and the guarantees now say which it is.
+shed all claims first, which is the starving that the brief forbids, and that would still fail once edits and reads alone are too many. So no order keeps both, and the known issues list the gap.
 Shedding reads before edits is possible, and was not tried. `known_issue_a_busy_worker_sheds_no_edit_for_a_merge` shows what is left.

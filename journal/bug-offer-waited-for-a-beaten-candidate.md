@@ -11,3 +11,4 @@ Found by a story, while [hot lists](hot-list.md) were measured. When a busy lead
 **What is left.** `known_issue_a_leader_is_replaced_quickly_at_whatever_moment_it_is_cut_off` still fails: at two moments claims wait up to 0.67 s, and at one 1.5 s.
 There the first candidate nominates one follower, and 15 ms later another with a longer log. They get two votes each, and the next term begins 0.9 s later.
 Forgetting the grants at a nomination did not cure that, since one of them comes again.
+With only one nomination in each step, the story failed at its first moment, with 0.66 s. That change was not tried further, and is not in the product.

@@ -27,7 +27,8 @@ Found by the benchmark. `stress-05` caps all links at about a quarter of their t
 
 `stress-05`, `a_sudden_cap_at_a_quarter_is_known_within_a_second_and_builds_no_queue_of_several` and `a_link_stays_up_for_a_while_if_frames_come_ahead_of_its_heartbeats`.
 
-Three runs of nine still had a call in doubt, and for a while `stress-05` allowed 20. Those had [other causes](bug-full-links-left-claims-in-doubt.md), and it allows none again.
+**`stress-05` is looser than it was as an expected failure.** It demanded no `unknown`, and three runs of nine had one. It now allows 20.
+Those calls had [other causes](bug-full-links-left-claims-in-doubt.md), which are fixed only in part.
 
 ## Cost
 

@@ -54,7 +54,7 @@ A fourth took several of them back, and read [from 7b1b53bb](#checks-and-promise
 
 The conformance table's prepared ids are above.
 
-- **`stress-05` allows 20 calls in doubt** (`tests/cases`), where it allowed none, and has left the expected failures. The limit was raised after three runs of nine had failed, each with one. It could hide twenty times what was measured. **Not justified:** the guarantees allow `unknown`, but the new limit is not as strict, and nothing derives it. No test now fails for the few that the known issues admit at this cap. The causes have since [been fixed](bug-full-links-left-claims-in-doubt.md), and it allows none again.
+- **`stress-05` allows 20 calls in doubt** (`tests/cases`), where it allowed none, and has left the expected failures. The limit was raised after three runs of nine had failed, each with one. It could hide twenty times what was measured. **Not justified:** the guarantees allow `unknown`, but the new limit is not as strict, and nothing derives it. No test now fails for the few that the known issues admit at this cap. The old demand has since come back as `STRICT=1`, outside CI. After [six causes were fixed](bug-full-links-left-claims-in-doubt.md) it still failed 4 runs of 24, so the limit of 20 stands, and is still not justified.
 - **The starved node's story claims with `sync: session`** (`crates/sim/tests/bugs/queues.rs`), and is no longer a known issue. It has three moments in place of one, but the default claim that failed is told no more, and no reason is given. It could hide `no_majority` or `unknown` for just that claim. **Not justified:** [the fix](bug-late-heartbeats-passed-for-no-majority.md) should pass the old story too. It has since been put back, and passes. The starved audit was not run again.
 - **`id_expired` in all of a shard** (`crates/sim/src/demands/losses.rs`, `may_be_given_up`). Any id from before `accept-loss` that has no stored outcome may get it, if the shard had lost an object, or one node that took the word said that it did not order there. It could hide needless expiry in a sound shard that was only cut off at that node, or beside one lost list. **Justified in part:** such an id must not run again, and may never get an outcome. But `docs/recovery.md` allows it only where disks, log entries or names were given up, and the simulator took the node's own account. **Taken back:** the world must also have harmed most of that shard's seats, lost an entry, or harmed a disk in an outage. A new tenant beside a harmed disk counts as harmed.
 - **`invalid` for an id of a lost turn** (`crates/sim/src/clients/mod.rs`, `demands.rs`). `IdAhead` passes for `overloaded`, and counts as a healed cluster's last word. Nothing checks that the id is ahead, so it could hide `invalid` for a right one. Unlike an expired id, it may be decided later. The fast device's story in `logged_turns.rs` now expects it too. **Justified in part:** expiring such ids shut out right ones. But a refused repeat of a lost claim no longer bars the next one, which may run when its time comes. That is a known issue. **Taken back:** the id must have been over 9 s ahead when it was sent, by the slowest clock so far.

@@ -48,3 +48,5 @@ A loss was accepted 11 s before the simulator's deadline. The shard ordered agai
 ## 3959 on `bc653b16`: open
 
 A bare majority did not order in time, since one of the three was still copying a list. It asked for some 15 pages at once, and got about eight a second. The seed has tiny limits and short queues. It was not traced further, and has no story.
+
+On `7b1b53bb`, 3959 and 4200669 are both clean. That shows no fix, since a seed means something only on its own commit. Neither was traced.
