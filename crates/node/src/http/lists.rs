@@ -22,9 +22,6 @@ use crate::worker::uptime;
 const SHORT_BYTES: usize = 2 << 10;
 /// A body is read this far beyond its limit, since a client that is still sending would not see the answer.
 const MOST_DISCARDED_BYTES: usize = 32 << 20;
-/// The libraries of format 4 join so many tokens at once, however long those are, and send nothing else until that is done.
-const MAX_TOKENS_OF_A_LONG_JOIN: usize = 1024;
-const MAX_JOIN_BYTES: usize = 8 << 20;
 
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 
@@ -53,9 +50,6 @@ impl Request {
 pub async fn answer(caller: Caller, request: Request) -> Result<Response, Failure> {
     let asked = match request.method {
         Method::GET | Method::HEAD => parse(&request.uri, None),
-        Method::POST if request.uri.path().ends_with("/join") => receive_join(request.body, &caller.account)
-            .await
-            .and_then(|body| parse(&request.uri, Some(&body))),
         Method::POST => {
             receive(request.body, &caller.account).await.and_then(|body| parse(&request.uri, Some(&body)))
         }
@@ -112,23 +106,10 @@ pub(super) async fn to_json(
 }
 
 pub(super) async fn receive(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
-    receive_up_to(body, account, MOST_REQUEST_BYTES).await
+    timeout(BODY_TIMEOUT, read_body(body, account)).await.unwrap_or_else(|_| Err(errors::slow_body()))
 }
 
-async fn receive_join(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
-    let body = receive_up_to(body, account, MAX_JOIN_BYTES).await?;
-    // A short token takes many times its length in memory once it is opened.
-    let has_few_tokens = || body.split(|byte| *byte == b',').nth(MAX_TOKENS_OF_A_LONG_JOIN).is_none();
-    if body.len() <= MOST_REQUEST_BYTES || has_few_tokens() { Ok(body) } else { Err(door::too_large()) }
-}
-
-async fn receive_up_to(body: Body, account: &Account, max_bytes: usize) -> Result<Vec<u8>, Error> {
-    timeout(BODY_TIMEOUT, read_body(body, account, max_bytes))
-        .await
-        .unwrap_or_else(|_| Err(errors::slow_body()))
-}
-
-async fn read_body(body: Body, account: &Account, max_bytes: usize) -> Result<Vec<u8>, Error> {
+async fn read_body(body: Body, account: &Account) -> Result<Vec<u8>, Error> {
     let (mut chunks, mut length) = (body.into_data_stream(), 0);
     let (mut kept, mut memory) = (Ok(Vec::new()), account.hold(0));
     while length <= MOST_DISCARDED_BYTES
@@ -137,7 +118,7 @@ async fn read_body(body: Body, account: &Account, max_bytes: usize) -> Result<Ve
         let chunk = chunk.map_err(|_| cut_short())?;
         length += chunk.len();
         kept = kept.and_then(|mut bytes| {
-            if length > max_bytes {
+            if length > MOST_REQUEST_BYTES {
                 return Err(door::too_large());
             }
             account.check_room()?;
