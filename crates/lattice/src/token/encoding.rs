@@ -208,6 +208,10 @@ impl Extension {
                     is_shown: reader.number_up_to(1)? == 1,
                 });
             }
+            // No node writes a filter of no edits.
+            if extension.own.is_empty() {
+                extension.own.items = ItemFilter(0);
+            }
         }
         if parts & HAS_UNREAD_DOTS != 0 {
             extension.unread_others = origins.read_seen(reader)?;
@@ -294,4 +298,12 @@ impl ItemKey {
     pub(super) fn in_a_name(self) -> u16 {
         (self.0 as u16).max(ROLE_BITS + 1) & !ROLE_BITS
     }
+}
+
+#[test]
+fn a_token_with_a_filter_of_no_edits_reads_back_as_it_was_read() {
+    let token = Token::read(b"\x10\0`\0s\x01\0\0\0\0\0\0may0\0\0\0\0\0\0\0be.\x05\0\x07\0").unwrap();
+    let mut bytes = Vec::new();
+    token.write(&mut bytes);
+    assert_eq!(Token::read(&bytes).unwrap(), token);
 }
