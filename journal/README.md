@@ -187,6 +187,12 @@ Each says what is left, and whether a fix for that has been tried.
 - [A token from before an accepted loss took later adds, or waited for ever](bug-token-from-a-lost-history.md)
 - [A step over a large backlog held up other lists](bug-checkout-of-a-backlog-held-up-others.md)
 - [A sudden cap passed for a cut](bug-sudden-cap-passed-for-a-cut.md)
+- [Collection filled narrow links, and starved other lists' claims](bug-collection-filled-narrow-links.md)
+- [A token of format 4 needed an edit that its session never read](bug-old-token-needed-an-unread-edit.md)
+- [The last release's libraries jammed on format 5's tokens](bug-older-libraries-jammed-on-longer-tokens.md)
+- [A second checkout during a heal loses a part of a decrease](bug-partly-displaced-decrease-was-spent.md)
+- [At an old disk, a repeated add shows beside the `set` that had seen it](bug-repeat-at-an-old-disk-escapes-a-set.md)
+- [A view lacked its session's add under a queued decrease](bug-view-lacked-its-sessions-add.md)
 
 ### What is left is a limit
 
@@ -220,6 +226,33 @@ Each says what is left, and whether a fix for that has been tried.
 
 Many were bugs of [the designs that are gone](#designs-that-are-gone), and name code and tests that went with those.
 
+- [The repeat of a call that timed out behind the outbox missed the queued edit](bug-waiting-call-missed-the-queued-edit.md)
+- [Two imports missed a repeat that both folders had collected](bug-two-imports-missed-a-repeat.md)
+- [A token did not read back as it was read](bug-token-read-back-without-its-filter.md)
+- [A reset that met an import took the same amount twice](bug-step-raced-an-import.md)
+- [Claims waited for a snapshot from a peer that lost its frames](bug-snapshot-waited-for-a-lossy-source.md)
+- [A text that was prepared again carried every answered edit](bug-second-text-carried-answered-edits.md)
+- [The rescue of a queued edit closed its list at the majority](bug-rescued-queued-edit-named-nothing.md)
+- [A rescue skipped adds that its copies named](bug-rescue-skipped-an-add-that-it-named.md)
+- [A remove missed what its caller's repeat of a claim had shown](bug-remove-after-a-repeated-claim.md)
+- [Prepared adds crowded out the first copy of a remove](bug-prepared-adds-crowded-out-a-first-copy.md)
+- [A session's own repeats kept it stranded](bug-own-repeats-kept-a-session-stranded.md)
+- [One peer's word filled a gap in the log](bug-one-peers-word-filled-a-gap.md)
+- [An offer waited for a candidate that had lost](bug-offer-waited-for-a-beaten-candidate.md)
+- [After a store was emptied, a remove took another tab's add](bug-numbers-collided-after-an-emptied-store.md)
+- [A list's next retirement hid a lost one](bug-next-retirement-hid-a-lost-one.md)
+- [A longer route closed the window](bug-longer-route-closed-the-window.md)
+- [Full links left claims in doubt](bug-full-links-left-claims-in-doubt.md)
+- [A `set` under an erase's token left another copy of an erased add](bug-erases-token-named-no-erased-edit.md)
+- [An erased add returned from a disk that was declared destroyed](bug-erased-add-returned-from-a-destroyed-disk.md)
+- [An edit under a token from before an import took nothing](bug-edit-missed-an-imported-sum.md)
+- [A long message crawled, since dropped pages never narrowed its window](bug-dropped-pages-widened-the-window.md)
+- [A token that was sent in parts forgot an add from before the upgrade](bug-divided-token-forgot-an-older-add.md)
+- [A carried decrease took nothing once over 16 others had displaced it](bug-displaced-decrease-took-nothing.md)
+- [A decrease took its session's later add, if only one was queued](bug-decrease-took-an-add-across-the-outbox.md)
+- [A command in doubt hid its id](bug-command-in-doubt-hid-its-id.md)
+- [The repeat of a carried decrease got `id_reused`](bug-carried-decreases-repeat-was-called-reused.md)
+- [Sound disks passed for old ones after a power cut](bug-answer-was-outrun-by-its-own-life.md)
 - [Hot lists made other lists' claims time out](bug-hot-lists-on-starved-nodes.md)
 - [Flooded streams kept a starved node from answering the others](bug-flooded-streams-kept-the-thread.md)
 - [One bad sector in the log stopped a node at every start](bug-bad-sector-failed-every-write.md)

@@ -10,4 +10,4 @@ Status: fixed. No release had it. Found by a model testing rescues and upgrades.
 
 **Test.** `tests/cases/rescues-01`.
 
-**Cost.** A joined token may keep its names from format 4 until the session's next read.
+**Cost.** A joined token keeps its names from format 4. A join with 1,000 tokens of that format had 17 KB, where it had 183 characters, and a read did not shrink it.

@@ -43,3 +43,5 @@ Pausing both leading nodes for 2 s under the cap shows that: 270, 386 and 512 ca
 The next thing to try is to offer nothing to a candidate behind a full link, and to hold such elections only for shards that have a claim.
 
 `stress-05:NARROWER=1` still fails, with some 500 calls in doubt.
+
+A model testing these fixes measured a further cost, in one run on each side. On full links with a checkout of 100 KB every 3 s, 24% of claims were refused, where 6% had been. The median claim on full links took 0.75 s, where it took 0.51.
