@@ -244,7 +244,7 @@ impl Token {
             (extension.unnamed, extension.ids) = Default::default();
         }
         let of_others = |last: Dot| match self.last_new_of_others(last, recent) {
-            Some(number) => Dot { number: number.max(self.others.get(last.origin)), ..last },
+            Some(number) => Dot { number: number.max(self.others.get(last.origin)).min(last.number), ..last },
             None => last,
         };
         self.others = self.frontier.seen.iter().map(of_others).collect();
