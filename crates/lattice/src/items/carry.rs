@@ -70,7 +70,7 @@ pub(super) fn remainder_of<'a, 'b>(
 /// What a waiting decrease has yet to take.
 struct Remainder {
     amount: i64,
-    /// The receipt had more for it, but earlier waiting ones took that. So it takes their place among the adds that come.
+    /// The receipt had enough for it, but earlier waiting ones took that. So it takes their place among the adds that come.
     is_displaced: bool,
 }
 
@@ -100,7 +100,7 @@ fn remainders(pile: Pile, agreed: &Judged) -> BTreeMap<Edit, Remainder> {
         let found = |before: Effect| before.then(*after).give - before.then(own).then(*after).give;
         match left.get_mut(&edit_of(row)) {
             Some(left) => {
-                left.is_displaced = found(all_before) < found(others_before);
+                left.is_displaced = found(others_before) == left.amount && found(all_before) < left.amount;
                 left.amount -= found(all_before);
             }
             None => others_before = others_before.then(own),
