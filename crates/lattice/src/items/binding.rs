@@ -100,6 +100,13 @@ impl<'a> Binding<'a> {
         Self { bytes, origins }
     }
 
+    /// Has seen nothing, but still says whether its row [repeats](Notes::REPEATS_A_NODES_ID) an id that a node made.
+    pub fn without_sight(&self) -> Binding<'static> {
+        const OF_A_REPEAT: &[u8] = &[0, 0, 0, 0, 0, 0, 1, Notes::REPEATS_A_NODES_ID.bits()];
+        let is_repeat = self.notes().contains(Notes::REPEATS_A_NODES_ID);
+        Binding::new(if is_repeat { OF_A_REPEAT } else { &[] }, Origins::default())
+    }
+
     /// It keeps its other parts.
     pub fn with(
         &self,

@@ -45,7 +45,7 @@ pub(super) fn mask_field(row: &Row) -> Vec<u8> {
 /// Copies of one edit have the same mask, and it takes the masks of what the row took.
 fn mask<'a>(item: &[u8], row: &Row<'a>, field: &'a [u8]) -> Row<'a> {
     let row = Row { batch: row.body(item).max(1), amount: 0, field, text: &[], ..*row };
-    if row.kind.is_removal() { row } else { Row { binding: Binding::default(), ..row } }
+    if row.kind.is_removal() { row } else { Row { binding: row.binding.without_sight(), ..row } }
 }
 
 /// The masked rows of one item.
