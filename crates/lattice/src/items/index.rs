@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use super::Items;
-use super::erased::is_mask;
 use super::row::Row;
 use super::tree::{Only, Tree};
 use crate::token::{IdBound, MAX_RECENT};
@@ -70,7 +69,7 @@ impl Items {
         self.piles.visit(self.context(), None, |item, pile| {
             for row in pile.rows() {
                 ids.push(row.id);
-                if !everywhere.has(row.dot) && !is_mask(item) {
+                if !everywhere.has(row.dot) {
                     index.note_if_new(item, &row);
                 }
             }

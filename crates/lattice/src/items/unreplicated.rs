@@ -1,7 +1,6 @@
 //! The edits that some replica may lack. Every read's token names them, so a list that is in use keeps them at hand.
 
 use super::Items;
-use super::erased::is_mask;
 use super::row::{Row, unpack};
 use crate::{Point, Recent, RecentEdits, Seen};
 
@@ -60,8 +59,7 @@ impl Items {
     fn search_beyond(&self, since: &Seen) -> RecentEdits {
         let mut edits = RecentEdits::new();
         self.piles.visit(self.context(), None, |item, pile| {
-            unpack(pile.short.filter(|row| !since.has(row.dot) && !is_mask(item)))
-                .for_each(|row| edits.push(row.recent(item)));
+            unpack(pile.short.filter(|row| !since.has(row.dot))).for_each(|row| edits.push(row.recent(item)));
         });
         edits
     }
