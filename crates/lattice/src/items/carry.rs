@@ -70,8 +70,8 @@ pub(super) fn remainder_of<'a, 'b>(
 /// What a waiting decrease has yet to take.
 struct Remainder {
     amount: i64,
-    /// The receipt had more for it, but earlier waiting ones took that. So it takes their place among the adds that come.
-    is_displaced: bool,
+    /// How much more it would have found, but for earlier waiting ones. For so much it takes their place among the adds that come.
+    displaced: u64,
 }
 
 impl Remainder {
@@ -83,7 +83,7 @@ impl Remainder {
 
 /// The others are served first, since they have seen nothing else. Then each waiting one takes what it finds at its place.
 fn remainders(pile: Pile, agreed: &Judged) -> BTreeMap<Edit, Remainder> {
-    let whole = |row: &Row| (edit_of(row), Remainder { amount: -row.amount, is_displaced: false });
+    let whole = |row: &Row| (edit_of(row), Remainder { amount: -row.amount, displaced: 0 });
     let mut left = BTreeMap::from_iter(waiting(pile, agreed).map(whole));
     let counted = pile.count(Point::Agreed);
     let counting = agreed.iter().filter(|(row, fate)| row.kind.has_amount() && *fate == Fate::Counts);
@@ -100,7 +100,7 @@ fn remainders(pile: Pile, agreed: &Judged) -> BTreeMap<Edit, Remainder> {
         let found = |before: Effect| before.then(*after).give - before.then(own).then(*after).give;
         match left.get_mut(&edit_of(row)) {
             Some(left) => {
-                left.is_displaced = found(all_before) < found(others_before);
+                left.displaced = (found(others_before) - found(all_before)).max(0) as u64;
                 left.amount -= found(all_before);
             }
             None => others_before = others_before.then(own),
@@ -114,7 +114,7 @@ fn waiting<'a>(pile: Pile, agreed: &'a Judged) -> impl Iterator<Item = &'a Row<'
     let standing = agreed.iter().filter(|(row, fate)| row.kind == Kind::Decrease && *fate != Fate::Spent);
     let standing = standing.map(|it| &it.0);
     let open = Loans::of(standing.clone().copied().filter(|row| is_carried(row) && waits(pile, row))).lent;
-    standing.filter(move |row| waits(pile, row) || !Loans::of([**row]).borrowed.is_disjoint(&open))
+    standing.filter(move |row| waits(pile, row) || Loans::of([**row]).expected().any(|it| open.contains(&it)))
 }
 
 /// The [loan](super::loans) of one checkout.
@@ -131,22 +131,26 @@ impl NewLoan {
     fn of(pile: Pile, agreed: &Judged, left: &BTreeMap<Edit, Remainder>) -> Option<Self> {
         let lenders = || waiting(pile, agreed).filter(|row| left[&edit_of(row)].is_less_than(row)).copied();
         let awaits = lenders().flat_map(|row| row.binding.awaits());
-        left.values().any(|it| it.is_displaced).then(|| Self {
+        left.values().any(|it| it.displaced > 0).then(|| Self {
             number: Loans::of(waiting(pile, agreed).copied()).unused_number(),
-            inherited: Loans::of(lenders()).borrowed,
+            inherited: Loans::of(lenders()).expected().collect(),
             awaits: awaits.filter(|dot| !pile.cx.seen.agreed.has(*dot)).collect(),
         })
     }
+}
 
-    fn bind(&self, row: &Row, left: &Remainder) -> NewBinding {
-        let (mut loans, mut awaits) = (Loans::of([*row]), Seen::from_iter(row.binding.awaits()));
-        loans.lent.extend(left.is_less_than(row).then_some(self.number));
-        if left.is_displaced {
-            loans.borrowed.extend(self.inherited.iter().chain([&self.number]));
-            awaits.join(&self.awaits);
-        }
-        row.binding.with_loans(awaits.iter(), &loans.encode())
+fn carried_binding(row: &Row, left: &Remainder, loan: Option<&NewLoan>) -> NewBinding {
+    let (mut loans, mut awaits) = (Loans::of([*row]), Seen::from_iter(row.binding.awaits()));
+    loans.lent.extend(loan.filter(|_| left.is_less_than(row)).map(|it| it.number));
+    if let Some(loan) = loan.filter(|_| left.displaced > 0) {
+        loans.deferred.extend(loan.inherited.iter().chain([&loan.number]));
+        loans.owed = (loans.owed + left.displaced).min(left.amount.unsigned_abs());
+        awaits.join(&loan.awaits);
     }
+    if left.amount.unsigned_abs() <= loans.owed {
+        loans.borrowed.append(&mut loans.deferred);
+    }
+    row.binding.with_loans(awaits.iter(), &loans.encode())
 }
 
 fn rows_after_checkout(item: &[u8], pile: Pile) -> Vec<u8> {
@@ -157,11 +161,12 @@ fn rows_after_checkout(item: &[u8], pile: Pile) -> Vec<u8> {
     // A displaced decrease borrows the others' sight. They stay, with nothing to take, also to hold those adds down or doubt them.
     let may_rely_on_others = waiting(pile, &agreed).any(|row| {
         let left = &left[&edit_of(row)];
-        left.is_displaced || left.amount > 0 && is_carried(row)
+        left.displaced > 0 || left.amount > 0 && is_carried(row)
     });
     let left_of = |row: &Row| left.get(&edit_of(row)).filter(|it| it.amount > 0 || may_rely_on_others);
-    let bindings =
-        Vec::from_iter(agreed.iter().map(|(row, _)| Some(loan.as_ref()?.bind(row, left_of(row)?))));
+    let bindings = Vec::from_iter(
+        agreed.iter().map(|(row, _)| Some(carried_binding(row, left_of(row)?, loan.as_ref()))),
+    );
     for (&(row, fate), binding) in agreed.iter().zip(&bindings) {
         rows.extend((!is_carried(&row)).then_some(row));
         if let Some(left) = left_of(&row).filter(|_| fate != Fate::Spent) {

@@ -17,6 +17,10 @@ use crate::wire::{Put, Reader};
 pub(super) struct Loans {
     pub lent: BTreeSet<u64>,
     pub borrowed: BTreeSet<u64>,
+    /// It borrows these only once it has no more left than it is owed. Until then it needs an add that it saw itself.
+    pub deferred: BTreeSet<u64>,
+    /// How much others have displaced it from.
+    pub owed: u64,
 }
 
 impl Loans {
@@ -26,20 +30,33 @@ impl Loans {
         for row in rows.into_iter().filter(is_carried) {
             let mut reader = Reader(row.binding.loans());
             while let Ok(number) = reader.number() {
-                if number % 2 == 0 { &mut loans.lent } else { &mut loans.borrowed }.insert(number / 2);
+                match (number & 3, number >> 2) {
+                    (0, loan) => _ = loans.lent.insert(loan),
+                    (1, loan) => _ = loans.borrowed.insert(loan),
+                    (2, loan) => _ = loans.deferred.insert(loan),
+                    (_, owed) => loans.owed = loans.owed.max(owed),
+                }
             }
         }
         loans
     }
 
+    pub fn expected(&self) -> impl Iterator<Item = u64> {
+        self.borrowed.union(&self.deferred).copied()
+    }
+
     pub fn unused_number(&self) -> u64 {
-        self.lent.last().max(self.borrowed.last()).map_or(0, |last| last + 1)
+        self.lent.iter().copied().chain(self.expected()).max().map_or(0, |last| last + 1)
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        self.lent.iter().for_each(|loan| bytes.put_number(loan << 1));
-        self.borrowed.iter().for_each(|loan| bytes.put_number(loan << 1 | 1));
+        for (tag, loans) in (0..).zip([&self.lent, &self.borrowed, &self.deferred]) {
+            loans.iter().for_each(|loan| bytes.put_number(loan << 2 | tag));
+        }
+        if self.owed > 0 {
+            bytes.put_number(self.owed << 2 | 3);
+        }
         bytes
     }
 }
