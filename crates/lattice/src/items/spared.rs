@@ -36,12 +36,15 @@ pub(super) fn rows_to_seal<'r, 'a>(
     let old_decreases = Vec::from_iter(by_origin.clone().filter_map(old_decrease));
     let mut last = Vec::from_iter(by_origin.flat_map(|it| it.iter().copied().take(unsummed).enumerate()));
     last.retain(|(_, at)| *at < older && !sealed.has(line[*at].dot));
-    // Otherwise every restart would take a share of the room from a replica that was cut off.
+    // These have one origin's share of the room together. Otherwise every restart would take one from a cut-off replica.
     let is_outdated = |row: &Row| {
         cx.retired.has(row.dot)
             && old_decreases.iter().any(|it| row.dot.number <= cx.reach(it.binding, row.dot.origin))
     };
-    last.sort_by_cached_key(|&(followers, at)| (is_outdated(line[at]), followers, at));
+    last.sort_unstable();
+    let outdated = last.iter_mut().filter(|(_, at)| is_outdated(line[*at]));
+    outdated.enumerate().for_each(|(nth, (followers, _))| *followers = nth);
+    last.sort_unstable();
 
     let newest: usize = line[line.len() - unsummed..].iter().map(|row| weight(row)).sum();
     let (mut room, mut first_spared) =
