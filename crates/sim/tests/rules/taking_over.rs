@@ -52,10 +52,8 @@ fn followers_that_lack_the_last_appends_hold_up_no_election() {
 
 /// A cut takes what is in flight. So the nearest followers have the longest logs, and one more heartbeat than the others.
 /// Two of them may then be nominated. See journal/hot-list.md.
-#[test]
-#[should_panic(expected = "these waited")]
-fn known_issue_a_leader_is_replaced_quickly_at_whatever_moment_it_is_cut_off() {
-    for millis in (500..600).step_by(20) {
+fn cut_off_at(moments: &[u32], limit: u32) {
+    for millis in moments {
         tell_times(
             &format!(
                 "
@@ -66,12 +64,24 @@ fn known_issue_a_leader_is_replaced_quickly_at_whatever_moment_it_is_cut_off() {
             claims {millis} west central south east
             cut north
             claims 500 west central south east
-            waits under 640
+            waits under {limit}
         "
             ),
             8,
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "these waited")]
+fn known_issue_a_leader_is_replaced_quickly_at_whatever_moment_it_is_cut_off() {
+    cut_off_at(&[500, 520, 540, 560, 580], 640);
+}
+
+/// It costs a round trip at most, and no timeout. At 540 ms the votes split, which is the known issue above.
+#[test]
+fn a_claim_that_went_to_a_beaten_candidate_is_offered_to_the_winner_at_once() {
+    cut_off_at(&[500, 520, 560, 580], 640 + 150);
 }
 
 /// Replicas drop each other's appends until both know of the new incarnation.
