@@ -65,6 +65,8 @@ pub struct Election {
     granted: Seats,
     /// Who would have, but has a longer log. And the longest of those.
     longer: (Seats, Option<(LogEnd, Seat)>),
+    /// Its nominee has until then. A second one would split the votes.
+    nominated_until: Duration,
     /// Grants that came before this replica had lost the leader too: whose, for which term, with which log, and when.
     early_grants: Vec<(Seat, u64, LogEnd, Duration)>,
     /// The terms that it has stood in since there was last a leader.
@@ -423,8 +425,9 @@ impl Replica {
     fn nominate_longest_log(&mut self, cx: &mut Context) -> bool {
         let (voters, Some((_, longest))) = self.election.longer else { return false };
         let is_wanted = voters.or(self.election.granted).len() + 1 >= self.majority();
-        if is_wanted {
+        if is_wanted && cx.now() >= self.election.nominated_until {
             (self.election.longer, self.election.next_try) = (Default::default(), cx.now() + self.step(cx));
+            self.election.nominated_until = self.election.next_try;
             self.nominate(cx, longest);
         }
         is_wanted
