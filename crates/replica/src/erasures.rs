@@ -11,7 +11,7 @@ use trellis_lattice::{Key, Object, list};
 use crate::disk::job::outcome_rows;
 use crate::object::history::Kept;
 use crate::object::visit::Visit;
-use crate::repair::outcomes::read_stretch;
+use crate::recovery::outcomes::read_stretch;
 use crate::store::{Hole, Store};
 use crate::{Outcome, ShardId};
 

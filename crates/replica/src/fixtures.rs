@@ -27,7 +27,7 @@ fn log_records_match_their_fixtures() {
 
 #[test]
 fn raft_entries_match_their_fixtures() {
-    hold_postcard!("raft-entries", crate::order::entry::Command);
+    hold_postcard!("raft-entries", crate::claims::entry::Command);
 }
 
 #[test]

@@ -15,32 +15,34 @@
 //! [`Replica`](replica::Replica) is one shard's protocol state, and a [`Slot`](object::slot::Slot) is one
 //! object. A [`Visit`](object::visit::Visit) borrows all three, to do one task.
 
+mod catch_up;
 mod claims;
 mod disk;
 mod erasures;
 mod feed;
 #[cfg(test)]
 mod fixtures;
+mod gc;
 mod host;
 mod id_times;
-mod life;
+mod membership;
 mod message;
 mod names;
 mod object;
-mod order;
 mod placement;
+mod raft;
 pub mod receipts;
-mod repair;
+mod recovery;
 mod replica;
+mod replication;
 mod request;
 #[cfg(test)]
 mod rig;
 mod shard;
-mod spread;
 pub mod store;
 mod wire;
 
-pub use crate::repair::lineage::lineage_of;
+pub use crate::recovery::lineage::lineage_of;
 pub use disk::backup;
 pub use disk::checkpoint::discard_shard;
 pub use disk::digest::{Digest, InMemory, Unstored, stored_frontier};
@@ -58,11 +60,11 @@ pub use host::settings::{Limits, Settings};
 pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
 pub use host::usage::Usage;
 pub use id_times::IdTimes;
-pub use life::doubt::FilesId;
 pub use names::NamesFrom;
 pub use object::fingerprint::Fingerprint;
 pub use placement::{RunId, Seat, Seats, ShardId, Succession, Tenant};
-pub use repair::DamageStatus;
+pub use recovery::DamageStatus;
+pub use recovery::old_disk::FilesId;
 pub use request::{
     Action, Answer, EditBytes, EditRequest, Frontier, Outcome, Presence, Refusal, Request, RequestId,
     SyncLevel, Ticket, Token, View,

@@ -7,22 +7,22 @@ use trellis_lattice::{Dot, Key, Origin, Seen};
 use trellis_mesh::Lane;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::catch_up::fetch::{Caveats, Fetch, Fetched};
+use crate::catch_up::listing::{Query, Reply};
+use crate::catch_up::survey::Question;
 use crate::claims::offer::{Offer, Poll, Report, Verdict};
 use crate::host::paging::{Paging, Topic};
-use crate::life::earlier_tenants::{EarlierLog, Forerunner};
-use crate::life::lives::{Digest, Life};
-use crate::life::rejoin::Rejoined;
-use crate::life::succession::Promises;
-use crate::order::fragments::Link;
-use crate::order::group::RaftMessage;
-use crate::order::raft_log::LogEnd;
-use crate::repair::RepairMessage;
-use crate::spread::baseline::BaselineId;
-use crate::spread::fetch::{Caveats, Fetch, Fetched};
-use crate::spread::listing::{Query, Reply};
-use crate::spread::progress::Progress;
-use crate::spread::stream::Change;
-use crate::spread::survey::Question;
+use crate::membership::lives::{Digest, Life};
+use crate::raft::group::RaftMessage;
+use crate::raft::raft_log::LogEnd;
+use crate::recovery::RepairMessage;
+use crate::recovery::earlier_tenants::{EarlierLog, Forerunner};
+use crate::recovery::fragments::Link;
+use crate::recovery::rejoin::Rejoined;
+use crate::recovery::succession::Promises;
+use crate::replication::baseline::BaselineId;
+use crate::replication::progress::Progress;
+use crate::replication::stream::Change;
 use crate::{Frontier, Seats};
 
 #[derive(Debug, Serialize, Deserialize, strum::IntoStaticStr, strum::VariantNames)]
@@ -92,7 +92,7 @@ pub enum Message<'a> {
     AskLogEnd(Duration),
     LogEnd(Digest, Duration, LogEnd),
 
-    /// Since format 5. From a seat's tenant to an [earlier one](crate::life::earlier_tenants), and back. Each with the asker's `since`.
+    /// Since format 5. From a seat's tenant to an [earlier one](crate::recovery::earlier_tenants), and back. Each with the asker's `since`.
     AskEarlierLog(u64, Forerunner, Vec<Life>),
     EarlierLog(u64, Forerunner, Option<Box<EarlierLog>>),
 }

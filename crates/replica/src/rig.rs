@@ -10,8 +10,8 @@ use crate::host::context::Context;
 use crate::object::slot::Slot;
 use crate::object::visit::Visit;
 use crate::replica::Replica;
+use crate::replication::progress::Progress;
 use crate::shard::Shard;
-use crate::spread::progress::Progress;
 use crate::{Limits, Output, Settings, ShardId, Succession, Tenant};
 
 pub const ME: NodeId = NodeId(0);

@@ -8,12 +8,12 @@ use strum::VariantNames;
 use trellis_lattice::{Key, Malformed, Seen, seen_of_delta};
 
 use crate::ShardId;
+use crate::catch_up::fetch::Body;
+use crate::claims::entry::Command;
 use crate::disk::record::Record;
 use crate::message::Message;
-use crate::order::entry::Command;
-use crate::order::group::RaftMessage;
-use crate::spread::fetch::Body;
-use crate::spread::stream::Change;
+use crate::raft::group::RaftMessage;
+use crate::replication::stream::Change;
 
 const HEADER: usize = 6;
 

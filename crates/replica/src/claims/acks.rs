@@ -4,7 +4,7 @@
 //! earlier incarnation may be of a disk that has since been put back. So neither kind is ever added up.
 
 use crate::Seat;
-use crate::order::raft_log::LogEnd;
+use crate::raft::raft_log::LogEnd;
 
 /// How far each seat's log is known to match the leader's of one term, under the incarnations that are known now.
 #[derive(Default)]

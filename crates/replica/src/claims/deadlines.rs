@@ -13,10 +13,10 @@
 use trellis_format::FORMAT_5;
 use trellis_lattice::{Object, is_timed};
 
+use crate::claims::operation::Operation;
 use crate::host::context::Context;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
-use crate::order::operation::Operation;
 use crate::replica::Replica;
 
 /// In format 4 only the stamp can carry a later start. One that a fast clock has raised keeps its list ahead until that time.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use trellis_lattice::{Dot, Seen};
 
 use super::offer::{Attempt, Unseen};
-use crate::order::raft_log::LogEnd;
+use crate::raft::raft_log::LogEnd;
 use crate::{Seat, Seats};
 
 /// A coordinator that looks so long after the cutoff was stalled itself, and the reports may be waiting in its sockets.

@@ -13,11 +13,11 @@ use trellis_lattice::{Cut, Dot, Object, Seen};
 use trellis_mesh::Health;
 
 use super::offer::{Attempt, Offer, Report};
+use crate::claims::entry::{Command, Entry, Flags, Operation};
+use crate::gc::retiring::Retiring;
 use crate::object::history::Recorded;
 use crate::object::visit::Visit;
-use crate::order::entry::{Command, Entry, Flags, Operation};
-use crate::order::retiring::Retiring;
-use crate::repair::lineage::lineage_of;
+use crate::recovery::lineage::lineage_of;
 use crate::{RequestId, Seat, Seats};
 
 /// Edits that a report names come by their stream at about the same time.

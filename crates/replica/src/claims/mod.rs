@@ -19,11 +19,14 @@ pub mod acks;
 pub mod contention;
 pub mod coordinator;
 pub mod deadlines;
+pub mod entry;
 mod gather;
 pub mod lateness;
 pub mod leader;
+pub mod lookup;
 mod obstacles;
 pub mod offer;
+pub mod operation;
 #[cfg(test)]
 pub mod samples;
 mod settling;

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trellis_lattice::{Key, Seen};
 
-use crate::life::lives::Digest;
-use crate::order::entry::Operation;
+use crate::claims::entry::Operation;
+use crate::membership::lives::Digest;
 use crate::{Frontier, Outcome, RequestId, Seat, Seats, View};
 
 /// One offer of a request, with the polls and the withdrawals that belong to it. It is drawn at random.

@@ -3,7 +3,7 @@
 use trellis_lattice::{Key, list};
 
 use super::offer::Attempt;
-use crate::order::entry::{Entry, Operation};
+use crate::claims::entry::{Entry, Operation};
 use crate::{RequestId, Seat, Seats};
 
 /// A final one, with an ordered read.

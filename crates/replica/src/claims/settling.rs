@@ -7,12 +7,12 @@ use trellis_lattice::{Key, seen_of_delta};
 use super::gather::Tentative;
 use super::lateness::MAX_GRACE;
 use super::undecided::{Release, Undecided};
+use crate::claims::entry::{Command, Entry};
 use crate::disk::record::Record;
 use crate::host::context::Context;
 use crate::message::Message;
 use crate::object::task::Task;
-use crate::order::entry::{Command, Entry};
-use crate::order::raft_log::LogEnd;
+use crate::raft::raft_log::LogEnd;
 use crate::replica::Replica;
 use crate::{Seat, Seats, wire};
 

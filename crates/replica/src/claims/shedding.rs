@@ -54,7 +54,7 @@ fn claims_are_refused_as_the_backlog_grows_on_the_way_to_their_leader_or_to_its_
             let node = rig.replica().tenancy.node(seat);
             rig.cx.peers.set_backlog(node, Duration::from_millis(millis));
         }
-        rig.replica().group.raft_mut().become_follower(1, crate::order::group::raft_id(crate::Seat(leader)));
+        rig.replica().group.raft_mut().become_follower(1, crate::raft::group::raft_id(crate::Seat(leader)));
         let visit = rig.visit();
         let sheds =
             |id: &u128| visit.replica.sheds_claim(visit.cx, RequestId(id.to_be_bytes()), Duration::ZERO);
@@ -70,7 +70,7 @@ fn behind_a_backlog(millis: u64) -> crate::rig::Rig {
     let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
     let leader = rig.replica().tenancy.node(crate::Seat(1));
     rig.cx.peers.set_backlog(leader, Duration::from_millis(millis));
-    rig.replica().group.raft_mut().become_follower(1, crate::order::group::raft_id(crate::Seat(1)));
+    rig.replica().group.raft_mut().become_follower(1, crate::raft::group::raft_id(crate::Seat(1)));
     rig
 }
 

@@ -10,14 +10,14 @@ use std::time::Duration;
 use trellis_lattice::{Key, Object};
 
 use crate::RequestId;
+use crate::catch_up::history::Unsendable;
+use crate::claims::entry::{Command, Entry};
 use crate::host::context::Context;
 use crate::object::history::Recorded;
 use crate::object::task::Task;
 use crate::object::visit::Visit;
-use crate::order::entry::{Command, Entry};
-use crate::repair::lineage::lineage_of;
+use crate::recovery::lineage::lineage_of;
 use crate::replica::Replica;
-use crate::spread::history::Unsendable;
 
 #[derive(Default)]
 pub struct Leadership {
@@ -235,7 +235,7 @@ impl<O: Object> Visit<'_, O> {
 
 #[test]
 fn a_row_that_cannot_be_sent_settles_its_turns_only_if_every_one_of_them_ran() {
-    use crate::spread::fetch::Echo;
+    use crate::catch_up::fetch::Echo;
     let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
     let mut stranded =
         [1, 2].map(|turn| Entry { awaits: crate::Seats::first(1), ..super::samples::entry(turn) });

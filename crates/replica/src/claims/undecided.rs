@@ -17,7 +17,7 @@ use std::time::Duration;
 use trellis_lattice::Key;
 
 use crate::Seats;
-use crate::order::entry::Entry;
+use crate::claims::entry::Entry;
 
 /// In the order of the log.
 #[derive(Default)]

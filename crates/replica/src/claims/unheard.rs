@@ -1,7 +1,7 @@
 //! Which regions an answer names in `unheard`.
 //!
 //! An operation gathers the seats whose replicas it has not heard: at its offer, at the leader, and when it is confirmed or
-//! settled. But a *harmed* replica may have lost an [earlier edit](crate::life::earlier_edits) that is left at only one of
+//! settled. But a *harmed* replica may have lost an [earlier edit](crate::recovery::earlier_edits) that is left at only one of
 //! those. So beside any of them, the harmed seats are named too. Who was harmed is known only at the offer, and a repeat is
 //! answered from the record, so the operation carries them to every replica that records it.
 
@@ -9,8 +9,8 @@ use trellis_format::FORMAT_5;
 use trellis_lattice::Object;
 
 use crate::Seats;
+use crate::claims::operation::Operation;
 use crate::object::visit::Visit;
-use crate::order::operation::Operation;
 
 impl Operation {
     pub fn named_unheard(&self) -> Seats {

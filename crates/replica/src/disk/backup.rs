@@ -15,19 +15,19 @@ use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 
 use super::checkpoint::{Base, State};
 use super::job::{base_row, object_key, outcome_owner, outcome_rows};
+use crate::gc::retired::Unspoken;
 use crate::host::context::Context;
-use crate::life::lives::Lives;
-use crate::life::rejoin::DiskState;
+use crate::membership::lives::Lives;
 pub use crate::object::history::Kept;
-use crate::object::retired::Unspoken;
 pub use crate::object::slot::Head;
 use crate::object::slot::{decode_row, decode_unspoken, encode_row_front};
 use crate::object::task::Task;
 pub use crate::object::used_ids::UsedIds;
-use crate::order::raft_log::{LogEnd, RaftLog};
-use crate::repair::losses::{Horizon, LossDetails, Losses};
+use crate::raft::raft_log::{LogEnd, RaftLog};
+use crate::recovery::losses::{Horizon, LossDetails, Losses};
+use crate::recovery::rejoin::DiskState;
+use crate::replication::baseline::BaselineId;
 use crate::shard::Shard;
-use crate::spread::baseline::BaselineId;
 use crate::store::{Row, Store, Table};
 use crate::{Frontier, IdTimes, ShardId, wire};
 

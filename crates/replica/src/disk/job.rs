@@ -7,20 +7,20 @@ use bytes::Bytes;
 use trellis_lattice::Key;
 use trellis_mesh::NodeId;
 
-use super::readable::{ReadError, Readable};
+use crate::catch_up::backlog::Finished;
+use crate::catch_up::history::Run;
+use crate::catch_up::listing::{Page, Scan};
 use crate::erasures::redact_stored;
 use crate::feed::{self, FeedScan};
+use crate::gc::collecting::TidiedCopy;
 use crate::names::NameScan;
 use crate::object::decoding::Decoded;
 use crate::object::history::Kept;
 use crate::object::task::Task;
-use crate::order::collecting::TidiedCopy;
-use crate::repair::given_up_outcomes::GivenUpOutcomes;
-use crate::repair::outcomes::read_stretch;
-use crate::repair::{RepairResult, RepairWork};
-use crate::spread::backlog::Finished;
-use crate::spread::history::Run;
-use crate::spread::listing::{Page, Scan};
+use crate::recovery::given_up_outcomes::GivenUpOutcomes;
+use crate::recovery::outcomes::read_stretch;
+use crate::recovery::readable::{ReadError, Readable};
+use crate::recovery::{RepairResult, RepairWork};
 use crate::store::{Hole, Row, Store, Table};
 use crate::{IdTimes, Outcome, RequestId, ShardId, receipts, wire};
 
@@ -84,9 +84,9 @@ pub enum Work {
     Repair(Box<RepairWork>),
     /// Replaces the shard by this tombstone, in one step, so that no crash can leave a part of it behind.
     Erase(Vec<u8>),
-    /// [Collects a copy](crate::order::collecting) of this object.
+    /// [Collects a copy](crate::gc::collecting) of this object.
     Collect(Key, Box<dyn FnOnce() -> Box<TidiedCopy> + Send>),
-    /// Writes or merges [a large answer](crate::spread::backlog) to a fetch, with a copy that takes so many bytes.
+    /// Writes or merges [a large answer](crate::catch_up::backlog) to a fetch, with a copy that takes so many bytes.
     Backlog(Key, usize, Box<dyn FnOnce() -> Box<Finished> + Send>),
     /// Frees a large object that another has replaced.
     Free(Box<dyn Send>),

@@ -5,13 +5,9 @@
 //! needed. To [`recover`] is to take the last checkpoint and go through the records since; what lies
 //! behind damage in the log is left to [`salvage`]. A [`backup`] is a checkpoint that has caught up first.
 
-pub mod acknowledged;
 pub mod backup;
 pub mod checkpoint;
 pub mod digest;
 pub mod job;
 pub mod pace;
-pub mod readable;
 pub mod record;
-pub mod recover;
-pub mod salvage;

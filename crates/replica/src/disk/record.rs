@@ -5,18 +5,18 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_lattice::{Dot, Key, Origin, Seen};
 
-use super::acknowledged::Acknowledged;
 use crate::Seats;
-use crate::life::earlier_tenants::SeatPast;
-use crate::life::lives::Life;
-use crate::life::rejoin::DiskState;
-use crate::order::raft_log::{Hard, LogEnd, Logged};
-use crate::repair::unspread_edits::Edited;
-use crate::spread::fetch::Fetched;
-use crate::spread::history::Run;
-use crate::spread::listing::Mark;
-use crate::spread::pull::Bookmark;
-use crate::spread::stream::Change;
+use crate::catch_up::fetch::Fetched;
+use crate::catch_up::history::Run;
+use crate::catch_up::listing::Mark;
+use crate::catch_up::pull::Bookmark;
+use crate::membership::lives::Life;
+use crate::raft::raft_log::{Hard, LogEnd, Logged};
+use crate::recovery::acknowledged::Acknowledged;
+use crate::recovery::earlier_tenants::SeatPast;
+use crate::recovery::rejoin::DiskState;
+use crate::recovery::unspread_edits::Edited;
+use crate::replication::stream::Change;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[cfg_attr(test, derive(strum::VariantNames))]
@@ -61,11 +61,11 @@ pub enum Record<'a> {
     FormerHave(Seen),
     /// The objects that the checkpoint before it has stored with edits which some peer is not known to have.
     UnspreadEdits(BTreeMap<Origin, Edited>),
-    /// See [`Standing::first_disk_of`](crate::life::rejoin::Standing::first_disk_of).
+    /// See [`Standing::first_disk_of`](crate::recovery::rejoin::Standing::first_disk_of).
     FirstDiskOf(Option<u64>),
     /// Goes with [`Self::Reached`], and is for the same start.
     Acknowledged(Acknowledged),
-    /// See [`earlier_edits`](crate::life::earlier_edits).
+    /// See [`earlier_edits`](crate::recovery::earlier_edits).
     MayLackEarlierEdits(bool),
     /// Since format 5.
     SeatPast(SeatPast),

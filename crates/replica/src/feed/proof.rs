@@ -11,9 +11,9 @@ use trellis_mesh::NodeId;
 
 use crate::Seat;
 use crate::host::context::Context;
-use crate::life::lives::Digest;
+use crate::membership::lives::Digest;
 use crate::message::Message;
-use crate::order::raft_log::LogEnd;
+use crate::raft::raft_log::LogEnd;
 use crate::replica::Replica;
 
 /// Times are this host's uptimes.

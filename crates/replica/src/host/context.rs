@@ -18,14 +18,14 @@ use super::outbox::Outbox;
 use super::paging::download::Downloads;
 use super::passed_time::PassedTime;
 use super::queues::JAMMED;
+use crate::catch_up::fetch::Echo;
+use crate::catch_up::window::Window;
 use crate::claims::lateness::Lateness;
 use crate::claims::sights::Sights;
 use crate::disk::pace::CheckpointPace;
 use crate::object::grown_views::GrownViews;
 use crate::object::long_reads::LongReads;
 use crate::object::long_view::LongView;
-use crate::spread::fetch::Echo;
-use crate::spread::window::Window;
 use crate::{Counters, Map, Settings};
 
 /// Every request is answered by then, with a margin under the five seconds that clients are promised.
@@ -82,7 +82,7 @@ pub struct Context {
     pub open_shards: usize,
     /// Those on which something waits, as counted within the last second.
     pub busy_objects: usize,
-    /// Of the objects that jobs are [collecting](crate::order::collecting).
+    /// Of the objects that jobs are [collecting](crate::gc::collecting).
     pub copied_bytes: usize,
     /// The stored rows that jobs are [decoding](crate::object::decoding).
     pub decoding_bytes: usize,

@@ -9,12 +9,12 @@ use trellis_lattice::{Dot, Key, Object, Point, list};
 
 use super::Host;
 use super::kinship::Memory;
+use crate::claims::entry::{Command, Entry};
 use crate::disk::job::{decode_outcome, is_readable_outcome_row, object_key, outcome_key};
-use crate::object::retired::Unspoken;
+use crate::gc::retired::Unspoken;
 use crate::object::slot::{Head, Slot};
 use crate::object::task::Task;
-use crate::order::entry::{Command, Entry};
-use crate::order::raft_log::RaftLog;
+use crate::raft::raft_log::RaftLog;
 use crate::shard::Shard;
 use crate::store::{Store, Table};
 use crate::{Fingerprint, Frontier, IdTimes, Outcome, ShardId};

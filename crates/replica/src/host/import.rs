@@ -12,12 +12,12 @@ use trellis_lattice::{Dot, Malformed, Object, Point, Seen, seen_of_delta};
 use super::Host;
 use super::foreign::Foreign;
 use super::kinship::{Memory, Relation};
+use crate::catch_up::fetch::{Body, Echo, Fetched};
+use crate::claims::lookup::Barrier;
 use crate::disk::job::{decode_outcome, is_readable_outcome_row, outcome_key};
 use crate::disk::record::Record;
 use crate::object::task::{Caller, Task};
 use crate::object::visit::Visit;
-use crate::order::lookup::Barrier;
-use crate::spread::fetch::{Body, Echo, Fetched};
 use crate::store::{Store, Table};
 use crate::{BatchId, Outcome, Refusal, ShardId, Ticket, Token};
 

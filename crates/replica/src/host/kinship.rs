@@ -11,9 +11,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::foreign::Foreign;
 use crate::disk::backup::AFTER_A_LOSS;
-use crate::object::retired::Unspoken;
+use crate::gc::retired::Unspoken;
 use crate::object::slot::Head;
-use crate::repair::lineage::lineage_of;
+use crate::recovery::lineage::lineage_of;
 use crate::replica::Replica;
 
 /// What a replica remembers of the origins that one object has retired.

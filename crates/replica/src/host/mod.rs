@@ -38,16 +38,16 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::context::Context;
 use self::prefetch::{Batch, Input, Needs, PREFETCHED, prefetch_inputs, prefetch_objects};
+use crate::catch_up::listing::{Query, Reply};
+use crate::catch_up::pull::Need;
 use crate::disk::checkpoint::Base;
 use crate::disk::job::JobResult;
 use crate::disk::record::Record;
 use crate::message::Message;
-use crate::order::log_allowance::fair_share;
-use crate::repair::RepairResult;
-use crate::repair::scrub::Scrubber;
+use crate::raft::log_allowance::fair_share;
+use crate::recovery::RepairResult;
+use crate::recovery::scrub::Scrubber;
 use crate::shard::{Schedule, Shard, Stirred};
-use crate::spread::listing::{Query, Reply};
-use crate::spread::pull::Need;
 use crate::store::{Hole, Store, Table};
 use crate::{
     Action, Answer, BatchId, Done, Frontier, ObjectStatus, Output, Presence, Refusal, Request, Settings,
@@ -133,7 +133,7 @@ impl<O: Object> Host<O> {
 
     /// Start-up, first: takes its shards' bases from the store, and notes what the store has lost of them.
     pub fn open<S: Store>(&mut self, store: &S) -> Result<Result<(), Malformed>, S::Error> {
-        crate::disk::readable::distrust_unreadable_bases(store)?;
+        crate::recovery::readable::distrust_unreadable_bases(store)?;
         let mut restored = Ok(());
         let scanned = store.scan(Table::Bases, &[0; 4][..]..&[0xff; 4][..], false, &mut |_, row| {
             restored = restored.and(self.restore(row));

@@ -4,8 +4,8 @@ use trellis_lattice::Object;
 
 use super::Host;
 use crate::ShardId;
-use crate::order::stability::Mark;
-use crate::spread::progress::Source;
+use crate::gc::stability::Mark;
+use crate::replication::progress::Source;
 
 /// Covers all that a shard had stored at one moment. Peers are always a little behind a busy shard, but soon pass this.
 #[derive(Clone)]

@@ -10,9 +10,9 @@ use super::decoding::{Decoded, Decoding};
 use super::slot::Slot;
 use super::slots::Slots;
 use super::task::{Parked, Task};
+use crate::catch_up::listing::Mark;
 use crate::disk::job::{Job, Loaded, Work, object_key};
 use crate::host::context::Context;
-use crate::spread::listing::Mark;
 use crate::store::{Store, Table};
 use crate::{Map, Presence, Refusal, ShardId, Ticket};
 

@@ -12,7 +12,6 @@ pub mod grown_views;
 pub mod history;
 pub mod long_reads;
 pub mod long_view;
-pub mod retired;
 pub mod slot;
 pub mod slots;
 pub mod task;

@@ -10,24 +10,24 @@ use trellis_lattice::list::BYTES_PER_YOUNG_EDIT;
 use trellis_lattice::{Dot, Key, Malformed, Object, Origin, Point, Seen};
 
 use super::history::{EXPIRY_SLACK_MILLIS, History, Lookups};
-use super::retired::Unspoken;
 use super::used_ids::UsedIds;
+use crate::catch_up::backlog::BacklogJobs;
+use crate::catch_up::fetch::Fetching;
+use crate::catch_up::history::HistoryJobs;
+use crate::catch_up::survey::Survey;
 use crate::claims::contention::Contention;
 use crate::claims::coordinator::Ask;
+use crate::claims::entry::EarlyEntries;
 use crate::claims::leader::LeaderState;
+use crate::gc::retired::Unspoken;
 use crate::host::context::Context;
 use crate::host::long_objects::{LONG_OBJECT_BYTES, Size};
 use crate::object::task::Caller;
-use crate::order::entry::EarlyEntries;
-use crate::repair::lineage::lineage_of;
-use crate::spread::backlog::BacklogJobs;
-use crate::spread::doubt::SoughtCopies;
-use crate::spread::edit::Edit;
-use crate::spread::fetch::Fetching;
-use crate::spread::history::HistoryJobs;
-use crate::spread::read::Reader;
-use crate::spread::stream::Delayed;
-use crate::spread::survey::Survey;
+use crate::recovery::lineage::lineage_of;
+use crate::replication::doubt::SoughtCopies;
+use crate::replication::edit::Edit;
+use crate::replication::read::Reader;
+use crate::replication::stream::Delayed;
 use crate::{BatchId, Frontier, IdTimes, RequestId, ShardId, wire};
 
 /// Where `agreed` stands in the object's sequence of entries.
@@ -46,7 +46,7 @@ pub struct Head {
     /// Some replica may have dropped the outcomes of these ids: the source of this copy, or one that has called such an id
     /// expired. Replicas may differ in it.
     pub forgotten: IdTimes,
-    /// Its position when its [lineage](crate::repair::lineage) began. In the first lineage, when it was last restored.
+    /// Its position when its [lineage](crate::recovery::lineage) began. In the first lineage, when it was last restored.
     pub lineage_position: u64,
     /// The position of its last [erase](crate::erasures), or 0.
     pub erased: u64,
@@ -162,7 +162,7 @@ pub struct Slot<O> {
     pub changed: bool,
     pub stirred: bool,
     pub listed_busy: bool,
-    /// It is known to be among the shard's [untidy](crate::order::tidy) objects, and among its crowded ones.
+    /// It is known to be among the shard's [untidy](crate::gc) objects, and among its crowded ones.
     pub listed_untidy: bool,
     pub listed_crowded: bool,
 }

@@ -6,15 +6,15 @@ use bytes::Bytes;
 use trellis_lattice::Dot;
 use trellis_mesh::NodeId;
 
+use crate::catch_up::fetch::{Caveats, Fetch, Fetched};
+use crate::catch_up::history::Run;
+use crate::catch_up::survey::Question;
 use crate::claims::coordinator::Tentative;
+use crate::claims::entry::Entry;
 use crate::claims::offer::{Offer, Poll, Report, Verdict};
 use crate::host::context::REQUEST_LIFE;
-use crate::order::entry::Entry;
-use crate::repair::object::Testimony;
-use crate::repair::{Case, Coverage};
-use crate::spread::fetch::{Caveats, Fetch, Fetched};
-use crate::spread::history::Run;
-use crate::spread::survey::Question;
+use crate::recovery::object::Testimony;
+use crate::recovery::{Case, Coverage};
 use crate::{Action, Frontier, Outcome, RequestId, Seat, Ticket, Token};
 
 #[derive(Debug)]
@@ -25,7 +25,7 @@ pub enum Task {
     /// An encoded change from a peer's stream.
     Change(Bytes),
     Touch,
-    /// See [`uncounted`](crate::repair::uncounted).
+    /// See [`uncounted`](crate::recovery::uncounted).
     Recount,
     /// Note its dots, which no lost row can have had.
     Census,

@@ -1,0 +1,403 @@
+//! Taking an edit: one log record, and no word with any peer, unless the disk may lack the object.
+
+use std::time::Duration;
+
+use trellis_lattice::{Accepted, Dot, Object, Origin, Rejected, Seen, Span, Submission, id_of_change};
+use trellis_mesh::Lane;
+
+use super::stream::Change;
+use crate::disk::record::Record;
+use crate::message::Message;
+use crate::object::task::Caller;
+use crate::object::visit::Visit;
+use crate::{Answer, EditRequest, Frontier, Refusal, wire};
+
+/// How long an edit waits for an object that this disk lacks. With a tick and a sync, that stays within a second.
+const OBJECT_TIMEOUT: Duration = Duration::from_millis(900);
+
+pub struct Edit {
+    pub request: EditRequest,
+    /// This replica's disk is empty, and it could not get the object.
+    pub lacks_object: bool,
+}
+
+impl<O: Object> Visit<'_, O> {
+    /// Without a token or the object, a removal would be acknowledged and take nothing. At a disk that may be an old one,
+    /// it could take only a part of what the others have since summed. So it first waits a little for the object.
+    /// So does one with a token at an empty disk, which could not tell that the token is stale.
+    pub fn submit(&mut self, caller: Caller, edit: Edit) {
+        let is_blind = (self.replica.is_refilling() || edit.lacks_object || !self.is_verified(&caller))
+            && (caller.token.frontier == Frontier::default()
+                || self.replica.is_refilling() && self.lacks_object())
+            && !edit.request.only_seen
+            && edit.request.answered.is_none()
+            && self.slot.object.takes_away(&edit.request.edit);
+        let must_wait = is_blind
+            || self.needs_what_damage_hides(&caller, &edit.request)
+            || !self.is_verified(&caller) && self.is_old_only_by_the_vote(&edit.request);
+        if must_wait && self.slot.busy().edits.len() < self.cx.settings.limits.waiters {
+            self.slot.busy().edits.push((caller, edit));
+        } else {
+            self.edit(caller, edit);
+        }
+    }
+
+    /// Whether its token must be checked against edits that this replica has lost, and may be about to get back.
+    fn needs_what_damage_hides(&self, caller: &Caller, request: &EditRequest) -> bool {
+        let has_lost_records = self.replica.standing.disk.forgot.is_some() && !self.is_verified(caller);
+        (has_lost_records || self.replica.is_unusable(&self.slot.key))
+            && request.must_be_fresh()
+            && self.slot.object.takes_away(&request.edit)
+    }
+
+    /// The vote lags when all clocks are put right. A disk that may be old takes no old id, but one that has the peers' copy does.
+    fn is_old_only_by_the_vote(&self, request: &EditRequest) -> bool {
+        let clock = &self.cx.clock;
+        let disputed = self.old_ids_before(clock.system_micros)..self.old_ids_before(clock.wall_micros);
+        request.id.is_some_and(|id| disputed.contains(&id.unix_millis()))
+    }
+
+    fn old_ids_before(&self, now_micros: u64) -> u64 {
+        (now_micros / 1000).saturating_sub(self.cx.settings.limits.unverified_id_life().as_millis() as u64)
+    }
+
+    pub fn advance_edits(&mut self) {
+        for (caller, edit) in std::mem::take(&mut self.slot.busy().edits) {
+            if self.replica.tenancy.seat.is_none() {
+                self.refuse(&caller, Refusal::NotHere);
+            } else if self.cx.since(caller.arrived) < OBJECT_TIMEOUT && self.awaits_object(&caller) {
+                self.slot.busy().edits.push((caller, edit));
+            } else {
+                self.edit(caller, Edit { lacks_object: self.lacks_object(), ..edit });
+            }
+        }
+    }
+
+    fn awaits_object(&mut self, caller: &Caller) -> bool {
+        match self.replica.is_unusable(&self.slot.key) {
+            true => !self.replica.peers_in_reach(self.cx).is_empty() || self.cx.is_greeting(),
+            false => self.bring_up_to_date(caller).is_none(),
+        }
+    }
+
+    fn edit(&mut self, mut caller: Caller, edit: Edit) {
+        if self.cx.now() >= caller.deadline() {
+            return self.refuse(&caller, Refusal::TimedOut);
+        }
+        if self.unsalvaged().any(|it| id_of_change(it.payload) == Some(edit.request.edit_id())) {
+            // The first copy may yet be saved, or turn out to be lost.
+            return self.answer(&caller, Answer::Unknown);
+        }
+        if let Err(refusal) = self.may_take_edit() {
+            return self.refuse(&caller, refusal);
+        }
+        // Under such a token it could take what was added after the loss.
+        let is_lost = self.is_of_an_earlier_epoch(&caller.token)
+            || edit.request.answered.as_deref().is_some_and(|it| self.is_of_an_earlier_epoch(it));
+        if is_lost && self.slot.object.takes_away(&edit.request.edit) {
+            return self.refuse(&caller, Refusal::SessionLost);
+        }
+        self.extend_token(&mut caller.token);
+        let before = self.slot.seen().get(self.replica.origin);
+        let answer = match self.take_edit(&caller, &edit) {
+            Ok(accepted) => {
+                let (token, made) = (std::mem::take(&mut caller.token), self.made_since(before));
+                Answer::Edited { token: self.token_of_edit(token, &edit.request, accepted, made) }
+            }
+            Err(Rejected::StaleToken) => {
+                Answer::Stale { token: self.fresh_token(std::mem::take(&mut caller.token), &edit.request) }
+            }
+            Err(Rejected::LacksFirstCopy) if self.awaits_first_copy(&caller) => {
+                return self.slot.busy().edits.push((caller, edit));
+            }
+            Err(rejected) => match self.refusal_of(&edit.request, rejected) {
+                Some(refusal) => return self.refuse(&caller, refusal),
+                None => Answer::Unknown,
+            },
+        };
+        self.answer(&caller, answer);
+    }
+
+    /// A repeat can overtake its first copy, which is then on its way or at a peer in reach.
+    fn awaits_first_copy(&mut self, caller: &Caller) -> bool {
+        self.cx.since(caller.arrived) < OBJECT_TIMEOUT
+            && self.slot.busy().edits.len() < self.cx.settings.limits.waiters
+            && !self.covers_session(&caller.token)
+            && self.seek_session(caller, Refusal::Behind).is_none()
+    }
+
+    /// The dot that this replica has just made, if any, with the numbers since its last for this object.
+    fn made_since(&self, before: u64) -> Option<Span> {
+        let span = Span {
+            origin: self.replica.origin,
+            after: before,
+            last: self.slot.seen().get(self.replica.origin),
+        };
+        // A hole or a retirement may hide others' edits between the two.
+        let may_hide_any =
+            self.replica.is_unusable(&self.slot.key) || before == 0 && self.slot.seen().retirements() > 0;
+        (span.last > before).then(|| if may_hide_any { Span::of(span.last_dot()) } else { span })
+    }
+
+    fn may_take_edit(&mut self) -> Result<(), Refusal> {
+        self.check_room()?;
+        if self.slot.is_long() && self.cx.long.refuses(&self.slot.key, self.cx.clock.uptime) {
+            return Err(Refusal::ListMemory);
+        }
+        if self.cx.dear.refuses(&self.slot.key, self.cx.clock.uptime) {
+            return Err(Refusal::ListWork);
+        }
+        if self.replica.is_unannounced_heir() { Err(Refusal::NotHere) } else { Ok(()) }
+    }
+
+    /// The edits that a start replays were paid for when they came.
+    #[inline]
+    pub fn charge_excess_work(&mut self) {
+        if self.replica.checkpoints.replaying == 0 {
+            self.cx.dear.charge(&self.slot.key, self.slot.object.excess_work(), self.cx.clock.uptime);
+        }
+    }
+
+    fn take_edit(
+        &mut self,
+        caller: &Caller,
+        Edit { request, lacks_object }: &Edit,
+    ) -> Result<Accepted, Rejected> {
+        // This replica has seen the unsalvaged edits too, though its object does not show them yet.
+        // They stay out of the token, which their loss would spoil.
+        let (mut hidden, mut unsalvaged) = (Seen::NONE, Vec::new());
+        for change in self.unsalvaged() {
+            hidden.add(change.dot);
+            unsalvaged.extend(id_of_change(change.payload));
+        }
+        // A hole hides what this replica has seen of the object, but the shard's version vector still covers it.
+        let is_in_hole = self.replica.is_unusable(&self.slot.key);
+        if is_in_hole
+            && request.is_first_copy
+            && !request.only_seen
+            && self.slot.object.takes_away(&request.edit)
+        {
+            let have = self.replica.streams.have();
+            have.iter().filter(|dot| !self.slot.seen().has(*dot)).for_each(|dot| _ = hidden.add(dot));
+        }
+        let token = request.sight(&caller.token);
+        let token =
+            token.as_for_an_old_disk(|dot| !self.can_show(dot)).map_or(token, std::borrow::Cow::Owned);
+        let seen = token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
+        let ahead = Seen::from_iter(seen.filter(|dot| !self.can_show(*dot)).chain(hidden.iter()));
+        let may_be_old = is_in_hole || !self.is_verified(caller) && self.slot.verified.is_none();
+        // A disk that may be old must refuse whatever may be forgotten. Any other follows no leap that a region disputes.
+        let now = if may_be_old { self.cx.clock.wall_micros } else { self.cx.expiry.stamp(&self.cx.clock) };
+        let submission = Submission {
+            request,
+            token: &token,
+            ahead: &ahead,
+            hidden: &hidden,
+            unsalvaged: &unsalvaged,
+            lacks_object: *lacks_object && !is_in_hole,
+            unix_millis: now / 1000,
+            old_ids_before: self.old_ids_before(now),
+            is_unverified: may_be_old,
+        };
+        let mut change = std::mem::take(&mut self.cx.scratch);
+        change.clear();
+        let mut accepted = self.slot.object.prepare(&submission, &mut change);
+        self.charge_excess_work();
+        if !unsalvaged.is_empty()
+            && self.unsalvaged().any(|it| submission.overlooks(&change, it.dot, it.payload))
+        {
+            accepted = accepted.and(Err(Rejected::StaleToken));
+        }
+        // It cannot tell whether edits that it lacks would change the result.
+        if !change.is_empty()
+            && (request.must_be_fresh() || token.encloses() && request.answered.is_none())
+            && token.needed_but_unseen().any(|dot| !self.can_show(dot))
+            && self.slot.object.takes_away(&request.edit)
+        {
+            accepted = accepted.and(Err(Rejected::StaleToken));
+        }
+        if accepted.is_ok() && change.is_empty() {
+            self.cx.counters.repeated_edits += 1;
+            self.stand_for_repeat();
+        } else if accepted.is_ok() {
+            self.cx.counters.edits += 1;
+            self.issue(&change);
+        }
+        self.cx.scratch = change;
+        accepted
+    }
+
+    /// None for those that have answers of their own.
+    fn refusal_of(&self, request: &EditRequest, rejected: Rejected) -> Option<Refusal> {
+        let now = self.cx.clock.wall_micros / 1000;
+        Some(match rejected {
+            Rejected::StaleToken | Rejected::LacksFirstCopy => return None,
+            Rejected::Malformed => Refusal::Invalid,
+            Rejected::TooLarge => Refusal::TooLarge,
+            Rejected::IdReused => Refusal::IdReused,
+            Rejected::IdExpired(before) => {
+                Refusal::EditIdExpired { unix_millis: request.id.map_or(0, |_| before.max(now)) }
+            }
+            Rejected::UnverifiedId => Refusal::UnverifiedId { unix_millis: now },
+            Rejected::LacksEarlierEdit => Refusal::LacksEarlierEdit,
+            Rejected::TokenTooOld => Refusal::TokenTooOld,
+            Rejected::NotItsAnswer => Refusal::NotItsAnswer,
+        })
+    }
+
+    /// This replica now acknowledges the edit too, so an empty change in its own stream must stand for it. One will do for
+    /// all repeats until the object gains an edit. Each dot counts as remembered for an absent replica, so a dot for each
+    /// would let a flood of repeats, which stores nothing, make the shard give that replica up.
+    fn stand_for_repeat(&mut self) {
+        let is_current = |it: &(Origin, Seen)| it.0 == self.replica.origin && it.1 == *self.slot.seen();
+        if !self.slot.last_repeat.as_deref().is_some_and(is_current) {
+            self.issue(&[]);
+            self.slot.last_repeat = Some(Box::new((self.replica.origin, self.slot.seen().clone())));
+        }
+    }
+
+    /// Whether the disk is empty or has lost the object, and no peer has supplied it.
+    pub fn lacks_object(&self) -> bool {
+        // A disk that has lost its base is refilled too, but is not empty: its objects come back by their repair.
+        self.replica.is_refilling() && self.slot.verified.is_none() && !self.replica.checkpoints.was_base_lost
+            || self.replica.is_unusable(&self.slot.key)
+    }
+
+    pub fn check_room(&self) -> Result<(), Refusal> {
+        if self.cx.disk_full {
+            Err(Refusal::DiskFull)
+        } else if self.cx.is_backlogged() {
+            Err(Refusal::LogBehind)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// An empty edit. Whoever merges it must first get all that this replica has of the object.
+    pub fn touch(&mut self) {
+        self.cx.counters.touches += 1;
+        self.issue(&[]);
+        self.replica.strays.touched(&self.slot.key);
+    }
+
+    /// Makes a change under the next dot: logs it, merges it, and sends it on.
+    pub fn issue(&mut self, payload: &[u8]) {
+        let dot =
+            Dot { origin: self.replica.origin, number: self.replica.streams.next_own(self.replica.origin) };
+        let change = Change { key: self.slot.key.clone(), dot, author: self.lasting_frontier(), payload };
+        self.log(&Record::Change(change.clone()));
+        self.replica.unspread.note_change(self.cx, &change);
+        self.merge_change(&change);
+        let mut piece = std::mem::take(&mut self.cx.piece);
+        piece.clear();
+        wire::append_piece(&mut piece, self.replica.id, &Message::Change(change));
+        self.replica.sent.push(self.cx, dot.number, &piece);
+        for node in self.replica.tenancy.listeners() {
+            if node != self.cx.settings.node && self.cx.reaches(node) {
+                self.cx.outbox.send_pieces(node, Lane::Live, &piece);
+            }
+        }
+        self.cx.piece = piece;
+    }
+}
+
+#[test]
+fn an_edit_that_waited_through_a_pause_is_not_taken() {
+    use crate::object::task::Task;
+    use crate::rig::{ME, Rig};
+    use crate::{Action, RequestId, Tenant, Ticket};
+
+    let mut rig = Rig::new(Tenant::founder(ME));
+    let add = trellis_lattice::list::Edit::Add { item: "milk", quantity: 1 }.encode();
+    let task =
+        Task::request(Ticket(0), Default::default(), Action::edit(RequestId([0; 16]), add), Duration::ZERO);
+    rig.cx.clock.uptime = Duration::from_secs(80);
+    rig.visit().run(task);
+    assert_eq!(rig.output().answers, [(Ticket(0), Answer::Refused(Refusal::TimedOut))]);
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_lattice::list;
+
+    use super::*;
+    use crate::rig::{ME, Rig, change_that_adds, edits, key};
+    use crate::{RequestId, Tenant, Ticket};
+
+    fn add(rig: &mut Rig, id: u64) -> Result<(), Refusal> {
+        let caller =
+            Caller { ticket: Ticket(id), token: Default::default(), arrived: rig.cx.now(), view_bytes: 0 };
+        let edit = list::Edit::Add { item: "milk", quantity: 1 }.encode();
+        let request = EditRequest {
+            edit,
+            id: Some(RequestId((u128::MAX - u128::from(id)).to_be_bytes())),
+            ..Default::default()
+        };
+        rig.visit().may_take_edit()?;
+        rig.visit().take_edit(&caller, &Edit { request, lacks_object: false }).unwrap();
+        Ok(())
+    }
+
+    /// The log syncs nothing meanwhile. The peer's edits could wait, since it sends them again.
+    #[test]
+    fn a_flood_of_edits_from_peers_gets_no_clients_edit_refused() {
+        let flooded = |has_synced_own_edit| {
+            let (mut rig, peer) = (Rig::new(Tenant::founder(ME)), trellis_mesh::NodeId(1));
+            rig.cx.settings.limits.unsynced_bytes = 1 << 12;
+            assert_eq!(add(&mut rig, 1), Ok(()));
+            if has_synced_own_edit {
+                rig.output();
+            }
+            // The same bound as in `Shard::on_change`.
+            for number in 1..1000 {
+                if rig.cx.can_take_from_peers() {
+                    let dot = edits(peer, number).iter().next().unwrap();
+                    let change = Change { key: key(), dot, author: Frontier::default(), payload: &[] };
+                    rig.visit().on_change(&change);
+                }
+            }
+            assert!(rig.cx.outbox.unsynced_bytes() > 1 << 12, "the flood fills the queue");
+            assert_eq!(add(&mut rig, 2), Ok(()), "the peers' edits have left no room");
+            rig
+        };
+        flooded(false);
+        let rig = &mut flooded(true);
+        assert!(!rig.cx.outbox.exceeds(1 << 10), "nor for a credential for all lists");
+        assert_eq!((3..1000).find_map(|id| add(rig, id).err()), Some(Refusal::LogBehind));
+        assert!(rig.cx.outbox.unsynced_bytes() < 3 << 11, "the queue still has a bound");
+        rig.output();
+        assert!(rig.cx.can_take_from_peers());
+    }
+
+    #[test]
+    fn repeats_take_one_dot_between_them_until_the_list_gains_an_edit() {
+        let (rig, peer) = (&mut Rig::new(Tenant::founder(ME)), trellis_mesh::NodeId(1));
+        let dots_after_repeats = |rig: &mut Rig| {
+            (0..10).for_each(|_| assert_eq!(add(rig, 1), Ok(())));
+            rig.slot.seen().get(rig.shard.replica.origin)
+        };
+        let hear = |rig: &mut Rig, number, payload: &[u8]| {
+            let dot = edits(peer, number).iter().next().unwrap();
+            rig.visit().merge_change(&Change { key: key(), dot, author: Frontier::default(), payload });
+        };
+        assert_eq!(dots_after_repeats(rig), 2);
+        hear(rig, 1, &[]);
+        assert_eq!(dots_after_repeats(rig), 2, "a peer's repeat is no edit");
+        hear(rig, 2, &change_that_adds("jam"));
+        assert_eq!(dots_after_repeats(rig), 3);
+        hear(rig, 3, &change_that_adds("tea"));
+        hear(rig, 4, &[]);
+        assert_eq!(dots_after_repeats(rig), 4, "a peer's repeat does not hide the edit before it");
+        rig.shard.replica.draw_new_origin(&mut rig.cx);
+        assert_eq!(dots_after_repeats(rig), 1);
+    }
+
+    #[test]
+    fn a_long_list_on_its_way_to_the_log_gets_no_edit_refused() {
+        let rig = &mut Rig::new(Tenant::founder(ME));
+        rig.cx.settings.limits.unsynced_bytes = 1 << 20;
+        let (dot, payload) = (edits(ME, 1).iter().next().unwrap(), &vec![0; 2 << 20]);
+        rig.visit().log(&Record::Change(Change { key: key(), dot, author: Frontier::default(), payload }));
+        assert_eq!(add(rig, 1), Ok(()));
+    }
+}

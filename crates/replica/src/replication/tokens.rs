@@ -1,0 +1,100 @@
+//! The tokens of answers. Each covers the request's.
+
+use trellis_format::FORMAT_5;
+use trellis_lattice::{Accepted, ItemKey, Object, RecentEdits, Span};
+
+use crate::object::task::Caller;
+use crate::object::visit::Visit;
+use crate::{EditRequest, Frontier, Token};
+
+/// A frontier that comes from a peer comes with that peer's `clock`, since this replica may lack some of its edits.
+impl<O: Object> Visit<'_, O> {
+    /// For a brief answer, whose outcome tells only of these items.
+    pub fn show_items_to(
+        &mut self,
+        mut token: Token,
+        items: &[ItemKey],
+        frontier: &Frontier,
+        clock: u64,
+    ) -> Token {
+        self.shorten(&mut token);
+        self.extend_token(&mut token);
+        self.note_epoch(&mut token, frontier);
+        token.show_items(items, frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
+        token.note_spread(self.replica.stability.everywhere());
+        token
+    }
+
+    /// For an answer that shows the object at this frontier, which covers the token.
+    pub fn show_to(&mut self, mut token: Token, frontier: &Frontier, clock: u64) -> Token {
+        // The object may have been retired while the request waited.
+        self.shorten(&mut token);
+        self.extend_token(&mut token);
+        self.note_epoch(&mut token, frontier);
+        // It may have seen edits that it does not need, and that this answer lacks.
+        let has_seen_more =
+            token.is_extended() && token.dots().any(|dot| !frontier.seen.has(dot) && !self.can_show(dot));
+        let sight = has_seen_more.then(|| token.clone().sight_only());
+        token.show(frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
+        sight.inspect(|it| token.join(it));
+        token.note_spread(self.replica.stability.everywhere());
+        token
+    }
+
+    /// For a recorded outcome. A process that replays its calls must not widen the removals that follow this one, so
+    /// the edits that were agreed since do not count as seen, even if the answer shows them.
+    /// It encloses one with what was `shown` too, for a caller who knows that this is no replay.
+    pub fn token_of_repeat(
+        &self,
+        caller: &Caller,
+        agreed: &Frontier,
+        clock: u64,
+        shown: Option<Token>,
+    ) -> Token {
+        let mut token = caller.token.clone();
+        self.note_epoch(&mut token, agreed);
+        token.cover(agreed, clock.max(self.slot.object.clock()));
+        if let Some(shown) = shown.filter(|_| self.cx.format() >= FORMAT_5) {
+            let mut both = token.clone();
+            both.join(&shown);
+            token.enclose(both);
+        }
+        token
+    }
+
+    pub fn token_of_edit(
+        &mut self,
+        mut token: Token,
+        request: &EditRequest,
+        accepted: Accepted,
+        made: Option<Span>,
+    ) -> Token {
+        if let Some(answered) = &request.answered {
+            token.let_go_of_copies(answered);
+            self.shorten(&mut token);
+        }
+        let (frontier, clock) = (self.lasting_frontier(), self.slot.object.clock());
+        self.note_epoch(&mut token, &frontier);
+        token.note_edit(accepted, made, &frontier, clock, || self.unreplicated_edits());
+        token.note_spread(self.replica.stability.everywhere());
+        token
+    }
+
+    pub fn fresh_token(&mut self, mut token: Token, request: &EditRequest) -> Token {
+        let (items, frontier) = (self.slot.object.taken_items(&request.edit), self.lasting_frontier());
+        self.note_epoch(&mut token, &frontier);
+        token.refresh(&items, &frontier, self.slot.object.clock(), &self.unreplicated_edits());
+        self.unsalvaged().for_each(|it| token.refresh_by_unmerged(&items, it.dot, it.payload));
+        token
+    }
+
+    pub fn extend_token(&self, token: &mut Token) {
+        if self.cx.format() >= FORMAT_5 {
+            token.extend();
+        }
+    }
+
+    fn unreplicated_edits(&mut self) -> RecentEdits {
+        self.slot.object.unreplicated_edits(self.replica.stability.everywhere())
+    }
+}
