@@ -5,11 +5,15 @@
 //! |---|---|
 //! | `host` | One thread's shards, and the gate that lets nothing out before the log is synced |
 //! | `object` | One cached object, its history, and whatever waits on it |
-//! | `spread` | Edits and reads: live streams, fetches, catching up |
-//! | `order` | Ordered operations: offers, witnesses, the leader, Raft |
-//! | `life` | A replica's life in its seat: rejoining after a start, and handing over |
-//! | `disk` | Log records, checkpoints and recovery |
-//! | `repair` | Finding what the disk has lost, and getting it back from the peers |
+//! | `replication` | Edits and reads, and the live streams that carry edits to the peers |
+//! | `catch_up` | Listing and fetching the objects that a replica has missed |
+//! | `claims` | Ordered operations: offers, witnesses, the leader, and applying entries |
+//! | `raft` | The shard's Raft group, its log and its elections |
+//! | `gc` | Garbage collection, behind points that every replica has passed |
+//! | `feed` | The shard's part in the feed of receipts |
+//! | `membership` | Incarnations, and handing a replica over to another node |
+//! | `disk` | Log records, checkpoints and backups |
+//! | `recovery` | Replaying and rejoining after a start, and getting back what a disk has lost |
 //!
 //! State lives at three levels. [`Context`](host::context::Context) is shared by a host's shards, a
 //! [`Replica`](replica::Replica) is one shard's protocol state, and a [`Slot`](object::slot::Slot) is one

@@ -73,7 +73,7 @@ pub struct MergedCopy {
 
 impl<O: Object> Visit<'_, O> {
     /// Whether a peer that has seen this may lack so much that a job must write the answer.
-    pub fn is_backlog_for(&self, theirs: &Seen) -> bool {
+    pub(super) fn is_backlog_for(&self, theirs: &Seen) -> bool {
         let lacking = self
             .slot
             .seen()
@@ -92,7 +92,7 @@ impl<O: Object> Visit<'_, O> {
             && !self.replica.damage.is_provisional(&self.slot.key)
     }
 
-    pub fn is_answering(&self, peer: NodeId) -> bool {
+    pub(super) fn is_answering(&self, peer: NodeId) -> bool {
         self.slot.busy.as_ref().is_some_and(|busy| busy.backlog.answering.contains(&peer))
     }
 
@@ -106,14 +106,14 @@ impl<O: Object> Visit<'_, O> {
         self.is_merging_backlog() || self.is_being_collected()
     }
 
-    pub fn serve_later(&mut self, to: NodeId, fetch: Box<Fetch>) {
+    pub(super) fn serve_later(&mut self, to: NodeId, fetch: Box<Fetch>) {
         let unserved = &mut self.slot.busy().backlog.unserved;
         unserved.retain(|(peer, _)| *peer != to);
         unserved.push((to, fetch));
     }
 
     /// The answer is complete, but for [the object's bytes](Body::write_object).
-    pub fn answer_apart(&mut self, mut answer: Answer, lane: Lane) {
+    pub(super) fn answer_apart(&mut self, mut answer: Answer, lane: Lane) {
         self.slot.busy().backlog.answering.push(answer.peer);
         self.run_on_copy(0, move |object| {
             answer.fetched.body.write_object(&object, &mut Vec::new());
@@ -215,7 +215,7 @@ impl<O: Object> Visit<'_, O> {
 
     /// Gives the copy all that the object has gained since it was made, and puts it in the object's place. Says false,
     /// and changes nothing, if the object has been collected, retired or replaced meanwhile.
-    pub fn replace_by(&mut self, MergedCopy { object, began_at, turn, retired }: MergedCopy) -> bool {
+    pub(super) fn replace_by(&mut self, MergedCopy { object, began_at, turn, retired }: MergedCopy) -> bool {
         let mut copy = *object.downcast::<O>().expect("a host has one type of object");
         let own_turn = self.slot.head.turn;
         if !self.covers(&began_at) || lineage_of(own_turn) != lineage_of(turn) {

@@ -473,14 +473,14 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Whoever waits for this peer's answer need not wait for the last question to time out.
-    pub fn ask_again_at_once(&mut self, peer: NodeId) {
+    pub(super) fn ask_again_at_once(&mut self, peer: NodeId) {
         if let (Some(seat), Some(busy)) = (self.replica.tenancy.seat_of(peer), &mut self.slot.busy) {
             busy.fetching.asked[seat.index()] = None;
         }
     }
 
     /// The object may have been lost since it was asked for. It would then claim edits that it lacks.
-    pub fn has_what_is_left_out(&self, body: &Body) -> bool {
+    pub(super) fn has_what_is_left_out(&self, body: &Body) -> bool {
         match body {
             Body::Delta(_, had) => self.has_all(had),
             Body::Whole { beyond: Some(had), .. } => self.covers(had),

@@ -156,7 +156,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// As many of the outcomes that the asker lacks as fit in a run. None if the store must be read first.
-    pub fn outcomes_for(&self, fetch: &Fetch, stored: Option<Run>) -> Option<Run> {
+    pub(super) fn outcomes_for(&self, fetch: &Fetch, stored: Option<Run>) -> Option<Run> {
         let (history, position, most) = (&self.slot.history, fetch.position, self.run_bytes(fetch));
         let stored = stored.filter(|run| (run.after..run.through).contains(&position));
         let mut run = stored.unwrap_or(Run { after: position, through: position, outcomes: Vec::new() });
@@ -179,7 +179,7 @@ impl<O: Object> Visit<'_, O> {
         Some(Run { through: run.through.max(self.slot.head.position), ..run })
     }
 
-    pub fn read_history(&mut self, to: NodeId, fetch: Box<Fetch>) {
+    pub(super) fn read_history(&mut self, to: NodeId, fetch: Box<Fetch>) {
         let (key, after, through) = (self.slot.key.clone(), fetch.position, self.slot.history.stored_through);
         let most_bytes = self.run_bytes(&fetch);
         let reads = &mut self.slot.busy().history_jobs.reads;
@@ -227,7 +227,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Takes a run that answers this replica's own fetch, so it begins where the outcomes here ended.
-    pub fn store_history(&mut self, from: NodeId, run: Run, forgotten: &IdTimes) {
+    pub(super) fn store_history(&mut self, from: NodeId, run: Run, forgotten: &IdTimes) {
         let stored = self.replica.stored_ahead.through(&self.slot.key).max(self.slot.history.stored_through);
         if run.through <= stored.max(self.slot.head.position) || self.slot.busy().history_jobs.write.is_some()
         {

@@ -560,7 +560,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// A page of its history is stored, so the catch-up can ask for what follows.
-    pub fn pull_further(&mut self) {
+    fn pull_further(&mut self) {
         if let Some(id) = self.replica.catch_up.active.as_ref().map(Pull::id) {
             self.replica.catch_up.note_progress(self.cx);
             self.pull(id);
@@ -568,7 +568,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// A fetch that was sent at `sent` has been answered and merged. It counts whoever asked, and whenever.
-    pub fn pulled(&mut self, from: NodeId, sent: Duration, bulk: bool) {
+    fn pulled(&mut self, from: NodeId, sent: Duration, bulk: bool) {
         self.replica.catch_up.extras.remove(&self.slot.key);
         if let Some(pull) = self.replica.catch_up.active.as_mut().filter(|pull| bulk && pull.source() == from)
         {

@@ -60,7 +60,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// The time for an entry made here, if anything is due by it.
-    pub fn expiry_time(&self) -> Option<u64> {
+    pub(super) fn expiry_time(&self) -> Option<u64> {
         let deadline = self.slot.object.deadline()?;
         Some(self.cx.passed_micros()).filter(|now| deadline <= *now)
     }

@@ -431,7 +431,7 @@ impl<O: Object> Visit<'_, O> {
         outcome
     }
 
-    pub fn send_verdict(&mut self, operation: &Operation, outcome: Option<Outcome>, exact: bool) {
+    pub(super) fn send_verdict(&mut self, operation: &Operation, outcome: Option<Outcome>, exact: bool) {
         let agreed = match operation.step.as_ref().zip(outcome.as_ref()) {
             Some((step, outcome)) if operation.brief && !exact => self.sight_of(step, outcome),
             _ => Some(self.slot.frontier(Point::Agreed)),

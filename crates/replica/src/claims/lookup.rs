@@ -119,7 +119,7 @@ pub struct Passed {
 }
 
 impl<O: Object> Visit<'_, O> {
-    pub fn judge_id(&mut self, id: RequestId, token: &Token) -> Judgement {
+    pub(super) fn judge_id(&mut self, id: RequestId, token: &Token) -> Judgement {
         match self.judge_id_by_age(id) {
             Judgement::Recorded(Recorded::Yes(outcome)) if token.frontier.turn > self.slot.head.turn => {
                 Judgement::MayBeWithheld(outcome)
@@ -149,7 +149,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Whether a new id is from too far ahead to run. Clocks that are in doubt may be behind, so they allow a day.
-    pub fn is_too_far_ahead(&self, id: RequestId) -> bool {
+    pub(super) fn is_too_far_ahead(&self, id: RequestId) -> bool {
         let least = if self.cx.expiry.is_trusted() { Duration::ZERO } else { Duration::from_secs(24 * 3600) };
         let lead = Duration::from_millis(id.unix_millis().saturating_sub(self.latest_unix_millis()));
         lead > self.cx.settings.limits.max_id_lead.max(least)
@@ -228,7 +228,7 @@ impl<O: Object> Visit<'_, O> {
         self.answer(caller, answer);
     }
 
-    pub fn on_barrier_passed(&mut self, caller: Caller, barrier: Barrier, agreed: &Frontier) {
+    pub(super) fn on_barrier_passed(&mut self, caller: Caller, barrier: Barrier, agreed: &Frontier) {
         if let Some(refusal) = barrier.token_refusal {
             let is_given_up = agreed.turn < caller.token.frontier.turn;
             return self.refuse(&caller, if is_given_up { Refusal::SessionLost } else { refusal });

@@ -30,7 +30,7 @@ impl Sights {
 impl<O: Object> Visit<'_, O> {
     /// The point at which a brief answer shows a recorded outcome's items. None if that is no longer known: today's
     /// `agreed` may have other edits of them, even if those come to the same quantities.
-    pub fn sight_of(&self, step: &[u8], outcome: &Outcome) -> Option<Frontier> {
+    pub(super) fn sight_of(&self, step: &[u8], outcome: &Outcome) -> Option<Frontier> {
         let key = &self.slot.key;
         let shows_no_edit = key.kind() != Some(list::KIND)
             || items_told_by(key, step, &outcome.bytes).is_some_and(|items| items.is_empty());

@@ -58,7 +58,7 @@ impl Replica {
         self.group.leading_term().is_some() && !self.is_open_leader()
     }
 
-    pub fn can_propose(&self) -> bool {
+    pub(super) fn can_propose(&self) -> bool {
         self.is_open_leader() && !self.group.is_transferring()
     }
 
@@ -101,7 +101,7 @@ impl Replica {
     }
 
     /// Confirms the tentative entries up to this index through the log, unless that is under way.
-    pub fn settle_through(&mut self, cx: &mut Context, index: u64) {
+    pub(super) fn settle_through(&mut self, cx: &mut Context, index: u64) {
         if self.can_propose() && index > self.leadership.settled {
             cx.counters.entries_settled += 1;
             self.leadership.settled = index;

@@ -2,8 +2,8 @@
 //!
 //! Every change to its state is first a [`record`] in the node's log. Now and then a [`checkpoint`] writes
 //! the objects that changed to the store, in one atomic [`job`], after which the log before it is not
-//! needed. To [`recover`] is to take the last checkpoint and go through the records since; what lies
-//! behind damage in the log is left to [`salvage`]. A [`backup`] is a checkpoint that has caught up first.
+//! needed. A start [replays](crate::recovery::replay) the records since the last checkpoint.
+//! A [`backup`] is a checkpoint that has caught up first.
 
 pub mod backup;
 pub mod checkpoint;

@@ -172,7 +172,7 @@ impl Replica {
     }
 
     /// Works out who sits where, from the map and the lives, and takes or leaves a seat accordingly.
-    pub fn reseat(&mut self, cx: &mut Context) {
+    pub(super) fn reseat(&mut self, cx: &mut Context) {
         for (seat, life) in self.tenancy.seats().iter().zip(self.lives.all()) {
             let tenant = &mut self.tenancy.tenants[seat.index()];
             if let Some(node) = life.node().filter(|_| life.since > tenant.since) {

@@ -142,7 +142,7 @@ impl Replica {
         self.standing.allows(self.group.log().end())
     }
 
-    pub fn may_vote(
+    pub(super) fn may_vote(
         &mut self,
         cx: &mut Context,
         candidate: Seat,
@@ -388,7 +388,7 @@ impl Replica {
 
     /// Raft forgets its pre-votes whenever it asks again or hears from the leader, which an ailing leader may
     /// make it do more often than a round trip. So they are kept here, and handed over with the one that wins.
-    pub fn note_pre_vote(&mut self, cx: &Context, voter: Seat, for_term: u64) {
+    pub(super) fn note_pre_vote(&mut self, cx: &Context, voter: Seat, for_term: u64) {
         let term = self.group.term();
         if for_term != term + 1
             || self.election.leaderless.is_none_or(|(since_term, _)| since_term != term)
@@ -413,7 +413,7 @@ impl Replica {
     }
 
     /// That voter has found the leader silent too. The leader's last appends have reached it, and not this replica.
-    pub fn note_longer_log(&mut self, cx: &mut Context, voter: Seat, for_term: u64, log: LogEnd) {
+    pub(super) fn note_longer_log(&mut self, cx: &mut Context, voter: Seat, for_term: u64, log: LogEnd) {
         let term = self.group.term();
         if for_term == term + 1 && self.election.leaderless.is_some_and(|(since_term, _)| since_term == term)
         {

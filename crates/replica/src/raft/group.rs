@@ -142,7 +142,7 @@ pub struct Group {
     snapshot_era: u64,
     append_bytes: u64,
     early: EarlyAppends<(NodeId, Digest, RaftMessage, Duration)>,
-    pub silent_leader: SilentLeader,
+    pub(super) silent_leader: SilentLeader,
     /// Raft holds entries back that are due, as when the followers have yet to answer in this term.
     has_unsent_entries: bool,
     allowances: [LogAllowance; Seat::MOST],
@@ -476,7 +476,7 @@ impl Replica {
         self.take_kept_appends(cx);
     }
 
-    pub fn take_kept_appends(&mut self, cx: &mut Context) {
+    pub(super) fn take_kept_appends(&mut self, cx: &mut Context) {
         loop {
             let Group { early, node, silent_leader, .. } = &mut self.group;
             let next = early.take_next(node.raft.term, |(from, _, it, at)| {
@@ -488,7 +488,7 @@ impl Replica {
     }
 
     /// The candidate takes it only if its log is as good as this one.
-    pub fn grant_pre_vote(&mut self, cx: &mut Context, candidate: Seat) {
+    pub(super) fn grant_pre_vote(&mut self, cx: &mut Context, candidate: Seat) {
         let (end, term) = (self.group.log().end(), self.group.term() + 1);
         let grant = eraftpb::Message {
             msg_type: MessageType::MsgRequestPreVoteResponse,
@@ -503,7 +503,7 @@ impl Replica {
     }
 
     /// It stands at once, without a pre-vote.
-    pub fn nominate(&mut self, cx: &mut Context, candidate: Seat) {
+    pub(super) fn nominate(&mut self, cx: &mut Context, candidate: Seat) {
         let (msg_type, to, term) = (MessageType::MsgTimeoutNow, raft_id(candidate), self.group.term());
         self.send_raft(cx, eraftpb::Message { msg_type, to, term, ..Default::default() });
     }

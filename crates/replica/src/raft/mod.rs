@@ -1,7 +1,8 @@
 //! The agreed log.
 //!
-//! An object's `agreed` point moves by [`entry`], one for each *turn*. Each shard has one Raft [`group`] for them. It never
-//! ticks: an [`election`] starts when the mesh loses the leader. [`claims`](crate::claims) puts operations in the log.
+//! An object's `agreed` point moves by [entry](crate::claims::entry), one for each *turn*. Each shard has one Raft [`group`]
+//! for them. It never ticks: an [`election`] starts when the mesh loses the leader.
+//! [`claims`](crate::claims) puts operations in the log.
 
 mod congestion;
 pub mod early_appends;

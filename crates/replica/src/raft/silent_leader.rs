@@ -35,7 +35,7 @@ impl Replica {
         self.tenancy.others().iter().filter(|seat| cx.peers.is_silent(self.tenancy.node(*seat))).collect()
     }
 
-    pub fn is_leader_silent(&self, cx: &Context) -> bool {
+    pub(super) fn is_leader_silent(&self, cx: &Context) -> bool {
         self.group.leader().is_some_and(|leader| cx.peers.is_silent(self.tenancy.node(leader)))
     }
 
@@ -44,7 +44,7 @@ impl Replica {
         self.is_leader_silent(cx) || self.group.silent_leader.0.is_some()
     }
 
-    pub fn tick_silent_leader(&mut self, cx: &mut Context) {
+    pub(super) fn tick_silent_leader(&mut self, cx: &mut Context) {
         let (now, is_silent) = (cx.now(), self.is_leader_silent(cx));
         let is_over =
             |(_, time): &mut (u64, Range<Duration>)| now >= time.end || now < time.start && !is_silent;
@@ -53,7 +53,7 @@ impl Replica {
         }
     }
 
-    pub fn on_granting_pre_vote(&mut self, cx: &Context, candidate: Seat) {
+    pub(super) fn on_granting_pre_vote(&mut self, cx: &Context, candidate: Seat) {
         if self.is_leader_silent(cx) {
             let (now, round_trip) = (cx.now(), self.round_trip(cx, Seats::NONE.with(candidate)));
             let from =

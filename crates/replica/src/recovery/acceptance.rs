@@ -90,7 +90,7 @@ impl Replica {
     }
 
     /// The Unix millisecond at which the operator last spoke, or else that of this start.
-    pub fn accepted_millis(&self, cx: &Context) -> u64 {
+    pub(super) fn accepted_millis(&self, cx: &Context) -> u64 {
         let ago = cx.since(self.damage.stored_acceptance.given_at.unwrap_or(cx.now()));
         (cx.expiry.stamp(&cx.clock) / 1000).saturating_sub(ago.as_millis() as u64)
     }
@@ -135,7 +135,7 @@ impl Replica {
     }
 
     /// Resumes a stored acceptance after a start, and takes one that has done its work out of the store.
-    pub fn tick_acceptance(&mut self, cx: &mut Context) {
+    pub(super) fn tick_acceptance(&mut self, cx: &mut Context) {
         let Some(stored) = self.damage.stored_acceptance.latest.clone() else { return };
         if self.checkpoints.replaying > 0 {
             return;

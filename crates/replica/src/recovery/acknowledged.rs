@@ -49,7 +49,7 @@ impl NotesAfterHoles {
 }
 
 impl Replica {
-    pub fn acknowledged(&self, cx: &Context) -> Acknowledged {
+    pub(super) fn acknowledged(&self, cx: &Context) -> Acknowledged {
         // Every start adds an origin, so an earlier one is left out once it is stored and every peer has it.
         let is_safe = |dot: Dot| {
             dot.origin != self.origin
@@ -61,7 +61,7 @@ impl Replica {
         Acknowledged { last_edits, gaps: self.checkpoints.salvage.gaps.clone() }
     }
 
-    pub fn read_acknowledged(&mut self, generation: u64, note: Acknowledged) {
+    pub(super) fn read_acknowledged(&mut self, generation: u64, note: Acknowledged) {
         let (follows_hole, salvage) = (self.has_met_a_hole(), &mut self.checkpoints.salvage);
         salvage.notes.on_note();
         if follows_hole {
@@ -75,7 +75,7 @@ impl Replica {
     }
 
     /// Start-up. Before a shard's first record, it was just as its checkpoint has it, unless that checkpoint is an older one.
-    pub fn compare_with_store(&mut self, generation: u64, record: &Record) {
+    pub(super) fn compare_with_store(&mut self, generation: u64, record: &Record) {
         let Checkpoints { chain, stored, .. } = self.checkpoints;
         let Ok(generation) = plausible(generation) else { return };
         if let Some(latest) = &mut self.checkpoints.salvage.notes.ahead_of_store {

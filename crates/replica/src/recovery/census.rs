@@ -43,7 +43,7 @@ impl Census {
 }
 
 impl<O: Object> Shard<O> {
-    pub fn tick_census(&mut self, cx: &mut Context) {
+    pub(super) fn tick_census(&mut self, cx: &mut Context) {
         let (damage, tasks) = (&mut self.replica.damage, &mut self.replica.tasks);
         match &mut damage.census.sweep {
             _ if damage.census.is_done || damage.census.after.is_empty() => {}

@@ -164,7 +164,7 @@ impl Replica {
         mark.edits().saturating_add(mark.index)
     }
 
-    pub fn begin_comparison(&mut self, cx: &mut Context) {
+    pub(super) fn begin_comparison(&mut self, cx: &mut Context) {
         if self.damage.comparison.is_due(self.changes(), cx.now())
             && self.is_worth_comparing()
             && !self.peers_in_reach(cx).is_empty()
@@ -176,7 +176,7 @@ impl Replica {
         }
     }
 
-    pub fn send_summaries(&mut self, cx: &mut Context, page: Page) {
+    pub(super) fn send_summaries(&mut self, cx: &mut Context, page: Page) {
         let well = self.seats_at_least(cx, Health::Well).and(self.tenancy.others());
         let peers: Vec<_> =
             well.iter().map(|seat| self.tenancy.node(seat)).filter(|it| !cx.is_jammed(*it)).collect();
@@ -190,7 +190,7 @@ impl Replica {
         }
     }
 
-    pub fn on_compare(&mut self, cx: &mut Context, from: NodeId, mut page: Page) {
+    pub(super) fn on_compare(&mut self, cx: &mut Context, from: NodeId, mut page: Page) {
         // The peer does not know that outcomes were dropped here under clocks that were ahead, so only objects are compared.
         let Range { start, end } = page.id_millis;
         if cx.expiry.forgotten().intervals().any(|it| start < it.start && it.start < end) {
@@ -201,7 +201,7 @@ impl Replica {
         }
     }
 
-    pub fn report_differences(&mut self, cx: &mut Context, to: NodeId, differences: Differences) {
+    pub(super) fn report_differences(&mut self, cx: &mut Context, to: NodeId, differences: Differences) {
         if !self.is_worth_comparing() || !cx.can_load() {
             return;
         }
@@ -214,7 +214,7 @@ impl Replica {
 }
 
 impl<O: Object> Visit<'_, O> {
-    pub fn check_against(&mut self, theirs: &Testimony) {
+    pub(super) fn check_against(&mut self, theirs: &Testimony) {
         let (frontier, head) = (&theirs.digest.frontier, &self.slot.head);
         let is_claimed = |dot: Dot| dot.is_edit() && dot.number <= self.replica.streams.have_of(dot.origin);
         let lacks_edit = frontier.seen.iter().any(|dot| is_claimed(dot) && !self.has(dot));

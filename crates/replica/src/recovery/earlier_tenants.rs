@@ -147,7 +147,7 @@ impl Replica {
         next.filter(|_| self.wants_answers() && self.standing.has_inherited && self.is_harmed(cx))
     }
 
-    pub fn ask_earlier_tenant(&mut self, cx: &mut Context, me: Seat) {
+    pub(super) fn ask_earlier_tenant(&mut self, cx: &mut Context, me: Seat) {
         let Some(tenancy) = self.tenancy_to_ask(cx, me) else { return };
         let since = self.tenancy.since(me);
         if tenancy.node == cx.settings.node {
@@ -201,7 +201,7 @@ impl Replica {
     }
 
     /// The peers forget an earlier tenant's lives once one of this heir's has rejoined.
-    pub fn note_rejoined_lives(&mut self) {
+    pub(super) fn note_rejoined_lives(&mut self) {
         if let Some(me) = self.tenancy.seat {
             let known = self.standing.answers.iter().map(|(_, it)| it.last_rejoined.of(me));
             self.standing.inquest.rejoined.extend(known);
@@ -210,7 +210,7 @@ impl Replica {
 
     /// Whether its log has all that the seat has acknowledged, unless some tenant's disk is an old one that shows no sign of it.
     /// Any peer may know of such a sign.
-    pub fn has_all_of_earlier_tenants(&self, cx: &Context) -> bool {
+    pub(super) fn has_all_of_earlier_tenants(&self, cx: &Context) -> bool {
         let Inquest { stage, heard, rejoined } = &self.standing.inquest;
         let is_outrun = |(since, own): &(u64, _)| rejoined.iter().any(|it| it.0 == *since && it > own);
         let is_own_disk = |me| self.last_tenancy(cx, me).is_some() && self.is_on_its_first_disk(me);

@@ -293,7 +293,7 @@ impl Replica {
     }
 
     /// Ends an acceptance too, once it has done its work.
-    pub fn drop_recovered_fragments(&mut self, cx: &Context) {
+    pub(super) fn drop_recovered_fragments(&mut self, cx: &Context) {
         if !self.fragments.is_empty() {
             self.fragments.prune(self.group.log());
         }
@@ -304,7 +304,7 @@ impl Replica {
         }
     }
 
-    pub fn knows_of_fragments(&self) -> bool {
+    pub(super) fn knows_of_fragments(&self) -> bool {
         !self.fragments.is_empty() || self.sources.known.iter().any(|source| source.progress.has_fragments)
     }
 
@@ -332,7 +332,7 @@ impl Replica {
 
     /// Whether entries from behind holes, or from the end of its log, may be about to reach its objects. A damaged peer must not take this replica's
     /// word until then, or it would report as lost, or even give up, what is still whole.
-    pub fn may_yet_regain_entries(&self, cx: &Context) -> bool {
+    pub(super) fn may_yet_regain_entries(&self, cx: &Context) -> bool {
         let limit = if self.awaits_commit(cx) { TIME_TO_REFILL } else { TIME_TO_COMMIT };
         // A restart forgets how far the log is committed, until a leader says so again.
         let has_just_started = self.fragments.first_tick.is_none_or(|at| cx.since(at) < TIME_TO_COMMIT);
@@ -341,7 +341,7 @@ impl Replica {
     }
 
     /// Whether every seat has had the time to apply what was in any log.
-    pub fn has_had_time_to_commit(&self, cx: &Context) -> bool {
+    pub(super) fn has_had_time_to_commit(&self, cx: &Context) -> bool {
         self.is_ordering_with_all(cx)
             && self.fragments.ordering_since.is_some_and(|at| cx.since(at) >= TIME_TO_COMMIT)
     }

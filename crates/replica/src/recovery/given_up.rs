@@ -28,14 +28,14 @@ pub fn barred_lead_millis(cx: &Context) -> u64 {
 
 impl Replica {
     /// A Unix millisecond by which all that is being given up had been lost.
-    pub fn lost_by_millis(&self, cx: &Context) -> u64 {
+    pub(super) fn lost_by_millis(&self, cx: &Context) -> u64 {
         let lost_ago = cx.since(self.damage.lost_by().unwrap_or(cx.now()));
         (cx.expiry.stamp(&cx.clock) / 1000).saturating_sub(lost_ago.as_millis() as u64)
     }
 
     /// Of an object at this turn. It rises if the object loses turns, or its shard loses some that name no object.
     #[inline]
-    pub fn epoch_at(&self, cx: &Context, turn: u64) -> u64 {
+    pub(super) fn epoch_at(&self, cx: &Context, turn: u64) -> u64 {
         let epoch = self.losses.ids_horizon() + lineage_of(turn);
         if epoch > 0 && cx.format() >= FORMAT_5 { epoch } else { 0 }
     }
@@ -46,11 +46,11 @@ impl Replica {
     }
 
     /// The replica goes on without Raft entries that may have been committed.
-    pub fn note_entries_given_up(&mut self, cx: &mut Context) {
+    pub(super) fn note_entries_given_up(&mut self, cx: &mut Context) {
         self.note_given_up(cx, Horizon::Ids, self.accepted_millis(cx));
     }
 
-    pub fn note_given_up(&mut self, cx: &mut Context, horizon: Horizon, millis: u64) {
+    pub(super) fn note_given_up(&mut self, cx: &mut Context, horizon: Horizon, millis: u64) {
         if cx.format() >= FORMAT_5 && self.is_open() && millis > self.losses.horizon(horizon) {
             self.losses.raise_horizon(horizon, millis);
             self.checkpoints.repaired_by = self.want_checkpoint(cx);
@@ -78,7 +78,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// If all clocks were ahead at the loss, right ids from before its time are still to come. They would all expire.
-    pub fn is_from_before_loss(&self, id: RequestId) -> bool {
+    pub(super) fn is_from_before_loss(&self, id: RequestId) -> bool {
         let (horizon, now) =
             (self.replica.losses.horizon(Horizon::Ids), self.cx.expiry.stamp(&self.cx.clock) / 1000);
         let is_new = horizon > now + PUNCTUAL_MILLIS && id.unix_millis().abs_diff(now) <= PUNCTUAL_MILLIS;

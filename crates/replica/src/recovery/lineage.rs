@@ -47,7 +47,7 @@ impl<O: Object> Visit<'_, O> {
     /// One replica does this for all, once it has heard them.
     ///
     /// The row may be from before an earlier loss. What builds on a `named` turn of that loss's lineage must be old too.
-    pub fn begin_lineage(&mut self, named: u64) {
+    pub(super) fn begin_lineage(&mut self, named: u64) {
         // Nothing names the ids of the lost turns, so a repeat of any earlier id might run a second time.
         let lost_by = self.replica.lost_by_millis(self.cx);
         let head = &mut self.slot.head;
@@ -81,7 +81,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// How long ago this replica began the object's present lineage, if it did so since it started.
-    pub fn lineage_age(&self) -> Option<Duration> {
+    pub(super) fn lineage_age(&self) -> Option<Duration> {
         let Begun { first_turn, at, .. } = *self.replica.damage.lineages_begun.get(&self.slot.key)?;
         (lineage_of(first_turn) == lineage_of(self.slot.head.turn)).then(|| self.cx.since(at))
     }

@@ -39,7 +39,7 @@ impl LogCopy {
 }
 
 impl Replica {
-    pub fn copy_log(&self, cx: &Context) -> LogCopy {
+    pub(super) fn copy_log(&self, cx: &Context) -> LogCopy {
         let log = self.group.log();
         LogCopy {
             trimmed: log.start,

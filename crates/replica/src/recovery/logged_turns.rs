@@ -56,14 +56,14 @@ impl LoggedTurns {
 }
 
 impl Replica {
-    pub fn on_log_copy(&mut self, from: NodeId, case: Case, copy: LogCopy) {
+    pub(super) fn on_log_copy(&mut self, from: NodeId, case: Case, copy: LogCopy) {
         let is_wanted = self.damage.is_current(case) && self.damage.logged_turns.objects.is_none();
         if let Some(seat) = self.tenancy.seat_of(from).filter(|_| is_wanted) {
             self.damage.logged_turns.copies.insert(seat, copy);
         }
     }
 
-    pub fn gather_logged_turns(&mut self, cx: &mut Context, case: Case) {
+    pub(super) fn gather_logged_turns(&mut self, cx: &mut Context, case: Case) {
         if !self.damage.is_accepted || self.damage.logged_turns.are_known() {
             return;
         }
@@ -94,7 +94,7 @@ impl Replica {
         }
     }
 
-    pub fn on_logged_outcomes(&mut self, from: NodeId, case: Case, found: Vec<(Key, Outcome)>) {
+    pub(super) fn on_logged_outcomes(&mut self, from: NodeId, case: Case, found: Vec<(Key, Outcome)>) {
         if self.damage.is_current(case) && self.damage.logged_turns.unsearched.remove(&from) {
             for (key, outcome) in found {
                 self.damage.logged_turns.outcomes.entry(key).or_default().insert(outcome.id, outcome);
@@ -175,7 +175,7 @@ impl Restoration {
 
 impl<O: Object> Visit<'_, O> {
     /// Only just before a new lineage. Some of them may never be committed, so no copy that follows Raft may have them.
-    pub fn take_logged_turns(&mut self) {
+    pub(super) fn take_logged_turns(&mut self) {
         let (logged, key) = (&self.replica.damage.logged_turns, &self.slot.key);
         let mut entries = logged.objects.as_ref().and_then(|all| all.get(key)).cloned().unwrap_or_default();
         let outcomes = logged.outcomes.get(key).cloned().unwrap_or_default();

@@ -500,7 +500,7 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// For a salvaged change that builds on these edits, of which some are nowhere.
-    pub fn note_lost_predecessors(&mut self, seen: &Seen) {
+    pub(super) fn note_lost_predecessors(&mut self, seen: &Seen) {
         // One that `have` counts was in a lost row, and the repair of that has noted it.
         let is_lost = |dot: &Dot| {
             dot.is_edit()

@@ -1,4 +1,9 @@
-//! Getting back what the disk has lost, and finding what is missing though nobody knows it.
+//! Starting from a disk that may be old or damaged, and getting back what it has lost.
+//!
+//! A start will [`replay`] the log, and [`salvage`] what lies behind damage in it. The replica must then [`rejoin`] before
+//! it counts towards a majority, and [`succession`] keeps a move from costing the shard that majority. Where too few
+//! peers can answer, an operator may [`vouch`] for a disk, unless it is known to be an [`old_disk`].
+//! Sessions whose edits no replica has any more are [`lost_sessions`].
 //!
 //! A replica's progress says that *every* object has certain edits and entries. Once a row is lost, that is false
 //! for its object, and all that relies on it could go wrong: a read would show an empty list, a leader would give a
@@ -309,7 +314,7 @@ pub struct Damage {
     base_rewritten_by: Option<u64>,
     is_narrowing: bool,
     is_accepted: bool,
-    pub stored_acceptance: StoredAcceptance,
+    stored_acceptance: StoredAcceptance,
     /// When an operator's word made it so, or the shard last awaited an election after that.
     accepted_at: Duration,
     comparison: Comparison,

@@ -188,7 +188,7 @@ impl Replica {
         self.sources.speak_soon();
     }
 
-    pub fn send_names(&self, cx: &mut Context, to: NodeId, case: Case, mut names: Names) {
+    pub(super) fn send_names(&self, cx: &mut Context, to: NodeId, case: Case, mut names: Names) {
         if names.server == self.origin {
             // Those hide only what no other replica has.
             names.holes.retain(|hole| !self.damage.orphaned_holes.contains(&hole.id));
@@ -199,7 +199,7 @@ impl Replica {
 
 impl<O: Object> Shard<O> {
     /// Memory goes first: whatever leaves it afterwards is in the store by the time of the scan.
-    pub fn list_names(&mut self, cx: &mut Context, to: NodeId, case: Case, wanted: NamesWanted) {
+    pub(super) fn list_names(&mut self, cx: &mut Context, to: NodeId, case: Case, wanted: NamesWanted) {
         let (NamesWanted { within, from, mark }, replica) = (wanted, &self.replica);
         let cached = self.cache.slots.values().filter(|slot| slot.head.turn > 0 || !slot.seen().is_empty());
         let is_within = |key: &&Key| {
@@ -220,7 +220,7 @@ impl<O: Object> Shard<O> {
         replica.run_repair(cx, RepairWork::Names(Scan { to, case, within, max_names, names }));
     }
 
-    pub fn on_names(&mut self, cx: &mut Context, from: NodeId, case: Case, mut names: Names) {
+    pub(super) fn on_names(&mut self, cx: &mut Context, from: NodeId, case: Case, mut names: Names) {
         let replica = &mut self.replica;
         let is_current = replica.damage.is_current(case);
         let Some(search) = replica.damage.name_search.as_mut().filter(|_| is_current) else { return };
@@ -253,7 +253,7 @@ impl<O: Object> Shard<O> {
         }
     }
 
-    pub fn tick_name_search(&mut self, cx: &mut Context, case: Case, mark: &Mark) {
+    pub(super) fn tick_name_search(&mut self, cx: &mut Context, case: Case, mark: &Mark) {
         let (replica, me) = (&mut self.replica, cx.settings.node);
         let in_reach = replica.peers_in_reach(cx);
         let round_trip = replica.round_trip(cx, in_reach);

@@ -181,13 +181,13 @@ impl Replica {
     }
 
     /// The changes of this node's own that wait for what the object lost.
-    pub fn own_unmerged_changes(&self, cx: &Context, key: &Key) -> impl Iterator<Item = &Bytes> {
+    pub(super) fn own_unmerged_changes(&self, cx: &Context, key: &Key) -> impl Iterator<Item = &Bytes> {
         let node = cx.settings.node;
         let changes = self.damage.objects.get(key).into_iter().flat_map(|it| &it.changes);
         changes.filter(move |encoded| node_of(Change::from_bytes(encoded).dot.origin) == node)
     }
 
-    pub fn tick_provisional_objects(&mut self, cx: &Context) {
+    pub(super) fn tick_provisional_objects(&mut self, cx: &Context) {
         let can_ask = self.damage.case.is_some();
         let is_due = |it: &Provisional| !it.waiting.is_empty() || can_ask && it.retry.is_due(cx);
         let due = self.damage.objects.iter().filter(|(_, it)| is_due(it)).take(MAX_OBJECTS_PER_TICK);

@@ -12,7 +12,7 @@ use crate::object::visit::Visit;
 
 impl<O: Object> Visit<'_, O> {
     /// Whether a provisional object may take this answer now. The edits that are given up are added to what it has retired.
-    pub fn settle_old_edits(&self, fetched: &mut Fetched) -> bool {
+    pub(super) fn settle_old_edits(&self, fetched: &mut Fetched) -> bool {
         let unjudged = self.unjudged_by(fetched).unwrap_or_default();
         if unjudged.is_empty() {
             return true;

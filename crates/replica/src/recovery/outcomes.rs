@@ -328,7 +328,7 @@ impl OutcomeSearch {
 }
 
 impl Replica {
-    pub fn on_missing(&mut self, case: Case, missing: Vec<Positions>) {
+    pub(super) fn on_missing(&mut self, case: Case, missing: Vec<Positions>) {
         if self.damage.is_current(case) {
             (self.damage.outcome_search.wanted, self.damage.outcome_search.stage) = (missing, Stage::Asking);
         }
@@ -343,7 +343,7 @@ impl Replica {
         }
     }
 
-    pub fn on_outcomes(&mut self, cx: &mut Context, from: NodeId, case: Case, supplied: Supplied) {
+    pub(super) fn on_outcomes(&mut self, cx: &mut Context, from: NodeId, case: Case, supplied: Supplied) {
         let Supplied { asked, outcomes, mut unknown, has_more, forgotten } = supplied;
         let (is_current, search) = (self.damage.is_current(case), &mut self.damage.outcome_search);
         let is_awaited =
@@ -401,7 +401,7 @@ impl<O: Object> Visit<'_, O> {
 }
 
 impl<O: Object> Shard<O> {
-    pub fn on_outcomes_stored(&mut self, cx: &mut Context, case: Case, unexplained: u64) {
+    pub(super) fn on_outcomes_stored(&mut self, cx: &mut Context, case: Case, unexplained: u64) {
         cx.counters.differences_repaired += unexplained;
         if self.replica.damage.is_current(case) {
             self.replica.damage.outcome_search.stage = Stage::Asking;
@@ -411,7 +411,7 @@ impl<O: Object> Shard<O> {
         }
     }
 
-    pub fn supply_outcomes(
+    pub(super) fn supply_outcomes(
         &mut self,
         cx: &mut Context,
         to: NodeId,
@@ -433,7 +433,7 @@ impl<O: Object> Shard<O> {
         self.replica.run_repair(cx, RepairWork::Supply(Supply { to, case, max_bytes, supplied }));
     }
 
-    pub fn tick_outcome_search(&mut self, cx: &mut Context, case: Case) {
+    pub(super) fn tick_outcome_search(&mut self, cx: &mut Context, case: Case) {
         let replica = &mut self.replica;
         let (others, in_reach) = (replica.tenancy.others(), replica.peers_in_reach(cx));
         let round_trip = replica.round_trip(cx, in_reach);

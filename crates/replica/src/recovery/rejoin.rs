@@ -156,37 +156,37 @@ pub struct Standing {
     pub disk: DiskState,
     /// It has all that its peers had when it rejoined, so reads need not ask them.
     pub verified: bool,
-    pub recount: Recount,
+    pub(super) recount: Recount,
     pub announced: bool,
     /// It has taken over all that its seat's last tenant had to give.
-    pub has_inherited: bool,
+    pub(super) has_inherited: bool,
     /// The `since` of the tenancy in which it last rejoined, if it was [on its first disk](Replica::is_on_its_first_disk) then.
     /// Rejoining overwrites the evidence, so this is stored.
     pub first_disk_of: Option<u64>,
     /// See [`earlier_tenants`](super::earlier_tenants).
     pub past: SeatPast,
-    pub inquest: Inquest,
+    pub(super) inquest: Inquest,
     /// See [`earlier_edits`](super::earlier_edits). It is stored too.
     pub may_lack_earlier_edits: bool,
     /// When a last tenant was last seen to have edits to hand over, while that was so.
-    pub awaited_handover_at: Option<Duration>,
+    pub(super) awaited_handover_at: Option<Duration>,
     /// The peers whose present lives have said that they lack none.
     pub with_earlier_edits: Seats,
     /// The term and the bar of a last tenant that had not rejoined, but whose disk an operator may vouch for.
-    pub unconfirmed_promises: Option<(u64, LogEnd)>,
+    pub(super) unconfirmed_promises: Option<(u64, LogEnd)>,
     /// An operator has agreed to go on without what a majority's empty disks once had.
-    pub is_loss_accepted: bool,
+    pub(super) is_loss_accepted: bool,
     /// As at its start, or as its last tenant had, until its bar is met. The vote of a later term would no longer show it.
-    pub has_lost_a_leaders_entries: bool,
-    pub word: Option<Word>,
-    pub last_tenants_word: LastTenantsWord,
+    pub(super) has_lost_a_leaders_entries: bool,
+    pub(super) word: Option<Word>,
+    pub(super) last_tenants_word: LastTenantsWord,
     /// It has rejoined on a word, and too few peers have heard of it: see [`Replica::may_promise`].
-    pub is_little_known: bool,
+    pub(super) is_little_known: bool,
     /// Where its log ended when it last learnt of an incarnation, and when that was. A coordinator that had not learnt of it
     /// may have committed so far on the earlier one's acknowledgement, and answered its client.
     pub acked_before: (LogEnd, Duration),
     next_ask: Duration,
-    pub answers: Vec<(Seat, Rejoined)>,
+    pub(super) answers: Vec<(Seat, Rejoined)>,
     /// Until its own log has come this far, it may have acknowledged entries that it lacks.
     bar: Option<LogEnd>,
     /// The bar that its log has reached, if its disk was blank then.
@@ -253,12 +253,12 @@ impl Replica {
     }
 
     /// A log that was pieced together is whole well before its entries are committed again, and reach the objects.
-    pub fn has_applied_its_bar(&self) -> bool {
+    pub(super) fn has_applied_its_bar(&self) -> bool {
         self.group.applied_end() >= self.standing.met_bar
     }
 
     /// If not, even a disk that looks sound may have shown more before this start, and no damaged peer can check it.
-    pub fn has_applied_what_peers_lost(&self) -> bool {
+    pub(super) fn has_applied_what_peers_lost(&self) -> bool {
         self.group.applied_end() >= self.standing.lost_commit
     }
 
@@ -268,7 +268,7 @@ impl Replica {
 
     /// Whether it has come as far as one filled peer had. Being filled takes all of them, and two replicas that are
     /// damaged can catch up from each other only once they are repaired.
-    pub fn has_caught_up_with_a_peer(&self) -> bool {
+    pub(super) fn has_caught_up_with_a_peer(&self) -> bool {
         let (have, copied) = (self.streams.have(), self.copied());
         let is_met = |target: &Progress| have.covers(&target.have) && copied >= target.copied;
         self.standing.targets.iter().any(|(_, target)| !target.refilling && is_met(target))
@@ -276,7 +276,7 @@ impl Replica {
 
     /// Whether only damaged peers can have more than it has. No catch-up from those is conclusive, and they may be
     /// waiting for this one in the same way.
-    pub fn has_caught_up_with_all_but_the_damaged(&self) -> bool {
+    pub(super) fn has_caught_up_with_all_but_the_damaged(&self) -> bool {
         let (have, copied) = (self.streams.have(), self.copied());
         self.tenancy.others().iter().all(|seat| {
             let Some(source) = self.sources.get(self.tenancy.node(seat)) else { return false };
@@ -332,7 +332,7 @@ impl Replica {
     }
 
     /// Any so many of the other seats include one of each majority that this seat was part of.
-    pub fn answers_needed(&self) -> usize {
+    pub(super) fn answers_needed(&self) -> usize {
         self.tenancy.seats().len() - self.majority() + 1
     }
 
@@ -342,12 +342,12 @@ impl Replica {
     }
 
     /// More answers may lower the bar.
-    pub fn wants_answers(&self) -> bool {
+    pub(super) fn wants_answers(&self) -> bool {
         !self.is_rejoined() || self.standing.bar.is_some()
     }
 
     /// The furthest that this seat's log may ever have come, for all that this life knows.
-    pub fn promised_log(&self) -> LogEnd {
+    pub(super) fn promised_log(&self) -> LogEnd {
         self.own_log().max(self.standing.bar.unwrap_or_default())
     }
 
@@ -495,7 +495,7 @@ impl Replica {
         }
     }
 
-    pub fn this_run(&self, cx: &Context) -> Provenance {
+    pub(super) fn this_run(&self, cx: &Context) -> Provenance {
         Provenance::Run(cx.settings.files, self.origin)
     }
 
@@ -584,7 +584,7 @@ impl Replica {
         disks.filter(is_outrun).map(|(seat, _)| seat).collect()
     }
 
-    pub fn weigh_answers(&mut self, cx: &mut Context) {
+    pub(super) fn weigh_answers(&mut self, cx: &mut Context) {
         self.look_for_outrun_disks(cx);
         self.note_rejoined_lives();
         let Some(me) = self.tenancy.seat.filter(|me| self.is_rejoined() || !self.awaits_promises(cx, *me))
@@ -660,7 +660,7 @@ impl Replica {
 
     /// Whether its log is known to lack some of what its seat had. It is no sign of that to be behind the others: a founder's
     /// empty log is whole, and so is one that an heir has inherited without a hole.
-    pub fn is_harmed(&self, cx: &Context) -> bool {
+    pub(super) fn is_harmed(&self, cx: &Context) -> bool {
         let disk = self.standing.disk;
         let has_inherited = self.has_a_whole_inheritance() || self.has_all_of_earlier_tenants(cx);
         let is_whole = disk.founded
@@ -688,7 +688,7 @@ impl Replica {
     }
 
     /// Rejoins, bound by what the seat may have promised before. A life that has already can only lower its bar.
-    pub fn take_up_promises(&mut self, cx: &mut Context, term: u64, bar: LogEnd) {
+    pub(super) fn take_up_promises(&mut self, cx: &mut Context, term: u64, bar: LogEnd) {
         let bar = bar.max(self.standing.disk.forgot.unwrap_or_default());
         if self.is_rejoined() {
             self.standing.bar = self.standing.bar.map(|earlier| earlier.min(bar));
@@ -742,7 +742,7 @@ impl Replica {
 
     /// A disk that cannot tell how far it had come may have decided something with others that seem only to have restarted,
     /// and are old copies. So if they make a majority together, an operator must vouch for enough of those, or accept the loss.
-    pub fn doubts_restarted_disks(&self, cx: &Context) -> bool {
+    pub(super) fn doubts_restarted_disks(&self, cx: &Context) -> bool {
         let is_waiting = self.wants_answers() && !(self.is_rejoined() && self.can_order(cx));
         let unsure = if is_waiting { self.unsure_seats(cx) } else { Seats::NONE };
         // A note behind a hole tells how far that log had come, and the bar covers it. Nobody could vouch for such a disk.
@@ -840,7 +840,7 @@ impl Replica {
 
     /// Whether it has rejoined in a restore, and has yet to get its log. Like a founder, it has lost nothing by being empty.
     /// It must remember that, since the restored disk no longer looks like one once it has been elected.
-    pub fn awaits_restored_copy(&self) -> bool {
+    pub(super) fn awaits_restored_copy(&self) -> bool {
         let disk = self.standing.disk;
         matches!(disk.provenance, Provenance::Run(..))
             && !disk.founded
@@ -850,7 +850,7 @@ impl Replica {
 
     /// Whether its log tells how far its seat had come. One that is left from an earlier tenancy does not, and would hide that
     /// the tenant in between has lost its disk. Nor does the start of one that an empty disk was still being sent.
-    pub fn has_entries(&self) -> bool {
+    pub(super) fn has_entries(&self) -> bool {
         let disk = self.standing.disk;
         let is_the_seats =
             disk.provenance != Provenance::New || disk.forgot.is_some() || self.is_as_restored();
@@ -890,7 +890,7 @@ impl Replica {
     }
 
     /// On an operator's word that the committed entries which this disk has lost are on no other either.
-    pub fn give_up_lost_entries(&mut self, cx: &mut Context) {
+    pub(super) fn give_up_lost_entries(&mut self, cx: &mut Context) {
         // The damage may be gone before every seat has answered.
         let is_damaged = !self.is_rejoined() && self.damage.exists();
         self.standing.is_loss_accepted |=
@@ -903,7 +903,7 @@ impl Replica {
     }
 
     /// It rejoins as a new life, since the answers that it has may speak of the entries that are given up.
-    pub fn lower_bar(&mut self, cx: &mut Context) {
+    pub(super) fn lower_bar(&mut self, cx: &mut Context) {
         let is_stuck = self.standing.bar.is_some()
             || self.standing.disk.lacks_its_log()
             || !self.is_rejoined() && self.damage.exists() && !self.standing.disk.founded;

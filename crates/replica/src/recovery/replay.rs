@@ -82,7 +82,7 @@ impl Replica {
     }
 
     /// A record from before the store's checkpoint is in it, unless the node made it while this store was set aside.
-    pub fn pass_over(&mut self, cx: &Context, record: &Record) {
+    pub(super) fn pass_over(&mut self, cx: &Context, record: &Record) {
         if let Record::Change(change) = record
             && node_of(change.dot.origin) == cx.settings.node
             && !self.checkpoints.replays_onto.has(change.dot)

@@ -196,7 +196,7 @@ impl Replica {
     }
 
     /// Start-up: takes a record that holds whatever is lost before it, and gives any other back.
-    pub fn unless_landmark<'r>(&mut self, generation: u64, record: Record<'r>) -> Option<Record<'r>> {
+    pub(super) fn unless_landmark<'r>(&mut self, generation: u64, record: Record<'r>) -> Option<Record<'r>> {
         match record {
             Record::Reached(end) => {
                 self.standing.disk.is_open_ended &= !self.has_met_a_hole();
@@ -214,7 +214,7 @@ impl Replica {
         None
     }
 
-    pub fn has_met_a_hole(&self) -> bool {
+    pub(super) fn has_met_a_hole(&self) -> bool {
         self.standing.disk.forgot.is_some() || self.checkpoints.salvage.hole == Hole::Matters
     }
 
@@ -244,7 +244,7 @@ impl Replica {
     }
 
     /// This disk has lost records of the shard, or may have.
-    pub fn note_forgotten(&mut self) {
+    pub(super) fn note_forgotten(&mut self) {
         self.standing.disk.forgot.get_or_insert_default();
         self.damage.stored_acceptance.do_not_resume();
         // Until a checkpoint says so, only the damage does. If the log let go of it, the next start would not know.
@@ -292,7 +292,7 @@ impl Replica {
     ///
     /// With several damaged disks, the others may not know of an operation that was decided, and would give its turn
     /// away again. So entries are kept, and no log that lacks a known commit gets a vote.
-    pub fn salvage_record(&mut self, cx: &Context, generation: u64, record: Record) {
+    pub(super) fn salvage_record(&mut self, cx: &Context, generation: u64, record: Record) {
         let Some(record) = self.unless_landmark(generation, record) else { return };
         if generation < self.checkpoints.stored || self.tenancy.is_gone() {
             return self.pass_over(cx, &record);
@@ -457,7 +457,7 @@ impl Replica {
     }
 
     /// Takes what a checkpoint has kept.
-    pub fn restore_remains(&mut self, key: &Key, remains: Remains) -> Result<(), Malformed> {
+    pub(super) fn restore_remains(&mut self, key: &Key, remains: Remains) -> Result<(), Malformed> {
         remains.changes.values().try_for_each(|encoded| wire::decode::<Change>(encoded).map(drop))?;
         *self.remains_of(key) = remains;
         Ok(())

@@ -84,12 +84,12 @@ impl Replica {
     }
 
     /// Whether the seat's tenant may lack promises that its last one could still tell it.
-    pub fn may_yet_inherit(&self, cx: &Context, seat: Seat) -> bool {
+    pub(super) fn may_yet_inherit(&self, cx: &Context, seat: Seat) -> bool {
         let has_asked = Some(seat) == self.tenancy.seat && self.standing.has_inherited;
         self.testator(cx, seat).is_some() && !has_asked
     }
 
-    pub fn awaits_promises(&self, cx: &Context, me: Seat) -> bool {
+    pub(super) fn awaits_promises(&self, cx: &Context, me: Seat) -> bool {
         self.may_yet_inherit(cx, me)
             && !self.standing.disk.founded
             && self.testator(cx, me).is_some_and(|node| cx.reaches(node))
@@ -100,18 +100,18 @@ impl Replica {
         !self.standing.has_inherited || self.lacks_last_tenants_word()
     }
 
-    pub fn left_its_seat_rejoined(&self) -> bool {
+    pub(super) fn left_its_seat_rejoined(&self) -> bool {
         self.tenancy.left_promises.as_ref().is_some_and(|it| it.whole_of.is_some())
     }
 
     /// Whether the promises that it would hand to an heir are whole only if its disk is no old copy.
-    pub fn needs_word_as_last_tenant(&self) -> bool {
+    pub(super) fn needs_word_as_last_tenant(&self) -> bool {
         let from_memory = |it: &Promises| it.whole_of.is_none() && it.intact_of.is_some();
         let from_disk = self.standing.disk.intact_tenancy().is_some();
         self.tenancy.seat.is_none() && self.tenancy.left_promises.as_deref().map_or(from_disk, from_memory)
     }
 
-    pub fn ask_for_promises(&self, cx: &mut Context, me: Seat) {
+    pub(super) fn ask_for_promises(&self, cx: &mut Context, me: Seat) {
         if let Some(node) = self.testator(cx, me).filter(|_| self.wants_promises()) {
             let question = Message::AskPromises(self.tenancy.since(me), self.lives.all().to_vec());
             self.send(cx, node, Lane::Order, &question);
@@ -211,7 +211,7 @@ impl Replica {
 
     /// Whether no earlier life of this heir is known to have counted on another disk, or on a later state of this one.
     /// Such a life may have gone on from the last tenant's log, which then no longer tells how far the seat has come.
-    pub fn is_on_its_first_disk(&self, me: Seat) -> bool {
+    pub(super) fn is_on_its_first_disk(&self, me: Seat) -> bool {
         let (own, since) = (self.standing.disk.last_rejoined, self.tenancy.since(me));
         let was_on_it = self.standing.first_disk_of == Some(since);
         if self.is_rejoined() {
@@ -223,13 +223,13 @@ impl Replica {
 
     /// Whether its last tenant's disk was sound, and it has been told all that this had promised. It is then as good as a disk
     /// that has restarted, however far it has come with copying that log.
-    pub fn has_a_whole_inheritance(&self) -> bool {
+    pub(super) fn has_a_whole_inheritance(&self) -> bool {
         self.standing.unconfirmed_promises.is_some()
             && self.tenancy.seat.is_some_and(|me| self.is_on_its_first_disk(me))
     }
 
     /// Just before it rejoins.
-    pub fn note_first_disk(&mut self, cx: &mut Context, me: Seat) {
+    pub(super) fn note_first_disk(&mut self, cx: &mut Context, me: Seat) {
         let tenancy = self.is_on_its_first_disk(me).then(|| self.tenancy.since(me));
         if std::mem::replace(&mut self.standing.first_disk_of, tenancy) != tenancy {
             self.write(cx, &Record::FirstDiskOf(tenancy));
@@ -237,7 +237,7 @@ impl Replica {
     }
 
     /// Returns whether its own log is now as good as this earlier tenant's.
-    pub fn take_log(&mut self, cx: &mut Context, me: Seat, log: &RaftLog) -> bool {
+    pub(super) fn take_log(&mut self, cx: &mut Context, me: Seat, log: &RaftLog) -> bool {
         self.drive_raft(cx);
         if self.may_install(log) {
             match self.copied() >= log.start.index {

@@ -75,7 +75,7 @@ impl Scan {
 
 impl<O: Object> Shard<O> {
     /// Memory goes first: whatever has left it before is in the store.
-    pub fn begin_sweep(&mut self, cx: &mut Context, mark: Mark) -> Sweep {
+    pub(super) fn begin_sweep(&mut self, cx: &mut Context, mark: Mark) -> Sweep {
         let cached = self.cache.slots.values().filter(|it| exceeds(&it.head, it.seen(), &mark));
         let (number, found) = (cx.rng.random(), cached.map(|it| it.key.clone()).collect());
         self.replica.run_repair(cx, RepairWork::Sweep(Scan { number, mark, found }));

@@ -24,7 +24,7 @@ pub struct Recount {
 
 impl Replica {
     /// Whether its progress counts all that its rows have. If that is not known, it sets out to make it so.
-    pub fn counts_its_rows(&mut self) -> bool {
+    pub(super) fn counts_its_rows(&mut self) -> bool {
         let recount = &mut self.standing.recount;
         recount.is_wanted = self.checkpoints.was_base_lost;
         !recount.is_wanted || recount.sweep.as_ref().is_some_and(|it| it.is_done())
@@ -37,7 +37,7 @@ impl Replica {
 }
 
 impl<O: Object> Shard<O> {
-    pub fn tick_recount(&mut self, cx: &mut Context) {
+    pub(super) fn tick_recount(&mut self, cx: &mut Context) {
         let replica = &mut self.replica;
         if let Some(sweep) = &mut replica.standing.recount.sweep {
             replica.tasks.extend(sweep.next(cx).into_iter().map(|key| (key, Task::Recount)));
@@ -50,7 +50,7 @@ impl<O: Object> Shard<O> {
 
 impl<O: Object> Visit<'_, O> {
     /// Whether its shard's base was lost, and it has more than the progress since then counts.
-    pub fn is_uncounted(&self) -> bool {
+    pub(super) fn is_uncounted(&self) -> bool {
         self.replica.checkpoints.was_base_lost
             && exceeds(&self.slot.head, self.slot.seen(), &self.replica.counted())
     }

@@ -96,7 +96,7 @@ impl Replica {
     }
 
     /// Start-up, once the log is read. Without a base, any edit that the log has `lost` may have been stored.
-    pub fn look_for_forgotten_names(&mut self, cx: &Context, lost: &[Dot]) {
+    pub(super) fn look_for_forgotten_names(&mut self, cx: &Context, lost: &[Dot]) {
         // A lost base puts all objects beneath one such hole, and that alone hides no name.
         let nameless = [Table::Objects, Table::Outcomes].into_iter().flat_map(|it| self.damage.holes_of(it));
         let has_lost_more = nameless.filter(|hole| hole.fingerprints.is_none()).count() > 1;
@@ -113,7 +113,7 @@ impl Replica {
     }
 
     /// Before holes are closed. One that has lost its fingerprints too may hide objects that nobody can name.
-    pub fn note_unnamed_orphans(&mut self, cx: &Context) {
+    pub(super) fn note_unnamed_orphans(&mut self, cx: &Context) {
         self.forget_spread_names();
         // Such an edit, or one in a gap, may yet turn up behind a hole in a peer's log.
         if !self.damage.is_accepted
@@ -131,7 +131,7 @@ impl Replica {
     }
 
     /// The holes are closed. What is left waits for its gap to be weighed.
-    pub fn forget_unnamed(&mut self) {
+    pub(super) fn forget_unnamed(&mut self) {
         self.unspread.unnamed.retain(|dot| self.checkpoints.salvage.is_gap(dot));
         self.unspread.forgotten = Seen::default();
     }
@@ -147,14 +147,14 @@ impl Replica {
     }
 
     /// The gaps that are left are about to count as lost edits.
-    pub fn note_unfilled_gaps(&mut self) {
+    pub(super) fn note_unfilled_gaps(&mut self) {
         let (salvage, Unspread { unnamed, unfilled, .. }) = (&self.checkpoints.salvage, &mut self.unspread);
         unfilled.join(&unnamed.iter().filter(|dot| salvage.is_gap(*dot)).collect());
         unnamed.retain(|dot| !salvage.is_gap(dot));
     }
 
     /// The operator's word covers whatever the gaps turn out to have taken.
-    pub fn give_up_names_in_gaps(&mut self) {
+    pub(super) fn give_up_names_in_gaps(&mut self) {
         self.note_unfilled_gaps();
         self.unspread.unfilled = Seen::default();
     }
@@ -168,7 +168,7 @@ impl Replica {
 
     /// Such an edit may still come out of a peer's repair, in a row or an entry that no `have` counts. Once all those have ended, it is lost.
     /// So was the whole store that had it, and it may have been of any object.
-    pub fn note_orphans_in_gaps(&mut self, cx: &Context) {
+    pub(super) fn note_orphans_in_gaps(&mut self, cx: &Context) {
         let is_whole = |it: &Progress| it.accounted_for && !(it.damaged || it.refilling || it.has_fragments);
         let has_ended =
             |seat| self.sources.get(self.tenancy.node(seat)).is_some_and(|it| is_whole(&it.progress));

@@ -59,7 +59,7 @@ impl Edited {
 pub struct UnspreadEdits {
     named: BTreeMap<Origin, Edited>,
     /// The shard's `have` at its latest checkpoint. Later edits are in the log, so no lost row takes them.
-    pub stored: Seen,
+    pub(super) stored: Seen,
     /// As for [the names of new objects](super::unspread::Unspread::is_log_damaged). While a region is away there are always
     /// some names, so this one does not hold back a record with edits that no peer has.
     pub is_log_damaged: bool,
@@ -119,7 +119,7 @@ impl Replica {
     }
 
     /// The named edits that this node has acknowledged.
-    pub fn own_unspread_edits(&self) -> impl Iterator<Item = (&Key, Dot)> {
+    pub(super) fn own_unspread_edits(&self) -> impl Iterator<Item = (&Key, Dot)> {
         let own =
             self.unspread_edits.named.iter().filter(|(origin, _)| node_of(**origin) == node_of(self.origin));
         own.flat_map(|(origin, it)| {

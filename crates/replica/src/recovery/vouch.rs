@@ -112,12 +112,12 @@ impl Replica {
         self.awaits_restored_copy() && self.tenancy.seat.is_some_and(|me| self.lives.of(me).count > 1)
     }
 
-    pub fn lacks_last_tenants_word(&self) -> bool {
+    pub(super) fn lacks_last_tenants_word(&self) -> bool {
         self.standing.last_tenants_word.is_lacking && !self.standing.disk.founded
     }
 
     /// The term and the bar to rejoin with, if there is a word and the peers in reach have had their say.
-    pub fn use_word(&mut self, cx: &Context) -> Option<(u64, LogEnd)> {
+    pub(super) fn use_word(&mut self, cx: &Context) -> Option<(u64, LogEnd)> {
         let word = self.standing.word.filter(|it| cx.since(it.given_at) < LAPSES_AFTER)?;
         let (term, own_bar) = self.vouchable_promises()?;
         if self.lacks_last_tenants_word() {

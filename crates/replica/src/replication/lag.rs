@@ -31,7 +31,7 @@ impl Replica {
     }
 
     /// For how long what a change lacks may yet be waiting at some link.
-    pub fn longest_lag(&self, cx: &Context) -> Duration {
+    pub(super) fn longest_lag(&self, cx: &Context) -> Duration {
         let lags = self.sources.known.iter().map(|source| cx.peers.lag(source.node));
         lags.max().unwrap_or_default().min(MAX_LAG)
     }

@@ -112,14 +112,14 @@ impl<O: Object> Visit<'_, O> {
     }
 
     /// Makes sure that no old or empty disk shows in the object. When that is over, says whether it succeeded.
-    pub fn bring_up_to_date(&mut self, caller: &Caller) -> Option<bool> {
+    pub(super) fn bring_up_to_date(&mut self, caller: &Caller) -> Option<bool> {
         if !self.is_verified(caller) && self.verify(caller)? {
             self.slot.verified = Some(Tenths::of(caller.arrived));
         }
         Some(self.is_verified(caller))
     }
 
-    pub fn is_verified(&self, caller: &Caller) -> bool {
+    pub(super) fn is_verified(&self, caller: &Caller) -> bool {
         match self.replica.is_refilling() {
             true => self.slot.verified.is_some_and(|at| caller.arrived < at.uptime() + FRESH_FOR),
             false if self.replica.may_lack_lost_turns() => self.slot.verified.is_some(),

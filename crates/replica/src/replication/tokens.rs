@@ -62,7 +62,7 @@ impl<O: Object> Visit<'_, O> {
         token
     }
 
-    pub fn token_of_edit(
+    pub(super) fn token_of_edit(
         &mut self,
         mut token: Token,
         request: &EditRequest,
@@ -80,7 +80,7 @@ impl<O: Object> Visit<'_, O> {
         token
     }
 
-    pub fn fresh_token(&mut self, mut token: Token, request: &EditRequest) -> Token {
+    pub(super) fn fresh_token(&mut self, mut token: Token, request: &EditRequest) -> Token {
         let (items, frontier) = (self.slot.object.taken_items(&request.edit), self.lasting_frontier());
         self.note_epoch(&mut token, &frontier);
         token.refresh(&items, &frontier, self.slot.object.clock(), &self.unreplicated_edits());
@@ -88,7 +88,7 @@ impl<O: Object> Visit<'_, O> {
         token
     }
 
-    pub fn extend_token(&self, token: &mut Token) {
+    pub(super) fn extend_token(&self, token: &mut Token) {
         if self.cx.format() >= FORMAT_5 {
             token.extend();
         }
