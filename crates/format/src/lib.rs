@@ -13,6 +13,9 @@ pub type Format = u8;
 /// A build of format 4 may run beside this one, or after it, until the cluster's written format is this.
 pub const FORMAT_5: Format = 5;
 
+/// A build of format 5 may run beside this one, or after it, until the cluster's written format is this.
+pub const FORMAT_6: Format = 6;
+
 /// A range, with both its ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formats {
@@ -33,7 +36,7 @@ pub struct Unsupported {
 
 impl Formats {
     /// By this build.
-    pub const SUPPORTED: Self = Self { oldest: 4, newest: FORMAT_5 };
+    pub const SUPPORTED: Self = Self { oldest: 4, newest: FORMAT_6 };
 
     pub fn check(self, found: Format) -> Result<(), Unsupported> {
         let is_supported = (self.oldest..=self.newest).contains(&found);
