@@ -28,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             ),
             5 => {
                 let agreed = object.seen(Point::Agreed).clone();
-                object.retire(&agreed);
+                object.retire(&agreed, true);
                 retired.join(&agreed.iter().filter(Dot::is_edit).collect());
             }
             _ => {

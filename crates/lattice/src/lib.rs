@@ -29,7 +29,7 @@ pub use any::{
 pub use deadlines::Deadlines;
 pub use items::{changes_of_delta, id_of_change, seen_of_delta, shadow_of_change};
 pub use key::Key;
-pub use object::{Accepted, Cut, Garbage, Malformed, Object, Point, Rejected, Submission};
+pub use object::{Accepted, Cut, Garbage, Malformed, Object, Point, Prevailing, Rejected, Submission};
 pub use prefetch::{Purpose, prefetch};
 pub use request::{EditId, EditRequest, RequestId, Writer};
 pub use spans::Span;

@@ -103,7 +103,7 @@ impl Object for Register {
     }
 
     /// Without edits it has no origins.
-    fn retire(&mut self, _: &Seen) {}
+    fn retire(&mut self, _: &Seen, _: bool) {}
 }
 
 /// Stores `value` as version `expected + 1`, if the version is now `expected`.

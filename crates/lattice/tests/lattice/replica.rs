@@ -221,7 +221,7 @@ impl Replica {
         self.have.join(self.object.seen(Point::Merged));
         let outcome = written(|out| entry.operation.iter().for_each(|it| self.object.step(it, out).unwrap()));
         entry.cut.iter().for_each(|cut| self.object.collect(self.turn, cut));
-        entry.retired.iter().for_each(|dots| self.object.retire(dots));
+        entry.retired.iter().for_each(|dots| self.object.retire(dots, true));
         self.have.join(self.object.seen(Point::Merged));
         outcome
     }

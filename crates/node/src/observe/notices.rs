@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tracing::field::debug;
+use trellis_lattice::Prevailing;
 use trellis_replica::{Cause, Notice, Revision};
 
 use crate::backup::on_host;
@@ -45,6 +46,16 @@ fn log_revision(Revision { cause, key, position }: &Revision) {
             "outvoted",
             "this node's copy of the list contradicts the majority's, and is replaced; claims that this node has \
              answered up to this position may have other outcomes now",
+        ),
+        Cause::Differed(Prevailing::Entry) => (
+            "differed",
+            "this node had other edits of the list than its leader, and has taken the leader's; what it has shown of the \
+             list since this position may change, but no outcome does",
+        ),
+        Cause::Differed(Prevailing::Replica) => (
+            "forked",
+            "this node has other edits of the list than its leader, and keeps them because the upgrade is not finalised; \
+             replicas may give different outcomes after this position",
         ),
     };
     tracing::warn!(event, list = key.name(), position, "{text}");

@@ -597,6 +597,6 @@ fn a_source_fetches_an_object_whose_retirement_its_refilling_peer_has_first() {
         let Message::Fetch(fetch) = asker.visit().fetch(true, Lane::Bulk) else { unreachable!() };
         source.visit().serve(NodeId(1), Box::new(fetch), None);
         assert_eq!(source.slot.busy().fetching.is_about_to_ask(), has_retired);
-        asker.slot.object.retire(&Seen::default());
+        asker.slot.object.retire(&Seen::default(), true);
     }
 }

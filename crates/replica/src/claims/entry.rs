@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use trellis_lattice::{Cut, Key, Malformed, Object, Point, Seen};
+use trellis_lattice::{Cut, Key, Malformed, Object, Point, Prevailing, Seen};
 
 pub use super::operation::Operation;
 use crate::claims::offer::Verdict;
@@ -112,6 +112,9 @@ impl fmt::Debug for Entry {
         if flags.needs_its_edits {
             entry.field("needs_its_edits", &true);
         }
+        if flags.is_of_format_6 {
+            entry.field("is_of_format_6", &true);
+        }
         entry.field("cut", cut).field("retires", retires).field("expires_at", expires_at);
         entry.field("operations", operations).finish()
     }
@@ -127,6 +130,8 @@ pub struct Flags {
     pub mends: bool,
     /// Its operations do not run if the object refuses any of its edits, since they would miss their sessions'.
     pub needs_its_edits: bool,
+    /// Every replica runs a build that knows the rules of format 6, and takes this entry by them.
+    pub is_of_format_6: bool,
 }
 
 impl TryFrom<u8> for Flags {
@@ -137,6 +142,7 @@ impl TryFrom<u8> for Flags {
             covers_earlier_edits: bits & 1 != 0,
             mends: bits & 2 != 0,
             needs_its_edits: bits & 4 != 0,
+            is_of_format_6: bits & 8 != 0,
         };
         (u8::from(flags) == bits).then_some(flags).ok_or(Malformed)
     }
@@ -147,6 +153,7 @@ impl From<Flags> for u8 {
         Self::from(flags.covers_earlier_edits)
             | Self::from(flags.mends) << 1
             | Self::from(flags.needs_its_edits) << 2
+            | Self::from(flags.is_of_format_6) << 3
     }
 }
 
@@ -189,6 +196,8 @@ impl EarlyEntries {
 pub struct Tidied {
     /// Only a defect makes an object refuse a delta, and that may be in this copy alone.
     pub has_refused_edits: bool,
+    /// The object had other edits than the entry under the same dots.
+    pub has_differed: bool,
     pub has_mended: bool,
     pub has_collected: bool,
     pub has_retired: bool,
@@ -244,19 +253,26 @@ impl Entry {
         self.turn.saturating_sub(turn) > u64::from(!self.is_placeholder())
     }
 
+    pub fn prevailing(&self) -> Prevailing {
+        if self.flags.is_of_format_6 { Prevailing::Entry } else { Prevailing::Replica }
+    }
+
     /// All that comes before the operations. It needs nothing but the object, so any thread can do it.
     pub fn agree_and_tidy(&self, object: &mut impl Object) -> Tidied {
-        let is_agreed = object.agree(&self.delta).is_ok();
-        let refused =
-            self.offered_edits.iter().filter(|delta| is_agreed && object.agree(delta).is_err()).count();
+        let mut has_differed = false;
+        let mut agrees =
+            |delta| object.agree_with(delta, self.prevailing()).map(|it| has_differed |= it).is_ok();
+        let is_agreed = agrees(&self.delta);
+        let refused = self.offered_edits.iter().filter(|delta| is_agreed && !agrees(delta)).count();
         let has_mended = self.flags.mends && object.mend(self.turn);
         let cut = self.cut.as_ref().filter(|_| is_agreed);
         cut.inspect(|cut| object.collect(self.turn, cut));
         let retirements = object.seen(Point::Merged).retirements();
         let dots = self.retires.as_ref().filter(|dots| dots.retirements() > retirements);
-        dots.inspect(|dots| object.retire(dots));
+        dots.inspect(|dots| object.retire(dots, self.flags.is_of_format_6));
         Tidied {
             has_refused_edits: !is_agreed || refused > 0,
+            has_differed,
             has_mended,
             has_collected: cut.is_some(),
             has_retired: dots.is_some(),
@@ -354,6 +370,11 @@ impl<O: Object> Visit<'_, O> {
         };
         self.slot.written_in = self.slot.written_in.max(logged_in);
         self.cx.counters.collections += u64::from(tidied.has_collected);
+        if tidied.has_differed {
+            self.cx.counters.entries_differed += 1;
+            let cause = Cause::Differed(entry.prevailing());
+            self.cx.notices.add_revision(cause, &self.slot.key, self.slot.head.position);
+        }
         if tidied.has_mended {
             self.cx.notices.add_revision(Cause::Mended, &self.slot.key, self.slot.head.position);
         }

@@ -218,7 +218,7 @@ fn an_object_under_repair_takes_an_edit_that_its_source_had_lost() {
     let [first, second] = [1, 2].map(|number| edits(NodeId(1), number).iter().next().unwrap());
     let mut rig = Rig::new(crate::Tenant::founder(ME));
     rig.visit().doubt(false);
-    rig.slot.object.retire(&Seen::default());
+    rig.slot.object.retire(&Seen::default(), false);
     rig.slot.object.apply(first, &Seen::default(), &[]).unwrap();
     rig.slot.remember(&rig.shard.replica, &edits(NodeId(1), 2), &[]);
 
@@ -238,7 +238,7 @@ fn an_edit_that_has_turned_up_elsewhere_does_not_pass_for_retired() {
     use crate::rig::{ME, Rig, edits, key};
     let mut rig = Rig::new(crate::Tenant::founder(ME));
     let lost = edits(NodeId(1), 2);
-    rig.slot.object.retire(&Seen::default());
+    rig.slot.object.retire(&Seen::default(), false);
     rig.slot.remember(&rig.shard.replica, &lost, &[]);
     let mut session = Frontier { turn: 0, seen: lost.clone() };
     session.seen.join(rig.slot.seen());

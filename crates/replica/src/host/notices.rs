@@ -1,7 +1,7 @@
 //! What an operator should hear of. The core does no I/O, so it queues these, and the node takes them for its log.
 //! No rule of the protocol depends on them.
 
-use trellis_lattice::Key;
+use trellis_lattice::{Key, Prevailing};
 use trellis_mesh::NodeId;
 
 use crate::ShardId;
@@ -38,6 +38,8 @@ pub enum Cause {
     Mended,
     /// A majority had other contents at the same point, so this replica takes their copy, with its outcomes.
     Outvoted,
+    /// An entry had other edits than this replica under the same dots.
+    Differed(Prevailing),
 }
 
 #[derive(Default)]

@@ -238,7 +238,7 @@ impl<O: Object> Visit<'_, O> {
 
     fn agree_on_edits_of(&mut self, entry: &Entry) -> bool {
         let mut deltas = [&entry.delta].into_iter().chain(&entry.offered_edits);
-        deltas.all(|delta| self.slot.object.agree(delta).is_ok())
+        deltas.all(|delta| self.slot.object.agree_with(delta, entry.prevailing()).is_ok())
     }
 
     /// To drop the entry would do, but for disks that were put back without a sign. Those can hide a commit, and the item would be won again.

@@ -89,7 +89,7 @@ mod tests {
         old.unagreed(&mut delta);
         let mut new = old.clone();
         new.agree(&delta).unwrap();
-        new.retire(&edits(NodeId(1), 1));
+        new.retire(&edits(NodeId(1), 1), false);
         (old, new)
     }
 

@@ -849,7 +849,7 @@ mod tests {
         object.apply(dot, &Seen::NONE, &[]).unwrap();
         object.unagreed(&mut delta);
         object.agree(&delta).unwrap();
-        object.retire(&retired);
+        object.retire(&retired, false);
 
         rig.replica().salvage(&Change { key: key(), dot, author: Frontier::default(), payload: &[] });
         rig.visit().begin_salvage();
@@ -869,7 +869,7 @@ mod tests {
         object.apply(dot, &Seen::NONE, &[]).unwrap();
         object.unagreed(&mut delta);
         object.agree(&delta).unwrap();
-        object.retire(&retired);
+        object.retire(&retired, false);
         rig.slot.head.turn = 1 << 41;
         rig.replica().standing.verified = true;
 

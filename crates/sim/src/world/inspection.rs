@@ -242,6 +242,12 @@ impl World {
             if name == "entries_out_of_turn" && self.has_given_up_turns {
                 continue;
             }
+            // Replicas that have saved different edits from behind holes have different shadows.
+            if name == "entries_differed"
+                && counters.shadowed_edits + self.trace.counts.get("replica: shadowed_edits") > 0
+            {
+                continue;
+            }
             let count = count + self.trace.counts.get(&format!("replica: {name}"));
             demand!(
                 count == 0 || self.interceptor.has_forged(),

@@ -149,7 +149,7 @@ impl<'a> Draft<'a> {
     pub fn trial(&self) -> Result<Cow<'a, Items>, Doubt> {
         let mut trial = Cow::Borrowed(self.pair.own.items);
         if !self.piles.is_empty() {
-            trial.to_mut().join(&self.encode(), Point::Merged, &Seen::NONE).map_err(|_| Doubt::Forgotten)?;
+            trial.to_mut().merge(&self.encode(), &Seen::NONE).map_err(|_| Doubt::Forgotten)?;
         }
         Ok(trial)
     }
