@@ -3,7 +3,8 @@
 import { type Decided, type Edit, type List, Refused, TrellisError, Unknown } from "trellis-client";
 import { noteClaimEnd } from "./claim-ends";
 import { type Item, nameOf } from "./model";
-import { outbox, session, settings } from "./trellis";
+import { noteRelease } from "./releases";
+import { client, outbox, session, settings } from "./trellis";
 
 export interface Notice {
   words: string;
@@ -32,7 +33,12 @@ export async function edit(edits: Edit | Edit[]): Action {
   }
 }
 
-export const claim = ({ key, name }: Item): Action =>
+const claimHasChanged =
+  (key: string, holder?: string, claimEnd?: number) =>
+  (list: List): boolean =>
+    !list.items.has(key) || list.claims.get(key) !== holder || list.claimEnds.get(key) !== claimEnd;
+
+export const claim = ({ key, name, holder, claimEnd }: Item): Action =>
   order(
     async () => {
       const earliestEnd = Date.now() + 1000 * Number(seconds);
@@ -41,6 +47,7 @@ export const claim = ({ key, name }: Item): Action =>
       if (end && decided.outcome.verdict === "won") noteClaimEnd(end, earliestEnd);
       return decided;
     },
+    claimHasChanged(key, holder, claimEnd),
     ({ outcome: { verdict, holder, round, position } }) => {
       if (verdict === "absent") return { words: "That item is no longer on the list.", until: (list) => list.round > round };
       // A second try loses to the shopper's own first one.
@@ -51,17 +58,35 @@ export const claim = ({ key, name }: Item): Action =>
     },
   );
 
-export const release = ({ key }: Item): Action => order(() => session.release(key, shopper));
+export const release = ({ key, holder, claimEnd }: Item): Action =>
+  order(
+    () => {
+      const forget = noteRelease({ id: client.newId(), key, claimEnd });
+      return session.release(key, shopper).catch((error: unknown) => {
+        if (error instanceof Refused) forget();
+        throw error;
+      });
+    },
+    claimHasChanged(key, holder, claimEnd),
+  );
 
 /** It names the round that the shopper saw, so it cannot buy one that has begun since. */
 export const checkOut = (round: number): Action =>
   order(
     () => session.checkout(shopper, round),
+    (list) => list.round > round,
     ({ outcome }) => (outcome.verdict === "lost" ? { words: "That shop is already over. Nothing more was bought." } : undefined),
   );
 
-/** Ordered operations are never queued. The edits before them are sent first, so that they see those. */
-async function order(send: () => Promise<Decided>, tell?: (decided: Decided) => Notice | undefined): Action {
+/**
+ * Ordered operations are never queued. The edits before them are sent first, so that they see those.
+ * Once the list `hasMovedOn`, the same button does something else, so trying again is no longer safe.
+ */
+async function order(
+  send: () => Promise<Decided>,
+  hasMovedOn: (list: List) => boolean,
+  tell?: (decided: Decided) => Notice | undefined,
+): Action {
   if (!navigator.onLine || !(await outbox.flush({ signal: AbortSignal.timeout(FLUSH_TIMEOUT_MS) }))) return NO_SIGNAL;
   try {
     const decided = await send();
@@ -70,6 +95,9 @@ async function order(send: () => Promise<Decided>, tell?: (decided: Decided) => 
     if (!(error instanceof TrellisError)) throw error;
     if ((error instanceof Unknown ? error.last : error.code) === "no_majority") return CUT_OFF;
     if (error instanceof Refused) return { words: `That didn’t go through. ${error.message}` };
-    return { words: "There was no answer. If it went through, the list will show it. It’s safe to try again." };
+    return {
+      words: "There was no answer. If it went through, the list will show it. It’s safe to try again.",
+      until: hasMovedOn,
+    };
   }
 }

@@ -1,22 +1,44 @@
 // Controls that know nothing of Trellis.
 
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 
 interface TextProps {
   class: string;
   label: string;
   placeholder: string;
   value: string;
+  /** It changes whenever the value may have been erased. */
+  generation: number;
   save: (text: string) => Promise<unknown> | undefined;
 }
 
-/** Text that is edited in place. Enter or leaving saves, Escape gives up, and a live update never disturbs the typing. */
-export function Text({ label, value, save, ...rest }: TextProps) {
-  const [draft, setDraft] = useState<string>();
+interface Draft {
+  text: string;
+  began: { value: string; generation: number };
+}
+
+/**
+ * Text that is edited in place. Enter or leaving saves, Escape gives up, and another's edit does not disturb the typing.
+ * A draft is a copy of the text that it began with. So it is dropped if that may have been erased, or leaves the page.
+ */
+export function Text({ label, value, generation, save, ...rest }: TextProps) {
+  const [typed, setDraft] = useState<Draft>();
+  const isVoid = typed && typed.began.generation !== generation && typed.began.value !== value;
+  if (isVoid) setDraft(undefined);
+  // The browser also blurs a field that is moved or removed, and then calls the handler of the last render.
+  const draft = useRef<Draft | undefined>(undefined);
+  draft.current = isVoid ? undefined : typed;
+  useLayoutEffect(
+    () => () => {
+      draft.current = undefined;
+    },
+    [],
+  );
   async function finish(): Promise<void> {
-    if (draft !== undefined && draft.trim() !== value) await save(draft.trim());
-    setDraft((latest) => (latest === draft ? undefined : latest));
+    const saved = draft.current;
+    if (saved && saved.text.trim() !== value) await save(saved.text.trim());
+    setDraft((latest) => (latest === saved ? undefined : latest));
   }
   function onKeyDown(event: KeyboardEvent): void {
     if (event.key === "Escape") setDraft(undefined);
@@ -32,8 +54,8 @@ export function Text({ label, value, save, ...rest }: TextProps) {
       maxLength={200}
       spellcheck={false}
       enterkeyhint="done"
-      value={draft ?? value}
-      onInput={(event) => setDraft(event.currentTarget.value)}
+      value={draft.current?.text ?? value}
+      onInput={(event) => setDraft({ text: event.currentTarget.value, began: draft.current?.began ?? { value, generation } })}
       onKeyDown={onKeyDown}
       onBlur={finish}
     />

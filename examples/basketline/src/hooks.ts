@@ -1,4 +1,4 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
 import type { List } from "trellis-client";
 import type { Notice } from "./actions";
 import { client, session } from "./trellis";
@@ -42,7 +42,7 @@ export function useNotice(list: List): [Notice | undefined, (notice?: Notice) =>
     if (isOver) drop();
     if (notice?.until === "majority") return keepTrying(() => session.read({ ordered: true }), drop, RETRY_MS);
   }, [notice, isOver]);
-  return [notice, setNotice];
+  return [isOver ? undefined : notice, setNotice];
 }
 
 /** By the nodes' clocks, which are the ones that end a claim. */
@@ -53,6 +53,17 @@ export function useNow(): number {
     return () => clearInterval(timer);
   }, []);
   return client.now();
+}
+
+/** What `read` finds in local storage, whichever tab has changed it. */
+export function useStored<T>(read: () => T): T {
+  const [, setChanges] = useState(0);
+  useLayoutEffect(() => {
+    const stop = new AbortController();
+    addEventListener("storage", () => setChanges((changes) => changes + 1), { signal: stop.signal });
+    return () => stop.abort();
+  }, []);
+  return read();
 }
 
 export function useOnline(): boolean {

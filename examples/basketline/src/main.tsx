@@ -47,7 +47,14 @@ function App() {
           )}
         </div>
         <div class="texts">
-          <Text class="title" label="Title" placeholder="Untitled" value={title} save={(text) => run(edit(retitle(text)))} />
+          <Text
+            class="title"
+            label="Title"
+            placeholder="Untitled"
+            value={title}
+            generation={list.round}
+            save={(text) => run(edit(retitle(text)))}
+          />
           {pending.has("") && <span class="tag pending">Not sent yet</span>}
         </div>
         <form class="add" onSubmit={add}>
@@ -61,7 +68,7 @@ function App() {
             <Row
               key={item.key}
               item={item}
-              claimEnd={list.claimEnds.get(item.key)}
+              round={list.round}
               isPending={pending.has(item.key)}
               isDuplicate={named(item.name).length > 1}
               run={run}

@@ -1,6 +1,6 @@
 // How a shopping list is laid out in Trellis. docs/modelling.md gives the reasons.
 
-import type { Contents, Edit } from "trellis-client";
+import type { Contents, Edit, List } from "trellis-client";
 
 export const LISTS = ["basketline/weekly", "basketline/party", "basketline/garden"] as const;
 
@@ -17,16 +17,18 @@ export interface Item {
   quantity: number;
   /** It is empty if an accepted loss has left the claim in doubt. The item is taken, and anybody may release it. */
   holder?: string;
+  /** When the claim ends, by the nodes' clocks. */
+  claimEnd?: number;
 }
 
 export const nameOf = (holder: string | undefined): string => (holder === "" ? "Somebody" : (holder ?? ""));
 
 /** Oldest first, since keys begin with their time. It reads a receipt as well as a list. */
-export function itemsOf({ items, fields, itemFields, claims }: Contents): Item[] {
+export function itemsOf({ items, fields, itemFields, claims, claimEnds }: Contents & Partial<List>): Item[] {
   return Array.from(items, ([key, quantity]) => {
     const own = itemFields.get(key);
     const name = own?.get("name") ?? own?.get("added_as") ?? fields.get(SPARE + key) ?? "Unnamed item";
-    return { key, name, note: own?.get("note") ?? "", quantity, holder: claims.get(key) };
+    return { key, name, note: own?.get("note") ?? "", quantity, holder: claims.get(key), claimEnd: claimEnds?.get(key) };
   });
 }
 

@@ -1,19 +1,20 @@
 import { type Action, claim, edit, release } from "./actions";
 import { millisLeft } from "./claim-ends";
 import { Avatar, SlowButton, Text } from "./controls";
-import { useNow } from "./hooks";
+import { useNow, useStored } from "./hooks";
 import { addOne, type Item, nameOf, removeItem, rename, setNote, takeOne } from "./model";
+import { mayBeReleased } from "./releases";
 import { settings } from "./trellis";
 
 interface Props {
   item: Item;
-  claimEnd?: number;
+  round: number;
   isPending: boolean;
   isDuplicate: boolean;
   run: (action: Action) => Promise<void>;
 }
 
-export function Row({ item, claimEnd, isPending, isDuplicate, run }: Props) {
+export function Row({ item, round, isPending, isDuplicate, run }: Props) {
   const { key, name, note, quantity, holder } = item;
   const isMine = holder === settings.shopper;
   const [isHeld, mayRelease] = [holder !== undefined, isMine || holder === ""];
@@ -21,10 +22,17 @@ export function Row({ item, claimEnd, isPending, isDuplicate, run }: Props) {
   return (
     <li class="row" aria-label={name} data-pending={isPending}>
       <div class="texts">
-        <Text class="name" label="Name" placeholder="Name" value={name} save={saveName} />
+        <Text class="name" label="Name" placeholder="Name" value={name} generation={round} save={saveName} />
         {isPending && <span class="tag pending">Not sent yet</span>}
         {isDuplicate && <span class="tag">Listed twice</span>}
-        <Text class="note" label="Note" placeholder="Add a note" value={note} save={(text) => run(edit(setNote(key, text)))} />
+        <Text
+          class="note"
+          label="Note"
+          placeholder="Add a note"
+          value={note}
+          generation={round}
+          save={(text) => run(edit(setNote(key, text)))}
+        />
       </div>
       <div class="stepper">
         <button
@@ -47,7 +55,7 @@ export function Row({ item, claimEnd, isPending, isDuplicate, run }: Props) {
         {holder !== undefined ? (
           <>
             <Avatar name={nameOf(holder)} />
-            <Holder name={holder} end={claimEnd} />
+            <Holder item={item} />
             {mayRelease && <u>Release</u>}
           </>
         ) : (
@@ -63,12 +71,21 @@ export function Row({ item, claimEnd, isPending, isDuplicate, run }: Props) {
 
 /**
  * A page that is cut off still has a claim in its list when that has ended, and somebody else has won the item. So it
- * goes by the clock, and stops saying "You have it" a tick early.
+ * goes by the clock, and stops saying "You have it" a tick early. Nor does it say so once it has sent a release.
  */
-function Holder({ name, end = Infinity }: { name: string; end?: number }) {
+function Holder({ item: { key, holder: name, claimEnd } }: { item: Item }) {
+  const end = claimEnd ?? Infinity;
+  const wasReleased = useStored(() => mayBeReleased(key, claimEnd));
   const seconds = Math.floor(millisLeft(end, useNow()) / 1000);
   const [isMe, isOver] = [name === settings.shopper, seconds < 1];
   const left = isOver ? "Time is up" : seconds < 60 ? `${seconds} s left` : `${Math.round(seconds / 60)} min left`;
+  if (isMe && wasReleased && !isOver)
+    return (
+      <span class="holder">
+        <b>Letting go</b>
+        <small>Not confirmed</small>
+      </span>
+    );
   return (
     <span class="holder">
       <b>

@@ -201,12 +201,14 @@ test("the claim of a shopper who vanishes ends by itself, and text stays text", 
   for (const { page } of [ann, elsewhere]) assert.equal(await page.locator("img:not(.brand img)").count(), 0);
 });
 
-/** As an operator would, at a node that no shopper uses. */
-async function erase(list) {
+/** Sends an operation to a node that no shopper uses, until it succeeds. */
+async function postInTheSouth(path, body) {
   const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json")));
-  const url = `http://${nodes.find(({ region }) => region === "south").http}/v1/lists/basketline%2F${list}/erase`;
-  await eventually(async () => (await fetch(url, { method: "POST", body: '{"sync": "all"}' })).ok, true);
+  const url = `http://${nodes.find(({ region }) => region === "south").http}${path}`;
+  await eventually(async () => (await fetch(url, { method: "POST", body })).ok, true);
 }
+
+const erase = (list) => postInTheSouth(`/v1/lists/basketline%2F${list}/erase`, '{"sync": "all"}');
 
 /** Ann and Bob, on a list that has just these items. */
 async function coupleWith(t, names, more) {
@@ -345,4 +347,100 @@ test("an item whose holder is unknown is shown as taken, and anybody may release
   await ann.sees("Tea | 1 | Somebody has it");
   await ann.page.getByText("1 item, 1 claimed").waitFor();
   await ann.row("Tea").getByRole("button", { name: "Release" }).waitFor();
+});
+
+/** Ann's next such operation takes effect, but her node dies before she hears of it. Gives the function that restarts it. */
+async function diesDuring(t, ann, verb, button) {
+  let isDead = false;
+  const restart = () => {
+    if (isDead) order("start", "west-1");
+    isDead = false;
+  };
+  t.after(restart);
+  let request;
+  // No try of hers gets through, so the node cannot answer before it is killed.
+  await ann.page.context().route(`**/${verb}`, (route) => {
+    request ??= route.request();
+    return route.abort();
+  });
+  await ann.insists(ann.page.getByRole("main"), button, () => request !== undefined);
+  order("kill", "west-1");
+  isDead = true;
+  await postInTheSouth(new URL(request.url()).pathname, request.postData());
+  await ann.isTold("There was no answer");
+  await ann.page.context().unrouteAll();
+  return restart;
+}
+
+test("a shopper whose release got no answer is not told that she has what another has won since", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Milk"]);
+  await claims(ann, "Milk");
+  const tab = await ann.page.context().newPage();
+  await tab.goto(ann.page.url());
+  await tab.getByText("You have it").waitFor();
+
+  const restart = await diesDuring(t, ann, "release", ".mine");
+  await claims(bob, "Milk");
+  for (const page of [ann.page, tab]) assert.equal(await page.locator(".holder b").textContent(), "Letting go");
+  await tab.reload();
+  assert.equal(await tab.locator(".holder b").textContent(), "Letting go");
+
+  restart();
+  await ann.sees("Milk | 1 | Bob has it");
+  assert.equal(await ann.page.getByText("safe to try again").count(), 0);
+  await bob.insists(bob.row("Milk"), ".mine", () => bob.row("Milk").locator(".mine").isHidden());
+  await claims(ann, "Milk");
+});
+
+test("a shopper whose release was refused still has the item", async (t) => {
+  const [ann] = await coupleWith(t, ["Milk"]);
+  await claims(ann, "Milk");
+  await ann.page.context().route("**/release", (route) => route.continue({ postData: "{}" }));
+  await ann.insists(ann.row("Milk"), ".mine", shows(ann.page, "That didn’t go through"));
+  await ann.sees("Milk | 1 | You have it");
+});
+
+test("a checkout that got no answer is not called safe to repeat once the next shop has begun", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Tea"]);
+  const restart = await diesDuring(t, ann, "checkout", "footer button");
+  await bob.sees();
+  await bob.add("Jam");
+  restart();
+  await ann.sees("Jam | 1");
+  assert.equal(await ann.page.getByText("safe to try again").count(), 0);
+});
+
+for (const label of ["Name", "Note", "Title"]) {
+  test(`a ${label.toLowerCase()} that is being typed in does not bring erased text back`, async (t) => {
+    const [ann, bob] = await coupleWith(t, ["Secret cake"]);
+    await bob.type(bob.page.getByLabel("Title"), "Secret party");
+    await bob.type(bob.page.getByLabel("Note"), "Secret recipe");
+    await bob.page.getByText("Online", { exact: true }).waitFor();
+    await eventually(async () => (await textOf(ann.page)).includes("Secret recipe"), true);
+    await ann.page.getByRole("link", { name: /^Secret party/ }).waitFor();
+    const sent = [];
+    ann.page.on("request", (request) => sent.push(request.postData()));
+
+    await ann.page.getByRole("main").getByLabel(label).press("End");
+    await ann.page.keyboard.type(" too");
+    await erase("party");
+    await ann.sees();
+    assert.equal((await textOf(ann.page)).match(/Secret.*/), null);
+    // This leaves the field, and the outbox sends in order.
+    await ann.add("Jam");
+    await bob.sees("Jam | 1");
+    assert.match(sent.join(), /Jam/);
+    assert.doesNotMatch(sent.join(), /Secret/);
+  });
+}
+
+test("a title that is being typed in outlasts another's edit, and a checkout", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Tea"]);
+  await ann.page.getByLabel("Title").fill("Picnic");
+  await bob.press("Tea", "One more");
+  await ann.sees("Tea | 2");
+  await checksOut(bob);
+  await ann.sees();
+  await ann.page.keyboard.press("Enter");
+  await eventually(() => bob.page.getByLabel("Title").inputValue(), "Picnic");
 });

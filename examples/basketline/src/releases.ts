@@ -1,0 +1,23 @@
+// A release can take effect though this device never hears of it, and somebody else may then win the item. So each is
+// stored before it is sent, and no tab says "You have it" of that claim again. A later claim of the item has another end.
+
+const KEY = "basketline/releases";
+const MAX_KEPT = 200;
+
+type Release = { id: string; key: string; claimEnd?: number };
+const stored = (): Release[] => JSON.parse(localStorage.getItem(KEY) ?? "[]");
+
+function store(releases: Release[]): void {
+  localStorage.setItem(KEY, JSON.stringify(releases.slice(-MAX_KEPT)));
+  // The browser tells only the other tabs.
+  dispatchEvent(new Event("storage"));
+}
+
+/** Gives the function to call if this try turns out to have had no effect. */
+export function noteRelease(release: Release): () => void {
+  store([...stored(), release]);
+  return () => store(stored().filter(({ id }) => id !== release.id));
+}
+
+export const mayBeReleased = (key: string, claimEnd?: number): boolean =>
+  stored().some((release) => release.key === key && release.claimEnd === claimEnd);
