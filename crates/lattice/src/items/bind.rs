@@ -4,7 +4,7 @@
 //!   bound to all that the replica has.
 //! - An increase is placed above all that the replica or the token knows. A decrease is placed with the newest that it saw,
 //!   so it never takes from an add that came after it.
-//! - Either [holds down](super::order) each edit that it names, unless that has a copy here within its token's clock.
+//! - Either [holds down](super::replay::order) each edit that it names, unless that has a copy here within its token's clock.
 //!   Whoever merges this change has all that this replica has, and no copy of it goes below that clock.
 
 use std::collections::BTreeSet;
@@ -14,9 +14,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::binding::{NewBinding, Order};
 use super::pile::Pile;
+use super::replay::order;
 use super::row::{Age, Kind, MAX_PLACE, Row, unpack};
 use super::work::ROW_READ;
-use super::{Items, Part, doubt, order};
+use super::{Items, Part, doubt};
 use crate::token::{ItemFilter, Name, OwnEdits};
 use crate::{Accepted, Dot, EditId, Point, Rejected, RequestId, Seen, Submission};
 
@@ -259,7 +260,18 @@ impl Terms<'_> {
         let (Self { id, age, batch, .. }, Part { field, text, .. }) = (self, *part);
         let plain = Row::new(Row::NEXT_DOT, part.kind, part.amount);
         let is_listed = self.submission.token.is_extended();
-        Row { id: *id, age: *age, is_listed, batch: *batch, part: index as u8, field, text, ..plain }
+        let is_of_flow = self.submission.is_of_format_6 && part.kind == Kind::Decrease;
+        Row {
+            id: *id,
+            age: *age,
+            is_listed,
+            is_of_flow,
+            batch: *batch,
+            part: index as u8,
+            field,
+            text,
+            ..plain
+        }
     }
 
     /// Whether a result that the caller would not expect is to be refused.

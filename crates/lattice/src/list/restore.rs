@@ -229,6 +229,7 @@ fn a_claim_that_was_won_after_the_gap_and_still_stands_is_held_whichever_outcome
             ahead: &Seen::NONE,
             hidden: &Default::default(),
             unsalvaged: &[],
+            is_of_format_6: false,
             lacks_object: false,
             unix_millis: 0,
             old_ids_before: 0,

@@ -372,6 +372,7 @@ impl History {
             cut,
             retired: None,
             is_of_format_5: self.rng.random_ratio(7, 8),
+            is_of_format_6: false,
         };
         let outcome = leader.take(&entry);
         self.note("a collection", entry.cut.is_some());

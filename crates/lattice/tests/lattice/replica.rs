@@ -23,6 +23,8 @@ pub struct Replica {
     pub old_ids_before: u64,
     pub is_unverified: bool,
     pub is_of_format_4: bool,
+    /// Its decreases take only from what they have seen.
+    pub is_of_format_6: bool,
     /// The dot that the last request has added, with the numbers since the one before.
     pub made: Option<Span>,
 }
@@ -43,6 +45,7 @@ pub struct Entry {
     pub cut: Option<Cut>,
     pub retired: Option<Seen>,
     pub is_of_format_5: bool,
+    pub is_of_format_6: bool,
 }
 
 /// A counter shows as its item `milk`. The list's own fields have the empty item.
@@ -107,6 +110,7 @@ impl Replica {
             old_ids_before: 0,
             is_unverified: false,
             is_of_format_4: false,
+            is_of_format_6: false,
             made: None,
         }
     }
@@ -176,6 +180,7 @@ impl Replica {
             unix_millis: self.unix_millis.or(request.id.map(RequestId::unix_millis)).unwrap_or(0),
             old_ids_before,
             is_unverified,
+            is_of_format_6: self.is_of_format_6,
         };
         let accepted = self.object.prepare(&submission, &mut change)?;
         let dot = Dot { origin: self.origin, number: self.have.get(self.origin) + 2 };
@@ -215,8 +220,11 @@ impl Replica {
     pub fn take(&mut self, entry: &Entry) -> Vec<u8> {
         self.turn += 1;
         self.object.agree(&entry.delta).unwrap();
-        if entry.is_of_format_5 {
+        if entry.is_of_format_5 || entry.is_of_format_6 {
             self.object.mend(self.turn);
+        }
+        if entry.is_of_format_6 {
+            self.object.use_format_6();
         }
         self.have.join(self.object.seen(Point::Merged));
         let outcome = written(|out| entry.operation.iter().for_each(|it| self.object.step(it, out).unwrap()));

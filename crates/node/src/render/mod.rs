@@ -331,6 +331,7 @@ mod tests {
                 ahead: &Seen::NONE,
                 hidden: &Default::default(),
                 unsalvaged: &[],
+                is_of_format_6: false,
                 lacks_object: false,
                 unix_millis: 0,
                 old_ids_before: 0,

@@ -194,6 +194,7 @@ impl<O: Object> Visit<'_, O> {
             ahead: &ahead,
             hidden: &hidden,
             unsalvaged: &unsalvaged,
+            is_of_format_6: false,
             lacks_object: *lacks_object && !is_in_hole,
             unix_millis: now / 1000,
             old_ids_before: self.old_ids_before(now),

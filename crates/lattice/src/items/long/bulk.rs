@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::tally::{FIRST_DOT, Group, INCREASES, Key, Standing, Step, after_origin};
 use super::update::Update;
-use crate::items::count::{Fate, slot};
+use crate::items::count::Fate;
+use crate::items::replay::slot;
 use crate::items::row::Kind;
 use crate::items::tree::{Entry, Only, Tree};
 use crate::{Dot, EditId, Seen};
@@ -70,8 +71,10 @@ impl Update<'_, '_> {
 
     fn count_anew(&mut self, left: &[Standing]) {
         (self.tally.sets, self.tally.field_bytes, self.tally.put_count) = Default::default();
+        self.tally.marks = [0; 3];
         let mut steps = Vec::with_capacity(left.len());
         for entry in left.iter().filter(|it| it.fate == Fate::Counts) {
+            entry.mark.inspect(|it| self.tally.marks[*it as usize] += 1);
             match entry.kind {
                 Kind::Set | Kind::Put => self.count(*entry, 1),
                 _ => steps.push(Step { slot: slot(entry.place, entry.amount), amount: entry.amount }),

@@ -1,4 +1,4 @@
-//! The part of a [tally](super::Tally) for carried decreases that [lend or borrow](crate::items::loans) their sight.
+//! The part of a [tally](super::Tally) for carried decreases that [lend or borrow](crate::items::replay::loans) their sight.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,7 @@ use super::tally::{FIRST_DOT, OTHER_AMOUNTS};
 use super::update::Update;
 use crate::Dot;
 use crate::items::count::Fate;
-use crate::items::loans::Loans;
+use crate::items::replay::loans::Loans;
 use crate::items::row::Row;
 use crate::items::tree::{Only, Tree};
 

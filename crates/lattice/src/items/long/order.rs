@@ -1,4 +1,4 @@
-//! Keeping a [`Tally`](super::Tally)'s rows [in order](crate::items::order) as they come and go.
+//! Keeping a [`Tally`](super::Tally)'s rows [in order](crate::items::replay::order) as they come and go.
 //!
 //! The edits that have changed are a *region*. It is settled by the rule of a short pile, under the ceilings from outside.
 //! If that would move an edit outside, the region is doubled and settled anew. Most edits move nothing, and cost only
@@ -10,7 +10,7 @@ use std::iter::successors;
 use super::tally::{FIRST_DOT, Standing, next_dot};
 use super::update::Update;
 use crate::items::count::Fate;
-use crate::items::order::{self, Hold, Side, holds_any, holds_of};
+use crate::items::replay::order::{self, Hold, Side, holds_any, holds_of};
 use crate::items::row::Row;
 use crate::items::tree::Only;
 use crate::items::work::{NAME_FOLLOWED, ROW_COUNTED};

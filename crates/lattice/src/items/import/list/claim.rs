@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::{Item, Judged, Place, Sums, place, stands};
-use crate::items::count::{self, Fate};
+use crate::items::count::Fate;
 use crate::items::import::{Pair, is_imported, is_of_sum};
+use crate::items::replay;
 use crate::items::row::{Kind, Row};
 
 impl Item<'_> {
@@ -32,8 +33,8 @@ impl Item<'_> {
             let is_missing = |row: &&Row| is_new(row) || was_withheld && !self.stays(row);
             return self.is_claimed && (takes_back || has_new_sum || won.iter().any(is_missing));
         }
-        later.sort_by_key(|row| count::slot(row.place, row.amount));
-        count::replay(later.iter().copied()).take > 0
+        later.sort_by_key(|row| replay::slot(row.place, row.amount));
+        replay::replay(later.iter().copied()).take > 0
             && later
                 .iter()
                 .any(|row| row.kind == Kind::Decrease && (is_new(row) || was_withheld && !self.stays(row)))

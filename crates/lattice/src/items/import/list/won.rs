@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::claim::amounts;
 use super::{Judged, Place, place};
-use crate::items::count::{self, Fate};
+use crate::items::count::Fate;
 use crate::items::import::side::Side;
+use crate::items::replay;
 use crate::items::row::{Kind, Row};
 use crate::{Dot, Origin, Seen};
 
@@ -31,7 +32,7 @@ pub(super) fn rows_won(
     if let [only] = line[..] {
         return Some([place(only)].into());
     }
-    line.sort_by_key(|row| (count::slot(row.place, row.amount), row.dot));
+    line.sort_by_key(|row| (replay::slot(row.place, row.amount), row.dot));
     let won = first_rows_worth(&line, quantity?)?;
     let own = BTreeSet::from_iter(line.iter().filter(|row| is_own(row)).map(|row| place(row)));
     let own_part = |rows: &[&Row]| worth(rows.iter().copied().filter(|row| own.contains(&place(row))));
@@ -73,7 +74,7 @@ fn sights(line: &[&Row]) -> Option<Vec<Seen>> {
 fn totals<'a>(line: impl Iterator<Item = &'a Row<'a>>) -> impl Iterator<Item = i64> {
     line.scan((0i64, 0), |(total, largest_set), row| {
         let amount = match row.kind {
-            Kind::Set => count::worth_of_set(row.amount, largest_set),
+            Kind::Set => replay::worth_of_set(row.amount, largest_set),
             _ => row.amount,
         };
         *total = total.saturating_add(amount).max(0);

@@ -6,9 +6,9 @@
 //! No such copy is made any more, but old nodes count them as they are. So they change only in an entry that says so,
 //! as every entry of format 5 does. It mends those that are agreed, before its operations run.
 
-use super::Items;
 use super::order::{self, are_parts_in_order};
-use super::row::{Kind, Row};
+use crate::items::Items;
+use crate::items::row::{Kind, Row};
 
 impl Items {
     /// It may also say so of copies that have since been collected.
@@ -18,7 +18,7 @@ impl Items {
 
     /// Says whether any row has changed.
     pub fn mend(&mut self, turn: u64) -> bool {
-        self.turn = turn.try_into().ok();
+        (self.turn, self.is_in_format_6) = (turn.try_into().ok(), false);
         if !self.needs_mending {
             return false;
         }

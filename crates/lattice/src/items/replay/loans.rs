@@ -7,14 +7,14 @@
 
 use std::collections::BTreeSet;
 
-use super::carry::is_carried;
-use super::count::Fate;
-use super::row::Row;
+use super::carry::is_remainder;
+use crate::items::count::Fate;
+use crate::items::row::Row;
 use crate::wire::{Put, Reader};
 
 /// The loans in which a carried decrease has a part.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Loans {
+pub(in crate::items) struct Loans {
     pub lent: BTreeSet<u64>,
     pub borrowed: BTreeSet<u64>,
 }
@@ -23,7 +23,7 @@ impl Loans {
     /// Those of all these rows together.
     pub fn of<'a>(rows: impl IntoIterator<Item = Row<'a>>) -> Self {
         let mut loans = Self::default();
-        for row in rows.into_iter().filter(is_carried) {
+        for row in rows.into_iter().filter(is_remainder) {
             let mut reader = Reader(row.binding.loans());
             while let Ok(number) = reader.number() {
                 if number % 2 == 0 { &mut loans.lent } else { &mut loans.borrowed }.insert(number / 2);
@@ -45,7 +45,7 @@ impl Loans {
 }
 
 /// For a short pile whose decreases have been judged by their own sight.
-pub(super) fn back_borrowers(rows: &[Row], fates: &mut [Fate]) {
+pub(in crate::items) fn back_borrowers(rows: &[Row], fates: &mut [Fate]) {
     let copies = |at: usize| rows.iter().copied().filter(move |it| it.is_copy_of(&rows[at]));
     let backed = Loans::of((0..rows.len()).filter(|at| fates[*at] == Fate::Counts).flat_map(copies)).lent;
     for (at, fate) in fates.iter_mut().enumerate() {

@@ -17,13 +17,13 @@ use std::borrow::Borrow;
 
 use smallvec::SmallVec;
 
-use super::carry::is_carried;
-use super::row::{Kind, Row};
+use super::carry::is_remainder;
+use crate::items::row::{Kind, Row};
 use crate::{Dot, EditId};
 
 /// A hold bears on an edit's increases or on its decreases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Side {
+pub(in crate::items) enum Side {
     Increases,
     Decreases,
 }
@@ -54,7 +54,7 @@ fn just_before(kind: Kind, place: u64) -> u64 {
 
 /// What one row demands of another edit.
 #[derive(Clone, Copy)]
-pub(super) struct Hold {
+pub(in crate::items) struct Hold {
     pub id: EditId,
     pub side: Side,
     /// None if the ceiling follows the row.
@@ -69,7 +69,7 @@ impl Hold {
 }
 
 #[inline]
-pub(super) fn holds_of<'a>(row: &Row<'a>) -> impl Iterator<Item = Hold> + use<'a> {
+pub(in crate::items) fn holds_of<'a>(row: &Row<'a>) -> impl Iterator<Item = Hold> + use<'a> {
     let (own, binding) = (row.id, row.binding);
     Side::held_by(row.kind).filter(|_| !binding.is_empty()).into_iter().flat_map(move |side| {
         let order = binding.order();
@@ -79,13 +79,13 @@ pub(super) fn holds_of<'a>(row: &Row<'a>) -> impl Iterator<Item = Hold> + use<'a
 }
 
 #[inline]
-pub(super) fn holds_any(row: &Row) -> bool {
+pub(in crate::items) fn holds_any(row: &Row) -> bool {
     holds_of(row).next().is_some()
 }
 
 /// Watches a pile's rows go by for a part that lies above a later part of its copy.
 #[derive(Default)]
-pub(super) struct PartOrder {
+pub(in crate::items) struct PartOrder {
     copy: Option<Dot>,
     /// Of the copy's parts so far, on each side.
     highest: [u64; 2],
@@ -95,7 +95,7 @@ impl PartOrder {
     /// Whether the row has its copy's earlier parts before it.
     #[inline]
     pub fn admits(&mut self, row: &Row) -> bool {
-        let Some(side) = Side::of(row.kind).filter(|_| row.batch != 0 && !row.is_spent && !is_carried(row))
+        let Some(side) = Side::of(row.kind).filter(|_| row.batch != 0 && !row.is_spent && !is_remainder(row))
         else {
             return true;
         };
@@ -109,7 +109,7 @@ impl PartOrder {
 
 /// For rows of one pile.
 #[inline]
-pub(super) fn are_parts_in_order<'a>(mut rows: impl Iterator<Item = impl Borrow<Row<'a>>>) -> bool {
+pub(in crate::items) fn are_parts_in_order<'a>(mut rows: impl Iterator<Item = impl Borrow<Row<'a>>>) -> bool {
     let mut order = PartOrder::default();
     rows.all(|row| order.admits(row.borrow()))
 }
@@ -117,7 +117,7 @@ pub(super) fn are_parts_in_order<'a>(mut rows: impl Iterator<Item = impl Borrow<
 /// Moves each of these standing rows to where its edit goes. It takes time in proportion to the rows and their names.
 ///
 /// Requests whose `after` lists form a ring hold each other down without end. They go at zero, with all that they hold.
-pub(super) fn settle<'r, 'a: 'r>(standing: impl Iterator<Item = &'r mut Row<'a>>) {
+pub(in crate::items) fn settle<'r, 'a: 'r>(standing: impl Iterator<Item = &'r mut Row<'a>>) {
     let mut rows = Vec::from_iter(standing.filter(|row| Side::of(row.kind).is_some()));
     rows.sort_by_key(|row| (row.id, row.batch, row.part, row.kind as u8, row.amount));
     let mut edits = Vec::from_iter(rows.chunk_by_mut(|a, b| a.is_copy_of(b)));

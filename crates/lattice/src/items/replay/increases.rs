@@ -1,15 +1,15 @@
-//! Shortening the decreases of an item that has a [sum](super::sum). Each needs to cover only the increases that still stand.
+//! Shortening the decreases of an item that has a [sum](crate::items::sum). Each needs to cover only the increases that still stand.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::binding::NewBinding;
-use super::count::Fate;
-use super::row::{Age, Row};
+use crate::items::binding::NewBinding;
+use crate::items::count::Fate;
+use crate::items::row::{Age, Row};
 use crate::spans::Spans;
 use crate::{Dot, EditId, Seen, Span};
 
 /// The agreed increases that a collection leaves standing.
-pub(super) struct Increases {
+pub(in crate::items) struct Increases {
     dots: BTreeSet<Dot>,
     by_id: BTreeMap<EditId, Dot>,
 }

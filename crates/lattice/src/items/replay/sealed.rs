@@ -1,26 +1,26 @@
-//! An edit that takes from an item, though its token lacks some of the edits that are [sealed](super::sum).
+//! An edit that takes from an item, though its token lacks some of the edits that are [sealed](crate::items::sum).
 //!
 //! A removal would have to leave just those, and a sum cannot tell them apart. A decrease needs less. It only has to go
 //! after the sum's increases, and to know whether it has seen one of them.
 
 use std::collections::BTreeSet;
 
-use super::binding::{NewBinding, Notes};
-use super::count::Fate;
-use super::pile::Pile;
-use super::row::{Kind, Row};
-use super::sum::last_place_of;
-use super::work::ROW_READ;
+use crate::items::binding::{NewBinding, Notes};
+use crate::items::count::Fate;
+use crate::items::pile::Pile;
+use crate::items::row::{Kind, Row};
+use crate::items::sum::last_place_of;
+use crate::items::work::ROW_READ;
 use crate::{EditId, Point, Seen, Span};
 
 /// Each such decrease reads the sealed rows. A hot item has more only until they are summed, and would spend its time on that.
 const MAX_SEALED_ROWS: usize = 2048;
 
 /// What the rows would mean depends on whether a replica has summed the sealed edits yet.
-pub(super) struct CutsIntoSum;
+pub(in crate::items) struct CutsIntoSum;
 
 /// For each of the rows, the binding that it needs in place of its own, if any.
-pub(super) fn rebind(pile: Pile, rows: &[Row]) -> Result<Vec<Option<NewBinding>>, CutsIntoSum> {
+pub(in crate::items) fn rebind(pile: Pile, rows: &[Row]) -> Result<Vec<Option<NewBinding>>, CutsIntoSum> {
     let takes = |row: &&Row| matches!(row.kind, Kind::Set | Kind::Remove) || row.amount < 0;
     let counted = pile.count(Point::Merged);
     let sealed: Seen = counted.seals().flat_map(|seal| seal.binding.saw()).collect();

@@ -1,4 +1,4 @@
-//! The edits that a [sum](super::sum) leaves out, though it goes on beyond them.
+//! The edits that a [sum](crate::items::sum) leaves out, though it goes on beyond them.
 //!
 //! A token that lacks only a few edits lacks some origins' last ones. Those of a replica that was cut off have low places,
 //! however late they were made. If they were sealed with their neighbours, no removal under that token could be taken.
@@ -6,10 +6,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::count::{self, Context};
-use super::pile::Counted;
-use super::row::{Kind, Row};
 use crate::Seen;
+use crate::items::count::Context;
+use crate::items::pile::Counted;
+use crate::items::row::{Kind, Row};
 
 /// A decrease says what it has seen, and so takes about three times the room of an increase.
 const DECREASE_WEIGHT: usize = 3;
@@ -19,7 +19,7 @@ fn weight(row: &Row) -> usize {
 }
 
 /// Of the `older` rows with which the replay begins, all but each origin's last `unsummed`, as far as there is room for those.
-pub(super) fn rows_to_seal<'r, 'a>(
+pub(in crate::items) fn rows_to_seal<'r, 'a>(
     cx: Context,
     counted: &Counted,
     line: &[&'r Row<'a>],
@@ -57,7 +57,7 @@ pub(super) fn rows_to_seal<'r, 'a>(
 }
 
 /// How many rows of the replay the sum of these sealed ones spans.
-pub(super) fn end_of_sum<'r, 'a: 'r>(
+pub(in crate::items) fn end_of_sum<'r, 'a: 'r>(
     cx: Context,
     line: impl Iterator<Item = &'r Row<'a>>,
     sealed: &Seen,
@@ -69,7 +69,7 @@ pub(super) fn end_of_sum<'r, 'a: 'r>(
 }
 
 /// What a sum must add to the rows that stay, by the place of the last increase.
-pub(super) struct Due {
+pub(in crate::items) struct Due {
     pub amount: i64,
     pub last_place: u64,
     /// Beside that, what the decreases that stay would lack without it.
@@ -77,7 +77,7 @@ pub(super) struct Due {
 }
 
 /// For the start of a replay. `first` has the sum's rows that go before all others.
-pub(super) fn due_of_sum<'r>(
+pub(in crate::items) fn due_of_sum<'r>(
     start: &'r [Row<'r>],
     sealed: &Seen,
     first: impl Iterator<Item = &'r Row<'r>>,
@@ -86,8 +86,8 @@ pub(super) fn due_of_sum<'r>(
         start.split_at(start.iter().rposition(|row| row.kind.is_increase()).map_or(0, |at| at + 1));
     let spared = || head.iter().filter(|row| !sealed.has(row.dot));
     // The tail has only decreases, whose order does not matter.
-    let all = count::replay(head.iter().chain(tail.iter().filter(|row| sealed.has(row.dot))));
-    let without = count::replay(first.chain(spared()));
+    let all = super::replay(head.iter().chain(tail.iter().filter(|row| sealed.has(row.dot))));
+    let without = super::replay(first.chain(spared()));
     Due {
         amount: all.give - without.give,
         last_place: head.last().map_or(0, |row| row.place),
