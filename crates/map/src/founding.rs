@@ -165,13 +165,14 @@ impl ClusterMap {
     }
 }
 
-/// The newest that all founders support. A restore keeps the backup's, so that it finalises nothing unasked.
+/// The newest that all founders support, so that a restored cluster lacks no fix of its build. A backup needs no
+/// conversion for that, just as a folder needs none when an upgrade is finalised.
 fn first_format(
     backup: Option<BackupId>,
     survey: &[Result<Introduction, String>],
 ) -> Result<Format, Obstacle> {
     let newest = survey.iter().flatten().map(|it| it.formats.newest).min();
-    let format = backup.map(|it| it.format).or(newest).expect("a cluster has a founder");
+    let format = backup.map(|it| it.format).max(newest).expect("a cluster has a founder");
     match survey.iter().flatten().find(|it| it.formats.check(format).is_err()) {
         Some(it) => Err(Obstacle::OtherFormat { format, name: it.member.name.clone(), formats: it.formats }),
         None => Ok(format),

@@ -23,7 +23,7 @@ use trellis_replica::{IdTimes, ShardId};
 const ORIGIN: Origin = Origin(1);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
 
-/// What it converts to. `trellis finalise` goes on from there.
+/// What it converts to. The cluster that restores it begins in its build's newest format.
 const FORMAT: u8 = 4;
 
 /// An item of format 3. `Outcome`, `UsedIds` and `IdTimes` still read that format's bytes: the cases `upgrades-*` hold them to it.

@@ -285,7 +285,7 @@ fn an_empty_founder_enters_beside_few_members_only_once_every_founder_has_answer
 }
 
 #[test]
-fn a_new_cluster_has_the_newest_format_in_common_and_a_restored_one_the_backups() {
+fn a_new_or_restored_cluster_has_the_newest_format_in_common() {
     let format = |builds: [(u8, u8); 2], is_restored: bool| {
         let founded = found(|survey| {
             for (at, answer) in survey.iter_mut().enumerate() {
@@ -300,7 +300,9 @@ fn a_new_cluster_has_the_newest_format_in_common_and_a_restored_one_the_backups(
         founded.map(|map| (map.format.written, map.format.required))
     };
     assert_eq!(format([(4, 5), (4, 6)], false), Ok((5, 5)));
-    assert_eq!(format([(4, 5), (4, 6)], true), Ok((4, 4)));
+    assert_eq!(format([(4, 5), (4, 6)], true), Ok((5, 5)));
+    assert_eq!(format([(4, 4), (4, 6)], true), Ok((4, 4)));
+    assert!(matches!(format([(3, 3), (3, 6)], true), Err(Obstacle::OtherFormat { format: 4, .. })));
     assert!(matches!(format([(4, 4), (5, 6)], false), Err(Obstacle::OtherFormat { format: 4, .. })));
     assert!(restored(0, 1).admits(Formats { oldest: 3, newest: 3 }).is_err());
 }
