@@ -102,6 +102,10 @@ pub struct Setup {
     /// The cluster may have written format 4, whose tokens cover more than was seen, and whose writers' ids expire early.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_write_format_4: bool,
+    /// The cluster wrote format 6 or later from its start, so no decrease takes from an increase that it has not seen.
+    /// This alone is stricter than the default, since the histories of earlier builds do not mention it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub decreases_take_only_seen: bool,
     /// How long the cluster remembers an outcome, if not the default hour.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outcome_memory_us: Option<u64>,
@@ -128,6 +132,7 @@ impl Setup {
         self.no_replica_excused |= other.no_replica_excused;
         self.shards_move |= other.shards_move;
         self.may_write_format_4 |= other.may_write_format_4;
+        self.decreases_take_only_seen |= other.decreases_take_only_seen;
         self.outcome_memory_us = shorter(self.outcome_memory_us, other.outcome_memory_us);
         self.edit_memory_us = shorter(self.edit_memory_us, other.edit_memory_us);
         self.number_memory_us = shorter(self.number_memory_us, other.number_memory_us);

@@ -129,7 +129,9 @@ impl<'a> Causality<'a> {
                 unspent: self.unspent[index],
                 may_have_seen: increases(&may_see),
                 saw: increases(&|at| sees(index, at)),
-                later: increases(&|at| sees(at, index) && !may_see(at)),
+                out_of_reach: increases(&|at| {
+                    !may_see(at) && (self.run.decreases_take_only_seen || sees(at, index))
+                }),
             }
         };
         let decreases: Vec<_> =

@@ -1,9 +1,9 @@
 //! How much the decreases of an item take from it.
 //!
 //! The guarantees say three things. A decrease counts only while some increase that it saw stands. Changes add up
-//! if the increases that the decreases saw can cover them. Beyond that a decrease may take a concurrent increase,
-//! and never a later one. A history gives only bounds on what the edits had seen of each other, so each rule is
-//! applied with whichever bound demands less.
+//! if the increases that the decreases saw can cover them. A decrease takes from no increase that it has not seen,
+//! though before format 6 it may take a concurrent one. A history gives only bounds on what the edits had seen of each
+//! other, so each rule is applied with whichever bound demands less.
 
 use fixedbitset::FixedBitSet;
 
@@ -31,8 +31,8 @@ pub struct Decrease {
     pub unspent: Span,
     pub may_have_seen: FixedBitSet,
     pub saw: FixedBitSet,
-    /// Those that surely came after it.
-    pub later: FixedBitSet,
+    /// Those that it surely has not seen. Before format 6, only those that also came after it.
+    pub out_of_reach: FixedBitSet,
 }
 
 /// An add, or what a set has above the next smaller one.
@@ -73,7 +73,7 @@ impl Ties {
     /// together with all that fewer decreases can reach.
     fn least_left(&self, shares: &[Share], most: &[i64]) -> i64 {
         let takers = |share: &Share| -> FixedBitSet {
-            (0..most.len()).filter(|&at| !share.givers.is_subset(&self.decreases[at].later)).collect()
+            (0..most.len()).filter(|&at| !share.givers.is_subset(&self.decreases[at].out_of_reach)).collect()
         };
         let taken_by = |takers: &FixedBitSet| takers.ones().map(|at| most[at]).sum::<i64>();
         let mut shares: Vec<_> = shares.iter().map(|share| (share.amount, takers(share))).collect();

@@ -65,6 +65,18 @@ fn changes_add_up_if_what_the_decreases_saw_covers_them() {
 }
 
 #[test]
+fn in_format_6_an_add_that_no_decrease_saw_shows_in_full() {
+    let beginning =
+        format!("{}\ncut east\nbob east change milk -3 -> ok\nann west add milk 10 -> ok", milk(1));
+    for (shown, in_format_5, in_format_6) in [(10, true, true), (8, true, false), (11, false, false)] {
+        let mut history = crate::script::history(&format!("{beginning}\nfinal -> milk={shown}"));
+        assert_eq!(trellis_check::check(&history).is_clean(), in_format_5, "{shown}");
+        history.setup.decreases_take_only_seen = true;
+        assert_eq!(trellis_check::check(&history).is_clean(), in_format_6, "{shown}");
+    }
+}
+
+#[test]
 fn a_decrease_dies_with_what_it_decreased() {
     judge(
         &format!("{}\nann west change milk -1 -> ok", milk(5)),
