@@ -58,6 +58,8 @@ pub enum Feature {
     Upgrade,
     /// Sessions send what no library does: changes by 0, long batches on one item, any `after`, and older or newer tokens.
     OddRequests,
+    /// As `Upgrade`, which outranks it, but the cluster begins in format 5.
+    UpgradeFrom5,
 }
 
 impl Feature {
@@ -96,6 +98,7 @@ impl Feature {
             // Less is demanded of format 4.
             Self::Upgrade => 0.08,
             Self::OddRequests => 0.1,
+            Self::UpgradeFrom5 => 0.1,
         }
     }
 
@@ -104,11 +107,11 @@ impl Feature {
         let mut aside = dice.aside();
         let is_on = |feature: &Self| {
             // One more throw would give every seed that once found a bug another run.
-            let dice = if matches!(feature, Self::Datagrams | Self::Apps | Self::Upgrade | Self::OddRequests)
-            {
-                &mut aside
-            } else {
-                &mut *dice
+            let dice = match feature {
+                Self::Datagrams | Self::Apps | Self::Upgrade | Self::OddRequests | Self::UpgradeFrom5 => {
+                    &mut aside
+                }
+                _ => &mut *dice,
             };
             (dice.fraction() < feature.share()) | forced.contains(feature)
         };

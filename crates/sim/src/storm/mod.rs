@@ -10,11 +10,11 @@ use std::collections::BTreeSet;
 
 pub use kinds::Kind;
 pub use log_holes::{Facts, LogHoles};
+use trellis_format::Formats;
 use trellis_mesh::NodeId;
 
 use crate::dice::ms;
 use crate::failure::Checked;
-use crate::feature::Feature;
 use crate::world::{self, Hazard, Links, Trouble, TroubleId, World};
 
 pub enum Event {
@@ -68,7 +68,7 @@ impl World {
             }
         }
         self.agenda.after(ms(0), world::Event::Storm(Event::Next));
-        if self.shape.has(Feature::Upgrade) && self.dice.chance(0.8) {
+        if self.shape.first_format() < Formats::SUPPORTED.newest && self.dice.chance(0.8) {
             let after = self.dice.up_to(self.shape.storm);
             self.agenda.after(after, world::Event::Storm(Event::Finalise));
         }

@@ -16,7 +16,6 @@ use super::machine::{Machine, State};
 use super::{Ailment, World};
 use crate::dice::Dice;
 use crate::failure::{Checked, Failure, demand};
-use crate::feature::Feature;
 use crate::shape::{REGIONS, Shape};
 
 /// A machine with an empty folder that asks for a number.
@@ -85,8 +84,7 @@ pub fn found(shape: &Shape, folders: Vec<Folder>, dice: &mut Dice) -> (Vec<Machi
     }
     let Formats { oldest, newest } = Formats::SUPPORTED;
     let is_new = folders.iter().all(|(_, folder)| matches!(folder.history, History::Blank));
-    let formats =
-        Formats { oldest, newest: if is_new && shape.has(Feature::Upgrade) { oldest } else { newest } };
+    let formats = Formats { oldest, newest: if is_new { shape.first_format() } else { newest } };
     let introduce = |(intent, folder): &(Intent, Folder)| {
         let (member, role) = (intent.me.clone(), folder.role(intent));
         Ok(Introduction { member, process: folder.disk.0, disk: folder.disk, role, formats, survivor: None })
