@@ -17,6 +17,7 @@ def trellis(): return built("TRELLIS", f"{RELEASE}/trellis", "cargo build --rele
 def migrate(): return built("TRELLIS_MIGRATE", f"{RELEASE}/trellis-migrate", "cargo build --release --locked -p trellis -p trellis-migrate")
 def format_3(): return built("FORMAT_3_TRELLIS", f"{os.path.dirname(RELEASE)}/format-3/trellis", "scripts/build-format-3")
 def format_4(): return built("FORMAT_4_TRELLIS", f"{os.path.dirname(RELEASE)}/format-4/trellis", "scripts/build-old-format 4")
+def format_5(): return built("FORMAT_5_TRELLIS", f"{os.path.dirname(RELEASE)}/format-5/trellis", "scripts/build-old-format 5")
 
 
 def rust_driver():
