@@ -62,8 +62,14 @@ pub struct Args {
     #[arg(long, value_name = "KEY=VALUE", conflicts_with = "nodes", help_heading = "The cluster")]
     pub(crate) node_setting: Vec<String>,
     /// Start the nodes from another `trellis` binary than this one
-    #[arg(long, value_name = "FILE", conflicts_with = "nodes", help_heading = "The cluster")]
-    pub(crate) node_binary: Option<PathBuf>,
+    #[arg(
+        long,
+        alias = "node-binary",
+        value_name = "PATH",
+        conflicts_with = "nodes",
+        help_heading = "The cluster"
+    )]
+    pub(crate) trellis: Option<PathBuf>,
     /// Secure the started cluster: TLS everywhere, and credentials [default: the scenario's cluster.tls]
     #[arg(long, conflicts_with = "nodes", help_heading = "The cluster")]
     pub(crate) tls: bool,

@@ -1,4 +1,4 @@
-//! Each node's memory, CPU and backlog, once a second.
+//! Each node's memory, CPU, cold loads and backlog, once a second.
 
 use std::time::{Duration, Instant};
 
@@ -19,17 +19,29 @@ pub fn watch(scene: &Scene) {
     });
 }
 
+/// The last value of a metric that only rises, but for a restart.
+#[derive(Clone, Copy)]
+struct Counter(Option<f64>);
+
+impl Counter {
+    fn rise_to(&mut self, value: f64) -> f64 {
+        (value - self.0.replace(value).unwrap_or(value)).max(0.0)
+    }
+}
+
 fn follow(scene: &Scene, member: &Member) {
-    let (mut due, mut last_heard, mut last_cpu, mut last_sent) = (scene.timing.start, None, None, None);
+    let (mut due, mut last_heard) = (scene.timing.start, None);
+    let [mut cpu, mut sent, mut loads] = [Counter(None); 3];
     while due < scene.timing.end {
         sleep_until(due);
         if let Ok(metrics) = Metrics::of(&scene.http, member) {
             let value = |name| metrics.value(name).unwrap_or_default();
-            let cpu = value("process_cpu_seconds_total");
-            let sent = metrics.bytes_abroad("trellis_peer_sent_bytes_total", &member.region);
             scene.tally(due, |second| {
-                second.cpu_seconds += (cpu - last_cpu.replace(cpu).unwrap_or(cpu)).max(0.0);
-                second.wan_bytes += (sent - last_sent.replace(sent).unwrap_or(sent)).max(0.0);
+                second.cpu_seconds += cpu.rise_to(value("process_cpu_seconds_total"));
+                second.wan_bytes +=
+                    sent.rise_to(metrics.bytes_abroad("trellis_peer_sent_bytes_total", &member.region));
+                second.cold_loads += loads.rise_to(value("trellis_cache_misses_total"));
+                second.remembered_bytes += value("trellis_remembered_bytes") as u64;
                 second.most_memory = second.most_memory.max(value("process_resident_memory_bytes") as u64);
                 second.edits_behind += value("trellis_edits_behind") as u64;
             });

@@ -10,7 +10,7 @@ use crate::plan::join;
 use crate::scenario::Scenario;
 
 pub fn launch(args: &Args, scenario: &Scenario) -> Result<LocalCluster> {
-    let mut config = ClusterConfig::new(args.node_binary.clone().map_or_else(std::env::current_exe, Ok)?);
+    let mut config = ClusterConfig::new(args.trellis.clone().map_or_else(std::env::current_exe, Ok)?);
     config.secured = args.tls || scenario.cluster.tls;
     config.dir = args.dir.clone();
     config.first_port = args.port;
@@ -18,7 +18,7 @@ pub fn launch(args: &Args, scenario: &Scenario) -> Result<LocalCluster> {
     config.nodes_per_region = args.nodes_per_region.unwrap_or(scenario.cluster.nodes_per_region);
     config.spares_per_region = scenario.cluster.spares_per_region;
     config.settings.extend(size(args.scale / config.nodes_per_region as f64));
-    config.settings.extend(scenario.cluster.node.clone());
+    config.settings.extend(scenario.cluster.node_settings(args.scale)?);
     for setting in &args.node_setting {
         config
             .settings

@@ -32,6 +32,7 @@ mod run;
 mod scenario;
 mod scene;
 mod seats;
+mod threads;
 mod traffic;
 mod wires;
 

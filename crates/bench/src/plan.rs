@@ -16,8 +16,6 @@ use crate::wires::Wires;
 
 /// How long the client keeps trying a call before it counts as failed.
 pub const CALL_DEADLINE: Duration = Duration::from_secs(10);
-/// With fewer, a thread might own no household at all.
-const FEWEST_LISTS_PER_THREAD: f64 = 50.0;
 
 /// One of several equal shares, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -89,16 +87,17 @@ impl Plan {
 
     /// This process's share of the scenario's traffic.
     pub fn share(&self) -> f64 {
-        let of_regions = self.region.map_or(1.0, |region| self.scenario.regions[usize::from(region)].share);
+        self.share_of(self.region)
+    }
+
+    /// The same, of what it sends for one region, or for all.
+    pub fn share_of(&self, region: Option<Region>) -> f64 {
+        let of_regions = region.map_or(1.0, |region| self.scenario.regions[usize::from(region)].share);
         of_regions / f64::from(self.part.of)
     }
 
     pub fn is_whole(&self) -> bool {
         self.region.is_none() && self.part == Part::WHOLE
-    }
-
-    pub fn most_threads(&self) -> u32 {
-        (f64::from(self.population.count) * self.share() / FEWEST_LISTS_PER_THREAD) as u32
     }
 
     pub fn stands_in(&self, region: Region) -> bool {

@@ -13,6 +13,8 @@ use crate::scenario::Scenario;
 pub const MOST_QUANTITY: i32 = 9;
 /// How many items the members in a household's second region keep on its list.
 const AWAY_ITEMS: u16 = 2;
+/// If there are more households than lists, one list in so many is a busy household's own. The rest are lent.
+const ONE_OWN_LIST_IN: u32 = 10;
 
 /// An index into the scenario's regions.
 pub type Region = u8;
@@ -41,10 +43,15 @@ pub enum Purpose {
     Traffic,
     Faults,
     Auditors,
+    Lending,
 }
 
 pub struct Population {
+    /// Of the lists.
     pub count: u32,
+    households: u32,
+    /// The households below this have the lists of their own numbers.
+    with_own_lists: u32,
     seed: u64,
     shares: Vec<f64>,
     spanning: f64,
@@ -57,13 +64,16 @@ pub struct Population {
 impl Population {
     pub fn new(scenario: &Scenario, seed: u64) -> Result<Self> {
         let lists = &scenario.lists;
+        let households = lists.households.unwrap_or(lists.count);
         Ok(Self {
             count: lists.count,
+            households,
+            with_own_lists: if households > lists.count { lists.count / ONE_OWN_LIST_IN } else { households },
             seed,
             shares: scenario.regions.iter().map(|region| region.share).collect(),
             spanning: lists.spanning,
             away: scenario.sessions.away,
-            popularity: Zipf::new(f64::from(lists.count), lists.zipf).context("lists.zipf")?,
+            popularity: Zipf::new(f64::from(households), lists.zipf).context("lists.zipf")?,
             sizes: LogNormal::new(lists.median_items.ln(), lists.items_sigma).context("lists.items_sigma")?,
             most_items: lists.most_items,
         })
@@ -134,11 +144,31 @@ impl Population {
         })
     }
 
-    pub fn draw_household(&self, rng: &mut impl Rng) -> u32 {
-        (self.popularity.sample(rng) as u32).clamp(1, self.count) - 1
+    pub fn has_own_list(&self, household: u32) -> bool {
+        household < self.with_own_lists
     }
 
-    /// Where the next session opens.
+    /// One side of each list that is lent to the households without their own.
+    pub fn sides_to_lend(&self) -> impl Iterator<Item = Side> {
+        (self.with_own_lists..self.count).map(|list| {
+            let away = self.away(list).filter(|_| self.fraction(Purpose::Lending, list) < self.away);
+            away.unwrap_or_else(|| self.home(list))
+        })
+    }
+
+    fn draw_household(&self, rng: &mut impl Rng) -> u32 {
+        (self.popularity.sample(rng) as u32).clamp(1, self.households) - 1
+    }
+
+    /// A list by its popularity, the same in all threads.
+    pub fn draw_list(&self, rng: &mut impl Rng) -> u32 {
+        match self.draw_household(rng) {
+            household if self.has_own_list(household) => household,
+            household => self.with_own_lists + household % (self.count - self.with_own_lists),
+        }
+    }
+
+    /// Who opens the next session. Its household may have no list of its own.
     pub fn draw_side(&self, rng: &mut impl Rng) -> Side {
         let household = self.draw_household(rng);
         self.away(household).filter(|_| rng.random_bool(self.away)).unwrap_or_else(|| self.home(household))

@@ -17,11 +17,10 @@ use crate::population::{Purpose, Side};
 use crate::report::{Identity, LIVE_HEADING, Measured, Origin, Summary, Tally, Violations, live_line};
 use crate::scenario::Scenario;
 use crate::scene::Scene;
+use crate::threads::{self, Thread};
 use crate::traffic::{self, Books};
 use crate::{cast, faults, feed, gauges, launch, load, meter, probe, seats};
 
-/// Sending and checking a call takes up to 20 µs, and a thread that is nearly full sends late.
-const CALLS_PER_THREAD: f64 = 35_000.0;
 /// For the threads to connect.
 const HEAD_START: Duration = Duration::from_secs(2);
 /// Threads hand in their waits on the second.
@@ -31,7 +30,7 @@ const LONGEST_DOUBT: Duration = Duration::from_secs(6);
 /// Of the lists that no session opened, those that are compared in the end.
 const UNTOUCHED_SAMPLE: f64 = 0.01;
 
-/// Fails the process if any promise was broken.
+/// Fails the process if any promise was broken, or garbage collection has stalled.
 pub fn run(args: Args) -> Result<ExitCode> {
     let (measured, json) = match &args.command {
         Some(Command::Merge { files, json }) => (merge(files)?, *json),
@@ -48,7 +47,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     } else {
         println!("{summary}");
     }
-    Ok(if summary.violations == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if summary.violations == 0 && !summary.collection_stalled {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 fn merge(files: &[PathBuf]) -> Result<Measured> {
@@ -63,6 +66,8 @@ fn merge(files: &[PathBuf]) -> Result<Measured> {
 fn measure(args: &Args) -> Result<Measured> {
     let (origin, seed) = (Origin::here(), args.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     let (mut plan, scratch) = (plan(args, seed)?, tempfile::tempdir()?);
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    let threads = threads::choose(&plan, args.threads, cores)?;
     let history = record(args, &mut plan, scratch.path())?;
     let cluster = args.nodes.is_empty().then(|| launch::launch(args, &plan.scenario)).transpose()?;
     if let Some(cluster) = &cluster {
@@ -95,7 +100,7 @@ fn measure(args: &Args) -> Result<Measured> {
         }
         let timing = schedule(&plan, args.start_at, &mut measured.run)?;
         let scene = Scene::new(&plan, cluster.as_ref(), &map, timing)?;
-        let (books, readers) = send_traffic(&scene, threads(args, &plan), &mut measured)?;
+        let (books, readers) = send_traffic(&scene, threads, &mut measured)?;
         wind_down(&scene, &mut measured);
         compare_replicas(&scene, books, &mut measured)?;
         measured.receipts.merge(block_on(feed::finish(&scene, readers, &mut measured.violations))?);
@@ -133,7 +138,6 @@ fn plan(args: &Args, seed: u64) -> Result<Plan> {
             Some(plan.region_named(name).with_context(|| format!("the scenario has no region {name}"))?);
     }
     plan.wires = args.wires;
-    ensure!(plan.most_threads() > 0, "this part has too few lists; use fewer parts or a larger scale");
     ensure!(plan.is_whole() || args.load_only || args.start_at.is_some(), "parts need a common --start-at");
     Ok(plan)
 }
@@ -193,16 +197,6 @@ fn identity(scenario: &Scenario, map: &Map, scale: f64, seed: u64) -> Identity {
     }
 }
 
-fn threads(args: &Args, plan: &Plan) -> u32 {
-    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-    let surge = plan.scenario.surges.iter().map(|surge| surge.times).fold(1.0, f64::max);
-    // A request of its own for each call takes about three times as long.
-    let per_thread =
-        CALLS_PER_THREAD / if plan.wires.protocol == crate::Protocol::Stream { 1.0 } else { 3.0 };
-    let needed = (plan.scenario.per_second.total() * surge * plan.share() / per_thread).ceil() as u32;
-    args.threads.unwrap_or(needed.min(cores)).clamp(1, plan.most_threads())
-}
-
 /// Fixes the start, and enters it in a list of the runs on this seed's lists. The other entries are earlier runs.
 fn schedule(plan: &Plan, start_at: Option<u64>, run: &mut Identity) -> Result<Timing> {
     let start_at = start_at.map_or(since_1970() + HEAD_START, Duration::from_secs);
@@ -225,13 +219,13 @@ fn schedule(plan: &Plan, start_at: Option<u64>, run: &mut Identity) -> Result<Ti
 
 fn send_traffic(
     scene: &Scene,
-    threads: u32,
+    threads: Vec<Thread>,
     measured: &mut Measured,
 ) -> Result<(Vec<Books>, Vec<feed::Reader>)> {
     let (plan, timing, mut broken) = (scene.plan, scene.timing, Violations::default());
     let kept = std::thread::scope(|scope| {
-        let drive = async |thread, ()| traffic::drive(scene, thread).await;
-        let senders = scope.spawn(move || on_threads(vec![(); threads as usize], drive));
+        let drive = async |_, thread| traffic::drive(scene, thread).await;
+        let senders = scope.spawn(move || on_threads(threads, drive));
         let cast = scope.spawn(|| cast::perform(scene));
         let readers = scope.spawn(|| block_on(feed::follow(scene)));
         let probes = scope.spawn(|| block_on(probe::measure(plan, timing)));
@@ -262,12 +256,15 @@ fn send_traffic(
             measured.receipts.won.extend(driven.books.receipts.take().unwrap_or_default());
             measured.races.extend(driven.races);
             measured.threads_busy.push(driven.busy);
+            measured.connections += driven.connections;
             driven.books
         };
         anyhow::Ok((driven.into_iter().map(keep_books).collect(), join(readers)?))
     })?;
     measured.tally.merge(Tally::take_from(&scene.fresh));
     measured.violations.merge(broken);
+    measured.is_calm =
+        scene.is_healthy() && plan.scenario.surges.is_empty() && plan.scenario.tombstones.is_none();
     Ok(kept)
 }
 
@@ -310,9 +307,11 @@ fn compare_replicas(scene: &Scene, books: Vec<Books>, measured: &mut Measured) -
                 .as_ref()
                 .is_some_and(|recorder| recorder.covers(&population.list_name(side.household)))
     };
-    let compared = on_threads(books, async |thread, books: Books| {
-        let Books { ledgers, by_side, mut checks, .. } = books;
-        let untouched = plan.homes(thread).filter(|side| is_sampled(side) && !by_side.contains_key(side));
+    let compared = on_threads(books, async |_, books: Books| {
+        let Books { thread, ledgers, by_side, mut checks, .. } = books;
+        let untouched = plan
+            .homes(thread.part)
+            .filter(|side| thread.owns(plan, *side) && is_sampled(side) && !by_side.contains_key(side));
         let ledgers = ledgers
             .into_iter()
             .chain(untouched.map(|side| Ledger::new(population, side, timing.earlier_runs)));

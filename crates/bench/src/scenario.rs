@@ -34,6 +34,8 @@ pub struct Scenario {
     pub mix: Mix,
     pub cluster: Cluster,
     #[serde(default)]
+    pub generator: Generator,
+    #[serde(default)]
     pub faults: Vec<TimedFault>,
     /// What each `$name` in the faults stands for.
     #[serde(default)]
@@ -78,6 +80,8 @@ pub struct RegionShare {
 #[serde(deny_unknown_fields)]
 pub struct Lists {
     pub count: u32,
+    /// Sessions are drawn from this many, which share the `count` lists. Left out, each list is one household's.
+    pub households: Option<u32>,
     pub median_items: f64,
     pub items_sigma: f64,
     pub most_items: u16,
@@ -96,6 +100,15 @@ pub struct Sessions {
     /// Shoppers reach only their own region, as they would if they were cut off with it.
     #[serde(default)]
     pub stay_in_region: bool,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Generator {
+    // Larger messages save CPU in the generator and in the nodes. Off in peak.toml, so that its figures stay
+    // comparable. Turn it on to reach a high rate on one machine, as slice.toml does. See journal/yardstick.md.
+    /// Each thread sends for one region only.
+    pub by_region: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -158,6 +171,21 @@ pub struct Cluster {
     pub cores_per_node: Option<usize>,
     #[serde(default)]
     pub node: Table,
+    /// Settings that shrink with the scale. They are rounded up, and added to those of `node`.
+    #[serde(default)]
+    node_per_scale: BTreeMap<String, u32>,
+}
+
+impl Cluster {
+    pub fn node_settings(&self, scale: f64) -> Result<Table> {
+        let mut settings = self.node.clone();
+        for (key, whole) in &self.node_per_scale {
+            let fixed = settings.get(key).map_or(Some(0), Value::as_integer);
+            let fixed = fixed.with_context(|| format!("cluster.node.{key} must be a whole number"))?;
+            settings.insert(key.clone(), (fixed + (f64::from(*whole) * scale).ceil() as i64).into());
+        }
+        Ok(settings)
+    }
 }
 
 impl Rates {
@@ -184,7 +212,9 @@ impl Scenario {
 
     pub fn scaled(mut self, scale: f64) -> Result<Self> {
         ensure!(scale > 0.0 && scale <= 100.0, "--scale must be above 0 and at most 100");
-        self.lists.count = (f64::from(self.lists.count) * scale).round() as u32;
+        for count in self.lists.households.iter_mut().chain([&mut self.lists.count]) {
+            *count = (f64::from(*count) * scale).round() as u32;
+        }
         self.sessions.count = (f64::from(self.sessions.count) * scale).ceil() as u32;
         let Rates { edits, reads, claims, releases, checkouts } = &mut self.per_second;
         for rate in [edits, reads, claims, releases, checkouts] {
@@ -298,6 +328,8 @@ impl Scenario {
             self.per_second.each().iter().all(|rate| *rate >= 0.0) && total > 0.0 && total.is_finite();
         ensure!(rates_fit, "no rate may be negative, and one must be above 0");
         ensure!(lists.median_items >= 1.0 && lists.most_items >= 1, "a list starts with at least one item");
+        let has_households = lists.households.is_none_or(|households| households >= lists.count);
+        ensure!(has_households, "lists.households must be at least lists.count");
         ensure!(self.sessions.count > 0 && self.sessions.mean_life_s > 0, "it needs sessions that last");
         Ok(self)
     }
@@ -332,8 +364,19 @@ pub mod tests {
 
     const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
 
+    pub fn shipped(name: &str) -> Scenario {
+        Scenario::read(&Path::new(FOLDER).join(format!("{name}.toml")), &[]).unwrap()
+    }
+
     pub fn peak() -> Scenario {
-        Scenario::read(&Path::new(FOLDER).join("peak.toml"), &[]).unwrap()
+        shipped("peak")
+    }
+
+    #[test]
+    fn the_slice_shrinks_its_nodes_with_its_traffic() {
+        let settings = |scale| shipped("slice").cluster.node_settings(scale).unwrap();
+        assert_eq!(settings(1.0), "shards = 1024\nthreads = 12\nmemory_mib = 16384".parse().unwrap());
+        assert_eq!(settings(0.25), "shards = 256\nthreads = 3\nmemory_mib = 4192".parse().unwrap());
     }
 
     #[test]

@@ -99,6 +99,12 @@ pub struct Measured {
     pub lists_compared: u64,
     /// The share of a core that each sending thread used.
     pub threads_busy: Vec<f64>,
+    /// Those that carried the shoppers' calls.
+    #[serde(default)]
+    pub connections: u32,
+    /// The load was even, and nothing was done to the cluster.
+    #[serde(default)]
+    pub is_calm: bool,
 }
 
 impl Measured {
@@ -132,6 +138,8 @@ impl Measured {
         self.items_due += other.items_due;
         self.items_exact += other.items_exact;
         self.lists_compared += other.lists_compared;
+        self.connections += other.connections;
+        self.is_calm &= other.is_calm;
         self.threads_busy.extend(other.threads_busy);
         Ok(())
     }

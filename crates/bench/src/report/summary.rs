@@ -26,6 +26,8 @@ pub struct Summary {
     /// The warm-up included.
     pub violations: u64,
     pub violation_examples: Vec<String>,
+    /// The remembered bytes kept rising in a long run without faults. No answer was wrong, but the run fails.
+    pub collection_stalled: bool,
     /// Absent unless all nodes were measured and all traffic was counted.
     pub server_cpu_us_per_op: Option<f64>,
     pub server_cores: Option<f64>,
@@ -83,6 +85,11 @@ pub struct Generator {
     pub late_p99_ms: f64,
     pub busiest_thread: f64,
     pub cores: f64,
+    pub cpu_us_per_call: f64,
+    pub threads: usize,
+    /// Those that carried the shoppers' calls, to all nodes together.
+    pub connections: u32,
+    pub calls_per_message: f64,
 }
 
 #[derive(Serialize)]
@@ -97,6 +104,7 @@ pub struct Moment {
     pub claims_in_reach: Figures,
     pub most_memory_mib: u64,
     pub edits_behind: u64,
+    pub remembered_bytes: u64,
     pub items_per_read: f64,
     pub late_p99_ms: f64,
 }
@@ -111,6 +119,7 @@ impl Figures {
 impl Summary {
     pub fn of(measured: Measured) -> Self {
         let (figures, stretches) = (figures::of(&measured), figures::stretches(&measured));
+        let collection_stalled = figures::has_collection_stalled(&measured);
         let Measured { run, tally, mut violations, .. } = measured;
         violations.merge(measured.findings.violations);
         let in_reach = run.outage.map_or(u8::MAX, |outage| !(1 << outage.region));
@@ -150,6 +159,7 @@ impl Summary {
             share_of_traffic: (measured.share * 1e6).round() / 1e6,
             violations: violations.count,
             violation_examples: violations.examples,
+            collection_stalled,
             server_cpu_us_per_op: spent.map(|spent| spent.cpu_seconds * 1e6 / answered as f64),
             server_cores: spent.map(|spent| spent.cpu_seconds / f64::from(seconds)),
             wan_bytes_per_s: spent.map(|spent| spent.wan_bytes / f64::from(seconds)),
@@ -170,6 +180,10 @@ impl Summary {
                 late_p99_ms,
                 busiest_thread,
                 cores: measured.threads_busy.iter().sum(),
+                cpu_us_per_call: total.generator_cpu_seconds * 1e6 / total.lateness.answered().max(1) as f64,
+                threads: measured.threads_busy.len(),
+                connections: measured.connections,
+                calls_per_message: ratio(total.lateness.answered(), total.messages),
             },
             loaded: measured.loaded,
             faults: measured.faults,
@@ -196,6 +210,7 @@ fn moment(at: i64, second: &Second, in_reach: u8) -> Moment {
         claims_in_reach: Figures::of(&second.claims_in(in_reach), 1),
         most_memory_mib: second.most_memory >> 20,
         edits_behind: second.edits_behind,
+        remembered_bytes: second.remembered_bytes,
         items_per_read: ratio(second.items_read, second.op(Op::Read).answered()),
         late_p99_ms: second.lateness.quantile_ms(0.99),
     }

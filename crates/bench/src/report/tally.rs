@@ -53,10 +53,20 @@ pub struct Second {
     pub most_memory: u64,
     /// Summed over the nodes, as they judge it themselves.
     pub edits_behind: u64,
+    #[serde(default)]
+    pub remembered_bytes: u64,
     /// What the nodes spent in the second before.
     pub cpu_seconds: f64,
     #[serde(default)]
     pub wan_bytes: f64,
+    /// Lists that a node looked for in its store.
+    #[serde(default)]
+    pub cold_loads: f64,
+    /// Of the threads that send the shoppers' calls, and the messages in which those left.
+    #[serde(default)]
+    pub generator_cpu_seconds: f64,
+    #[serde(default)]
+    pub messages: u64,
     /// How long after its planned time each call left the generator.
     pub lateness: Waits,
     /// Until an edit shows in every region.
@@ -105,6 +115,10 @@ impl Second {
         self.edits_behind += other.edits_behind;
         self.cpu_seconds += other.cpu_seconds;
         self.wan_bytes += other.wan_bytes;
+        self.remembered_bytes += other.remembered_bytes;
+        self.cold_loads += other.cold_loads;
+        self.generator_cpu_seconds += other.generator_cpu_seconds;
+        self.messages += other.messages;
         self.lateness.merge(&other.lateness);
         self.claims_won += other.claims_won;
         self.visible.merge(&other.visible);

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Write};
 
-use super::summary::Figures;
+use super::summary::{Figures, Generator};
 use super::waits::ENDLESS_MS;
 use super::{Op, Second, Summary};
 
@@ -81,6 +81,11 @@ impl Display for Summary {
             f,
             "generator    calls left {late:.1} ms late at p99; its busiest thread used {busiest:.0}% of a core"
         )?;
+        let Generator { cpu_us_per_call, threads, connections, calls_per_message, .. } = generator;
+        writeln!(
+            f,
+            "             {cpu_us_per_call:.1} µs a call on {threads} threads, {connections} connections, {calls_per_message:.1} calls in a message"
+        )?;
         if generator.was_the_limit {
             writeln!(f, "             THE GENERATOR WAS A LIMIT, and its delays are in the waits above.")?;
             writeln!(f, "             Give it more --threads, idle cores, or machines of its own.")?;
@@ -117,6 +122,12 @@ impl Display for Summary {
         }
         writeln!(f)?;
         self.figures.iter().try_for_each(|(name, value)| writeln!(f, "{name:<42} {value:>12.2}"))?;
+        if self.collection_stalled {
+            writeln!(
+                f,
+                "\nGARBAGE COLLECTION HAS STALLED: the remembered bytes kept rising, so this load cannot last."
+            )?;
+        }
         write!(f, "\nviolations   {}", self.violations)?;
         self.violation_examples.iter().try_for_each(|example| write!(f, "\n  {example}"))
     }

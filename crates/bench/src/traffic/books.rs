@@ -15,8 +15,10 @@ use crate::plan::Plan;
 use crate::population::{Population, Side};
 use crate::scene::Scene;
 use crate::seats::Handovers;
+use crate::threads::Thread;
 
 pub struct Books {
+    pub thread: Thread,
     pub ledgers: Vec<Ledger>,
     pub by_side: HashMap<Side, u32>,
     pub checks: Checks,
@@ -30,7 +32,7 @@ pub struct Books {
 
 impl Books {
     /// Growing a table of millions would hold up the thread's calls, so it starts at its `expected` size.
-    pub(super) fn new(scene: &Scene, expected: usize) -> Self {
+    pub(super) fn new(scene: &Scene, thread: Thread, expected: usize) -> Self {
         let (earlier_runs, is_healthy, sources) =
             (scene.timing.earlier_runs, scene.is_healthy(), Sources::new(scene));
         let (ledgers, by_side) = (Vec::with_capacity(expected), HashMap::with_capacity(expected));
@@ -38,6 +40,7 @@ impl Books {
         let mut checks = Checks::default();
         checks.trace = Trace::new(scene.plan.scenario.regions.iter().map(|it| it.name.clone()).collect());
         Self {
+            thread,
             ledgers,
             by_side,
             checks,

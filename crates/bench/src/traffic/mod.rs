@@ -5,6 +5,8 @@
 //! measured too, to tell the two apart.
 
 mod books;
+mod messages;
+mod openings;
 mod races;
 mod shoppers;
 mod sources;
@@ -22,12 +24,14 @@ use trellis_api::{ErrorCode, Verdict, shard_of};
 use trellis_client::{CallExt, Error, Finished, Pipeline, Route, Sent, Submission};
 
 use crate::ledger::{Intent, Ticket};
-use crate::plan::{CALL_DEADLINE, Part, Plan, sleep_until};
+use crate::plan::{CALL_DEADLINE, Plan, sleep_until};
 use crate::population::Purpose;
 use crate::report::{Op, Tally, UNKNOWN_THEN_UNREACHABLE};
 use crate::scenario::Surge;
 use crate::scene::Scene;
+use crate::threads::Thread;
 pub use books::Books;
+use messages::Messages;
 use races::Races;
 pub use races::{RaceResult, judge_races};
 use shoppers::Shoppers;
@@ -64,6 +68,7 @@ pub struct Driven {
     pub races: Vec<RaceResult>,
     /// The share of one core that it used.
     pub busy: f64,
+    pub connections: u32,
 }
 
 /// The Poisson process of all calls but those of races.
@@ -106,14 +111,15 @@ struct Traffic<'a> {
     shoppers: Shoppers<'a>,
     races: Races<'a>,
     books: Books,
+    messages: Messages,
     tally: Tally,
 }
 
 /// Sends the thread's traffic, and hands in what it measures each second.
-pub async fn drive(scene: &Scene<'_>, thread: Part) -> Result<Driven> {
+pub async fn drive(scene: &Scene<'_>, thread: Thread) -> Result<Driven> {
     let (plan, timing) = (scene.plan, scene.timing);
-    let share = plan.share() / f64::from(thread.of);
-    let key = [timing.earlier_runs, plan.region.map_or(255, u32::from), plan.part.index, thread.index];
+    let share = thread.share(plan);
+    let key = [timing.earlier_runs, thread.region.map_or(255, u32::from), plan.part.index, thread.part.index];
     let key = key.into_iter().fold(0, |key, field| key << 16 | u64::from(field));
     let mut rng = SmallRng::seed_from_u64(plan.population.hash(Purpose::Traffic, key));
     let rates = races::rates_without_races(&plan.scenario).map(|rate| rate * share);
@@ -127,19 +133,20 @@ pub async fn drive(scene: &Scene<'_>, thread: Part) -> Result<Driven> {
     };
     arrivals.advance();
     let (start, end) = (timing.start, timing.end - timing.start);
-    let shoppers = Shoppers::new(plan, thread, share, rng);
+    let shoppers = Shoppers::new(plan, thread, rng);
     let traffic = Traffic {
         plan,
         start,
         end,
-        pipeline: plan.connect_by(plan.wires.carrier(thread.of)).await?,
+        pipeline: plan.connect_by(plan.wires.carrier(thread.part.of)).await?,
         routes: plan.routes(if plan.scenario.sessions.stay_in_region { Route::Region } else { Route::Near }),
         overlaps: crate::cast::overlaps(scene),
         session_prefix: plan.population.hash(Purpose::Traffic, key) << 48 >> 16,
         arrivals,
-        books: Books::new(scene, shoppers.sessions_within(end)),
+        books: Books::new(scene, thread, shoppers.sessions_within(end)),
         shoppers,
         races: Races::new(plan, thread, timing.earlier_runs, end),
+        messages: Messages::new(scene, plan.wires.connections_of_each(thread.part.of)),
         tally: Tally::default(),
     };
     Ok(traffic.run(scene).await)
@@ -148,7 +155,7 @@ pub async fn drive(scene: &Scene<'_>, thread: Part) -> Result<Driven> {
 impl Traffic<'_> {
     async fn run(mut self, scene: &Scene<'_>) -> Driven {
         let cpu_before = thread_cpu();
-        let mut finished = Vec::new();
+        let (mut finished, mut cpu_reported) = (Vec::new(), cpu_before);
         let mut next_report = Duration::from_secs(1);
         let mut alarm = std::pin::pin!(tokio::time::sleep_until(self.start.into()));
         loop {
@@ -156,12 +163,16 @@ impl Traffic<'_> {
             let next_call = self.send_due(now);
             let is_over = next_call.is_none() && self.pipeline.in_flight() == 0;
             if now >= next_report {
+                let cpu = thread_cpu();
+                self.tally.second(next_report - Duration::from_secs(1)).generator_cpu_seconds +=
+                    cpu - std::mem::replace(&mut cpu_reported, cpu);
                 self.tally.hand_to(&scene.fresh);
                 next_report = Duration::from_secs(now.as_secs() + 1);
             }
             let wake = next_call.map_or(next_report, |next| next.min(next_report));
             alarm.as_mut().reset((self.start + wake).into());
             self.pipeline.flush();
+            self.messages.flushed();
             run_connections().await;
             if wake > now {
                 sleep_until(self.start + now + SHORTEST_TURN);
@@ -182,7 +193,12 @@ impl Traffic<'_> {
         }
         self.tally.hand_to(&scene.fresh);
         let busy = (thread_cpu() - cpu_before) / self.now().max(self.end).as_secs_f64();
-        Driven { books: self.books, races: self.races.results, busy }
+        Driven {
+            books: self.books,
+            races: self.races.results,
+            busy,
+            connections: self.messages.connections(),
+        }
     }
 
     fn now(&self) -> Duration {
@@ -211,8 +227,10 @@ impl Traffic<'_> {
                 Some(self.shoppers.draft(op, planned, &mut self.books))
             };
             let Some(Draft { call, ledger, ticket, caller }) = draft else { continue };
-            self.tally.second(planned).lateness.record(now - planned);
-            let route = self.routes[usize::from(self.books.ledger(ledger).side.region)].clone();
+            let (second, region) = (self.tally.second(planned), self.books.ledger(ledger).side.region);
+            second.lateness.record(now - planned);
+            second.messages += u64::from(self.messages.add(region, call.list()));
+            let route = self.routes[usize::from(region)].clone();
             let session = self.session_prefix | u64::from(ticket.session);
             self.pipeline
                 .submit(Submission { call, route, session }, UnderWay { planned, ledger, ticket, caller });

@@ -21,10 +21,11 @@ use trellis_api::{AddRequest, ClaimRequest, RemoveRequest, Verdict};
 use super::{Books, Caller, Draft};
 use crate::ledger::{Intent, NOBODY, Past, SERIAL_BITS_PER_RUN};
 use crate::names::{self, Owner};
-use crate::plan::{Part, Plan};
+use crate::plan::Plan;
 use crate::population::Purpose;
 use crate::report::{Op, Violations};
 use crate::scenario::Scenario;
+use crate::threads::Thread;
 
 const ADD_AHEAD: Duration = Duration::from_millis(500);
 const REMOVE_AFTER: Duration = Duration::from_secs(1);
@@ -61,7 +62,7 @@ struct Host {
 
 pub struct Races<'a> {
     plan: &'a Plan,
-    thread: Part,
+    thread: Thread,
     end: Duration,
     rng: SmallRng,
     next_number: u32,
@@ -86,7 +87,7 @@ pub fn rates_without_races(scenario: &Scenario) -> [f64; 5] {
 }
 
 impl<'a> Races<'a> {
-    pub fn new(plan: &'a Plan, thread: Part, earlier_runs: u32, end: Duration) -> Self {
+    pub fn new(plan: &'a Plan, thread: Thread, earlier_runs: u32, end: Duration) -> Self {
         let rng = SmallRng::seed_from_u64(plan.population.hash(Purpose::Races, earlier_runs.into()));
         let (next_number, next_start) = (earlier_runs << SERIAL_BITS_PER_RUN, Duration::ZERO);
         let (agenda, hosts, results) = Default::default();
@@ -109,18 +110,18 @@ impl<'a> Races<'a> {
                 return due;
             }
             let (population, mix) = (&self.plan.population, &self.plan.scenario.mix);
-            let (number, household) = (self.next_number, population.draw_household(&mut self.rng));
+            let (number, household) = (self.next_number, population.draw_list(&mut self.rng));
             let lag = Duration::from_millis(mix.rival_within_ms.into()).mul_f64(self.rng.random());
             // Either may be the first to claim.
             let (host_lag, rival_lag) =
                 if self.rng.random() { (lag, Duration::ZERO) } else { (Duration::ZERO, lag) };
             let start = self.next_start;
             let home = population.home(household);
-            if self.plan.owns(self.thread, home) {
+            if self.thread.owns(self.plan, home) {
                 self.agenda.push(Reverse((start, number, Step::Add, household)));
                 self.agenda.push(Reverse((start + ADD_AHEAD + host_lag, number, Step::Claim, household)));
             }
-            if self.plan.owns(self.thread, population.away(household).unwrap_or(home)) {
+            if self.thread.owns(self.plan, population.away(household).unwrap_or(home)) {
                 self.agenda.push(Reverse((
                     start + ADD_AHEAD + rival_lag,
                     number,
@@ -230,6 +231,7 @@ pub fn judge_races(results: &[RaceResult], violations: &mut Violations) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::plan::Part;
     use crate::plan::tests::small_peak;
 
     #[test]
@@ -238,7 +240,7 @@ mod tests {
         let mut claims = BTreeMap::<u32, Vec<_>>::new();
         for region in 0..5 {
             let plan = small_peak(Some(region), Part::WHOLE);
-            let mut races = Races::new(&plan, Part::WHOLE, 0, end);
+            let mut races = Races::new(&plan, Thread { region: None, part: Part::WHOLE }, 0, end);
             while races.next_due() < Duration::MAX {
                 let Reverse((due, number, step, household)) = races.agenda.pop().unwrap();
                 if step != Step::Add {

@@ -17,12 +17,14 @@ use trellis_api::{
 };
 use trellis_client::{CallExt, Sent, Tokens};
 
+use super::openings::Openings;
 use super::{Books, Caller, Draft, verdict_of};
 use crate::ledger::{Intent, Ledger, NO_ITEM, NOBODY, Past, Ticket};
 use crate::names;
-use crate::plan::{Part, Plan};
+use crate::plan::Plan;
 use crate::population::MOST_QUANTITY;
 use crate::report::Op;
+use crate::threads::Thread;
 
 const REMEMBERED: usize = 1024;
 /// How many sessions are asked for a free item before one makes a claim that must fail.
@@ -48,7 +50,7 @@ struct Recent {
 
 pub struct Shoppers<'a> {
     plan: &'a Plan,
-    thread: Part,
+    openings: Openings<'a>,
     rng: SmallRng,
     sessions: Vec<Session>,
     opened: u32,
@@ -58,11 +60,11 @@ pub struct Shoppers<'a> {
 }
 
 impl<'a> Shoppers<'a> {
-    pub fn new(plan: &'a Plan, thread: Part, share: f64, rng: SmallRng) -> Self {
-        let count = (f64::from(plan.scenario.sessions.count) * share).ceil() as usize;
+    pub fn new(plan: &'a Plan, thread: Thread, rng: SmallRng) -> Self {
+        let count = (f64::from(plan.scenario.sessions.count) * thread.share(plan)).ceil() as usize;
         let sessions = std::iter::repeat_with(Session::default).take(count).collect();
         let (added, claimed, won) = Default::default();
-        Self { plan, thread, rng, sessions, opened: 0, added, claimed, won }
+        Self { plan, openings: Openings::new(plan, thread), rng, sessions, opened: 0, added, claimed, won }
     }
 
     /// About how many sessions will have been opened after this long.
@@ -117,13 +119,7 @@ impl<'a> Shoppers<'a> {
         let slot = self.rng.random_range(0..self.sessions.len());
         let session = &mut self.sessions[slot];
         if session.ends <= now {
-            let population = &self.plan.population;
-            let side = loop {
-                let side = population.draw_side(&mut self.rng);
-                if self.plan.owns(self.thread, side) {
-                    break side;
-                }
-            };
+            let (population, side) = (&self.plan.population, self.openings.draw(&mut self.rng));
             let mut life =
                 f64::from(self.plan.scenario.sessions.mean_life_s) * self.rng.random_range(0.5..1.5);
             if session.number == NOBODY {

@@ -38,13 +38,16 @@ pub struct Wires {
 const USUAL_HTTP_CONNECTIONS: u32 = 2000;
 
 impl Wires {
-    /// For one of so many threads. `None` if the client's own stream is what is asked for.
-    pub fn carrier(self, threads: u32) -> Option<Carrier> {
+    /// To a node, from each of so many threads that call it. `None` if the client's own stream is what is asked for.
+    pub fn connections_of_each(self, threads: u32) -> Option<u32> {
         let usual = if self.protocol == Protocol::Http { USUAL_HTTP_CONNECTIONS } else { 1 };
         let count = self.connections.unwrap_or(usual).div_ceil(threads);
-        if (self.protocol, count) == (Protocol::Stream, 1) {
-            return None;
-        }
+        ((self.protocol, count) != (Protocol::Stream, 1)).then_some(count)
+    }
+
+    /// What makes and uses those connections.
+    pub fn carrier(self, threads: u32) -> Option<Carrier> {
+        let count = self.connections_of_each(threads)?;
         allow_many_files();
         Some(Arc::new(move |consignment| Box::pin(carry(self.protocol, count, consignment))))
     }

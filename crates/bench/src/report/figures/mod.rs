@@ -6,6 +6,7 @@ mod growth;
 mod hot_list;
 mod overload;
 mod refill;
+mod steadiness;
 mod stretches;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use std::ops::Range;
 
 use super::{Measured, Second, Waits};
 use crate::population::Region;
+pub use steadiness::has_collection_stalled;
 pub use stretches::{Stretch, stretches};
 
 const WINDOW_S: usize = 10;
@@ -30,6 +32,7 @@ pub fn of(measured: &Measured) -> Named {
         backlog::figures(&run),
         overload::figures(&run),
         refill::figures(&run),
+        steadiness::figures(&run),
         stretches::figures(&run),
     ];
     figures.extend(found.into_iter().flatten().flatten().map(|(name, value)| (name.into(), value)));
