@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use trellis_api::{Map, Member, shard_of};
+use trellis_format::ClusterFormat;
 use trellis_security::Http;
 
 use crate::plan::join;
@@ -24,6 +25,8 @@ pub struct Status {
     pub forgetful: u64,
     #[serde(default)]
     pub awaiting_word: u64,
+    #[serde(default)]
+    pub cluster_format: ClusterFormat,
     pub peers: Vec<Peer>,
 }
 

@@ -7,8 +7,11 @@ use anyhow::Result;
 use trellis_api::{ErrorCode, Map, Member};
 use trellis_client::Error;
 use trellis_demo::LocalCluster;
+use trellis_format::FORMAT_6;
 use trellis_security::Http;
 
+use crate::ledger::Decreases;
+use crate::nodes::{self, Status};
 use crate::plan::{Plan, Timing};
 use crate::report::{Second, Tally};
 use crate::seats::Handovers;
@@ -22,6 +25,7 @@ pub struct Scene<'a> {
     pub map: &'a Map,
     pub timing: Timing,
     pub http: Http,
+    pub decreases: Decreases,
     pub handovers: Handovers,
     /// What has been measured since the last line was printed.
     pub fresh: Mutex<Tally>,
@@ -34,12 +38,18 @@ impl<'a> Scene<'a> {
         map: &'a Map,
         timing: Timing,
     ) -> Result<Self> {
+        let http = Http::new(&plan.access, HTTP_TIMEOUT)?;
+        // An item keeps the old rule while a decrease from before format 6 counts in it, as an earlier run's may.
+        let is_of_format_6 = |status: &Status| status.cluster_format.written >= FORMAT_6;
+        let is_all_new = timing.earlier_runs == 0
+            && nodes::wait_for(&http, &map.members, Instant::now(), is_of_format_6).is_ok();
         Ok(Self {
             plan,
             cluster,
             map,
             timing,
-            http: Http::new(&plan.access, HTTP_TIMEOUT)?,
+            http,
+            decreases: if is_all_new { Decreases::TakeOnlySeen } else { Decreases::MayTakeUnseen },
             handovers: Handovers::default(),
             fresh: Mutex::default(),
         })

@@ -11,7 +11,7 @@
 //! Changes add up wherever they are made and however often they are sent, since the sequence never goes below zero.
 //! But a decrease is sure to take only from what it saw, so one that may have missed an edit leaves the item to be
 //! learnt again. An edit acts as if it had seen all that one replica had: the one that refreshed its stale token, or
-//! else the one that took its only copy.
+//! else the one that took its only copy. From format 6 an increase counts in full whatever it has missed ([`Decreases`]).
 //!
 //! No rule here rests on how long something takes, so they hold through cuts and crashes, though not when a disk
 //! loses synced writes, after which only the history is judged. Where the ledger cannot know, it demands nothing: an
@@ -44,6 +44,15 @@ pub const NO_ITEM: u32 = 0;
 /// No session has this number.
 pub const NOBODY: u32 = 0;
 
+/// What a decrease that falls short may take the rest from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Decreases {
+    /// Up to format 5, from an increase that did not see it.
+    MayTakeUnseen,
+    /// From nothing.
+    TakeOnlySeen,
+}
+
 pub struct Ledger {
     pub side: Side,
     pub list: CompactString,
@@ -63,6 +72,7 @@ pub struct Ledger {
     removals: Source,
     /// A read that is put down to a replica may turn out to have come from another.
     shards_can_move: bool,
+    decreases: Decreases,
     /// Earlier runs used the list, and no answer has shown yet what they left. Their items have lower numbers.
     unlearnt_below: Option<u32>,
     checkouts_under_way: u32,
@@ -239,6 +249,7 @@ impl Ledger {
             strayed: false,
             removals: source,
             shards_can_move: false,
+            decreases: Decreases::MayTakeUnseen,
             unlearnt_below: (!fresh).then_some(first_serial),
             checkouts_under_way: 0,
             excused: false,
@@ -251,6 +262,10 @@ impl Ledger {
 
     pub fn while_shards_can_move(self, shards_can_move: bool) -> Self {
         Self { shards_can_move, ..self }
+    }
+
+    pub fn where_decreases(self, decreases: Decreases) -> Self {
+        Self { decreases, ..self }
     }
 
     /// To be called before each answer is entered, with the region that gave it.
@@ -347,8 +362,8 @@ impl Ledger {
             item.quantity == 0 || is_writer && !item.has_leftovers || item.is_agreed_by(ticket.past.seen);
         let token_saw_all = session_saw_all || replica_saw_all && manner.refreshed_by.is_some();
         let takes_away = replaces || quantity < item.quantity;
-        // An increase that misses an overdraft may be taken by it.
-        let needs_past = takes_away || item.was_relearnt || item.has_leftovers;
+        let may_be_overdrawn = item.was_relearnt || item.has_leftovers;
+        let needs_past = takes_away || may_be_overdrawn && self.decreases == Decreases::MayTakeUnseen;
         let may_lack_past = needs_past && !replica_saw_all && !session_saw_all;
         if replaces && may_lack_past {
             item.certainty = Certainty::Unknowable;

@@ -230,6 +230,23 @@ fn changes_add_up_unless_a_decrease_may_have_seen_nothing() {
 }
 
 #[test]
+fn an_increase_that_missed_an_overdraft_counts_in_full_from_format_6() {
+    let may_end_as = |decreases, quantity| {
+        let mut story = Story::new(0);
+        story.ledger = story.ledger.where_decreases(decreases);
+        let milk = story.add(5);
+        // The other region's checkout has bought a part of it, so a decrease may have been left short.
+        assert!(story.reads(BOB, HERE, &[(milk, 2)], 1));
+        story.edit(CAT, milk, 6, THERE);
+        let list = story.list(&[(milk, quantity)], &[], 1, 1);
+        story.ledger.order.lose_count();
+        story.accepts(|ledger, checks| ledger.finally(&list, checks))
+    };
+    assert!(may_end_as(Decreases::MayTakeUnseen, 5) && may_end_as(Decreases::MayTakeUnseen, 6));
+    assert!(!may_end_as(Decreases::TakeOnlySeen, 5) && may_end_as(Decreases::TakeOnlySeen, 6));
+}
+
+#[test]
 fn a_repeated_set_takes_nothing_that_came_after_it() {
     let mut story = Story::new(0);
     let serial = story.add(2);

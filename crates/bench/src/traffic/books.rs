@@ -10,7 +10,7 @@ use trellis_client::{CallExt, Error, Finished};
 use super::UnderWay;
 use super::sources::{Credited, Sources};
 use crate::feed::Receipt;
-use crate::ledger::{Checks, Ending, Heard, Intent, Ledger, Manner, Ticket, Trace};
+use crate::ledger::{Checks, Decreases, Ending, Heard, Intent, Ledger, Manner, Ticket, Trace};
 use crate::plan::Plan;
 use crate::population::{Population, Side};
 use crate::scene::Scene;
@@ -25,6 +25,7 @@ pub struct Books {
     /// Of the checkouts that were won, if the feed is read.
     pub receipts: Option<Vec<Receipt>>,
     earlier_runs: u32,
+    decreases: Decreases,
     is_healthy: bool,
     start: Instant,
     sources: Sources,
@@ -46,6 +47,7 @@ impl Books {
             checks,
             receipts,
             earlier_runs,
+            decreases: scene.decreases,
             is_healthy,
             start: scene.timing.start,
             sources,
@@ -54,7 +56,7 @@ impl Books {
 
     pub fn open(&mut self, population: &Population, side: Side) -> u32 {
         *self.by_side.entry(side).or_insert_with(|| {
-            let ledger = Ledger::new(population, side, self.earlier_runs);
+            let ledger = Ledger::new(population, side, self.earlier_runs).where_decreases(self.decreases);
             self.ledgers.push(ledger.while_shards_can_move(self.sources.shards_can_move));
             self.ledgers.len() as u32 - 1
         })
