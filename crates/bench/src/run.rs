@@ -66,10 +66,11 @@ fn merge(files: &[PathBuf]) -> Result<Measured> {
 fn measure(args: &Args) -> Result<Measured> {
     let (origin, seed) = (Origin::here(), args.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     let (mut plan, scratch) = (plan(args, seed)?, tempfile::tempdir()?);
-    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-    let threads = threads::choose(&plan, args.threads, cores)?;
     let history = record(args, &mut plan, scratch.path())?;
     let cluster = args.nodes.is_empty().then(|| launch::launch(args, &plan.scenario)).transpose()?;
+    // By now the nodes have taken any cores that are their own.
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    let threads = threads::choose(&plan, args.threads, cores)?;
     if let Some(cluster) = &cluster {
         plan.access = cluster.access().clone();
         plan.nodes = cluster.founders().iter().map(|node| node.grpc.to_string()).collect();

@@ -8,6 +8,6 @@ mod cluster;
 mod command;
 mod network;
 
-pub use cluster::{ClusterConfig, Guardian, LocalCluster, Manifest, ManifestNode, Node, Stray, Usage};
+pub use cluster::{ClusterConfig, Guardian, LocalCluster, Manifest, ManifestNode, Node, Stray, Usage, cores};
 pub use command::{DEFAULT_DIR, DemoArgs, demo};
 pub use network::{Impairment, Network, NetworkConfig, REGIONS, RoundTrips, Traffic};

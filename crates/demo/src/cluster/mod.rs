@@ -12,6 +12,7 @@
 //! ```
 
 mod config;
+pub mod cores;
 mod disks;
 mod guardian;
 mod manifest;
@@ -170,6 +171,12 @@ impl LocalCluster {
     /// An address that is set aside with the cluster's own, for whoever runs it.
     pub fn spare_address(&self) -> SocketAddr {
         self.spare_address
+    }
+
+    /// From its next start on, the node runs only on these cores.
+    pub fn confine(&self, name: &str, cores: Vec<usize>) -> Result<()> {
+        self.process(name)?.cores = Some(cores);
+        Ok(())
     }
 
     /// Starts a node on whatever is in its folder, unless it is running. Does not wait for it.

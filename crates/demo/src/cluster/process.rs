@@ -17,6 +17,8 @@ pub struct Usage {
 
 #[derive(Default)]
 pub struct Process {
+    /// Without any, it inherits those of the thread that starts it.
+    pub cores: Option<Vec<usize>>,
     /// Until it is reaped, its id cannot pass to another process, so signals are safe.
     child: Option<Child>,
     meant_to_run: bool,
@@ -26,8 +28,11 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn spawn(&mut self, mut command: Command) -> std::io::Result<()> {
-        self.child = Some(command.spawn()?);
+    pub fn spawn(&mut self, mut command: Command) -> anyhow::Result<()> {
+        self.child = Some(match &self.cores {
+            Some(cores) => super::cores::spawn_on(cores, command)?,
+            None => command.spawn()?,
+        });
         self.meant_to_run = true;
         self.last_exit = None;
         self.cpu_of_earlier_lives += std::mem::take(&mut self.cpu_of_this_life);
