@@ -192,6 +192,7 @@ Each says what is left, and whether a fix for that has been tried.
 - [The last release's libraries jammed on format 5's tokens](bug-older-libraries-jammed-on-longer-tokens.md)
 - [A second checkout during a heal loses a part of a decrease](bug-partly-displaced-decrease-was-spent.md)
 - [At an old disk, a repeated add shows beside the `set` that had seen it](bug-repeat-at-an-old-disk-escapes-a-set.md)
+- [An outbox dropped items that were added offline](bug-outbox-dropped-offline-items.md)
 - [A view lacked its session's add under a queued decrease](bug-view-lacked-its-sessions-add.md)
 
 ### What is left is a limit

@@ -175,14 +175,20 @@ class Rehearsals:
         self.views(phone, {"milk": 3})
         phone.queue(add("jam"))
         self.views(phone, {"jam": 1, "milk": 3})
-        title = phone.queue({"op": "put", "field": "title", "text": "Picnic"})
+        phone.queue([add("key"), {"op": "put", "item": "key", "field": "name", "text": "Lemon"}])
+        phone.flush()
+        # Only a list that has replaced the batch can show this.
+        self.open_at(machines.nodes).add("salt", 1)
+        self.views(phone, {"jam": 1, "key": 1, "milk": 3, "salt": 1})
+        renaming = phone.queue({"op": "put", "item": "key", "field": "name", "text": "Lemons"})
         phone.queue(add("jam")), phone.flush()
         phone.driver.close()
         machines.kill("west", "central")
         machines.restart(*NAMES)
-        self.views(phone := self.phone(folder, machines.nodes), due := {"jam": 2, "milk": 3, "tea": 1})
+        self.views(phone := self.phone(folder, machines.nodes), due := {"jam": 2, "key": 1, "milk": 3, "tea": 1})
         eventually("our cluster has the adds", lambda: machines.items("east", self.name) == due)
-        self.assertEqual(self.failures(phone), [(title, "session_lost")])
+        self.assertEqual(self.failures(phone), [(renaming, "session_lost")])
+        self.assertEqual(phone.view()["list"]["item_fields"], {"key": {"name": "Lemon"}})
 
     def test_an_outbox_delivers_its_adds_after_a_restore_at_most_addresses(self):
         machines = self.machines()

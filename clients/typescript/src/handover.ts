@@ -4,10 +4,11 @@
 
 import type { Pending } from "./backlog.js";
 import { decreases } from "./effects.js";
+import type { Answered } from "./log.js";
 import { editOf, joined, needsOf, sightOf } from "./parts.js";
 import { NOTHING_SENT, type Past } from "./past.js";
 import { Queue, type Entry } from "./queued.js";
-import { MAX_AFTER, isAbout, itemsOf, takes, type Sealed } from "./sealed.js";
+import { MAX_AFTER, isAbout, itemsOf, takes, type Change, type Sealed } from "./sealed.js";
 
 interface Known {
   entry: Entry;
@@ -29,6 +30,7 @@ export class Handover {
   #timesForgotten = 0;
   #forgotten: { times: number; needs: string };
   #isClosed = false;
+  #writer = "";
 
   constructor(
     readonly name: string,
@@ -90,6 +92,11 @@ export class Handover {
     return this.past.unshown.noteView(view.token) ? sightOf(this.past.token) : "";
   }
 
+  /** The answered edits of its items that the session has not queued. An increase takes from none. */
+  callsAbout(edit: Change): Answered[] {
+    return takes(edit) === "nothing" ? [] : this.past.log.seenAbout(edit).filter((it) => it.edit.writer !== this.#writer);
+  }
+
   noteEntry(entry: Entry, holder: Queue): void {
     if (this.#known.has(entry.number)) return;
     const pending = this.past.backlog.add(entry.edit);
@@ -123,6 +130,7 @@ export class Handover {
   }
 
   noteState(state: Queue): void {
+    this.#writer = state.writer;
     for (const [number, { holder }] of this.#known) if (holder.writer !== state.writer) this.#drop(number);
     const ids = new Map([...state.done, ...state.entries.map(({ number, id }) => [number, id] as const)]);
     const pending = new Set(state.pending.map(({ number }) => number));

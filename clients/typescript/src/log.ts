@@ -2,7 +2,7 @@
 
 import { onlyUndoesADecrease } from "./effects.js";
 import { runOf, seesNothing } from "./parts.js";
-import { isAbout, itemsOf, type Sealed } from "./sealed.js";
+import { isAbout, itemsOf, type Change, type Sealed } from "./sealed.js";
 import { Unanswered, type Entry } from "./unanswered.js";
 
 export const MAX_ANSWERED = 10_000;
@@ -124,10 +124,14 @@ export class Log {
     return this.#answered.get(id)?.token ?? "";
   }
 
-  answersAbout(edit: Sealed): string[] {
+  /** The answered edits of its items that the session has seen, oldest first. */
+  seenAbout(edit: Change): Answered[] {
     const items = itemsOf(edit);
-    const seen = [...this.#agreed, ...this.#answered.values()].filter((entry) => entry.seenAt && isAbout(entry.edit, items));
-    return seen.filter((entry) => !onlyUndoesADecrease(edit, entry.edit)).map(({ token }) => token);
+    return [...this.#agreed, ...this.#answered.values()].filter((entry) => entry.seenAt && isAbout(entry.edit, items));
+  }
+
+  answersAbout(edit: Sealed): string[] {
+    return this.seenAbout(edit).filter((entry) => !onlyUndoesADecrease(edit, entry.edit)).map(({ token }) => token);
   }
 
   /** The answered edits, each after those that it names, and tokens for all others that the session has made. */

@@ -4,13 +4,12 @@
 // memory only feeds the view and wakes the task.
 
 import { randomHex } from "./clock.js";
-import { canReplace } from "./discovery.js";
 import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
 import { Handover } from "./handover.js";
 import { joined, sightOf } from "./parts.js";
 import { Queue, looksAlike, type Entry, type FailedEdit } from "./queued.js";
 import { FINAL, FIRST_PAUSE_MS, LONGEST_PAUSE_MS } from "./retry.js";
-import { itemsOf, oneOrBatch, spelledOut, takes, toText } from "./sealed.js";
+import { itemsOf, oneOrBatch, spelledOut, toText } from "./sealed.js";
 import { Seen } from "./seen.js";
 import type { Edit, JsonList, List } from "./shapes.js";
 import { changeIfDifferent, type Store } from "./stores.js";
@@ -78,7 +77,8 @@ export class Outbox {
       checkShape(fields);
       const sight = this.#handover.sightBeyond(viewed);
       const saw = this.#carrier.past.log.answers;
-      const { queued } = await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight), viewed);
+      const calls = this.#handover.callsAbout(fields).map(({ edit }) => edit);
+      const { queued } = await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight, calls), viewed);
       this.#handover.noteSaw(queued, saw);
       return queued;
     } catch (error) {
@@ -187,11 +187,10 @@ export class Outbox {
     }
   }
 
-  async #noteFailure({ id, token, edit, cluster }: Entry, failure: Failed): Promise<void> {
-    const { code, message } = failure;
+  async #noteFailure(entry: Entry, failure: Failed): Promise<void> {
+    const [{ id }, { code, message }] = [entry, failure];
     const { current } = this.#carrier.cluster.discovery;
-    const canStartAfresh = takes(edit) === "nothing" && (current.id === cluster.id ? token !== "" : canReplace(current, cluster));
-    if (code === "session_lost" && canStartAfresh) await this.#update((state) => state.startAfresh(id, current));
+    if (code === "session_lost" && this.#state.canStartAfresh(entry, current)) await this.#update((state) => state.startAfresh(id, current));
     // A new credential cures the other.
     else if (FINAL.has(code) && code !== "unauthenticated") await this.#update((state) => state.noteFailure(id, code, message));
     else throw failure;

@@ -4,7 +4,8 @@
 // list and applied on top of it. Each change is one atomic step of the store, so several tabs may share a queue.
 
 import { randomHex, unixMsOf, type Clock } from "./clock.js";
-import { NO_CLUSTER, type KnownCluster } from "./discovery.js";
+import { NO_CLUSTER, canReplace, type KnownCluster } from "./discovery.js";
+import { takesFrom } from "./effects.js";
 import { Failed, type Code } from "./errors.js";
 import { joined } from "./parts.js";
 import { MAX_AFTER, isAbout, itemsOf, limitedToSeen, partsOf, takes, type Change, type Part, type Sealed } from "./sealed.js";
@@ -35,6 +36,8 @@ export interface Entry {
   sight?: string;
   /** Others have changed what it takes since its view. A list does not say which edits make up a quantity, so only a node can tell its result. */
   isUnclear?: boolean;
+  /** It takes nothing from its view's list or from its session's calls, so it means the same without its tokens. */
+  sawNothing?: boolean;
 }
 
 /** As it bears on its own view. */
@@ -137,12 +140,16 @@ export class Queue {
     return Object.assign(new Queue(), this, { entries });
   }
 
-  /** `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away. */
-  push(edit: Change, seen: Queue, sight: string): void {
+  /**
+   * `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away.
+   * `calls` are the session's own answered edits of its items.
+   */
+  push(edit: Change, seen: Queue, sight: string, calls: readonly Change[]): void {
     if (this.entries.length >= MAX_ENTRIES) throw new Failed("too_large", `the outbox holds ${MAX_ENTRIES} edits; wait until it has sent them`);
     if (this.failed.length >= MAX_FAILURES) throw new Failed("too_large", `the outbox holds ${MAX_FAILURES} failed edits; dismiss them`);
     const entry: Entry = { number: this.queued + 1, edit, token: this.token, after: [], cluster: this.cluster, id: "", isAnswered: false };
     if (sight && takes(edit) !== "nothing") entry.sight = sight;
+    entry.sawNothing = !takesAny(edit, seen.shown) && !(sight && calls.some((it) => takesFrom(edit, it)));
     const isAsSeen = () => about(edit, this.limited).length === 0 && looksAlike(look(seen.expected(), edit), look(this.expected(), edit));
     if (takes(edit) !== "nothing" && !isAsSeen()) this.#bind(entry, seen);
     this.left = entry.isUnclear || this.unclear.length > 0 ? this.#toLeave(seen.withoutUnclear()) : "";
@@ -209,10 +216,17 @@ export class Queue {
     }
   }
 
+  /** Whether an entry that has got `session_lost` takes nothing that is lost, and may be taken by this cluster. */
+  canStartAfresh(entry: Entry, cluster: KnownCluster): boolean {
+    if (cluster.id === entry.cluster.id) return !!(entry.token || entry.sight) && this.#needsNoToken(entry);
+    const takesWhatStays = this.before(entry).some((it) => takesFrom(entry.edit, it.edit));
+    return canReplace(cluster, entry.cluster) && this.#canMove(entry) && !takesWhatStays;
+  }
+
   /** Frees an entry of what this cluster does not have. */
   startAfresh(id: string, cluster: KnownCluster): void {
     for (const entry of this.#open(id)) {
-      entry.token = "";
+      [entry.token, entry.sight, entry.sawNothing] = ["", "", true];
       if (entry.cluster.id !== cluster.id) [entry.cluster, entry.after] = [cluster, []];
     }
   }
@@ -242,14 +256,25 @@ export class Queue {
     return { ...list, items, fields: inOrder(list.fields), itemFields: inOrder(texts.map(([item, fields]) => [item, inOrder(fields)])) };
   }
 
+  #needsNoToken({ edit, token, sight, sawNothing }: Entry): boolean {
+    // An earlier release has not noted that, but its list may still be here.
+    const hasItsList = token === this.token && !sight;
+    return takes(edit) === "nothing" || !!sawNothing || (hasItsList && !takesAny(edit, this.shown));
+  }
+
+  #canMove(entry: Entry): boolean {
+    return takes(entry.edit) === "nothing" || (this.#needsNoToken(entry) && entry.after.length === 0);
+  }
+
   /** Notes which entries each former cluster lacks. Gives this one's, if it is one. */
   #moveTo(cluster: KnownCluster): Former | undefined {
     const followed = [...this.former, { cluster: this.cluster, owed: [], unkept: 0 }];
     [this.former, this.cluster] = [[], cluster];
     for (const former of followed) {
-      for (const { number, edit, id } of this.entries.filter((it) => it.cluster.id !== former.cluster.id)) {
+      for (const entry of this.entries.filter((it) => it.cluster.id !== former.cluster.id)) {
+        const { number, edit, id } = entry;
         if (former.owed.length === MAX_ENTRIES) former.unkept += 1;
-        else former.owed.push({ number, edit, id, token: "", after: [], cluster: former.cluster, isAnswered: false });
+        else former.owed.push({ number, edit, id, token: "", after: [], cluster: former.cluster, isAnswered: false, sawNothing: this.#canMove(entry) });
       }
       if (former.cluster.id === cluster.id) return former;
       const [oldest] = former.owed;
@@ -261,7 +286,7 @@ export class Queue {
   #queueAgain({ owed, unkept }: Former): void {
     const [code, fate] = ["session_lost", "went only to a cluster that stood in for this one"] as const;
     for (const entry of owed) {
-      if (takes(entry.edit) === "nothing") this.entries.push({ ...entry, number: ++this.queued });
+      if (takes(entry.edit) === "nothing" || entry.sawNothing) this.entries.push({ ...entry, number: ++this.queued });
       else this.failed.push({ number: entry.number, edit: entry.edit, code, message: `this edit ${fate}` });
     }
     if (unkept) this.failed.push({ number: ++this.queued, edit: { op: "batch", edits: [] }, code, message: `${unkept} more edits ${fate}` });
@@ -355,6 +380,11 @@ function valueAt(list: List, { item, field }: Place): string | number | undefine
 }
 
 const reaches = (part: Part, place: Place): boolean => part.item === place.item && (part.op === "remove" || part.field === place.field);
+
+function takesAny(edit: Change, shown: JsonList): boolean {
+  const places = takes(edit) === "nothing" ? [] : placesIn(toList(shown));
+  return partsOf(edit).some((part) => takes(part) !== "nothing" && places.some((place) => reaches(part, place)));
+}
 
 /** Whether the result of two edits that have not seen each other is more than a sum. */
 function vies(part: Part, unseen: Part, seen: List): boolean {

@@ -35,7 +35,7 @@ class Handover:
         self._known: dict[int, Known] = {}
         self._kept, self._times_forgotten = "", past.times_forgotten
         self._forgotten = past.times_forgotten, ""
-        self._is_closed = False
+        self._is_closed, self._writer = False, ""
 
     def forgotten(self, state: Queue) -> str:
         """What the store needs and the session has been made to forget. The store's next list must still cover that."""
@@ -82,6 +82,11 @@ class Handover:
         """What the session has seen, if it has made edits that the view may lack."""
         return sight_of(self._past.token()) if self._past.unshown.note_view(view.token) else ""
 
+    def calls_about(self, edit: Edit) -> list[Unanswered]:
+        """The answered edits of its items that the session has not queued. An increase takes from none."""
+        seen = self._past.log.seen_about(edit) if takes(edit) != "nothing" else []
+        return [it for it in seen if it.edit.get("writer") != self._writer]
+
     def note_entry(self, entry: Entry, state: Queue) -> None:
         if entry.number not in self._known:
             known = self._known[entry.number] = Known(entry, state, self._past.backlog.add(entry.edit))
@@ -109,6 +114,7 @@ class Handover:
         return list(dict.fromkeys([*sealed["after"], *(it.edit["id"] for it in earlier if decreases(it.edit) and it.edit["id"] not in foreign)]))[:MAX_AFTER]
 
     def note_state(self, state: Queue) -> None:
+        self._writer = state.writer
         for number in [number for number, it in self._known.items() if it.holder.writer != state.writer]:
             self._drop(number)
         ids = dict(state.done) | {entry.number: entry.id for entry in state.entries}

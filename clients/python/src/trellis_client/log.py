@@ -119,10 +119,13 @@ class Log:
     def answer_to(self, id: str) -> str:
         return self._answered[id].token if id in self._answered else ""
 
-    def answers_about(self, edit: Edit) -> list[str]:
+    def seen_about(self, edit: Edit) -> list[Entry]:
+        """The answered edits of its items that the session has seen, oldest first."""
         items = items_of(edit)
-        seen = (it for it in [*self._agreed, *self._answered.values()] if it.seen_at and items & items_of(it.edit))
-        return [it.token for it in seen if not only_undoes_a_decrease(edit, it.edit)]
+        return [it for it in [*self._agreed, *self._answered.values()] if it.seen_at and items & items_of(it.edit)]
+
+    def answers_about(self, edit: Edit) -> list[str]:
+        return [it.token for it in self.seen_about(edit) if not only_undoes_a_decrease(edit, it.edit)]
 
     def note_agreed(self, answers: int) -> None:
         """An ordered operation has seen the answers up to this number, so a majority has those edits and all they name."""

@@ -18,7 +18,7 @@ from .parts import joined, sight_of
 from .past import Past
 from .queued import Entry, Queue
 from .retry import FINAL, FIRST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS, Cluster
-from .sealed import items_of, one_or_batch, spelled_out, takes, to_text
+from .sealed import items_of, one_or_batch, spelled_out, to_text
 from .seen import Seen
 from .shapes import List, to_list
 from .stores import Store, change_if_different
@@ -98,7 +98,8 @@ class AsyncOutbox:
         saw = self._carrier.past.log.answers()
         try:
             check_shape(fields := spelled_out(one_or_batch(edit)))
-            number = (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed), sight), viewed)).queued
+            calls = [it.edit for it in self._handover.calls_about(fields)]
+            number = (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed), sight, calls), viewed)).queued
         except Failed as failure:
             raise Refused(failure.code, failure.message) from None
         self._handover.note_saw(number, saw)
@@ -223,8 +224,7 @@ class AsyncOutbox:
 
     async def _note_failure(self, entry: Entry, failure: Failed) -> None:
         cluster = self._carrier.cluster.discovery.current()
-        can_start_afresh = bool(entry.token) if cluster.id == entry.cluster.id else cluster.can_replace(entry.cluster)
-        if failure.code == "session_lost" and can_start_afresh and takes(entry.edit) == "nothing":
+        if failure.code == "session_lost" and self._state.can_start_afresh(entry, cluster):
             await self._update(lambda state: state.start_afresh(entry.id, cluster))
         elif failure.code in NEVER_TAKEN:
             await self._update(lambda state: state.note_failure(entry.id, failure.code, failure.message))

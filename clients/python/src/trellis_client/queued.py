@@ -11,6 +11,7 @@ from dataclasses import dataclass, field, replace
 
 from .clock import Clock, millis_of
 from .discovery import KnownCluster
+from .effects import takes_from
 from .errors import Failed
 from .parts import joined
 from .sealed import MAX_AFTER, Edit, items_of, limited_to_seen, parts_of, takes
@@ -23,7 +24,7 @@ MAX_ANSWERS = 16
 OWED_MILLIS = 30 * 86_400_000
 # Earlier releases may share the store, and refuse an unknown field anywhere but in `shown`. So newer fields go there.
 MORE = "outbox"
-MORE_OF_ENTRY = ("unseen", "spared", "is_unclear", "sight")
+MORE_OF_ENTRY = ("unseen", "spared", "is_unclear", "sight", "saw_nothing")
 
 Place = tuple[str, str | None]
 """An item, and one of its fields or else its quantity."""
@@ -49,6 +50,8 @@ class Entry:
     """Tokens by which it has seen the edits that its session has made besides."""
     is_unclear: bool = False
     """Others have changed what it takes since its view. A list does not say which edits make up a quantity, so only a node can tell its result."""
+    saw_nothing: bool = False
+    """It takes nothing from its view's list or from its session's calls, so it means the same without its tokens."""
 
     def as_queued(self) -> "Entry":
         """As it bears on its own view."""
@@ -104,17 +107,22 @@ class Queue:
         stored = json.loads(text or "{}")
         more = stored.get("shown", {}).pop(MORE, {})
         of_entries = {number: {name: it[name] for name in it.keys() & MORE_OF_ENTRY} for number, it in more.get("entries", {}).items()}
-        entries = [Entry(**_typed(it), **of_entries.get(str(it["number"]), {})) for it in stored.get("entries", [])]
+
+        def completed(entries: list[Json]) -> list[Entry]:
+            return [Entry(**{**_typed(it), **of_entries.get(str(it["number"]), {})}) for it in entries]
+
+        entries = completed(stored.get("entries", []))
         recalled = [Entry(**_typed(it)) for it in more.get("recalled", [])]
-        former = [Former(**{**_typed(it), "owed": [Entry(**_typed(entry)) for entry in it["owed"]]}) for it in more.get("former", [])]
+        former = [Former(**{**_typed(it), "owed": completed(it["owed"])}) for it in more.get("former", [])]
         newer = {name: more[name] for name in more.keys() & {"done", "mixed", "answers", "left", "reader", "shared"}} | {"recalled": recalled, "former": former}
         return Queue(**{**_typed(stored), "entries": entries, **newer})
 
     def text(self) -> str:
         stored, entries = dict(vars(self)), [dict(vars(entry)) for entry in self.entries]
         of_entries = {entry["number"]: {name: entry.pop(name) for name in MORE_OF_ENTRY} for entry in entries}
+        of_entries |= {it.number: {"saw_nothing": True} for former in self.former for it in former.owed if it.saw_nothing}
         more = {name: stored.pop(name) for name in ("done", "recalled", "former", "mixed", "answers", "left", "reader", "shared")} | {"entries": of_entries}
-        return json.dumps({**stored, "shown": {**self.shown, MORE: more}, "entries": entries}, default=vars, separators=(",", ":"))
+        return json.dumps({**stored, "shown": {**self.shown, MORE: more}, "entries": entries}, default=_as_released, separators=(",", ":"))
 
     def pending(self) -> list[Entry]:
         return [entry for entry in self.entries if not entry.is_answered]
@@ -147,13 +155,17 @@ class Queue:
         now, then = ({id for _, id in it.done} | {entry.id for entry in it.entries if entry.is_answered} for it in (self, earlier))
         return now - then
 
-    def push(self, edit: Json, seen: "Queue", sight: str) -> None:
-        """`seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away."""
+    def push(self, edit: Json, seen: "Queue", sight: str, calls: list[Edit]) -> None:
+        """`seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away.
+
+        `calls` are the session's own answered edits of its items.
+        """
         if len(self.entries) >= MAX_ENTRIES:
             raise Failed("too_large", f"the outbox holds {MAX_ENTRIES} edits; wait until it has sent them")
         if len(self.failed) >= MAX_FAILURES:
             raise Failed("too_large", f"the outbox holds {MAX_FAILURES} failed edits; dismiss them")
         entry = Entry(self.queued + 1, edit, self.token, [], self.cluster, sight=sight if takes(edit) != "nothing" else "")
+        entry.saw_nothing = not (_takes_any(edit, seen.shown) or (sight and any(takes_from(edit, it) for it in calls)))
         if takes(edit) != "nothing" and (_about(edit, self.limited()) or _look(seen.expected(), edit) != _look(self.expected(), edit)):
             self._bind(entry, seen)
         self.left = self._to_leave(seen.without_unclear()) if entry.is_unclear or self.unclear() else ""
@@ -213,10 +225,17 @@ class Queue:
             self.entries.remove(entry)
             self._fail(entry.number, entry.edit, code, message)
 
+    def can_start_afresh(self, entry: Entry, cluster: KnownCluster) -> bool:
+        """Whether an entry that has got `session_lost` takes nothing that is lost, and may be taken by this cluster."""
+        if cluster.id == entry.cluster.id:
+            return bool(entry.token or entry.sight) and self._needs_no_token(entry)
+        takes_what_stays = any(takes_from(entry.edit, it.edit) for it in self.before(entry))
+        return cluster.can_replace(entry.cluster) and self._can_move(entry) and not takes_what_stays
+
     def start_afresh(self, id: str, cluster: KnownCluster) -> None:
         """Frees an entry of what this cluster does not have."""
         for entry in self._open(id):
-            entry.token = ""
+            entry.token, entry.sight, entry.saw_nothing = "", "", True
             if entry.cluster.id != cluster.id:
                 entry.cluster, entry.after = cluster, []
 
@@ -246,12 +265,20 @@ class Queue:
         item_fields = {item: dict(sorted(texts.items())) for item, texts in sorted(expected["item_fields"].items()) if texts}
         return {**expected, "items": items, "fields": dict(sorted(expected["fields"].items())), "item_fields": item_fields}
 
+    def _needs_no_token(self, entry: Entry) -> bool:
+        # An earlier release has not noted that, but its list may still be here.
+        has_its_list = entry.token == self.token and not entry.sight
+        return takes(entry.edit) == "nothing" or entry.saw_nothing or (has_its_list and not _takes_any(entry.edit, self.shown))
+
+    def _can_move(self, entry: Entry) -> bool:
+        return takes(entry.edit) == "nothing" or (self._needs_no_token(entry) and not entry.after)
+
     def _move_to(self, cluster: KnownCluster) -> Former | None:
         """Notes which entries each former cluster lacks. Gives this one's, if it is one."""
         followed, self.former, self.cluster = [*self.former, Former(self.cluster)], [], cluster
         for former in followed:
             lacked = [it for it in self.entries if it.cluster.id != former.cluster.id]
-            owed = former.owed + [Entry(it.number, it.edit, "", [], former.cluster, it.id) for it in lacked]
+            owed = former.owed + [Entry(it.number, it.edit, "", [], former.cluster, it.id, saw_nothing=self._can_move(it)) for it in lacked]
             former.owed, former.unkept = owed[:MAX_ENTRIES], former.unkept + len(owed[MAX_ENTRIES:])
             if former.cluster.id == cluster.id:
                 return former
@@ -261,7 +288,7 @@ class Queue:
 
     def _queue_again(self, returned: Former) -> None:
         for entry in returned.owed:
-            if takes(entry.edit) == "nothing":
+            if takes(entry.edit) == "nothing" or entry.saw_nothing:
                 self.queued += 1
                 self.entries.append(replace(entry, number=self.queued))
             else:
@@ -331,6 +358,15 @@ class Queue:
 
 def _typed(stored: Json) -> Json:
     return {**stored, "cluster": KnownCluster(*stored.get("cluster", ()))}
+
+
+def _as_released(it: object) -> Json:
+    return {name: value for name, value in vars(it).items() if name != "saw_nothing"}
+
+
+def _takes_any(edit: Json, shown: Json) -> bool:
+    places = _values({"fields": {}, "item_fields": {}, **shown}) if takes(edit) != "nothing" else {}
+    return any(_reaches(part, place) for part in parts_of(edit) if takes(part) != "nothing" for place in places)
 
 
 def _about(edit: Json, entries: list[Entry]) -> list[Entry]:

@@ -35,7 +35,7 @@ pub(crate) fn has_an_addition(edit: &Call) -> bool {
     parts(edit).iter().any(is_addition)
 }
 
-pub(super) fn takes_from(later: &Call, earlier: &Call) -> bool {
+pub(crate) fn takes_from(later: &Call, earlier: &Call) -> bool {
     let lowers = |part: &BatchEdit| {
         part.op() != Op::Put && parts(later).iter().any(|it| is_decrease(it) && it.item == part.item)
     };

@@ -192,11 +192,18 @@ impl Log {
         self.index_of(id).into_iter().for_each(|at| self.answered[at].saw = saw);
     }
 
+    /// The answered edits of these items that the session has seen, oldest first.
+    pub fn seen_about(&self, items: Vec<String>) -> impl DoubleEndedIterator<Item = &Answered> {
+        self.agreed
+            .iter()
+            .chain(&self.answered)
+            .filter(move |it| it.seen_at.is_some() && it.entry.is_about(&items))
+    }
+
     /// The latest first.
     pub fn answers_about(&self, edit: &Call) -> impl Iterator<Item = &str> {
-        let items = super::items(edit);
-        (self.agreed.iter().chain(&self.answered).rev())
-            .filter(move |it| it.seen_at.is_some() && it.entry.is_about(&items))
+        self.seen_about(super::items(edit))
+            .rev()
             .filter(|it| !only_undoes_a_decrease(edit, &it.entry.edit))
             .map(|it| &*it.token)
     }

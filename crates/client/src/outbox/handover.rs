@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use trellis_api::BatchEdit;
 use trellis_api::request::Call;
 
 use super::queue::{Entry, Queue};
@@ -38,6 +39,7 @@ pub(super) struct Handover {
     times_forgotten: u64,
     /// With the session's `times_forgotten` by then.
     forgotten: (u64, String),
+    writer: String,
 }
 
 impl Handover {
@@ -50,6 +52,7 @@ impl Handover {
             known: BTreeMap::new(),
             kept: String::new(),
             times_forgotten: 0,
+            writer: String::new(),
         }
     }
 
@@ -119,6 +122,15 @@ impl Handover {
         }
     }
 
+    /// The answered edits of their items that the session has not queued. Increases take from none.
+    pub fn calls_about(&self, edits: &[BatchEdit]) -> Vec<log::Answered> {
+        if edits.iter().all(call::is_increase) {
+            return Vec::new();
+        }
+        let (log, items) = (self.session.past.log(), edits.iter().map(|it| it.item().into()).collect());
+        log.seen_about(items).filter(|it| call::writer(&it.entry.edit) != self.writer).cloned().collect()
+    }
+
     fn note_entry(&mut self, entry: &Entry, queue: &Arc<Queue>) {
         self.known.entry(entry.number).or_insert_with(|| Known {
             entry: entry.clone(),
@@ -163,6 +175,7 @@ impl Handover {
     }
 
     pub fn note_state(&mut self, queue: &Arc<Queue>) {
+        self.writer.clone_from(&queue.writer);
         let stored = self.known.iter().filter(|(_, it)| it.holder.writer == queue.writer);
         let stored = HashSet::<u64>::from_iter(stored.map(|(number, _)| *number));
         self.drop_unless(|number| stored.contains(number));

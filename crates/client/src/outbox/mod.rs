@@ -117,9 +117,10 @@ impl Outbox {
         };
         let sight = lock(&self.shared.seen).handover.sight_beyond(&viewed);
         let (edits, shared, queued_on) = (Vec::from_iter(edits), self.shared.clone(), Some(viewed.clone()));
+        let calls = lock(&self.shared.seen).handover.calls_about(&edits);
         let push = move |queue: &mut Queue| {
             let seen = lock(&shared.seen).with_own(&viewed);
-            queue.push(&edits, &seen, &sight).map_err(|error| match error.code() {
+            queue.push(&edits, &seen, &sight, &calls).map_err(|error| match error.code() {
                 ErrorCode::TooLarge => io::Error::new(io::ErrorKind::QuotaExceeded, error),
                 _ => io::Error::new(io::ErrorKind::InvalidInput, error),
             })

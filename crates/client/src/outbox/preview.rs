@@ -62,6 +62,12 @@ pub(super) fn is_contested(edits: &[BatchEdit], now: &List, then: &List, unseen:
     })
 }
 
+pub(super) fn takes_any(edits: &[BatchEdit], shown: &Shown) -> bool {
+    let taking = Vec::from_iter(edits.iter().filter(|part| !is_increase(part)));
+    let list = shown.list.as_ref().filter(|_| !taking.is_empty());
+    list.is_some_and(|list| values(list).keys().any(|place| taking.iter().any(|part| reaches(part, *place))))
+}
+
 fn values(list: &List) -> BTreeMap<Place<'_>, (i64, &str)> {
     let quantities = list.items.iter().map(|it| ((&*it.name, None), (it.quantity, "")));
     let own = list.fields.iter().map(|it| (("", Some(&*it.name)), (0, &*it.text)));

@@ -9,10 +9,12 @@ use prost::Message;
 use trellis_api::request::Call;
 use trellis_api::{BatchEdit, BatchRequest, ErrorCode, Item, List, Op, Shown};
 
-use super::preview::{expected, is_contested, look};
+use super::preview::{expected, is_contested, look, takes_any};
 use crate::call::{self, Takes};
 use crate::clock::{Clock, millis_of};
 use crate::discovery::KnownCluster;
+use crate::edit::effects::takes_from;
+use crate::edit::log::Answered;
 use crate::edit::unanswered::MAX_AFTER;
 use crate::parts::joined;
 
@@ -54,6 +56,9 @@ pub(super) struct Entry {
     /// Tokens by which it has seen the edits that its session has made besides.
     #[prost(string, tag = "12")]
     sight: String,
+    /// It takes nothing from its view's list or from its session's calls, so it means the same without its tokens.
+    #[prost(bool, tag = "13")]
+    saw_nothing: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -77,7 +82,11 @@ impl Entry {
     }
 
     pub fn takes_nothing(&self) -> bool {
-        call::takes(&Call::Batch(self.to_call(""))) == Takes::Nothing
+        call::takes(&self.body()) == Takes::Nothing
+    }
+
+    fn body(&self) -> Call {
+        Call::Batch(BatchRequest { edits: self.edits.clone(), ..Default::default() })
     }
 
     fn precedes(&self, later: &Entry) -> bool {
@@ -230,7 +239,14 @@ impl Queue {
     }
 
     /// `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away.
-    pub fn push(&mut self, edits: &[BatchEdit], seen: &Queue, sight: &str) -> Result<(), trellis_api::Error> {
+    /// `calls` are the session's own answered edits of its items.
+    pub fn push(
+        &mut self,
+        edits: &[BatchEdit],
+        seen: &Queue,
+        sight: &str,
+        calls: &[Answered],
+    ) -> Result<(), trellis_api::Error> {
         if self.entries.len() >= MAX_ENTRIES {
             let why = format!("the outbox holds {MAX_ENTRIES} edits; wait until it has sent them");
             return Err(trellis_api::Error::new(ErrorCode::TooLarge, why));
@@ -244,6 +260,9 @@ impl Queue {
         if !entry.takes_nothing() {
             entry.sight = sight.into();
         }
+        let takes_from_a_call =
+            !sight.is_empty() && calls.iter().any(|it| takes_from(&entry.body(), &it.entry.edit));
+        entry.saw_nothing = !takes_any(edits, &seen.shown) && !takes_from_a_call;
         let is_limited = self.limited().any(|it| it.shares_an_item_with(edits));
         if !entry.takes_nothing()
             && (is_limited || look(seen.expected(), edits) != look(self.expected(), edits))
@@ -437,10 +456,29 @@ impl Queue {
         }
     }
 
+    /// Whether an entry that has got `session_lost` takes nothing that is lost, and may be taken by this cluster.
+    pub fn can_start_afresh(&self, entry: &Entry, cluster: &KnownCluster) -> bool {
+        if cluster.id == entry.cluster.id {
+            return !(entry.token.is_empty() && entry.sight.is_empty()) && self.needs_no_token(entry);
+        }
+        let takes_what_stays = self.before(entry).any(|it| takes_from(&entry.body(), &it.body()));
+        cluster.can_replace(&entry.cluster) && self.can_move(entry) && !takes_what_stays
+    }
+
+    fn needs_no_token(&self, entry: &Entry) -> bool {
+        // An earlier release has not noted that, but its list may still be here.
+        let has_its_list = entry.token == self.shown.token && entry.sight.is_empty();
+        entry.takes_nothing() || entry.saw_nothing || has_its_list && !takes_any(&entry.edits, &self.shown)
+    }
+
+    fn can_move(&self, entry: &Entry) -> bool {
+        entry.takes_nothing() || self.needs_no_token(entry) && entry.after.is_empty()
+    }
+
     /// Frees an entry of what this cluster does not have.
     pub fn start_afresh(&mut self, id: &str, cluster: &KnownCluster) {
         if let Some(entry) = self.open(id).map(|at| &mut self.entries[at]) {
-            entry.token.clear();
+            (entry.token, entry.sight, entry.saw_nothing) = (String::new(), String::new(), true);
             if entry.cluster.id != cluster.id {
                 entry.after.clear();
                 entry.cluster.clone_from(cluster);
@@ -465,9 +503,8 @@ impl Queue {
         let last =
             Former { cluster: std::mem::replace(&mut self.cluster, cluster.clone()), ..Former::default() };
         for mut former in std::mem::take(&mut self.former).into_iter().chain([last]) {
-            for Entry { number, edits, id, .. } in
-                self.entries.iter().filter(|it| it.cluster.id != former.cluster.id).cloned()
-            {
+            for entry in self.entries.iter().filter(|it| it.cluster.id != former.cluster.id) {
+                let Entry { number, edits, id, .. } = entry.clone();
                 match former.owed.len() {
                     MAX_ENTRIES => former.unkept += 1,
                     _ => former.owed.push(Entry {
@@ -475,6 +512,7 @@ impl Queue {
                         edits,
                         id,
                         cluster: former.cluster.clone(),
+                        saw_nothing: self.can_move(entry),
                         ..Entry::default()
                     }),
                 }
@@ -498,7 +536,7 @@ impl Queue {
             )
         };
         for entry in owed {
-            if entry.takes_nothing() {
+            if entry.takes_nothing() || entry.saw_nothing {
                 self.queued += 1;
                 self.entries.push(Entry { number: self.queued, ..entry });
             } else {

@@ -57,13 +57,8 @@ async fn send_first(shared: &Arc<Shared>, is_in_contact: bool) -> Result<(), Pro
         return Ok(());
     };
     let cluster = session.client.cluster();
-    let can_start_afresh = if cluster.id == entry.cluster.id {
-        !entry.token.is_empty()
-    } else {
-        cluster.can_replace(&entry.cluster)
-    };
     match error.code() {
-        ErrorCode::SessionLost if entry.takes_nothing() && can_start_afresh => {
+        ErrorCode::SessionLost if shared.queue().can_start_afresh(entry, &cluster) => {
             shared.update(move |queue| queue.start_afresh(&id, &cluster)).await?
         }
         // A new credential cures the other.
