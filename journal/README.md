@@ -459,6 +459,8 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [Erased text stayed on open pages, and a late + brought it back](bug-example-erased-text.md)
 - [Notices outlived what they told of](bug-example-stale-notices.md)
 - [Two shoppers both read "You have it"](bug-example-two-holders.md)
+- [After a call with no answer, the example showed two holders or invited a second checkout](bug-example-calls-without-an-answer.md)
+- [Text that was being typed in came back after an erase](bug-example-draft-undid-an-erase.md)
 - [A claim was told `id_expired`, and won after a crash](bug-expired-id-ran-after-a-crash.md)
 - [A failed login took a prepared edit out of its session's order](bug-failed-login-unordered-an-edit.md)
 - [A stranded session of 150 edits was never rescued from afar](bug-far-majority-never-rescued-a-session.md)

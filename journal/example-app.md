@@ -30,3 +30,10 @@ It has a second: an increase outlives a concurrent checkout, and the name does n
 - An outbox's view does not tell an empty list from one that no node has shown yet.
 - Each outbox follows its list on a connection of its own, of the six that a browser has to a node over HTTP/1.1. So the app keeps one open, and only drains the others.
 - A receipt has no time to show, since a stamp is opaque.
+
+## The other lists
+
+The header followed them with one `client.watch`, and stored a list only when its round changed. Offline, a list that had never been opened showed as "Untitled 0" and "Nothing to buy".
+Now each has an open outbox, which stores every list that it shows. Their watches share a connection, so that costs only a read of the store each second.
+
+A + that survives a checkout still loses the item's note, and receipts show no notes. A spare copy, as names have, would be the cure.

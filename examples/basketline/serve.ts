@@ -43,7 +43,8 @@ async function addSamples(client: Client): Promise<void> {
     const session = client.session(name);
     if ((await session.read()).list.fields.has("title")) continue;
     const edits = samples.flatMap(([name, quantity, note = ""], index) => {
-      const key = `0${index}`;
+      // Before any key that begins with a time.
+      const key = `00${index}`;
       return [...newItem(key, name, quantity), setNote(key, note)];
     });
     await session.batch([retitle(title), ...edits]);

@@ -1,7 +1,7 @@
 // What a shopper can do, and what to say if it does not work out. Each gives that notice, or none.
 
 import { type Decided, type Edit, type List, Refused, TrellisError, Unknown } from "trellis-client";
-import { noteClaimEnd } from "./claim-ends";
+import { hasEnded, noteClaimEnd } from "./claim-ends";
 import { type Item, nameOf } from "./model";
 import { noteRelease } from "./releases";
 import { client, outbox, session, settings } from "./trellis";
@@ -53,7 +53,8 @@ export const claim = ({ key, name, holder, claimEnd }: Item): Action =>
       // A second try loses to the shopper's own first one.
       if (holder === shopper) return;
       // The page's list may not have got as far as this claim yet.
-      const until = (list: List) => list.position >= position && list.claims.get(key) !== holder;
+      const until = (list: List) =>
+        list.position >= position && (list.claims.get(key) !== holder || hasEnded(list.claimEnds.get(key), client.now()));
       return { words: `${nameOf(holder)} is already getting ${name}.`, until };
     },
   );

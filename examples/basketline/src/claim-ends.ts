@@ -15,3 +15,6 @@ export function millisLeft(end: number, nodesNow: number): number {
   const byDevice = new Map(stored()).get(end) ?? Infinity;
   return Math.min(end - nodesNow, byDevice - Date.now());
 }
+
+/** A tick early, since the page is drawn only once a second. */
+export const hasEnded = (end: number | undefined, nodesNow: number): boolean => millisLeft(end ?? Infinity, nodesNow) < 1000;

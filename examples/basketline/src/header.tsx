@@ -1,13 +1,13 @@
+import { useCallback } from "preact/hooks";
 import type { List } from "trellis-client";
 import { Avatar } from "./controls";
 import { useLatest } from "./hooks";
 import { LISTS, titleOf } from "./model";
-import { otherLists, regions, settings } from "./trellis";
+import { otherList, regions, settings } from "./trellis";
 
 const CLAIM_TIMES = { 10: "10 seconds", 900: "15 minutes", 3600: "an hour" };
 
 export function Header({ list, status }: { list: List; status: "Online" | "Sending" | "Offline" }) {
-  const others = useLatest(otherLists, new Map());
   return (
     <header>
       <span class="brand">
@@ -16,18 +16,23 @@ export function Header({ list, status }: { list: List; status: "Online" | "Sendi
       <span class={`status ${status.toLowerCase()}`}>{status}</span>
       <Shopper />
       <nav aria-label="Lists">
-        {LISTS.map((name) => {
-          const [isOpen, href] = [name === settings.list, `?${new URLSearchParams({ ...settings, list: name })}`];
-          const shown = isOpen ? list : others.get(name);
-          return (
-            <a key={name} href={href} aria-current={isOpen ? "page" : undefined}>
-              <span>{(shown && titleOf(shown)) || "Untitled"}</span> <small>{shown?.items.size}</small>
-            </a>
-          );
-        })}
+        {LISTS.map((name) =>
+          name === settings.list ? <Link key={name} name={name} list={list} /> : <OtherLink key={name} name={name} />,
+        )}
       </nav>
     </header>
   );
+}
+
+const Link = ({ name, list }: { name: string; list?: List }) => (
+  <a href={`?${new URLSearchParams({ ...settings, list: name })}`} aria-current={name === settings.list ? "page" : undefined}>
+    <span>{(list && titleOf(list)) || "Untitled"}</span> <small>{list?.items.size}</small>
+  </a>
+);
+
+function OtherLink({ name }: { name: string }) {
+  const watch = useCallback((signal: AbortSignal) => otherList(name, signal), [name]);
+  return <Link name={name} list={useLatest<List | undefined>(watch, undefined)} />;
 }
 
 /** It stands in for signing in. */

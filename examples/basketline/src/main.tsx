@@ -2,9 +2,10 @@
 
 import { render } from "preact";
 import { type Action, checkOut, edit } from "./actions";
+import { hasEnded } from "./claim-ends";
 import { count, ignoreDoubleClicks, SlowButton, Text } from "./controls";
 import { Header } from "./header";
-import { useLatest, useNotice, useOnline } from "./hooks";
+import { useLatest, useNotice, useNow, useOnline } from "./hooks";
 import { addOne, dropOldSpares, folded, itemsOf, newItem, retitle, titleOf } from "./model";
 import { Receipts } from "./receipts";
 import { Row } from "./row";
@@ -17,6 +18,8 @@ function App() {
   const isOffline = !useOnline() || problem !== undefined;
   const [notice, setNotice] = useNotice(list);
   const [items, title] = [itemsOf(list), titleOf(list)];
+  const now = useNow();
+  const claimed = items.filter(({ holder, claimEnd }) => holder !== undefined && !hasEnded(claimEnd, now));
   const byName = Map.groupBy(items, ({ name }) => folded(name));
   const named = (name: string) => byName.get(folded(name)) ?? [];
 
@@ -76,10 +79,14 @@ function App() {
           ))}
         </ul>
         {items.length === 0 ? (
-          <p class="blank">Nothing to buy. What you add shows up for everyone in the household.</p>
+          <p class="blank">
+            {isOffline
+              ? "This device has no items for this list. Others may have added some."
+              : "Nothing to buy. What you add shows up for everyone in the household."}
+          </p>
         ) : (
           <footer>
-            {count(items.length, "item")}, {items.filter(({ holder }) => holder !== undefined).length} claimed
+            {count(items.length, "item")}, {claimed.length} claimed
             <SlowButton class="primary" act={() => run(checkOut(list.round))}>
               Check out
             </SlowButton>

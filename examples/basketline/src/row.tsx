@@ -1,5 +1,5 @@
 import { type Action, claim, edit, release } from "./actions";
-import { millisLeft } from "./claim-ends";
+import { hasEnded, millisLeft } from "./claim-ends";
 import { Avatar, SlowButton, Text } from "./controls";
 import { useNow, useStored } from "./hooks";
 import { addOne, type Item, nameOf, removeItem, rename, setNote, takeOne } from "./model";
@@ -76,8 +76,9 @@ export function Row({ item, round, isPending, isDuplicate, run }: Props) {
 function Holder({ item: { key, holder: name, claimEnd } }: { item: Item }) {
   const end = claimEnd ?? Infinity;
   const wasReleased = useStored(() => mayBeReleased(key, claimEnd));
-  const seconds = Math.floor(millisLeft(end, useNow()) / 1000);
-  const [isMe, isOver] = [name === settings.shopper, seconds < 1];
+  const now = useNow();
+  const seconds = Math.floor(millisLeft(end, now) / 1000);
+  const [isMe, isOver] = [name === settings.shopper, hasEnded(end, now)];
   const left = isOver ? "Time is up" : seconds < 60 ? `${seconds} s left` : `${Math.round(seconds / 60)} min left`;
   if (isMe && wasReleased && !isOver)
     return (

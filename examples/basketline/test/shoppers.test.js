@@ -444,3 +444,51 @@ test("a title that is being typed in outlasts another's edit, and a checkout", a
   await ann.page.keyboard.press("Enter");
   await eventually(() => bob.page.getByLabel("Title").inputValue(), "Picnic");
 });
+
+test("a page without a node stops counting a claim, and telling of it, when its time is up", async (t) => {
+  const [ann, bob] = await coupleWith(t, ["Tea"]);
+  await claims(bob, "Tea");
+  await ann.sees("Tea | 1 | Bob has it");
+  await ann.insists(ann.row("Tea"), ".theirs", shows(ann.page, "Bob is already getting Tea"));
+  await ann.signal(false);
+  await ann.page.getByText("1 item, 1 claimed").waitFor();
+  await ann.page.evaluate(() => {
+    for (const clock of [Date, performance]) {
+      const now = clock.now.bind(clock);
+      clock.now = () => now() + 900_000;
+    }
+  });
+  await ann.sees("Tea | 1 | Bob had it");
+  await ann.page.getByText("1 item, 0 claimed").waitFor();
+  await ann.page.getByText("Bob is already getting Tea").waitFor({ state: "hidden" });
+});
+
+test("a list that was never opened is there without a signal, as it was last seen", async (t) => {
+  const [, bob] = await coupleWith(t, ["Tea"]);
+  const cy = await shopper(t, { shopper: "Cy", region: "north" });
+  await cy.page.getByRole("link", { name: "Untitled 1" }).waitFor();
+  await bob.add("Jam");
+  await cy.page.getByRole("link", { name: "Untitled 2" }).waitFor();
+  await cy.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+  await cy.signal(false);
+  await cy.page.getByRole("link", { name: "Untitled 2" }).click();
+  await cy.sees("Tea | 1", "Jam | 1");
+});
+
+test("a new item comes after the sample's", async (t) => {
+  const ann = await shopper(t, { shopper: "Ann", region: "west" });
+  await ann.row("Sourdough").waitFor();
+  await ann.add("Apples");
+  await ann.row("Apples").waitFor();
+  assert.equal(await ann.page.locator(".row").last().getAttribute("aria-label"), "Apples");
+});
+
+test("a small phone shows in full who has an item", async (t) => {
+  const [ann] = await coupleWith(t, ["Tea"]);
+  await claims(ann, "Tea");
+  for (let width = 320; width <= 440; width += 4) {
+    await ann.page.setViewportSize({ width, height: 640 });
+    const isClipped = await ann.page.locator(".holder b").evaluate((it) => it.scrollWidth > it.clientWidth);
+    assert.equal(isClipped, false, `at ${width} px`);
+  }
+});
