@@ -48,6 +48,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [steady-rewrites](steady-rewrites.md) | Checkpoints without waves, and a pace for rewrites that follows the garbage |
 | [damage](damage.md) | Parity, holes and provisional objects, so that rot costs a block at most; scrubbing and comparing |
 | [holes-in-logs](holes-in-logs.md) | Parity by pages, piecing Raft logs together, and edits whose predecessor is lost |
+| [imports-refuse](imports-refuse.md) | A new counterexample to an import gets a refusal, and exit 0 means that the folder may go |
 | [importing-a-folder](importing-a-folder.md) | Bringing in the edits of a folder that cannot rejoin |
 | [accepting-a-loss](accepting-a-loss.md) | Going on when every copy is damaged, edits that turn up after all, and a scrub without bursts |
 | [threading](threading.md) | Which thread does what, and how batches spare them from waking |

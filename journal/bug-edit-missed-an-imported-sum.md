@@ -8,13 +8,13 @@ Found by a model testing restores and imports.
 
 **Fix.** A `remove`, `set` or decrease that has seen some edits, but not a standing stand-in of its item, gets `token_too_old`, or `stale_token` (`misses_a_stand_in` in `import/stand_ins.rs`).
 
-**Left.** An edit that a node takes before the import has reached it is not refused: `known_issue_a_removal_that_crosses_an_imported_sum_takes_what_it_saw`. Every node must answer for an import, so that is usually one link's delay.
+**Left.** An edit that a node takes before the import has reached it was not refused, until [such a sum was](imports-refuse.md). Every node must answer for an import, so that is usually one link's delay.
 
 | Not built | Why |
 |---|---|
 | Keep the live rows, and import only the rest of the sum | The folder does not say whether it summed those rows or removed them. In the second case, her removal would take 1,000 of adds that she never saw |
 | Seal the item first, and import once every replica has the seal | It is how a collection sums, and would close the gap. But a seal is made by an entry, and an import is none |
 
-**Tests.** `an_edit_that_saw_only_what_an_imported_sum_has_replaced_is_refused`, `rescues-04` and `retest-33`. A model testing the fix found the last, in which the edit has no token and only names an add. The search over imports sends no edit under an older token.
+**Tests.** `an_edit_that_saw_only_a_part_of_an_imported_sum_is_refused`, `rescues-04` and `retest-33`. A model testing the fix found the last, in which the edit has no token and only names an add. The search over imports sends no edit under an older token.
 
 **Cost.** Such an edit is also refused if the sum shares nothing with what it saw, as it is beside a sum from behind a cut.

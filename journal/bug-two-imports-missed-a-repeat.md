@@ -8,7 +8,7 @@ Found by a model testing restores and imports, in 1 list of 500 of a random sear
 
 **Fix.** The memories are also compared if the list has imported from a third history, and imported rows are judged like collected ones (`import/mod.rs`). An edit with a writer then counts once. With only its caller's id, the list is `NOT IMPORTED`.
 
-**Left.** An id that a node made is remembered only by its time, and its repeat is still missed: `known_issue_a_second_folder_is_in_doubt_if_it_may_repeat_an_id_that_a_node_made`. By reading, that holds between a cluster and one folder too, and for two folders' ids of format 4.
+**Left.** An id that a node made is remembered only by its time, and its repeat was still missed, until [that became a doubt](imports-refuse.md). By reading, that holds between a cluster and one folder too, and for two folders' ids of format 4.
 Doubting every list in which both sides have such ids was built. It did not help, since the side with the repeat remembers that like a caller's id. Only doubting every caller's id that is older than the other side's last node-made one would, and that is nearly every list.
 
 **Tests.** `a_removed_edit_does_not_return_from_a_second_folder_that_has_collected_its_repeat`, and `rescues-02`.

@@ -29,6 +29,21 @@ def import_folder(c, through, folder, *flags):
     return ended.stdout
 
 
+def import_in_doubt(c, through, folder, names):
+    """The import must exit with 3, and leave out just these lists."""
+    ended = c.run("import", folder, "--nodes", through.grpc, "--scratch", c.folder)
+    named = {line.split('"')[1] for line in ended.stdout.splitlines() if ": NOT IMPORTED, since" in line}
+    need(ended.returncode == 3 and named == set(names), f"the import exits with {ended.returncode}, and leaves out {sorted(named)}: {ended.stderr}")
+
+
+def import_without_claims(c, through, folder, claims):
+    """The import must exit with 3, and name just these claims, each as a list and an item."""
+    ended = c.run("import", folder, "--nodes", through.grpc, "--scratch", c.folder)
+    named = {tuple(line.split('"')[1:4:2]) for line in ended.stdout.splitlines() if " is LEFT OUT" in line}
+    is_right = ended.returncode == 3 and named == set(claims) and "NOT IMPORTED" not in ended.stdout
+    need(is_right, f"the import exits with {ended.returncode}, and says: {ended.stdout}{ended.stderr}")
+
+
 def all_show(nodes, name, items, seconds=20):
     return within(seconds, lambda: all(node.view(name).get("items") == items for node in nodes))
 

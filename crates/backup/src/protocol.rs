@@ -20,7 +20,7 @@ pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
 /// With an order: a shorter wait than that, in milliseconds.
 pub const PATIENCE_HEADER: &str = "trellis-patience";
 /// A `POST` of an [`ImportOrder`] gives an [`Imported`](trellis_replica::Imported) for each object.
-pub const IMPORT_PATH: &str = "/v1/admin/import/objects";
+pub const IMPORT_PATH: &str = "/v1/admin/import/merge";
 /// For a node to read, merge and sync the objects of one order.
 pub const MERGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A `POST` of a folder's fingerprint says that it needs no import, and gives whether the node had set it aside. In JSON.

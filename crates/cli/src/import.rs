@@ -22,7 +22,7 @@ The folder is not changed, and a second run brings nothing more. Every node of t
 Claims and checkouts are not imported, and what they took stays taken. Whatever still differs is printed.
 
 Exit codes:
-  0  every replica has the imported edits
+  0  every replica has all the folder's edits, and it may be deleted
   1  it did not finish; run it again
   3  the folder is damaged, or the objects that it names need your hand; the rest is imported";
 
@@ -160,6 +160,10 @@ fn remarks(Sent { foreign: Foreign { key, .. }, imported }: &Sent) -> Vec<String
         let item = String::from_utf8_lossy(item);
         format!("{object}: {item:?} is NOT IMPORTED, since it is not known how much of it a claim took")
     });
+    let left_out = imported.left_out.iter().map(|item| {
+        let item = String::from_utf8_lossy(item);
+        format!("{object}: the claim of {item:?} is LEFT OUT, and so are the new edits that it won; add what is missing, and claim it again")
+    });
     let doubt = imported.doubt.map(|doubt| format!("{object}: NOT IMPORTED, since {doubt}"));
     let claims = imported.still_claimed.iter().filter(|_| !imported.lacks_erase).map(|item| {
         let item = String::from_utf8_lossy(item);
@@ -171,7 +175,15 @@ fn remarks(Sent { foreign: Foreign { key, .. }, imported }: &Sent) -> Vec<String
     let race = imported.has_met_a_step.then(|| {
         format!("{object}: NOT IMPORTED in full, since an ordered operation ran meanwhile, and may have taken again what the folder's had taken; check it")
     });
-    doubt.into_iter().chain(race).chain(erase).chain(claims).chain(withheld).chain(taken).collect()
+    doubt
+        .into_iter()
+        .chain(race)
+        .chain(erase)
+        .chain(claims)
+        .chain(withheld)
+        .chain(left_out)
+        .chain(taken)
+        .collect()
 }
 
 /// What the folder shows and the cluster does not. What only the cluster has gained is no difference.

@@ -80,6 +80,8 @@ pub struct Lacked {
     pub taken: Vec<Vec<u8>>,
     /// The items whose quantities it leaves as they are, since it is not known what a claim took of them.
     pub withheld: Vec<Vec<u8>>,
+    /// The items that the other copy's claims hold, if the live object lacks the claim or an edit that it won.
+    pub left_out: Vec<Vec<u8>>,
     /// The items whose live claims the other history may have ended. No delta can end one.
     pub still_claimed: Vec<Vec<u8>>,
     /// The other history has erased what the live object still stores. No delta takes text off a disk.

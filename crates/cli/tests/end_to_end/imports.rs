@@ -45,9 +45,10 @@ fn a_folder_from_before_a_restore_brings_the_edits_since_the_backup() {
     home.add(EAST, "jam", 1);
     for says in ["Imported 7 edits into 3 of", "Imported 0 edits"] {
         let ended = import(&new, &west, "");
-        ended.prints(0, says);
-        ended.prints(0, r#"list "home": "bread" is claimed by "ann" in the folder, nobody in the cluster"#);
-        ended.prints(0, r#"list "party": checkouts: 1 in the folder, 0 in the cluster"#);
+        ended.prints(3, says);
+        ended.prints(3, r#"list "home": the claim of "bread" is LEFT OUT"#);
+        ended.prints(3, r#"list "home": "bread" is claimed by "ann" in the folder, nobody in the cluster"#);
+        ended.prints(3, r#"list "party": checkouts: 1 in the folder, 0 in the cluster"#);
         assert_eq!(
             ended.stdout.contains(r#"list "party": took from "cake""#),
             says.contains('7'),
@@ -66,7 +67,7 @@ fn a_folder_from_before_a_restore_brings_the_edits_since_the_backup() {
     assert_eq!(home.claim(EAST, "eggs", "bob")["outcome"]["quantity"], 6);
     home.checkout(EAST, 0);
     party.remove(CENTRAL, "cups");
-    import(&new, &west, "").prints(0, "Imported 0 edits");
+    import(&new, &west, "").prints(3, "Imported 0 edits");
     home.settles_on(json!({}));
     party.settles_on(json!({}));
     trellis(new.dir(), &format!("status --verify --nodes {}", new.grpc(EAST))).prints(0, " 0 differ");

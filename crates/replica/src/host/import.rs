@@ -68,6 +68,7 @@ pub struct Imported {
     /// See [`Lacked`].
     pub taken: Vec<Vec<u8>>,
     pub withheld: Vec<Vec<u8>>,
+    pub left_out: Vec<Vec<u8>>,
     pub still_claimed: Vec<Vec<u8>>,
     pub lacks_erase: bool,
     /// A step has run that may not have seen what the folder's steps took.
@@ -86,6 +87,7 @@ impl Imported {
     pub fn is_whole(&self) -> bool {
         self.doubt.is_none()
             && self.withheld.is_empty()
+            && self.left_out.is_empty()
             && self.still_claimed.is_empty()
             && !self.lacks_erase
             && !self.has_met_a_step
@@ -149,7 +151,8 @@ impl<O: Object> Visit<'_, O> {
         {
             (result, other) = (compare(logged, object), object);
         }
-        let Lacked { delta, edits, taken, withheld, still_claimed, lacks_erase, doubt, .. } = result;
+        let Lacked { delta, edits, taken, withheld, left_out, still_claimed, lacks_erase, doubt, .. } =
+            result;
         let newest = foreign.logged.as_deref().unwrap_or(foreign);
         let brings_steps = !delta.is_empty() && !self.kinship(newest, import).has_their_steps;
         if !delta.is_empty() {
@@ -178,6 +181,7 @@ impl<O: Object> Visit<'_, O> {
             edits,
             taken,
             withheld,
+            left_out,
             still_claimed,
             lacks_erase,
             has_met_a_step: false,

@@ -39,8 +39,9 @@ impl Pair<'_> {
         let lacked = match drafted {
             Err(doubt) if doubted >= in_doubt.number => Lacked { doubt: Some(doubt), ..Lacked::default() },
             Err(doubt) => Lacked { doubt: Some(doubt), delta: Draft::of_mark(in_doubt), ..Lacked::default() },
-            Ok((draft, Lacked { withheld, .. })) if is_behind => {
-                Lacked { doubt: draft.has_rows().then_some(Doubt::Earlier), withheld, ..Lacked::default() }
+            Ok((draft, Lacked { withheld, left_out, .. })) if is_behind => {
+                let doubt = draft.has_rows().then_some(Doubt::Earlier);
+                Lacked { doubt, withheld, left_out, ..Lacked::default() }
             }
             Ok((mut draft, lacked)) => {
                 if doubted % 2 == 1 {

@@ -44,21 +44,9 @@ impl Item<'_> {
 
     /// Whether another copy's claim may have kept out an edit that is free in this one. It cannot come a second time.
     pub(super) fn may_lack_released_edits(&self) -> bool {
-        let Pair { own, theirs, maker, .. } = self.pair;
-        let is_removed_by_a_client = |row: &Row| {
-            let takes = |by: &Row, it: &Row| {
-                by.dot.origin != *maker
-                    && by.kind.reaches(by.field, it.field)
-                    && own.items.context().covers(by.binding, it)
-            };
-            self.live_copies(row).any(|(it, _)| self.own.iter().any(|(by, _)| takes(by, it)))
-        };
-        let is_missing = |row: &Row| {
-            own.is_certain_of(theirs.name(row.dot))
-                && !self.is_won(row)
-                && !self.stays(row)
-                && !is_removed_by_a_client(row)
-        };
+        let Pair { own, theirs, .. } = self.pair;
+        let is_missing =
+            |row: &Row| own.is_certain_of(theirs.name(row.dot)) && !self.is_won(row) && self.is_kept_out(row);
         // An older copy is of no account, unless it would take what the newer one has left as it is.
         let takes_any =
             self.own.iter().any(|(row, _)| row.kind.has_amount() && self.taken.contains(&place(row)));
@@ -76,6 +64,23 @@ impl Item<'_> {
         let may_be_summed = is_of_sum(row) && self.sums != Sums::Alike;
         let may_have_come = is_imported(row) || (may_be_emptied || may_be_summed) && !self.is_held_here;
         may_have_come && own.certain.get(marker.origin) > 0 && (self.pair.has_later_turns() || was_withheld)
+    }
+
+    /// Whether only the other copy will have its claim, or an edit that the claim has won.
+    pub(super) fn is_claim_left_out(&self) -> bool {
+        let lacks_edits = || amounts(&self.theirs).any(|row| self.is_won(row) && self.is_kept_out(row));
+        self.is_claimed && (!self.is_held_here || lacks_edits())
+    }
+
+    /// Whether a row of the other copy will not stand here, though no client is known to have removed it.
+    fn is_kept_out(&self, row: &Row) -> bool {
+        let Pair { own, maker, .. } = self.pair;
+        let takes = |by: &Row, it: &Row| {
+            by.dot.origin != *maker
+                && by.kind.reaches(by.field, it.field)
+                && own.items.context().covers(by.binding, it)
+        };
+        !self.stays(row) && !self.live_copies(row).any(|(it, _)| self.own.iter().any(|(by, _)| takes(by, it)))
     }
 
     /// Whether a row of the other copy stands here, and is not to go.
