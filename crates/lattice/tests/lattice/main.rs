@@ -10,6 +10,7 @@ mod limits;
 mod oracle;
 mod promises;
 mod replica;
+mod rules;
 mod search;
 mod seen;
 mod shapes;

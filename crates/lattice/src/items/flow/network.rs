@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use crate::items::count::Effect;
+
 /// A chain, such as an origin, a number in it, and a part.
 pub type Key = (u64, u64, u8);
 
@@ -43,10 +45,6 @@ pub struct Flow {
     exhausted_sight: BTreeMap<u64, u64>,
     is_stale: bool,
     searches: u32,
-    left: i64,
-    short: i64,
-    /// Lots that searches have looked at.
-    pub steps: u64,
 }
 
 fn newest(lots: &BTreeMap<Key, u32>, sight: &Sight) -> Option<u32> {
@@ -59,7 +57,6 @@ impl Flow {
         let at = self.lots.len() as u32;
         self.lots.push(Lot { key, left: amount, users: Vec::new() });
         if amount > 0 { &mut self.spare } else { &mut self.used }.insert(key, at);
-        self.left += amount;
         self.is_stale |= self.exhausted_sight.get(&key.0).is_some_and(|last| key.1 <= *last);
         at as usize
     }
@@ -68,15 +65,15 @@ impl Flow {
         self.settle();
         let at = self.takers.len() as u32;
         self.takers.push(Taker { sight, short: amount, is_exhausted: false, mark: 0, via: (0, 0) });
-        self.short += amount;
         self.serve(at);
         at as usize
     }
 
     /// What no taker has got, and what the takers still lack.
-    pub fn result(&mut self) -> (i64, i64) {
+    pub fn effect(&mut self) -> Effect {
         self.settle();
-        (self.left, self.short)
+        let take = self.takers.iter().map(|it| it.short).fold(0, i64::saturating_add);
+        Effect { take, give: self.lots.iter().map(|it| it.left).fold(0, i64::saturating_add) }
     }
 
     /// Whether it lacks something, or has taken from a lot that an exhausted taker has seen. All that it has seen is used up.
@@ -124,7 +121,6 @@ impl Flow {
         let (mut queue, mut met, mut lots) = (VecDeque::from([root]), vec![root], Vec::new());
         while let Some(taker) = queue.pop_front() {
             let Some(lot) = newest(&self.used, &self.takers[taker as usize].sight) else { continue };
-            self.steps += 1;
             self.used.remove(&self.lots[lot as usize].key);
             lots.push(lot);
             for &(user, _) in &self.lots[lot as usize].users {
@@ -174,7 +170,6 @@ impl Flow {
             self.used.insert(lot.key, spare);
         }
         self.takers[root as usize].short -= amount;
-        (self.left, self.short) = (self.left - amount, self.short - amount);
     }
 
     fn give(&mut self, lot: u32, taker: u32, amount: i64) {

@@ -4,6 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use smallvec::SmallVec;
+
 use super::network::{Flow, Key, Sight};
 use crate::items::count::{Context, Effect, Fate};
 use crate::items::row::{Kind, Row};
@@ -81,9 +83,8 @@ pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
             ranges.extend(seen_sets.map(|it| it.amount as u64).max().map(|top| range(LAYERS, 0, top)));
             sight.extend(ranges.into_iter().filter(|it| it.0 <= it.1));
         }
-        // Of its own batch it has seen the earlier parts, and never the later ones.
         let own = with_id(row.id).filter(speaks).map(|it| &rows[it].0);
-        for later in own.filter(|it| it.kind == Kind::Add && it.batch == row.batch && it.part > row.part) {
+        for later in own.filter(|it| is_later_part(it, row)) {
             let key @ (chain, number, part) = key_of(later);
             let around = |(first, last): (Key, Key)| match (first..=last).contains(&key) {
                 true => [Some((first, (chain, number, part - 1))), Some(((chain, number, part + 1), last))],
@@ -92,13 +93,56 @@ pub(in crate::items) fn take(cx: Context, rows: &[(Row, Fate)]) -> Taking {
             sight = sight.into_iter().flat_map(around).flatten().filter(|it| it.0 <= it.1).collect();
         }
         sights.push(sight.clone());
-        flow.add_taker(sight, -row.amount);
+        flow.add_taker(sight, row.amount.saturating_neg());
         takers.push(at);
     }
     Taking { flow, lots, takers, sights }
 }
 
-pub(in crate::items) fn effect(cx: Context, rows: &[(Row, Fate)]) -> Effect {
-    let (give, take) = take(cx, rows).flow.result();
-    Effect { take, give }
+/// Of the rows that count.
+#[inline]
+pub(in crate::items) fn effect(cx: Context, rows: &[Row], fates: &[Fate]) -> Effect {
+    let by_flow = || {
+        let fates = fates.iter().map(|fate| if *fate == Fate::Idle { Fate::Spent } else { *fate });
+        take(cx, &Vec::from_iter(rows.iter().copied().zip(fates))).flow.effect()
+    };
+    let quick = effect_at_once(cx, rows, fates);
+    debug_assert!(quick.is_none_or(|it| it == by_flow()));
+    quick.unwrap_or_else(by_flow)
+}
+
+/// Lets each decrease take in turn, which needs no memory. That is a maximum unless one falls short while another could
+/// make room for it. None if it may not be, or if there are layers or second copies.
+#[inline]
+fn effect_at_once(cx: Context, rows: &[Row], fates: &[Fate]) -> Option<Effect> {
+    let counting = || rows.iter().zip(fates).filter(|it| *it.1 == Fate::Counts).map(|it| it.0);
+    if fates.contains(&Fate::Duplicate) || counting().filter(|row| row.kind == Kind::Set).nth(1).is_some() {
+        return None;
+    }
+    let increases = counting().filter(|row| row.kind.is_increase());
+    let mut lots = SmallVec::<[(&Row, i64); 32]>::from_iter(increases.map(|row| (row, row.amount)));
+    let decreases = || counting().filter(|row| row.kind == Kind::Decrease);
+    let sees = |by: &Row, lot: &Row| cx.covers(by.binding, lot) && !is_later_part(lot, by);
+    let mut take = 0i64;
+    for decrease in decreases() {
+        let mut lack = decrease.amount.saturating_neg();
+        for (lot, left) in lots.iter_mut().rev() {
+            if lack > 0 && *left > 0 && sees(decrease, lot) {
+                let share = lack.min(*left);
+                (lack, *left) = (lack - share, *left - share);
+            }
+        }
+        take = take.saturating_add(lack);
+    }
+    let is_in_sight = |(lot, left): &(&Row, i64)| *left > 0 && decreases().any(|by| sees(by, lot));
+    let give = lots.iter().map(|it| it.1).fold(0, i64::saturating_add);
+    (take == 0 || !lots.iter().any(is_in_sight)).then_some(Effect { take, give })
+}
+
+/// Of its own batch a decrease has seen the earlier parts and never the later ones, whichever copies it covers.
+fn is_later_part(row: &Row, decrease: &Row) -> bool {
+    row.kind == Kind::Add
+        && (row.id, row.batch) == (decrease.id, decrease.batch)
+        && row.id != EditId::NONE
+        && row.part > decrease.part
 }

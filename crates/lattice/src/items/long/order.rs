@@ -166,9 +166,9 @@ impl<'a> Update<'_, 'a> {
 
     fn move_row(&mut self, &Placed { row: Row { place, .. }, own_place, entry }: &Placed) {
         if place != entry.place {
-            self.set_fate(entry, Fate::Duplicate);
+            self.recount(entry, Fate::Duplicate);
             let is_lowered = place < own_place && entry.fate != Fate::Duplicate;
-            self.set_fate(Standing { place, is_lowered, fate: Fate::Duplicate, ..entry }, entry.fate);
+            self.recount(Standing { place, is_lowered, fate: Fate::Duplicate, ..entry }, entry.fate);
         }
     }
 }

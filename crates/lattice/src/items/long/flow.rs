@@ -1,0 +1,266 @@
+//! The part of a [tally](super::Tally) for an item that is counted by the [flow](crate::items::flow). It turns the rows that
+//! come and go into the lots and takers of a [network](super::network).
+//!
+//! Every copy of an add is a lot, so that it is found by its own dot. Each but the first is also a taker of as much, which
+//! sees just the copies. Together they give what one would.
+
+use std::iter::successors;
+use std::ops::RangeInclusive;
+
+use smallvec::SmallVec;
+
+use super::Source;
+use super::network::{Changes, FIRST_KEY, Key, LAST_KEY, Network, Sight, Sights};
+use super::tally::{Standing, Tally};
+use crate::items::MAX_BATCH;
+use crate::items::binding::Binding;
+use crate::items::count::{Context, Effect, Fate};
+use crate::items::flow::taking;
+use crate::items::row::{Kind, Row};
+use crate::items::rule::Rule;
+use crate::items::tree::{Entry, Tree};
+use crate::items::work::{NAME_FOLLOWED, ROW_COUNTED, ROW_READ, Work};
+use crate::{Dot, EditId, Origin, Span};
+
+/// Debug builds hold the result to that of a count from nothing, if so few rows stand.
+const MAX_ROWS_CHECKED: usize = 64;
+
+pub(super) type Touched = SmallVec<[Standing; 2]>;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Flow {
+    network: Network,
+    /// Every copy of a standing set, by its amount.
+    sets: Tree<SetCopy>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct SetCopy {
+    amount: i64,
+    key: Key,
+    id: EditId,
+}
+
+impl Entry for SetCopy {
+    type Key = (i64, Key);
+
+    fn key(&self) -> Self::Key {
+        (self.amount, self.key)
+    }
+}
+
+/// Of the layer that the sets of this amount add. No row has a dot of its origin.
+fn layer(amount: i64) -> Key {
+    (Dot { origin: Origin::RETIRED, number: amount.unsigned_abs() }, 0)
+}
+
+fn key_of(entry: &Standing) -> Key {
+    (entry.dot, entry.part)
+}
+
+impl Tally {
+    /// `touched` has the rows whose fates were set since the last call, if there was a flow.
+    pub(super) fn follow_with_flow(&mut self, source: Source, mut touched: Touched) {
+        let known = self.flow.take().filter(|_| touched.len() <= self.standing.len());
+        if self.rule() != Some(Rule::Flow) {
+            return;
+        }
+        let mut flow = known.unwrap_or_else(|| {
+            touched.clear();
+            self.standing.visit(&(..), |run| touched.extend_from_slice(run));
+            Box::default()
+        });
+        // A taker that has seen less is served first, and then seldom has to make room.
+        touched.sort_unstable_by_key(|it| (it.place, it.dot, it.part));
+        touched.dedup_by_key(|it| key_of(it));
+        source.cx.work.add(touched.len() * ROW_COUNTED);
+        let (mut changes, mut lowest, mut highest) = (Changes::default(), i64::MAX, 0);
+        for entry in touched {
+            match (entry.kind, self.standing.get(entry.key())) {
+                (Kind::Set, now) => {
+                    let (amount, key) = (entry.amount, key_of(&entry));
+                    let row = now.and_then(|it| source.row(it.dot, it.part));
+                    flow.sets.update((amount, key), |_| row.map(|row| SetCopy { amount, key, id: row.id }));
+                    flow.network.remove_lot(&mut changes, layer(amount));
+                    // Whoever saw a set that has gone no longer sees the layers below it.
+                    (lowest, highest) = (lowest.min(now.map_or(0, |_| amount)), highest.max(amount));
+                }
+                (Kind::Add | Kind::Decrease, None) => {
+                    flow.network.remove_taker(&mut changes, key_of(&entry));
+                    flow.network.remove_lot(&mut changes, key_of(&entry));
+                }
+                (Kind::Add, Some(now)) => flow.follow_add(&mut changes, source, now),
+                (Kind::Decrease, Some(now)) => flow.follow_decrease(&mut changes, self, source, now),
+                _ => {}
+            }
+        }
+        if lowest <= highest {
+            flow.layer_anew(&mut changes, lowest..=highest, source.cx.work);
+        }
+        flow.network.settle(changes, &Rows { tally: self, source, sets: &flow.sets });
+        if cfg!(debug_assertions) && self.standing.len() <= MAX_ROWS_CHECKED {
+            assert_eq!(flow.effect(), self.flow_anew(source));
+        }
+        self.flow = Some(flow);
+    }
+
+    fn flow_anew(&self, source: Source) -> Effect {
+        let (work, mut rows, mut fates) = (Work::default(), Vec::new(), Vec::new());
+        let source = Source { cx: Context { work: &work, ..source.cx }, ..source };
+        self.standing.visit(&(..), |run| {
+            rows.extend(run.iter().filter_map(|it| source.row(it.dot, it.part)));
+            fates.extend(run.iter().map(|it| it.fate));
+        });
+        taking::effect(source.cx, &rows, &fates)
+    }
+
+    /// Of a later copy's edit. The rows are compared only if its id has been used for several edits.
+    fn first_copy_of(&self, source: Source, later: Standing) -> Key {
+        let (group, dot, part) = later.key();
+        let id = source.rows_at(dot).map(|row| row.id).find(|id| *id > EditId::SUM);
+        let copies = id
+            .into_iter()
+            .flat_map(|id| self.dots_of(id))
+            .filter_map(|dot| self.standing.get((group, dot, part)));
+        let mut firsts = SmallVec::<[Standing; 2]>::from_iter(copies.filter(|it| !it.is_later_copy));
+        if firsts.len() != 1 {
+            let copies = source
+                .row(dot, part)
+                .into_iter()
+                .flat_map(|row| self.rows_with(source, row.id).filter(move |it| it.is_copy_of(&row)));
+            firsts = copies.filter_map(|it| self.entry_of(&it)).filter(|it| !it.is_later_copy).collect();
+        }
+        key_of(firsts.first().expect("copies stand and go together"))
+    }
+}
+
+impl Flow {
+    pub fn effect(&self) -> Effect {
+        self.network.effect()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of::<Self>() + self.network.heap_bytes() + self.sets.heap_bytes()
+    }
+
+    fn follow_add(&mut self, changes: &mut Changes, source: Source, add: Standing) {
+        let key = key_of(&add);
+        if self.network.has_lot(key) {
+            return;
+        }
+        let row = self.network.is_watching().then(|| source.row(add.dot, add.part)).flatten();
+        self.network.add_lot(changes, (key, row.map_or(EditId::NONE, |it| it.id)), add.amount, add.place);
+        if add.is_later_copy {
+            self.network.add_taker_of_lot(key, source.cx.work);
+        }
+        // A watch does not tell who sees these: they are seen under other origins' dots, or hidden from their own batch.
+        let is_beside_a_decrease = || source.rows_at(add.dot).any(|it| it.kind == Kind::Decrease);
+        if add.dot.origin.is_shadow()
+            || source.cx.retired.has(add.dot)
+            || add.has_duplicate && row.is_some() && is_beside_a_decrease()
+        {
+            changes.widen_all();
+        }
+    }
+
+    /// An edit's taker has the key of the copy that came first. That is touched whenever another comes.
+    fn follow_decrease(&mut self, changes: &mut Changes, tally: &Tally, source: Source, decrease: Standing) {
+        let taker = match (decrease.fate, decrease.is_later_copy) {
+            (Fate::Duplicate, true) => return,
+            (_, true) => tally.first_copy_of(source, decrease),
+            (_, false) => key_of(&decrease),
+        };
+        match (decrease.fate, self.network.has_taker(taker)) {
+            (Fate::Counts, false) => self.network.add_taker(changes, taker, decrease.amount.saturating_neg()),
+            (Fate::Idle, true) => self.network.remove_taker(changes, taker),
+            (_, true) => changes.widen(taker),
+            (_, false) => {}
+        }
+    }
+
+    /// Makes the layers anew that sets of these amounts have a say in.
+    fn layer_anew(&mut self, changes: &mut Changes, amounts: RangeInclusive<i64>, work: &Work) {
+        let mut below = self.sets.last_before((*amounts.start(), FIRST_KEY)).map_or(0, |it| it.amount);
+        while let Some(SetCopy { amount, .. }) = self.sets.first_from((below, LAST_KEY)) {
+            work.add(ROW_COUNTED);
+            self.network.remove_lot(changes, layer(amount));
+            self.network.add_lot(changes, (layer(amount), EditId::NONE), amount - below, 0);
+            if amount > *amounts.end() {
+                break;
+            }
+            below = amount;
+        }
+        changes.widen_all();
+    }
+}
+
+/// Where the takers' sights are read.
+struct Rows<'t, 'a> {
+    tally: &'t Tally,
+    source: Source<'a>,
+    sets: &'t Tree<SetCopy>,
+}
+
+impl Sights for Rows<'_, '_> {
+    fn of(&self, (dot, part): Key) -> Sight {
+        let (tally, source, mut sight) = (self.tally, self.source, Sight::default());
+        let Some(row) = source.row(dot, part) else { return sight };
+        let has_duplicate = tally.entry_of(&row).is_some_and(|it| it.has_duplicate);
+        let others = has_duplicate.then(|| tally.rows_with(source, row.id)).into_iter().flatten();
+        for copy in others.filter(|it| it.dot != dot && it.is_copy_of(&row)).chain([row]) {
+            match row.kind {
+                Kind::Add => sight.ranges.push(((copy.dot, part), (copy.dot, part + 1))),
+                _ => self.add_to_sight(&mut sight, copy.binding),
+            }
+        }
+        if row.kind == Kind::Decrease && row.batch != 0 {
+            self.hide_later_parts(&mut sight, &row);
+        }
+        sight
+    }
+
+    fn work(&self) -> &Work {
+        self.source.cx.work
+    }
+}
+
+impl Rows<'_, '_> {
+    fn add_to_sight(&self, sight: &mut Sight, binding: Binding) {
+        let cx = self.source.cx;
+        let from_start = |origin, last| Span { origin, after: 0, last };
+        let vector =
+            self.tally.first_increases().map(|it| from_start(it.origin, cx.reach(binding, it.origin)));
+        for span in vector.chain(binding.spans().flat_map(Span::with_shadows)).filter(|it| it.after < it.last)
+        {
+            cx.work.add(ROW_READ);
+            let first = Dot { origin: span.origin, number: span.after + 1 };
+            sight.ranges.push(((first, 0), (span.last_dot(), u8::MAX)));
+        }
+        let saw = binding.saw().filter(Dot::is_edit).map(|dot| from_start(dot.origin, dot.number));
+        sight.spans.extend(saw.chain(binding.spans()));
+        for id in binding.names().filter(|id| *id > EditId::SUM) {
+            cx.work.add(NAME_FOLLOWED);
+            let known = sight.ranges.len();
+            // The later parts of a dot are a sum's.
+            sight.ranges.extend(self.tally.dots_of(id).map(|dot| ((dot, 0), (dot, MAX_BATCH as u8))));
+            sight.unknown_ids.extend((sight.ranges.len() == known).then_some(id));
+        }
+        let largest = self.sets.last_before((i64::MAX, LAST_KEY));
+        let mut sets =
+            successors(largest, |it| self.sets.last_before(it.key())).inspect(|_| cx.work.add(ROW_READ));
+        let top = sets.find(|it| cx.covers(binding, &Row { id: it.id, ..Row::new(it.key.0, Kind::Set, 0) }));
+        sight.ranges.extend(top.map(|it| (layer(0), (layer(it.amount).0, 1))));
+    }
+
+    /// Of its own batch a decrease has seen the earlier parts and never the later ones, whichever copies it covers.
+    fn hide_later_parts(&self, sight: &mut Sight, row: &Row) {
+        let is_of_batch = |dot: &Dot| {
+            *dot == row.dot || self.source.rows_at(*dot).any(|it| (it.id, it.batch) == (row.id, row.batch))
+        };
+        for dot in self.tally.dots_of(row.id).filter(is_of_batch) {
+            let (from, to) = ((dot, row.part), (dot, MAX_BATCH as u8));
+            let around = |&(first, end): &(Key, Key)| [(first, end.min(from)), (first.max(to), end)];
+            sight.ranges = sight.ranges.iter().flat_map(around).filter(|it| it.0 < it.1).collect();
+        }
+    }
+}
