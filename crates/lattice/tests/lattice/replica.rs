@@ -29,6 +29,10 @@ pub struct Replica {
     pub made: Option<Span>,
 }
 
+pub type NewList = fn(u64) -> Replica;
+/// Formats 5 and 6, which count decreases by different rules.
+pub const FORMATS: [NewList; 2] = [Replica::list, Replica::list_of_format_6];
+
 /// A change as it travels.
 #[derive(Clone, Debug)]
 pub struct Sent {
@@ -117,6 +121,10 @@ impl Replica {
 
     pub fn list(origin: u64) -> Self {
         Self::new(list::KIND, origin)
+    }
+
+    pub fn list_of_format_6(origin: u64) -> Self {
+        Self { is_of_format_6: true, ..Self::list(origin) }
     }
 
     pub fn frontier(&self) -> Frontier {

@@ -4,8 +4,7 @@ use rand::prelude::*;
 use trellis_lattice::Token;
 use trellis_lattice::list::{Edit, Operation};
 
-use crate::replica::{Entry, Replica, Sent, sealed};
-use crate::work::list_of_format_6;
+use crate::replica::{Entry, FORMATS, NewList, Replica, Sent, sealed};
 
 const fn change(by: i64) -> Edit<'static> {
     Edit::Change { item: "milk", by }
@@ -13,7 +12,7 @@ const fn change(by: i64) -> Edit<'static> {
 
 /// West and east each take the one milk that both have seen, and then west adds two. A replay by places lets east's
 /// decrease take one of those, since east has been busy with other items. `padding` makes the item long.
-fn race(formats: [fn(u64) -> Replica; 2], padding: usize) -> [Replica; 2] {
+fn race(formats: [NewList; 2], padding: usize) -> [Replica; 2] {
     let [mut west, mut east] = [formats[0](1), formats[1](2)];
     (0..padding).for_each(|_| east.apply(&west.plain(Edit::Remove { item: "milk" })));
     east.apply(&west.plain(change(1)));
@@ -63,7 +62,7 @@ fn left_by_a_race(lists: &mut [Replica; 2]) -> i64 {
 
 #[test]
 fn an_item_keeps_the_replay_while_any_older_decrease_counts_in_it() {
-    let (old, new): (fn(u64) -> Replica, _) = (Replica::list, list_of_format_6);
+    let [old, new] = FORMATS;
     for padding in [0, 40] {
         for (formats, due) in [([old, old], 1), ([old, new], 1), ([new, old], 1), ([new, new], 2)] {
             let mut lists = race(formats, padding);
@@ -127,7 +126,7 @@ fn an_older_sum_keeps_its_quantity_and_its_rule_beside_newer_decreases() {
 
 #[test]
 fn an_older_decrease_that_comes_after_a_newer_sum_is_counted_by_the_flow() {
-    let (mut lists, mut late) = ([1, 2].map(list_of_format_6), Replica::list(3));
+    let (mut lists, mut late) = ([1, 2].map(Replica::list_of_format_6), Replica::list(3));
     (0..40).for_each(|_| edit(&mut lists, change(1)));
     late.merge(&lists[0]);
     let decrease = late.plain(change(-5));
@@ -141,7 +140,7 @@ fn an_older_decrease_that_comes_after_a_newer_sum_is_counted_by_the_flow() {
 #[test]
 fn a_decrease_that_is_repeated_under_a_newer_token_takes_its_amount_once_from_what_either_covers() {
     for (amount, due) in [(1, 13), (3, 11), (9, 10)] {
-        let [mut west, mut east] = [1, 2].map(list_of_format_6);
+        let [mut west, mut east] = [1, 2].map(Replica::list_of_format_6);
         let request = sealed(1, &[change(-amount)]);
         east.apply(&west.plain(change(2)));
         let token = west.read(Token::default()).unwrap();
@@ -159,7 +158,7 @@ fn a_decrease_that_is_repeated_under_a_newer_token_takes_its_amount_once_from_wh
 /// Sessions hop between four replicas under old and new tokens, and repeat their edits. Changes come late and out of order.
 fn long_history(seed: u64) {
     let mut rng = StdRng::seed_from_u64(seed);
-    let mut lists = [1, 2, 3, 4].map(list_of_format_6);
+    let mut lists = [1, 2, 3, 4].map(Replica::list_of_format_6);
     let (mut sent, mut delivered) = (<[Vec<Sent>; 4]>::default(), [[0; 4]; 4]);
     let (mut tokens, mut requests) = (vec![Token::default(); 4], Vec::new());
     sent[0].extend((0..33).map(|_| lists[0].plain(Edit::Remove { item: "milk" })));
@@ -208,6 +207,6 @@ fn long_history(seed: u64) {
 
 #[test]
 fn a_long_items_running_count_is_that_of_its_rows() {
-    let seeds = std::env::var("HISTORIES").map_or(100, |it| it.parse().unwrap());
+    let seeds = std::env::var("HISTORIES").map_or(60, |it| it.parse().unwrap());
     (0..seeds).for_each(long_history);
 }

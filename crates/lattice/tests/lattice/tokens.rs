@@ -4,7 +4,7 @@ use rand::prelude::*;
 use trellis_lattice::list::Edit;
 use trellis_lattice::{Cut, EditRequest, ItemKey, Object, Rejected, Token};
 
-use crate::replica::{Entry, Replica, id, sealed, written};
+use crate::replica::{Entry, FORMATS, NewList, Replica, id, sealed, written};
 
 const REMOVE: Edit = Edit::Remove { item: "milk" };
 
@@ -381,9 +381,9 @@ fn the_repeat_of_a_decrease_that_had_no_id_goes_above_the_room_that_other_repeat
 const NOON: u64 = 1_800_000_000_000;
 
 /// East takes these requests by a clock that is so far ahead. At noon it takes milk 5 and a decrease by 3, which is repeated at west.
-fn milk_after_a_repeat_behind(earlier: &[EditRequest], lead_millis: u64) -> i64 {
-    let mut west = Replica { unix_millis: Some(NOON + 5000), ..Replica::list(1) };
-    let mut east = Replica { unix_millis: Some(NOON + lead_millis), ..Replica::list(2) };
+fn milk_after_a_repeat_behind(list_at: NewList, earlier: &[EditRequest], lead_millis: u64) -> i64 {
+    let mut west = Replica { unix_millis: Some(NOON + 5000), ..list_at(1) };
+    let mut east = Replica { unix_millis: Some(NOON + lead_millis), ..list_at(2) };
     (east.is_unverified, east.old_ids_before) = (true, 1000);
     let token = Token::default();
     earlier.iter().for_each(|request| _ = east.submit(request, &token).unwrap());
@@ -408,20 +408,19 @@ fn the_repeat_of_a_decrease_that_had_no_id_takes_as_much_whatever_ids_came_befor
     let many = Vec::from_iter((NOON - 4000..NOON - 3000).map(repeat_from));
     let of_a_fast_device = EditRequest { after: vec![id(1, 1)], ..sealed(NOON + 600_000, &[add("eggs", 1)]) };
     for earlier in [vec![repeat_from(NOON - 1)], many, vec![of_a_fast_device]] {
-        assert_eq!(milk_after_a_repeat_behind(&earlier, 0), 2);
+        assert_eq!(FORMATS.map(|list_at| milk_after_a_repeat_behind(list_at, &earlier, 0)), [2, 2]);
     }
 }
 
 #[test]
-#[should_panic(expected = "it takes less")]
-fn known_issue_the_repeat_of_a_decrease_takes_as_much_after_a_clock_went_back() {
-    assert_eq!(milk_after_a_repeat_behind(&[repeat_from(NOON - 3000)], 60_000), 2, "it takes less");
+fn the_repeat_of_a_decrease_takes_as_much_after_a_clock_went_back() {
+    assert_eq!(milk_after_a_repeat_behind(Replica::list_of_format_6, &[repeat_from(NOON - 3000)], 60_000), 2);
 }
 
 /// East takes milk by a clock that is so far ahead, and two shoppers each take it off. After noon an empty disk takes an add.
-fn milk_after_an_add_at_an_empty_disk(lead_millis: u64) -> i64 {
+fn milk_after_an_add_at_an_empty_disk(list_at: NewList, lead_millis: u64) -> i64 {
     let unverified =
-        |origin, millis| Replica { unix_millis: Some(millis), is_unverified: true, ..Replica::list(origin) };
+        |origin, millis| Replica { unix_millis: Some(millis), is_unverified: true, ..list_at(origin) };
     let [mut west, mut east] = [unverified(1, NOON + 5000), unverified(2, NOON + lead_millis)];
     east.plain(add("milk", 1));
     let token = east.read(Token::default()).unwrap();
@@ -434,10 +433,15 @@ fn milk_after_an_add_at_an_empty_disk(lead_millis: u64) -> i64 {
 }
 
 #[test]
-#[should_panic(expected = "an earlier decrease takes it")]
-fn known_issue_an_add_at_an_empty_disk_shows_after_a_clock_went_back() {
-    assert_eq!(milk_after_an_add_at_an_empty_disk(0), 1);
-    assert_eq!(milk_after_an_add_at_an_empty_disk(60_000), 1, "an earlier decrease takes it");
+fn an_add_at_an_empty_disk_shows_after_a_clock_went_back() {
+    assert_eq!(FORMATS.map(|list_at| milk_after_an_add_at_an_empty_disk(list_at, 0)), [1, 1]);
+    assert_eq!(milk_after_an_add_at_an_empty_disk(Replica::list_of_format_6, 60_000), 1);
+}
+
+#[test]
+fn limit_a_decrease_of_format_5_can_miss_what_it_saw_or_take_a_later_add() {
+    assert_eq!(milk_after_a_repeat_behind(Replica::list, &[repeat_from(NOON - 3000)], 60_000), 5);
+    assert_eq!(milk_after_an_add_at_an_empty_disk(Replica::list, 60_000), 0);
 }
 
 #[test]

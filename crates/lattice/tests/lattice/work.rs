@@ -5,17 +5,9 @@ use std::time::Duration;
 use trellis_lattice::list::{Edit, MAX_BATCH, Operation};
 use trellis_lattice::{EditRequest, Object, Rejected, RequestId, Token};
 
-use crate::replica::{Entry, Replica, Sent, id, sealed};
+use crate::replica::{Entry, FORMATS, NewList, Replica, Sent, id, sealed};
 
 const MAX_AFTER: u64 = 1000;
-
-type NewList = fn(u64) -> Replica;
-/// Each counts decreases by another rule.
-const FORMATS: [NewList; 2] = [Replica::list, list_of_format_6];
-
-pub fn list_of_format_6(origin: u64) -> Replica {
-    Replica { is_of_format_6: true, ..Replica::list(origin) }
-}
 
 fn changes(amounts: [i64; 2]) -> Vec<Edit<'static>> {
     amounts.repeat(MAX_BATCH / 2).into_iter().map(|by| Edit::Change { item: "milk", by }).collect()
@@ -27,9 +19,13 @@ fn ids(serials: impl IntoIterator<Item = u64>) -> Vec<RequestId> {
 
 /// Gives the answer's token, and what merging the edit is charged.
 fn send(list: &mut Replica, request: &EditRequest) -> (Token, Duration) {
-    let (accepted, _) = list.submit(request, &Token::default()).unwrap();
+    send_under(Token::default(), list, request)
+}
+
+fn send_under(token: Token, list: &mut Replica, request: &EditRequest) -> (Token, Duration) {
+    let (accepted, _) = list.submit(request, &token).unwrap();
     let work = list.object.excess_work();
-    (list.token_of_edit(Token::default(), request, accepted), work)
+    (list.token_of_edit(token, request, accepted), work)
 }
 
 /// Full batches on one item, of which each follows the one before. Also gives the first one's answer.
@@ -38,7 +34,14 @@ fn chain(list_at: NewList, batches: u64) -> (Replica, Token) {
     (0..3000).for_each(|nth| _ = list.plain(Edit::Add { item: &format!("jar {nth}"), quantity: 1 }));
     let answers = Vec::from_iter((1..=batches).map(|serial| {
         let after = ids((serial > 1).then_some(serial - 1));
-        let (token, work) = send(&mut list, &EditRequest { after, ..sealed(serial, &changes([2, -1])) });
+        let request = EditRequest { after, ..sealed(serial, &changes([2, -1])) };
+        // In format 6 a resend makes another copy only of an edit that has seen something out of reach.
+        let token = (serial == 1 && list.is_of_format_6).then(|| {
+            let mut east = list_at(2);
+            east.plain(Edit::Add { item: "milk", quantity: 1 });
+            east.read(Token::default()).unwrap()
+        });
+        let (token, work) = send_under(token.unwrap_or_default(), &mut list, &request);
         assert_eq!(work, Duration::ZERO, "a session that names its last batch is charged");
         token
     }));
@@ -176,7 +179,7 @@ fn a_late_copy_of_an_erased_decrease_costs_no_pass_over_the_others() {
 #[test]
 fn decreases_that_come_before_their_adds_are_served_one_by_one() {
     for each_sees_all in [false, true] {
-        let [mut west, mut east] = [1, 2].map(list_of_format_6);
+        let [mut west, mut east] = [1, 2].map(Replica::list_of_format_6);
         let mut adds = Vec::from_iter((0..3000).map(|_| {
             let sent = east.plain(Edit::Add { item: "milk", quantity: 1 });
             east.everywhere = east.have.clone();
@@ -198,7 +201,7 @@ fn decreases_that_come_before_their_adds_are_served_one_by_one() {
 
 #[test]
 fn an_item_that_keeps_selling_out_is_not_searched_again() {
-    let [mut west, mut east] = [1, 2].map(list_of_format_6);
+    let [mut west, mut east] = [1, 2].map(Replica::list_of_format_6);
     for serial in 1..5000 {
         let by = [2, -1, -3][serial as usize % 3];
         let (request, token) =
