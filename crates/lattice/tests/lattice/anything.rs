@@ -11,7 +11,8 @@ use trellis_lattice::list::{MAX_BATCH, Operation};
 use trellis_lattice::{Cut, Dot, EditRequest, MAX_AMOUNT, Object, Point, RequestId, Seen, Token, Writer};
 
 use crate::oracle::{Op, Part};
-use crate::replica::{Entry, Replica, Sent, id};
+use crate::replica::{Entry, FORMATS, Replica, Sent, id};
+use crate::search::{Formats, in_all_formats, seeds};
 use crate::seen::Known;
 use crate::world::{Met, Verdict, encode, plain_result};
 
@@ -56,6 +57,9 @@ struct Habits {
 struct History {
     rng: SmallRng,
     habits: Habits,
+    formats: Formats,
+    /// The entries are of format 6, and so are the edits of each replica that has taken one.
+    is_finalised: bool,
     replicas: Vec<Replica>,
     sessions: Vec<Session>,
     requests: Vec<Request>,
@@ -72,7 +76,7 @@ struct History {
 }
 
 impl History {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, formats: Formats) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let habits = Habits {
             items: rng.random_range(1..=ITEMS.len()),
@@ -84,7 +88,9 @@ impl History {
         let sessions = (0..rng.random_range(1..4)).map(|writer| Session { writer, ..Session::default() });
         Self {
             sessions: sessions.collect(),
-            replicas: (1..=REPLICAS as u64).map(Replica::list).collect(),
+            replicas: (1..=REPLICAS as u64).map(FORMATS[usize::from(formats == Formats::Six)]).collect(),
+            formats,
+            is_finalised: formats == Formats::Six,
             rng,
             habits,
             requests: vec![],
@@ -113,6 +119,10 @@ impl History {
         let entries = if self.habits.ends_rounds { 3 } else { 1 };
         let weights = [12, 6, 3, 4, 1, entries, entries].map(|most| most * self.rng.random_range(1..5));
         for _ in 0..self.rng.random_range(5..50) {
+            if self.formats == Formats::FiveThenSix && !self.is_finalised && self.rng.random_ratio(1, 10) {
+                self.is_finalised = true;
+                self.told.push("format 6 is finalised".into());
+            }
             let at = self.rng.random_range(0..REPLICAS);
             let step = *[0, 1, 2, 3, 4, 5, 6].choose_weighted(&mut self.rng, |it| weights[*it]).unwrap();
             match step {
@@ -372,9 +382,10 @@ impl History {
             cut,
             retired: None,
             is_of_format_5: self.rng.random_ratio(7, 8),
-            is_of_format_6: false,
+            is_of_format_6: self.is_finalised,
         };
         let outcome = leader.take(&entry);
+        leader.is_of_format_6 = self.is_finalised;
         self.note("a collection", entry.cut.is_some());
         self.log.push((entry, outcome));
         Ok(())
@@ -386,8 +397,8 @@ impl History {
         let twins = [
             ("its reload", reloaded),
             ("a twin that got them in another order", self.replay(at, Replica::list(0), true)?),
-            ("a twin that never collects", self.replay(at, Replica::list(0), false)?),
-            ("a twin whose items are long", self.replay(at, with_long_items(), false)?),
+            ("a twin that never collects", self.replay(at, Replica::list(0), self.must_collect())?),
+            ("a twin whose items are long", self.replay(at, with_long_items(), self.must_collect())?),
         ];
         for (name, twin) in twins {
             for point in [Point::Merged, Point::Agreed] {
@@ -400,10 +411,17 @@ impl History {
         Ok(())
     }
 
+    /// A sum keeps its item under the rule that it had, so around an upgrade a twin must have the same sums.
+    fn must_collect(&self) -> bool {
+        let parts = self.first_edits as usize + self.requests.iter().map(|it| it.parts.len()).sum::<usize>();
+        self.formats == Formats::FiveThenSix && parts > 2 * self.habits.unsummed as usize
+    }
+
     /// Gives the twin what this replica has, in a random order that has each change after all that its author had.
     fn replay(&mut self, at: usize, mut twin: Replica, collects: bool) -> Result<Replica, String> {
         let replica = &self.replicas[at];
         let mut changes = Vec::from_iter(self.changes.iter().filter(|it| replica.have.has(it.dot)));
+        let may_differ = !collects && self.must_collect();
         loop {
             changes.retain(|it| !twin.have.has(it.dot));
             let is_ready = |it: &&&Sent| it.author.turn <= twin.turn && twin.have.covers(&it.author.seen);
@@ -414,7 +432,8 @@ impl History {
                 None => {
                     let (entry, outcome) = &self.log[twin.turn as usize];
                     let cut = entry.cut.clone().filter(|_| collects);
-                    take(&mut twin, &Entry { cut, ..entry.clone() }, outcome)?;
+                    take(&mut twin, &Entry { cut, ..entry.clone() }, outcome)
+                        .or_else(|why| may_differ.then_some(()).ok_or(why))?;
                 }
             }
         }
@@ -423,6 +442,7 @@ impl History {
 
 fn take(replica: &mut Replica, entry: &Entry, outcome: &[u8]) -> Verdict {
     let is_same = replica.take(entry) == outcome;
+    replica.is_of_format_6 |= entry.is_of_format_6;
     is_same.then_some(()).ok_or_else(|| format!("entry {} has two outcomes", replica.turn))
 }
 
@@ -437,22 +457,25 @@ fn with_long_items() -> Replica {
     LONG.lock().unwrap().clone()
 }
 
-#[test]
-fn what_shows_follows_from_the_edits_and_the_entries_alone() {
-    search(10_000, false);
+in_all_formats!(
+    what_shows_follows_from_the_edits_and_the_entries_alone,
+    so_it_does_if_checkouts_and_erases_are_frequent
+);
+
+fn what_shows_follows_from_the_edits_and_the_entries_alone(formats: Formats) {
+    search(formats, 10_000, false);
 }
 
-#[test]
-fn so_it_does_if_checkouts_and_erases_are_frequent() {
-    search(4000, true);
+fn so_it_does_if_checkouts_and_erases_are_frequent(formats: Formats) {
+    search(formats, 4000, true);
 }
 
-fn search(histories: u64, ends_rounds: bool) {
-    const THREADS: u64 = 4;
-    let histories = std::env::var("HISTORIES").map_or(histories, |it| it.parse().unwrap());
+fn search(formats: Formats, histories: u64, ends_rounds: bool) {
+    const THREADS: usize = 4;
+    let seeds = seeds(histories);
     let (met, failures) = (Mutex::new(Met::new()), Mutex::new(Vec::new()));
     let try_seed = |seed| {
-        let mut history = History::new(seed);
+        let mut history = History::new(seed, formats);
         history.habits.ends_rounds = ends_rounds;
         if let Err(why) = history.run() {
             failures.lock().unwrap().push([vec![format!("seed {seed}: {why}")], history.told].concat());
@@ -462,7 +485,7 @@ fn search(histories: u64, ends_rounds: bool) {
     };
     std::thread::scope(|scope| {
         for first in 0..THREADS {
-            let seeds = (first..histories).step_by(THREADS as usize);
+            let seeds = seeds.clone().skip(first).step_by(THREADS);
             scope.spawn(|| seeds.take_while(|_| failures.lock().unwrap().len() < 100).for_each(try_seed));
         }
     });
@@ -476,7 +499,7 @@ fn search(histories: u64, ends_rounds: bool) {
 #[test]
 fn it_finds_that_the_tokens_of_format_4_cover_what_their_sessions_never_saw() {
     let fails = |seed| {
-        let mut history = History::new(seed);
+        let mut history = History::new(seed, Formats::Five);
         history.replicas.iter_mut().for_each(|it| it.is_of_format_4 = true);
         history.run().is_err_and(|why| why.starts_with("a token takes more"))
     };

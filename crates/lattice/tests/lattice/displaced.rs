@@ -7,7 +7,7 @@ use trellis_lattice::Token;
 use trellis_lattice::list::Edit;
 
 use crate::carried::{change, check_out, search, send};
-use crate::replica::{Replica, Sent, sealed};
+use crate::replica::{FORMATS, Replica, Sent, sealed};
 
 /// More than all the decreases of a test come to.
 const PLENTY: i64 = 10_000;
@@ -71,37 +71,41 @@ fn a_displaced_decrease_counts_while_the_add_of_any_that_took_from_the_receipt_s
 
 #[test]
 fn a_displaced_decrease_has_not_seen_what_those_of_a_later_round_have() {
-    for spent_rows in [0, 40] {
-        let ([mut west, mut east, mut south], mut serials) = ([1, 2, 3].map(Replica::list), 1..);
-        (0..spent_rows).for_each(|_| _ = west.plain(Edit::Remove { item: "milk" }));
-        // This places the first round's decreases above south's adds.
-        (0..20).for_each(|_| _ = east.plain(Edit::Add { item: "eggs", quantity: 1 }));
-        let mut early = Token::default();
-        send(&mut south, &change(100, PLENTY), &mut early);
-        shop([&mut west, &mut east], &mut serials, 1, &[1, 1]);
-        check_out(&mut west);
-        let mut tokens = [early, Token::default()];
-        send(&mut east, &sealed(101, &[Edit::Add { item: "eggs", quantity: 1 }]), &mut tokens[1]);
-        for (serial, token) in (103..).zip(&mut tokens) {
-            send(&mut west, &change(102, 20), token);
-            send(&mut west, &change(serial, -20), token);
+    for new_list in FORMATS {
+        for spent_rows in [0, 40] {
+            let ([mut west, mut east, mut south], mut serials) = ([1, 2, 3].map(new_list), 1..);
+            (0..spent_rows).for_each(|_| _ = west.plain(Edit::Remove { item: "milk" }));
+            // This places the first round's decreases above south's adds.
+            (0..20).for_each(|_| _ = east.plain(Edit::Add { item: "eggs", quantity: 1 }));
+            let mut early = Token::default();
+            send(&mut south, &change(100, PLENTY), &mut early);
+            shop([&mut west, &mut east], &mut serials, 1, &[1, 1]);
+            check_out(&mut west);
+            let mut tokens = [early, Token::default()];
+            send(&mut east, &sealed(101, &[Edit::Add { item: "eggs", quantity: 1 }]), &mut tokens[1]);
+            for (serial, token) in (103..).zip(&mut tokens) {
+                send(&mut west, &change(102, 20), token);
+                send(&mut west, &change(serial, -20), token);
+            }
+            assert_eq!(check_out(&mut west), 0);
+            west.merge(&south);
+            assert_eq!(west.shown().quantity("milk"), PLENTY - 20);
         }
-        assert_eq!(check_out(&mut west), 0);
-        west.merge(&south);
-        assert_eq!(west.shown().quantity("milk"), PLENTY - 20);
     }
 }
 
 #[test]
 fn a_decrease_that_others_cost_little_takes_no_more_than_that_of_their_adds() {
-    let [mut west, mut east, mut south] = [1, 2, 3].map(Replica::list);
-    shop([&mut west, &mut east], &mut (1..), 1, &[1]);
-    let mut token = west.read(Token::default()).unwrap();
-    send(&mut south, &sealed(10, &[Edit::Add { item: "tea", quantity: 1 }]), &mut token);
-    send(&mut west, &change(11, -30), &mut token);
-    check_out(&mut west);
-    west.merge(&east);
-    assert!(west.shown().quantity("milk") >= PLENTY - 1);
+    for new_list in FORMATS {
+        let [mut west, mut east, mut south] = [1, 2, 3].map(new_list);
+        shop([&mut west, &mut east], &mut (1..), 1, &[1]);
+        let mut token = west.read(Token::default()).unwrap();
+        send(&mut south, &sealed(10, &[Edit::Add { item: "tea", quantity: 1 }]), &mut token);
+        send(&mut west, &change(11, -30), &mut token);
+        check_out(&mut west);
+        west.merge(&east);
+        assert!(west.shown().quantity("milk") >= PLENTY - 1);
+    }
 }
 
 #[test]
@@ -123,16 +127,18 @@ fn a_displaced_decrease_counts_on_when_those_that_displaced_it_are_summed() {
 
 #[test]
 fn a_checkout_adds_a_bounded_row_for_each_decrease_that_it_carries() {
-    let [mut west, mut east] = [1, 2].map(Replica::list);
-    shop([&mut west, &mut east], &mut (1..), 1000, &[1; 2000]);
-    let before = west.bytes().len();
-    check_out(&mut west);
-    assert!(west.bytes().len() < 3 * before, "{before} bytes became {}", west.bytes().len());
+    for new_list in FORMATS {
+        let [mut west, mut east] = [1, 2].map(new_list);
+        shop([&mut west, &mut east], &mut (1..), 1000, &[1; 2000]);
+        let before = west.bytes().len();
+        check_out(&mut west);
+        assert!(west.bytes().len() < 3 * before, "{before} bytes became {}", west.bytes().len());
+    }
 }
 
 /// Each session decreases at west, and by no more than it has added anywhere. Then west gets the others' adds one by one.
 fn rounds_during_a_heal(seed: u64) -> Result<(), String> {
-    let (r, mut sides) = (&mut SmallRng::seed_from_u64(seed), [1, 2, 3].map(Replica::list));
+    let (r, mut sides) = (&mut SmallRng::seed_from_u64(seed), [1, 2, 3].map(Replica::list_of_format_6));
     (0..40 * (seed % 2)).for_each(|_| _ = sides[0].plain(Edit::Remove { item: "milk" }));
     let (mut sessions, mut told) = (vec![(Token::default(), 0); r.random_range(1..6)], Vec::new());
     let mut streams = [(); 3].map(|()| VecDeque::new());
@@ -162,7 +168,6 @@ fn rounds_during_a_heal(seed: u64) -> Result<(), String> {
 }
 
 #[test]
-#[should_panic(expected = "comes to")]
-fn known_issue_changes_add_up_though_their_adds_come_over_many_rounds() {
+fn changes_add_up_though_their_adds_come_over_many_rounds() {
     search(rounds_during_a_heal);
 }

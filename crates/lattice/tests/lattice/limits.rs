@@ -6,7 +6,7 @@ use rand::prelude::*;
 use trellis_lattice::list::{self, Edit, Operation};
 use trellis_lattice::{Cut, EditRequest, Garbage, Object, Origin, Point, Rejected, Token};
 
-use crate::replica::{Entry, Replica, id, sealed, written};
+use crate::replica::{Entry, FORMATS, NewList, Replica, id, sealed, written};
 
 /// Twenty bytes, in no particular order.
 fn name(number: usize) -> String {
@@ -121,54 +121,60 @@ fn a_large_list_grows_and_shrinks_like_a_plain_map() {
 
 #[test]
 fn an_item_that_five_replicas_keep_changing_is_summed_without_a_change_in_its_quantity() {
-    let (r, mut replicas) = (&mut SmallRng::seed_from_u64(1), [1, 2, 3, 4, 5].map(Replica::list));
-    let mut never_collected = Replica::list(9);
-    for _ in 0..100 {
-        let edits = (0..100).map(|_| (r.random_range(0..5), r.random_range(-3..=3)));
-        let sent: Vec<_> =
-            edits.map(|(at, by)| replicas[at].plain(Edit::Change { item: "milk", by })).collect();
-        for replica in replicas.iter_mut().chain([&mut never_collected]) {
-            sent.iter().for_each(|sent| replica.apply(sent));
+    for new_list in FORMATS {
+        let (r, mut replicas) = (&mut SmallRng::seed_from_u64(1), [1, 2, 3, 4, 5].map(new_list));
+        let mut never_collected = new_list(9);
+        for _ in 0..100 {
+            let edits = (0..100).map(|_| (r.random_range(0..5), r.random_range(-3..=3)));
+            let sent: Vec<_> =
+                edits.map(|(at, by)| replicas[at].plain(Edit::Change { item: "milk", by })).collect();
+            for replica in replicas.iter_mut().chain([&mut never_collected]) {
+                sent.iter().for_each(|sent| replica.apply(sent));
+            }
+            let entry = replicas[0].collect(256);
+            replicas[1..].iter_mut().for_each(|replica| _ = replica.take(&entry));
+            assert!(replicas.iter().all(|it| it.view(Point::Merged) == never_collected.view(Point::Merged)));
+            assert!(replicas[0].bytes().len() < 30_000, "{} bytes", replicas[0].bytes().len());
         }
-        let entry = replicas[0].collect(256);
-        replicas[1..].iter_mut().for_each(|replica| _ = replica.take(&entry));
-        assert!(replicas.iter().all(|it| it.view(Point::Merged) == never_collected.view(Point::Merged)));
-        assert!(replicas[0].bytes().len() < 30_000, "{} bytes", replicas[0].bytes().len());
     }
 }
 
 #[test]
 fn a_set_that_waits_for_a_lost_edit_keeps_neither_sums_nor_checkouts_from_going() {
-    let [mut list, mut lost] = [1, 2].map(Replica::list);
-    let lost_add = lost.plain(add("milk"));
-    list.submit(
-        &sealed(1, &[Edit::Set { item: "milk", quantity: 3 }]),
-        &lost.read(Token::default()).unwrap(),
-    )
-    .unwrap();
-    for round in 0..50 {
-        (0..200).for_each(|_| _ = list.plain(add("milk")));
-        (0..2).for_each(|_| _ = list.collect(16));
-        assert!(list.bytes().len() < 800, "{} bytes", list.bytes().len());
-        let operation = Some(Operation::Checkout { shopper: "ann", round }.encode());
-        list.take(&Entry { operation, ..Entry::default() });
+    for new_list in FORMATS {
+        let [mut list, mut lost] = [1, 2].map(new_list);
+        let lost_add = lost.plain(add("milk"));
+        list.submit(
+            &sealed(1, &[Edit::Set { item: "milk", quantity: 3 }]),
+            &lost.read(Token::default()).unwrap(),
+        )
+        .unwrap();
+        for round in 0..50 {
+            (0..200).for_each(|_| _ = list.plain(add("milk")));
+            (0..2).for_each(|_| _ = list.collect(16));
+            assert!(list.bytes().len() < 800, "{} bytes", list.bytes().len());
+            let operation = Some(Operation::Checkout { shopper: "ann", round }.encode());
+            list.take(&Entry { operation, ..Entry::default() });
+        }
+        list.collect(16);
+        list.apply(&lost_add);
+        assert!(list.bytes().len() < 150 && list.shown().items.is_empty());
     }
-    list.collect(16);
-    list.apply(&lost_add);
-    assert!(list.bytes().len() < 150 && list.shown().items.is_empty());
 }
 
 #[test]
 fn a_token_is_too_old_only_for_an_item_with_over_512_edits_of_which_it_lacks_256() {
-    for (before, since, is_taken) in [(1, 511, true), (1000, 256, true), (1000, 257, false)] {
-        let mut list = Replica::list(1);
-        (0..before).for_each(|_| _ = list.plain(add("milk")));
-        let token = list.read(Token::default()).unwrap();
-        (0..since).for_each(|_| _ = list.plain(add("milk")));
-        (0..2).for_each(|_| _ = list.collect(256));
-        let refusal = list.submit(&sealed(9, &[Edit::Remove { item: "milk" }]), &token).err();
-        assert_eq!(refusal, (!is_taken).then_some(Rejected::TokenTooOld));
-        assert_eq!(list.shown().quantity("milk"), if is_taken { since } else { before + since });
+    for new_list in FORMATS {
+        for (before, since, is_taken) in [(1, 511, true), (1000, 256, true), (1000, 257, false)] {
+            let mut list = new_list(1);
+            (0..before).for_each(|_| _ = list.plain(add("milk")));
+            let token = list.read(Token::default()).unwrap();
+            (0..since).for_each(|_| _ = list.plain(add("milk")));
+            (0..2).for_each(|_| _ = list.collect(256));
+            let refusal = list.submit(&sealed(9, &[Edit::Remove { item: "milk" }]), &token).err();
+            assert_eq!(refusal, (!is_taken).then_some(Rejected::TokenTooOld));
+            assert_eq!(list.shown().quantity("milk"), if is_taken { since } else { before + since });
+        }
     }
 }
 
@@ -241,25 +247,27 @@ fn limit_the_repeat_of_a_forgotten_add_at_an_unknown_copy_looks_like_an_add_that
 
 #[test]
 fn an_old_disks_removal_takes_no_summed_add_of_a_retired_origin_that_it_never_saw() {
-    let [mut list, mut other, mut old] = [1, 2, 3].map(Replica::list);
-    let seen_add = other.plain(add("milk"));
-    old.apply(&seen_add);
-    let removal = old.plain(Edit::Remove { item: "milk" });
-    list.apply(&seen_add);
-    (0..600).for_each(|_| _ = list.plain(add("milk")));
-    list.take(&Entry { delta: list.delta(), retired: Some(list.frontier().seen), ..Entry::default() });
-    for _ in 0..2 {
-        let (seen, turn) = (list.have.clone(), list.turn);
-        let cut = Some(Cut { seen, turn, ids_before: u64::MAX, unsummed: Some(256), ..Cut::default() });
-        list.take(&Entry { delta: list.delta(), cut, is_of_format_5: true, ..Entry::default() });
+    for new_list in FORMATS {
+        let [mut list, mut other, mut old] = [1, 2, 3].map(new_list);
+        let seen_add = other.plain(add("milk"));
+        old.apply(&seen_add);
+        let removal = old.plain(Edit::Remove { item: "milk" });
+        list.apply(&seen_add);
+        (0..600).for_each(|_| _ = list.plain(add("milk")));
+        list.take(&Entry { delta: list.delta(), retired: Some(list.frontier().seen), ..Entry::default() });
+        for _ in 0..2 {
+            let (seen, turn) = (list.have.clone(), list.turn);
+            let cut = Some(Cut { seen, turn, ids_before: u64::MAX, unsummed: Some(256), ..Cut::default() });
+            list.take(&Entry { cut, ..list.entry() });
+        }
+        list.apply(&removal);
+        assert_eq!(list.shown().quantity("milk"), 600);
     }
-    list.apply(&removal);
-    assert_eq!(list.shown().quantity("milk"), 600);
 }
 
 /// East makes so many changes behind a cut, and west 3,000. Then the item is summed, and a removal has seen only west's.
-fn removal_that_lacks(easts: usize, amounts: &[i64]) -> Result<(), Rejected> {
-    let [mut west, mut east] = [1, 2].map(Replica::list);
+fn removal_that_lacks(new_list: NewList, easts: usize, amounts: &[i64]) -> Result<(), Rejected> {
+    let [mut west, mut east] = [1, 2].map(new_list);
     let changes = || amounts.iter().cycle().map(|by| Edit::Change { item: "milk", by: *by });
     changes().take(easts).for_each(|edit| _ = east.plain(edit));
     changes().take(3000).for_each(|edit| _ = west.plain(edit));
@@ -282,110 +290,120 @@ fn removal_that_lacks(easts: usize, amounts: &[i64]) -> Result<(), Rejected> {
 
 #[test]
 fn a_removal_that_lacks_a_cut_off_replicas_few_edits_leaves_just_those() {
-    for (easts, amounts) in [(1, &[1][..]), (255, &[1]), (1, &[2, -9]), (120, &[2, -9]), (121, &[3, -1])] {
-        assert_eq!(removal_that_lacks(easts, amounts), Ok(()));
+    for new_list in FORMATS {
+        for (easts, amounts) in [(1, &[1][..]), (255, &[1]), (1, &[2, -9]), (120, &[2, -9]), (121, &[3, -1])]
+        {
+            assert_eq!(removal_that_lacks(new_list, easts, amounts), Ok(()));
+        }
     }
 }
 
 #[test]
 fn a_retired_origins_last_edit_is_spared_beside_busy_origins() {
-    let [mut west, mut east] = [1, 2].map(Replica::list);
-    east.plain(add("milk"));
-    for origin in 3..8 {
-        west.origin = Origin(origin);
-        (0..300).for_each(|_| _ = west.plain(add("milk")));
+    for new_list in FORMATS {
+        let [mut west, mut east] = [1, 2].map(new_list);
+        east.plain(add("milk"));
+        for origin in 3..8 {
+            west.origin = Origin(origin);
+            (0..300).for_each(|_| _ = west.plain(add("milk")));
+        }
+        west.everywhere = west.have.clone();
+        let token = west.read(Token::default()).unwrap();
+        west.merge(&east);
+        west.take(&Entry { delta: west.delta(), retired: Some(east.have.clone()), ..Entry::default() });
+        (0..2).for_each(|_| _ = west.collect_in(true, 256));
+        west.submit(&sealed(9, &[Edit::Remove { item: "milk" }]), &token).unwrap();
+        assert_eq!(west.shown().quantity("milk"), 1);
     }
-    west.everywhere = west.have.clone();
-    let token = west.read(Token::default()).unwrap();
-    west.merge(&east);
-    west.take(&Entry { delta: west.delta(), retired: Some(east.have.clone()), ..Entry::default() });
-    (0..2).for_each(|_| _ = west.collect_in(true, 256));
-    west.submit(&sealed(9, &[Edit::Remove { item: "milk" }]), &token).unwrap();
-    assert_eq!(west.shown().quantity("milk"), 1);
 }
 
 #[test]
-#[should_panic(expected = "TokenTooOld")]
-fn known_issue_a_removal_that_lacks_200_changes_is_taken() {
-    removal_that_lacks(200, &[3, -1]).unwrap();
+fn a_removal_that_lacks_255_changes_is_taken() {
+    for (easts, amounts) in [(200, [3, -1]), (255, [3, -1]), (255, [2, -9])] {
+        assert_eq!(removal_that_lacks(Replica::list_of_format_6, easts, &amounts), Ok(()));
+    }
 }
 
 #[test]
 fn an_item_that_replicas_change_apart_is_summed_as_a_twin_counts_it() {
-    let mut taken = 0;
-    for seed in 0..400 {
-        let (r, mut replicas) = (&mut SmallRng::seed_from_u64(seed), [1, 2, 3].map(Replica::list));
-        let (mut twin, unsummed, bias) = (Replica::list(9), r.random_range(1..12), r.random_range(-2..=2));
-        for round in 0..6 {
-            let counts = [(); 3].map(|()| *[0, 1, 3, 40].choose(r).unwrap());
-            let mut sent = Vec::new();
-            for (replica, count) in replicas.iter_mut().zip(counts) {
-                let set = (round == 0 && r.random())
-                    .then(|| Edit::Set { item: "milk", quantity: r.random_range(1..20) });
-                let changes =
-                    (0..count).map(|_| Edit::Change { item: "milk", by: r.random_range(-3..=3) + bias });
-                sent.extend(set.into_iter().chain(changes).map(|edit| replica.plain(edit)));
-            }
-            let tokens = replicas.each_mut().map(|it| it.read(Token::default()).unwrap());
-            for replica in replicas.iter_mut().chain([&mut twin]) {
-                sent.iter().for_each(|sent| replica.apply(sent));
-            }
-            for _ in 0..r.random_range(1..4) {
-                let (before, entry) = (
-                    replicas[0].clone(),
-                    Entry { is_of_format_5: true, ..replicas[0].clone().collect(unsummed) },
-                );
-                replicas.iter_mut().for_each(|replica| _ = replica.take(&entry));
-                assert_eq!(replicas[0].shown(), twin.shown(), "seed {seed}");
-                let edits = [
-                    Edit::Remove { item: "milk" },
-                    Edit::Set { item: "milk", quantity: 4 },
-                    Edit::Change { item: "milk", by: -5 },
-                ];
-                for (token, edit) in tokens.iter().flat_map(|token| edits.map(|edit| (token, edit))) {
-                    // Its replica has yet to take the entry.
-                    let Ok((_, Some(late))) = before.clone().submit(&sealed(9, &[edit]), token) else {
-                        continue;
-                    };
-                    let [mut summed, mut twin] = [replicas[1].clone(), twin.clone()];
-                    [&mut summed, &mut twin].into_iter().for_each(|it| it.apply(&late));
-                    assert_eq!(
-                        (summed.shown(), summed.object.disputed_item()),
-                        (twin.shown(), None),
-                        "seed {seed}: {edit:?}"
+    for new_list in FORMATS {
+        let mut taken = 0;
+        for seed in 0..400 {
+            let (r, mut replicas) = (&mut SmallRng::seed_from_u64(seed), [1, 2, 3].map(new_list));
+            let (mut twin, unsummed, bias) = (new_list(9), r.random_range(1..12), r.random_range(-2..=2));
+            for round in 0..6 {
+                let counts = [(); 3].map(|()| *[0, 1, 3, 40].choose(r).unwrap());
+                let mut sent = Vec::new();
+                for (replica, count) in replicas.iter_mut().zip(counts) {
+                    let set = (round == 0 && r.random())
+                        .then(|| Edit::Set { item: "milk", quantity: r.random_range(1..20) });
+                    let changes =
+                        (0..count).map(|_| Edit::Change { item: "milk", by: r.random_range(-3..=3) + bias });
+                    sent.extend(set.into_iter().chain(changes).map(|edit| replica.plain(edit)));
+                }
+                let tokens = replicas.each_mut().map(|it| it.read(Token::default()).unwrap());
+                for replica in replicas.iter_mut().chain([&mut twin]) {
+                    sent.iter().for_each(|sent| replica.apply(sent));
+                }
+                for _ in 0..r.random_range(1..4) {
+                    let (before, entry) = (
+                        replicas[0].clone(),
+                        Entry { is_of_format_5: true, ..replicas[0].clone().collect(unsummed) },
                     );
-                    taken += 1;
+                    replicas.iter_mut().for_each(|replica| _ = replica.take(&entry));
+                    assert_eq!(replicas[0].shown(), twin.shown(), "seed {seed}");
+                    let edits = [
+                        Edit::Remove { item: "milk" },
+                        Edit::Set { item: "milk", quantity: 4 },
+                        Edit::Change { item: "milk", by: -5 },
+                    ];
+                    for (token, edit) in tokens.iter().flat_map(|token| edits.map(|edit| (token, edit))) {
+                        // Its replica has yet to take the entry.
+                        let Ok((_, Some(late))) = before.clone().submit(&sealed(9, &[edit]), token) else {
+                            continue;
+                        };
+                        let [mut summed, mut twin] = [replicas[1].clone(), twin.clone()];
+                        [&mut summed, &mut twin].into_iter().for_each(|it| it.apply(&late));
+                        assert_eq!(
+                            (summed.shown(), summed.object.disputed_item()),
+                            (twin.shown(), None),
+                            "seed {seed}: {edit:?}"
+                        );
+                        taken += 1;
+                    }
                 }
             }
+            assert!(replicas[0].bytes().len() < 8 << 10, "seed {seed}: {} bytes", replicas[0].bytes().len());
         }
-        assert!(replicas[0].bytes().len() < 8 << 10, "seed {seed}: {} bytes", replicas[0].bytes().len());
+        assert!(taken > 10_000, "too tame: {taken}");
     }
-    assert!(taken > 10_000, "too tame: {taken}");
 }
 
 #[test]
 fn an_add_from_an_old_disk_counts_in_full_beside_spared_decreases_whenever_it_comes() {
-    for arrival in 0..8 {
-        let mut replicas = [1, 2].map(Replica::list);
-        for pass in 0..12 {
-            let sent = replicas.each_mut().map(|it| {
-                let amounts = [3, -2].repeat(if pass % 2 == 0 { 20 } else { 0 });
-                Vec::from_iter(amounts.into_iter().map(|by| it.plain(Edit::Change { item: "milk", by })))
-            });
-            let late = (pass == arrival).then(|| Replica::list(3).plain(add("milk")));
-            replicas
-                .iter_mut()
-                .for_each(|it| sent.iter().flatten().chain(&late).for_each(|sent| it.apply(sent)));
-            (0..30).for_each(|_| {
-                let sent = replicas[0].plain(add("milk"));
-                replicas[1].apply(&sent);
-            });
-            let mut entry = replicas[0].clone().collect_in(true, 7);
-            entry.cut.as_mut().unwrap().seen.retain(|dot| late.as_ref().is_none_or(|it| it.dot != dot));
-            replicas.iter_mut().for_each(|it| _ = it.take(&entry));
-            let due = 40 * (pass / 2 + 1) + 30 * (pass + 1) + i64::from(pass >= arrival);
-            assert_eq!(replicas[1].shown().quantity("milk"), due, "it came in pass {arrival}");
+    for new_list in FORMATS {
+        for arrival in 0..8 {
+            let mut replicas = [1, 2].map(new_list);
+            for pass in 0..12 {
+                let sent = replicas.each_mut().map(|it| {
+                    let amounts = [3, -2].repeat(if pass % 2 == 0 { 20 } else { 0 });
+                    Vec::from_iter(amounts.into_iter().map(|by| it.plain(Edit::Change { item: "milk", by })))
+                });
+                let late = (pass == arrival).then(|| new_list(3).plain(add("milk")));
+                replicas
+                    .iter_mut()
+                    .for_each(|it| sent.iter().flatten().chain(&late).for_each(|sent| it.apply(sent)));
+                (0..30).for_each(|_| {
+                    let sent = replicas[0].plain(add("milk"));
+                    replicas[1].apply(&sent);
+                });
+                let mut entry = replicas[0].clone().collect_in(true, 7);
+                entry.cut.as_mut().unwrap().seen.retain(|dot| late.as_ref().is_none_or(|it| it.dot != dot));
+                replicas.iter_mut().for_each(|it| _ = it.take(&entry));
+                let due = 40 * (pass / 2 + 1) + 30 * (pass + 1) + i64::from(pass >= arrival);
+                assert_eq!(replicas[1].shown().quantity("milk"), due, "it came in pass {arrival}");
+            }
+            assert!(replicas[1].bytes().len() < 2000, "{} bytes", replicas[1].bytes().len());
         }
-        assert!(replicas[1].bytes().len() < 2000, "{} bytes", replicas[1].bytes().len());
     }
 }

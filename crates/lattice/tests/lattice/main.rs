@@ -7,6 +7,7 @@ mod hostile;
 mod import_search;
 mod imports;
 mod limits;
+mod matching;
 mod oracle;
 mod promises;
 mod replica;

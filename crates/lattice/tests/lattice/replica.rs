@@ -127,6 +127,12 @@ impl Replica {
         Self { is_of_format_6: true, ..Self::list(origin) }
     }
 
+    /// An entry with all that it has, in its format, which is 5 at least.
+    pub fn entry(&self) -> Entry {
+        let (delta, is_of_format_6) = (self.delta(), self.is_of_format_6);
+        Entry { delta, is_of_format_5: true, is_of_format_6, ..Entry::default() }
+    }
+
     pub fn frontier(&self) -> Frontier {
         Frontier { turn: self.turn, seen: self.object.seen(Point::Merged).clone() }
     }
@@ -250,7 +256,7 @@ impl Replica {
     pub fn collect_in(&mut self, is_of_format_5: bool, unsummed: u32) -> Entry {
         let (seen, turn) = (self.have.clone(), self.turn);
         let cut = Cut { seen, turn, ids_before: u64::MAX, unsummed: Some(unsummed), ..Cut::default() };
-        let entry = Entry { delta: self.delta(), cut: Some(cut), is_of_format_5, ..Entry::default() };
+        let entry = Entry { cut: Some(cut), is_of_format_5, ..self.entry() };
         self.take(&entry);
         entry
     }

@@ -224,12 +224,62 @@ fn shrink(world: &World, mut steps: Vec<Step>) -> Vec<Step> {
     steps
 }
 
-fn search(history: fn(u64) -> (World, Vec<Step>), histories: u64) -> Met {
-    const THREADS: u64 = 4;
-    let histories = std::env::var("HISTORIES").map_or(histories, |it| it.parse().unwrap());
+#[derive(Clone, Copy, PartialEq)]
+pub enum Formats {
+    Five,
+    Six,
+    /// Format 6 is finalised somewhere in each history.
+    FiveThenSix,
+}
+
+impl Formats {
+    /// Its draws are its own, so a seed has the same steps in each.
+    fn apply(self, seed: u64, (world, mut steps): (World, Vec<Step>)) -> (World, Vec<Step>) {
+        if self == Self::FiveThenSix {
+            let r = &mut SmallRng::seed_from_u64(!seed);
+            steps.insert(r.random_range(0..=steps.len()), Step::Finalise { at: r.random_range(0..3) });
+        }
+        (if self == Self::Six { world.in_format_6() } else { world }, steps)
+    }
+}
+
+/// Makes a test of each search for each of the [`Formats`].
+macro_rules! in_all_formats {
+    ($($search:ident),*) => {
+        $crate::search::in_all_formats!(format_5: Five; $($search),*);
+        $crate::search::in_all_formats!(format_6: Six; $($search),*);
+        $crate::search::in_all_formats!(upgraded: FiveThenSix; $($search),*);
+    };
+    ($module:ident: $formats:ident; $($search:ident),*) => {
+        mod $module {
+            $(#[test]
+            fn $search() {
+                super::$search($crate::search::Formats::$formats);
+            })*
+        }
+    };
+}
+pub(crate) use in_all_formats;
+
+in_all_formats!(
+    random_histories_show_what_the_oracle_says,
+    a_sessions_edits_keep_their_order_whichever_copies_a_replica_has,
+    a_session_that_does_not_read_takes_its_own_edits_and_no_others
+);
+
+/// `HISTORIES` says how many, and `FIRST_SEED` where they begin.
+pub fn seeds(histories: u64) -> std::ops::Range<u64> {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let first = number("FIRST_SEED", 0);
+    first..first + number("HISTORIES", histories)
+}
+
+fn search(history: fn(u64) -> (World, Vec<Step>), formats: Formats, histories: u64) -> Met {
+    const THREADS: usize = 4;
+    let seeds = seeds(if formats == Formats::FiveThenSix { histories / 2 } else { histories });
     let (met, failures) = (Mutex::new(Met::new()), Mutex::new(Vec::new()));
     let try_seed = |seed| {
-        let (world, steps) = history(seed);
+        let (world, steps) = formats.apply(seed, history(seed));
         match run(&world, &steps) {
             Ok(new) => new
                 .into_iter()
@@ -245,7 +295,7 @@ fn search(history: fn(u64) -> (World, Vec<Step>), histories: u64) -> Met {
     };
     std::thread::scope(|scope| {
         for first in 0..THREADS {
-            let seeds = (first..histories).step_by(THREADS as usize);
+            let seeds = seeds.clone().skip(first).step_by(THREADS);
             scope.spawn(|| seeds.take_while(|_| failures.lock().unwrap().len() < 8).for_each(try_seed));
         }
     });
@@ -255,10 +305,9 @@ fn search(history: fn(u64) -> (World, Vec<Step>), histories: u64) -> Met {
     met
 }
 
-#[test]
-fn random_histories_show_what_the_oracle_says() {
-    let met = search(history, 20_000);
-    assert!(met.len() == 14 && met.values().all(|times| *times > 200), "too tame: {met:#?}");
+fn random_histories_show_what_the_oracle_says(formats: Formats) {
+    let (met, cases) = (search(history, formats, 20_000), if formats == Formats::Five { 14 } else { 15 });
+    assert!(met.len() == cases && met.values().all(|times| *times > 200), "too tame: {met:#?}");
 }
 
 /// One more draw would give each seed another history, so each comes with the digest of the steps that found its bug.
@@ -280,19 +329,19 @@ fn the_histories_that_have_found_bugs_show_what_the_oracle_says() {
             drawn, digest,
             "seed {seed} has another history now; leave new draws out of it, as erasures are"
         );
-        run(&world, &steps).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        for world in [world.clone(), world.in_format_6()] {
+            run(&world, &steps).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        }
     }
 }
 
-#[test]
-fn a_sessions_edits_keep_their_order_whichever_copies_a_replica_has() {
-    let met = search(script, 20_000);
+fn a_sessions_edits_keep_their_order_whichever_copies_a_replica_has(formats: Formats) {
+    let met = search(script, formats, 20_000);
     assert!(met["a resent copy"] > 200 && met["an exact view of a long item"] > 200, "too tame: {met:#?}");
 }
 
-#[test]
-fn a_session_that_does_not_read_takes_its_own_edits_and_no_others() {
-    let met = search(unread_runs, 3000);
+fn a_session_that_does_not_read_takes_its_own_edits_and_no_others(formats: Formats) {
+    let met = search(unread_runs, formats, 3000);
     assert!(met["a resent copy"] > 200 && met["an exact view of a long item"] > 200, "too tame: {met:#?}");
 }
 
@@ -334,6 +383,15 @@ fn explore(world: &World, left: [u8; 8], named: usize) -> Verdict {
 
 #[test]
 fn so_do_all_small_histories() {
+    explore_all(|| World::new(list::KIND, 3, 2, 0));
+}
+
+#[test]
+fn so_do_all_small_histories_in_format_6() {
+    explore_all(|| World::new(list::KIND, 3, 2, 0).in_format_6());
+}
+
+fn explore_all(world: fn() -> World) {
     let scopes = [
         [3, 1, 0, 0, 0, 0, 0, 0],
         [3, 0, 0, 0, 0, 1, 0, 0],
@@ -342,7 +400,6 @@ fn so_do_all_small_histories() {
         [2, 1, 0, 0, 0, 1, 1, 0],
         [2, 0, 0, 0, 0, 2, 0, 1],
     ];
-    let world = || World::new(list::KIND, 3, 2, 0);
     std::thread::scope(|threads| {
         _ = scopes
             .map(|it| threads.spawn(move || explore(&world(), it, 0).unwrap_or_else(|why| panic!("{why}"))));

@@ -520,12 +520,14 @@ fn a_session_that_keeps_editing_an_item_has_not_seen_its_retired_edits() {
 
 #[test]
 fn an_item_that_many_sessions_keep_changing_stores_under_16_kib_beside_its_ids() {
-    changes_take_under_16_kib(256);
-    changes_take_under_16_kib(512);
+    for new_list in FORMATS {
+        changes_take_under_16_kib(new_list(1), 256);
+        changes_take_under_16_kib(new_list(1), 512);
+    }
 }
 
-fn changes_take_under_16_kib(unsummed: u32) {
-    let (mut west, mut tokens) = (Replica::list(1), vec![Token::default(); 32]);
+fn changes_take_under_16_kib(mut west: Replica, unsummed: u32) {
+    let mut tokens = vec![Token::default(); 32];
     for nth in 0..6000 {
         let by = if nth / 32 % 2 == 0 { 2 } else { -1 };
         let (request, token) =

@@ -2,6 +2,8 @@
 //!
 //! Those rows use each other up, so the receipt has nothing of them, and they show nothing by themselves. They stay as
 //! they are, but for a note. So an increase that comes late counts just as it would have without the checkout.
+//!
+//! Every other decrease has been served in full by what the receipt had.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +13,8 @@ use crate::items::binding::Notes;
 use crate::items::carry::{is_carried, waits};
 use crate::items::count::Fate;
 use crate::items::pile::{Judged, Pile};
-use crate::items::row::{Kind, Row};
+use crate::items::row::{Kind, Row, edit_of};
+use crate::items::sum::is_made;
 
 #[inline]
 pub(in crate::items) fn is_kept(row: &Row) -> bool {
@@ -20,8 +23,7 @@ pub(in crate::items) fn is_kept(row: &Row) -> bool {
 
 /// The pile's rows once all that is agreed is bought, if they change.
 pub(in crate::items) fn rows_after_checkout(pile: Pile, rows: &Judged) -> Option<Vec<u8>> {
-    let kept = waiting_group(pile, rows, &taking::take(pile.cx, rows));
-    let (mut bytes, origins) = (Vec::new(), pile.cx.seen.origins());
+    let (kept, origins, mut bytes) = (waiting_group(pile, rows), pile.cx.seen.origins(), Vec::new());
     for (at, (row, _)) in rows.iter().enumerate() {
         let notes = (row.binding.notes() - Notes::KEPT) | Notes::KEPT.when(kept.contains(&at));
         // Among the masks, a row that does not rest must say that it is spent.
@@ -29,27 +31,30 @@ pub(in crate::items) fn rows_after_checkout(pile: Pile, rows: &Judged) -> Option
         Row { is_spent, ..*row }.write_with_notes(notes, &mut bytes, origins);
     }
     pile.beyond(&pile.cx.seen.agreed).for_each(|it| bytes.extend_from_slice(it.bytes));
-    (pile.has_carried() || !kept.is_empty()).then_some(bytes)
+    (rows.iter().any(|it| is_carried(&it.0)) || !kept.is_empty()).then_some(bytes)
+}
+
+/// The rows that speak for the exhausted lots and takers.
+pub(super) fn exhausted(Taking { flow, lots, takers, .. }: &Taking) -> BTreeSet<usize> {
+    let takers = takers.iter().enumerate().filter(|it| flow.is_exhausted(it.0)).map(|it| *it.1);
+    takers.chain(flow.exhausted_lots().into_iter().map(|it| lots[it])).collect()
 }
 
 /// The rows of the exhausted group, with all their copies. None unless one of its decreases waits.
-pub(in crate::items) fn waiting_group(pile: Pile, rows: &[(Row, Fate)], taking: &Taking) -> BTreeSet<usize> {
-    let takers =
-        (0..taking.takers.len()).filter(|it| taking.flow.is_exhausted(*it)).map(|it| taking.takers[it]);
-    let mut group =
-        BTreeSet::from_iter(takers.chain(taking.flow.exhausted_lots().into_iter().map(|it| taking.lots[it])));
-    let largest_set =
-        group.iter().map(|it| &rows[*it].0).filter(|it| it.kind == Kind::Set).map(|it| it.amount).max();
-    let edits =
-        BTreeSet::from_iter(group.iter().map(|it| (rows[*it].0.id, rows[*it].0.part, rows[*it].0.amount)));
-    let has_sum = group.iter().any(|it| rows[*it].0.id <= EditId::SUM);
-    group.extend((0..rows.len()).filter(|at| match &rows[*at] {
+fn waiting_group(pile: Pile, rows: &[(Row, Fate)]) -> BTreeSet<usize> {
+    let speakers = exhausted(&taking::take(pile.cx, rows));
+    let exhausted = || speakers.iter().map(|at| &rows[*at].0);
+    let largest_set = exhausted().filter(|it| it.kind == Kind::Set).map(|it| it.amount).max();
+    let edits = BTreeSet::from_iter(exhausted().filter(|it| it.id != EditId::NONE).map(edit_of));
+    let is_in_group = |at: &usize| match &rows[*at] {
         (_, Fate::Spent) => false,
-        (row, _) if row.kind == Kind::Seal || row.id == EditId::SUM => has_sum,
+        // The rows that a sum has left unsealed still rely on its seal.
+        (row, _) if is_made(row) && row.amount == 0 => true,
         (row, _) if row.kind == Kind::Set => Some(row.amount) <= largest_set,
-        (row, fate) => *fate == Fate::Duplicate && edits.contains(&(row.id, row.part, row.amount)),
-    }));
+        (row, _) => speakers.contains(at) || row.kind.has_amount() && edits.contains(&edit_of(row)),
+    };
+    let group = BTreeSet::from_iter((0..rows.len()).filter(is_in_group));
     let is_waiting =
-        group.iter().map(|it| &rows[*it].0).any(|row| row.kind == Kind::Decrease && waits(pile, row));
+        group.iter().map(|at| &rows[*at].0).any(|row| row.kind == Kind::Decrease && waits(pile, row));
     if is_waiting { group } else { BTreeSet::new() }
 }

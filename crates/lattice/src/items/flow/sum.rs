@@ -1,18 +1,28 @@
-//! [Sums](crate::items::sum) that leave the flow of the remaining decreases as it is.
+//! A [sum](crate::items::sum) that changes no quantity, now or after any edit that can still come.
+//!
+//! The [seal](super::seal) makes that possible. A later removal takes all the sealed rows at once, and a later decrease has
+//! seen all the sealed increases. So it no longer matters which decrease saw which of them, as long as each has what it had.
+//!
+//! The flow puts each sealed row in one of three [states](State). *Used up* rows cancel each other, and just go. *Contested*
+//! ones stay as they are. The others are *served*. What is left of their increases goes into subtotals, and what the
+//! remaining decreases have taken of them goes into one advance, which those decreases are given to see.
+//!
+//! A sealed decrease that has seen an unsealed increase stays, since a later decrease may lack that increase.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{carry, taking};
+use super::carry::{exhausted, is_kept};
+use super::seal;
+use super::taking::{self, Taking};
 use crate::items::binding::{NewBinding, Order};
 use crate::items::carry::waits;
 use crate::items::count::Fate;
 use crate::items::pile::Pile;
 use crate::items::row::{Kind, Row};
 use crate::items::sum::{
-    MAX_SUBTOTALS, Numbers, Role, Sum, Summed, blocks, describing, made, sealing, spend, subtotals,
+    MAX_SUBTOTALS, Numbers, Role, Sum, Summed, blocks, describing, is_made, made, sealing, spend, subtotals,
 };
-use crate::spans::Spans;
-use crate::{Cut, Dot, EditId, Point, Seen, Span};
+use crate::{Cut, Dot, EditId, Origin, Seen, Span};
 
 /// Sums what is sealed, and seals more. The rows that it replaces are spent.
 pub(in crate::items) fn step(
@@ -22,223 +32,288 @@ pub(in crate::items) fn step(
     cut: &Cut,
     passed: &Seen,
 ) -> Summed {
-    let mut summed = Summed::default();
-    let Some(unsummed) = cut.unsummed.map(|it| it as usize) else { return summed };
-    let seals =
-        || rows.iter().filter(|(row, fate)| row.kind == Kind::Seal && *fate == Fate::Counts).map(|it| &it.0);
-    let (mut sealed, sealed_in): (Seen, _) =
-        (seals().flat_map(|seal| seal.binding.saw()).collect(), seals().map(|seal| seal.place).max());
-    if sealed_in > Some(cut.turn) {
-        return summed;
-    } else if sealed_in > Some(0) {
-        summed.sum_by_flow(pile, rows, &sealed);
-    }
-    let is_edit = |(row, fate): &&(Row, Fate)| {
-        *fate == Fate::Counts && row.kind.has_amount() && row.part < Role::Subtotal as u8
+    let standing = || rows.iter().filter(|it| it.1 != Fate::Spent).map(|it| &it.0);
+    let kept = standing().filter(|row| is_kept(row)).map(|row| row.dot).collect();
+    let mut summed = Summed { kept, ..Summed::default() };
+    let Some(unsummed) = cut.unsummed else { return summed };
+    let seals = || standing().filter(|row| row.kind == Kind::Seal);
+    let sealed = Seen::from_iter(seals().flat_map(|seal| seal.binding.saw()));
+    let seal = |dot, sealed: &Seen| {
+        (flagged(made(Role::Seal, dot, Kind::Seal, turn, 0)), Some(sealing(sealed, None)))
     };
-    let mut edits = Vec::from_iter(rows.iter().filter(is_edit).map(|it| &it.0));
-    let has_sum = Sum::of(pile).is_some() && sealed_in.is_some();
-    if edits.len() <= if has_sum { unsummed } else { 2 * unsummed } {
-        return summed;
+    match seals().map(|seal| (seal.place, seal.dot)).max() {
+        Some((sealed_in, _)) if sealed_in > cut.turn => return summed,
+        Some((1.., dot)) => match Plan::of(pile, rows, &sealed, passed) {
+            Some(plan) => plan.carry_out(pile, rows, (dot, &sealed), &mut summed),
+            None => {
+                // The same seal with this turn makes the sum wait for a later cut.
+                rows.iter_mut().filter(|it| it.0.part == Role::Seal as u8).for_each(|it| it.1 = Fate::Spent);
+                summed.rows.push(seal(dot, &sealed));
+                return summed;
+            }
+        },
+        _ => {}
     }
-    // A token that lacks a sealed edit must lack `unsummed` others: its origin's later ones, or those of a decrease that saw it.
-    edits.sort_by_key(|row| (row.dot, row.part));
-    let before = sealed.clone();
-    for run in edits.chunk_by(|a, b| a.dot.origin == b.dot.origin) {
-        let older = &run[..run.len().saturating_sub(unsummed)];
-        older.iter().filter(|row| passed.has(row.dot)).for_each(|row| _ = sealed.add(row.dot));
-    }
-    let mut is_followed = vec![false; edits.len()];
-    while let Some(at) = (0..edits.len())
-        .rev()
-        .find(|at| !is_followed[*at] && edits[*at].kind == Kind::Decrease && sealed.has(edits[*at].dot))
-    {
-        is_followed[at] = true;
-        let seen = |row: &&&Row| {
-            !sealed.has(row.dot) && passed.has(row.dot) && pile.cx.covers(edits[at].binding, row)
-        };
-        Vec::from_iter(edits.iter().filter(seen).map(|row| row.dot))
-            .into_iter()
-            .for_each(|dot| _ = sealed.add(dot));
-    }
-    // Hundreds of restarts would leave too many.
-    if edits.iter().filter(|row| !sealed.has(row.dot)).count() > MAX_SPARED_ORIGINS * unsummed {
-        edits
-            .iter()
-            .filter(|row| pile.cx.retired.has(row.dot) && passed.has(row.dot))
-            .for_each(|row| _ = sealed.add(row.dot));
-    }
-    let new = Vec::from_iter(edits.iter().filter(|row| sealed.has(row.dot) && !before.has(row.dot)));
-    if new.len() > unsummed / 8 {
-        summed
-            .rows
-            .push((flagged(made(Role::Seal, new[0].dot, Kind::Seal, turn, 0)), Some(sealing(&sealed, None))));
-    }
+    let wider = seal::widen(pile, rows, &sealed, passed, unsummed as usize);
+    summed.rows.extend(wider.map(|(dot, sealed)| seal(dot, &sealed)));
     summed
-}
-
-const MAX_SPARED_ORIGINS: usize = 8;
-
-/// Whether new rows take from the item, though they lack some of its sealed edits.
-pub(in crate::items) fn is_cut_by(pile: Pile, rows: &[Row]) -> bool {
-    let takes = |row: &&Row| matches!(row.kind, Kind::Set | Kind::Remove) || row.amount < 0;
-    let sealed: Seen = pile.count(Point::Merged).seals().flat_map(|seal| seal.binding.saw()).collect();
-    let lacks_any = |row: &Row| sealed.iter().any(|dot| pile.cx.reach(row.binding, dot.origin) < dot.number);
-    rows.iter().find(takes).is_some_and(lacks_any)
 }
 
 fn flagged(row: Row) -> Row {
     Row { is_of_flow: true, ..row }
 }
 
-impl Summed {
-    /// Takes out the sealed decreases that have seen only sealed increases, with what they have taken. Then joins the
-    /// sealed adds that no other decrease tells apart.
-    fn sum_by_flow(&mut self, pile: Pile, rows: &mut [(Row, Fate)], sealed: &Seen) {
-        let (cx, taking) = (pile.cx, taking::take(pile.cx, rows));
-        let (waiting, row) = (carry::waiting_group(pile, rows, &taking), |at: usize| rows[at].0);
-        let sets = Vec::from_iter(
-            rows.iter().filter(|it| it.1 != Fate::Spent && it.0.kind == Kind::Set).map(|it| it.0),
-        );
-        let sees = |taker: usize, key| taking.sights[taker].iter().any(|it| (it.0..=it.1).contains(&key));
-        let copies = |taker: usize| {
-            let it = row(taking.takers[taker]);
-            pile.rows_with(it.id)
-                .filter(move |copy| copy.is_copy_of(&it) && cx.seen.agreed.has(copy.dot))
-                .chain([it])
+/// Of an increase or a decrease. A decrease is *open* while it may yet turn out to have seen more.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// It is in the exhausted group even without the open decreases, so nothing that comes can change its share.
+    UsedUp,
+    /// It is in the exhausted group only with those. An increase that comes late may free some of it.
+    Contested,
+    /// It is not in the exhausted group.
+    Served,
+}
+
+/// What a sum comes to. Rows are given by their indexes.
+#[derive(Default)]
+struct Plan {
+    /// The rows that go.
+    summed: Vec<usize>,
+    /// What no decrease has taken of each served add.
+    left: Vec<(Dot, i64)>,
+    /// The decreases that stay and have taken from rows that go, and how much together.
+    advanced: Vec<usize>,
+    advance: i64,
+    /// The amount up to which the sealed sets are used up.
+    used_set: i64,
+    /// The largest sealed set, if it is served, and how much is taken of the sets.
+    served_set: Option<(usize, i64)>,
+}
+
+impl Plan {
+    /// None while a contested decrease could reach the sealed rows through an increase whose copies are not all here.
+    fn of(pile: Pile, rows: &[(Row, Fate)], sealed: &Seen, passed: &Seen) -> Option<Self> {
+        let (row, by_id) = (|at: usize| &rows[at].0, ById::of(rows));
+        let flows = Flows::of(pile, rows, &by_id, sealed, passed);
+        let Taking { flow, lots, takers, sights } = &flows.taking;
+        let sees_any = |taker: usize, keys: &BTreeSet<_>| {
+            sights[taker].iter().any(|it| keys.range(it.0..=it.1).next().is_some())
         };
-        let set_of = |taker| {
-            sets.iter()
-                .filter(|set| copies(taker).any(|it| cx.covers(it.binding, set)))
-                .max_by_key(|it| it.amount)
+        let keys_of = |is_wanted: &dyn Fn(usize) -> bool| {
+            BTreeSet::from_iter(lots.iter().filter(|at| is_wanted(**at)).map(|at| taking::key_of(row(*at))))
         };
-        let adds =
-            Vec::from_iter((0..taking.lots.len()).filter(|it| row(taking.lots[*it]).kind == Kind::Add));
-        let key = |lot: usize| taking::key_of(&row(taking.lots[lot]));
-        let mut stay = BTreeSet::from_iter(
-            adds.iter().filter(|it| !sealed.has(row(taking.lots[**it]).dot)).map(|it| key(*it)),
-        );
-        let (mut gone, mut others): (Vec<_>, Vec<_>) = (0..taking.takers.len()).partition(|&taker| {
-            let at = taking.takers[taker];
-            sealed.has(row(at).dot)
-                && !waiting.contains(&at)
-                && !copies(taker).any(|it| waits(pile, &it))
-                && set_of(taker).is_none_or(|it| sealed.has(it.dot))
-        });
-        let mut checked = 0;
-        loop {
-            let is_closed = |taker: &usize| {
-                taking.sights[*taker].iter().all(|it| stay.range(it.0..=it.1).next().is_none())
-            };
-            others.extend(gone.extract_if(.., |it| !is_closed(it)));
-            if checked == others.len() {
-                break;
-            }
-            // A subtotal has only a dot, which cannot tell the parts of a decrease's own batch apart.
-            for &taker in &others[std::mem::replace(&mut checked, others.len())..] {
-                let id = row(taking.takers[taker]).id;
-                let differs = |lot: &&usize| id > EditId::SUM && row(taking.lots[**lot]).id == id;
-                stay.extend(adds.iter().filter(differs).map(|it| key(*it)));
-            }
-        }
-        let gone = BTreeSet::from_iter(gone);
-        let taken = |lot| taking.flow.users(lot).filter(|it| gone.contains(&it.0));
-        let summed = Vec::from_iter(adds.iter().copied().filter(|it| !stay.contains(&key(*it))));
-        let mut shares = BTreeMap::<_, Vec<_>>::new();
-        let retired = BTreeSet::from_iter(
-            summed
-                .iter()
-                .map(|it| row(taking.lots[*it]).dot)
-                .filter(|it| cx.retired.has(*it))
-                .map(|it| it.origin),
-        );
-        for &lot in &summed {
-            let add = row(taking.lots[lot]);
-            let left = add.amount - taken(lot).map(|it| it.1).sum::<i64>();
-            if left > 0 {
-                let seen_by = Vec::from_iter(others.iter().map(|it| sees(*it, key(lot))));
-                let is_of_crowd = retired.len() > 256 && retired.contains(&add.dot.origin);
-                shares
-                    .entry(((!is_of_crowd).then_some(add.dot.origin), seen_by))
-                    .or_default()
-                    .push((add.dot, 1, left));
-            }
-        }
-        let mut totals = Vec::new();
-        let (mut seen_totals, is_divided) = (vec![Vec::new(); others.len()], shares.len() > MAX_SUBTOTALS);
-        for ((origin, seen_by), shares) in shares {
-            let is_small = is_divided || origin.is_some_and(|it| retired.contains(&it));
-            let new = subtotals(shares, if is_small { 1 } else { MAX_SUBTOTALS });
-            for (seen, _) in seen_totals.iter_mut().zip(seen_by).filter(|it| it.1) {
-                seen.extend(new.iter().map(|it| it.0));
-            }
-            totals.extend(new);
-        }
-        // A decrease that stays covers the subtotals of what it saw, and no longer the summed adds.
-        let is_summed = BTreeSet::from_iter(summed.iter().map(|it| taking.lots[*it]));
-        let stands =
-            |at: &usize| rows[*at].1 != Fate::Spent && row(*at).kind.is_increase() && !is_summed.contains(at);
-        let standing = BTreeSet::from_iter((0..rows.len()).filter(stands).map(|at| row(at).dot));
-        for (&taker, seen) in others.iter().zip(seen_totals) {
-            let (it, mut spans) = (row(taking.takers[taker]), Spans::default());
-            let has_any =
-                |span: Span| standing.range(..=span.last_dot()).next_back().is_some_and(|dot| span.has(*dot));
-            spans.extend(
-                it.binding
-                    .spans()
-                    .filter(|it| !cx.seen.agreed.has(it.last_dot()) || it.with_shadows().any(has_any)),
-            );
-            spans.extend(
-                seen.into_iter().filter(|dot| cx.reach(it.binding, dot.origin) < dot.number).map(Span::of),
-            );
-            self.spans.insert((it.dot, it.part), spans);
-        }
-        totals
-            .iter()
-            .for_each(|&(dot, place, amount)| self.add(made(Role::Subtotal, dot, Kind::Add, place, amount)));
-        // A set stays as a rival of later ones, beside a decrease by what has been taken of it.
-        let mut debts = BTreeMap::<Dot, i64>::new();
-        for (taker, amount) in (adds.len()..taking.lots.len()).flat_map(taken) {
-            *debts.entry(set_of(taker).unwrap().dot).or_default() -= amount;
-        }
-        for (dot, amount) in debts {
-            let (none, spans) = ([].into_iter(), [Span::of(dot)].into_iter());
-            let binding =
-                NewBinding::with_spans(none.clone(), [].into_iter(), none, Order::default(), spans, &[]);
-            self.rows.push((flagged(made(Role::Debt, dot, Kind::Decrease, 0, amount)), Some(binding)));
+        let unpassed = keys_of(&|at| !passed.has(row(at).dot));
+        if takers.iter().any(|at| flows.state(*at) == State::Contested)
+            && (0..takers.len()).any(|it| flows.state(takers[it]) == State::Served && sees_any(it, &unpassed))
+        {
+            return None;
         }
 
-        let earlier = rows.iter().filter(|it| it.1 != Fate::Spent).find_map(|it| Sum::sealed_by(it.0));
-        let chosen = Vec::from_iter(
-            summed.iter().map(|it| taking.lots[*it]).chain(gone.iter().map(|it| taking.takers[*it])),
-        );
-        let edits = Vec::from_iter(chosen.iter().map(|at| row(*at)));
-        let first = edits
-            .iter()
-            .chain(&sets)
-            .filter(|it| it.kind.is_increase() && sealed.has(it.dot))
-            .map(|it| it.dot)
-            .min();
-        let mut numbers = Numbers::new();
-        spend(rows, &chosen, |row| {
-            if row.kind.is_increase() {
-                numbers.entry(row.dot.origin).or_default().insert(row.dot.number);
+        let is_set = |at: &usize| rows[*at].1 == Fate::Counts && row(*at).kind == Kind::Set;
+        let sets = Vec::from_iter((0..rows.len()).filter(is_set).filter(|at| sealed.has(row(*at).dot)));
+        let largest_set = sets.iter().copied().max_by_key(|at| (row(*at).amount, row(*at).dot));
+        let sealed_amount = largest_set.map_or(0, |at| row(at).amount);
+        // Whoever has seen a set has seen the smaller ones.
+        let is_sealed =
+            |at: usize| if is_set(&at) { row(at).amount <= sealed_amount } else { sealed.has(row(at).dot) };
+        let mut unsealed = keys_of(&|at| !is_sealed(at));
+        let stays = |taker: usize, unsealed: &BTreeSet<_>| {
+            let at = takers[taker];
+            !is_sealed(at)
+                || flows.open.contains(&at)
+                || flows.state(at) == State::Contested
+                || sees_any(taker, unsealed)
+        };
+        // A decrease does not see the later adds of its own batch. It could not tell them from the others in a subtotal.
+        for taker in (0..takers.len()).filter(|it| flows.state(takers[*it]) != State::Served) {
+            let own = || by_id.get(row(takers[taker]).id).copied();
+            if row(takers[taker]).batch != 0 && stays(taker, &unsealed) {
+                let later = own().filter(|it| it.kind == Kind::Add && it.part > row(takers[taker]).part);
+                let is_covered =
+                    |add: &Row| own().any(|it| pile.cx.covers(it.binding, &Row { id: EditId::NONE, ..*add }));
+                unsealed.extend(later.filter(is_covered).map(|add| taking::key_of(&add)));
             }
-        });
+        }
+        let staying = Vec::from_iter((0..takers.len()).map(|taker| stays(taker, &unsealed)));
+
+        let mut plan = Self::default();
+        plan.summed.extend(takers.iter().zip(&staying).filter(|it| !it.1).map(|it| it.0));
+        let (mut taken_of_sets, mut contested_amount) = (0, 0);
+        for (lot, &at) in lots.iter().enumerate() {
+            let (state, amount) = (flows.state(at), row(at).amount);
+            let mut taken = 0;
+            if state == State::Served && !unsealed.contains(&taking::key_of(row(at))) {
+                for (taker, share) in flow.users(lot) {
+                    taken += share;
+                    plan.advance += if staying[taker] { share } else { 0 };
+                    plan.advanced.extend(staying[taker].then_some(takers[taker]));
+                }
+            }
+            match (is_set(&at), state) {
+                (true, State::UsedUp) => plan.used_set = amount.min(sealed_amount),
+                (true, State::Contested) => contested_amount = amount,
+                (true, State::Served) => taken_of_sets += taken,
+                _ if row(at).id == EditId::SUM => plan.summed.push(at),
+                _ if state == State::Contested || unsealed.contains(&taking::key_of(row(at))) => {}
+                _ => {
+                    plan.summed.push(at);
+                    plan.left.extend(
+                        (state == State::Served && amount > 0).then_some((row(at).dot, amount - taken)),
+                    );
+                }
+            }
+        }
+        let is_contested = |at: &usize| (plan.used_set + 1..=contested_amount).contains(&row(*at).amount);
+        plan.summed.extend(sets.iter().filter(|at| !is_contested(at)));
+        let is_served = sealed_amount > plan.used_set.max(contested_amount);
+        plan.served_set = largest_set.filter(|_| is_served).map(|at| (at, taken_of_sets));
+        Some(plan)
+    }
+
+    /// `home` is the dot of the seal, which the rows without a dot of their own get.
+    fn carry_out(
+        &self,
+        pile: Pile,
+        rows: &mut [(Row, Fate)],
+        (home, sealed): (Dot, &Seen),
+        summed: &mut Summed,
+    ) {
+        let standing = Vec::from_iter(rows.iter().filter(|it| it.1 != Fate::Spent).map(|it| it.0));
+        let earlier = standing.iter().find_map(|row| Sum::sealed_by(*row));
+        let edits = Vec::from_iter(self.summed.iter().map(|at| rows[*at].0));
+        let mut copies = Numbers::new();
+        spend(rows, &self.summed, |row| _ = copies.entry(row.dot.origin).or_default().insert(row.dot.number));
         rows.iter_mut().filter(|(row, _)| row.kind == Kind::Seal).for_each(|(_, fate)| *fate = Fate::Spent);
-        if let Some(first) = first {
-            let is_whole_add = |row: &Row| {
-                row.kind == Kind::Add && (row.id > EditId::SUM || earlier.is_some_and(Sum::has_only_adds))
-            };
-            let has_no_copies = numbers.values().map(BTreeSet::len).sum::<usize>()
+
+        let folded = Seen::from_iter(pile.cx.retired.stood_for(sealed.retirements()));
+        let totals = self.subtotals(pile, &folded);
+        totals.iter().for_each(|&(dot, amount)| summed.add(made(Role::Subtotal, dot, Kind::Add, 1, amount)));
+        self.make_rows(rows, home, summed);
+        // A retirement takes an origin that has no row out of the seal, and a token that lacks its edits would then pass.
+        let stay = rows.iter().filter(|it| it.1 != Fate::Spent).map(|it| it.0.dot);
+        let in_use = Seen::from_iter(stay.chain(summed.rows.iter().map(|it| it.0.dot)));
+        let is_lost = |dot: &Dot| in_use.get(dot.origin) == 0 && sealed.has(*dot) && !folded.has(*dot);
+        for dot in Seen::from_iter(edits.iter().map(|row| row.dot).filter(is_lost)).iter() {
+            summed.add(made(Role::Subtotal, dot, Kind::Add, 1, 0));
+        }
+
+        // An old disk's edit can be held against each subtotal only if that has just whole adds of one origin.
+        let amounts = Vec::from_iter(standing.iter().copied().filter(|row| row.kind.has_amount()));
+        let has_only_adds = folded.is_empty()
+            && amounts.iter().all(|row| row.kind != Kind::Decrease)
+            && edits.iter().all(|row| {
+                row.kind == Kind::Add && (!is_made(row) || earlier.is_some_and(Sum::has_only_adds))
+            })
+            && copies.values().map(BTreeSet::len).sum::<usize>()
                 == BTreeSet::from_iter(edits.iter().map(|it| it.dot)).len();
-            let has_only_adds =
-                retired.len() <= 256 && has_no_copies && sets.is_empty() && edits.iter().all(is_whole_add);
-            let ends = totals.iter().map(|it| it.0).filter(|_| has_only_adds).collect();
-            let blocks = blocks(&edits, &numbers, &sets, earlier, &ends);
-            self.add(Row { id: EditId::SUM, ..made(Role::Anchor, first, Kind::Add, 0, 0) });
-            let seal = Row { batch: has_only_adds.into(), ..made(Role::SummedSeal, first, Kind::Seal, 0, 0) };
-            self.rows.push((flagged(seal), Some(describing(cx, sealed, &[], earlier, blocks))));
+        let blocks = match has_only_adds {
+            true => blocks(&edits, &copies, &[], earlier, &totals.iter().map(|it| it.0).collect()),
+            false => blocks(&edits, &copies, &amounts, earlier, &BTreeSet::new()),
+        };
+        let seal = Row { batch: has_only_adds.into(), ..made(Role::SummedSeal, home, Kind::Seal, 0, 0) };
+        summed.rows.push((flagged(seal), Some(describing(pile.cx, sealed, &[], None, blocks))));
+    }
+
+    /// The `folded` origins share theirs.
+    fn subtotals(&self, pile: Pile, folded: &Seen) -> Vec<(Dot, i64)> {
+        let mut shares = BTreeMap::<Option<Origin>, Vec<_>>::new();
+        for &(dot, left) in self.left.iter().filter(|it| it.1 > 0) {
+            shares.entry((!folded.has(dot)).then_some(dot.origin)).or_default().push((dot, 1, left));
+        }
+        let join = |(origin, shares): (Option<Origin>, Vec<(Dot, u64, i64)>)| {
+            let is_elder = origin.is_some() && pile.cx.retired.has(shares[0].0);
+            subtotals(shares, if is_elder { 1 } else { MAX_SUBTOTALS })
+        };
+        shares.into_iter().flat_map(join).map(|(dot, _, amount)| (dot, amount)).collect()
+    }
+
+    /// All but the subtotals and the seal.
+    fn make_rows(&self, rows: &[(Row, Fate)], home: Dot, summed: &mut Summed) {
+        let decrease = |role, dot, amount: i64, name: Option<EditId>| {
+            let (none, span) = ([].into_iter(), name.is_none().then_some(Span::of(dot)).into_iter());
+            let binding =
+                NewBinding::with_spans(none.clone(), name.into_iter(), none, Order::default(), span, &[]);
+            (flagged(made(role, dot, Kind::Decrease, 0, -amount)), Some(binding))
+        };
+        summed.add(Row { id: EditId::SUM, ..made(Role::Anchor, home, Kind::Add, 0, 0) });
+        // A set stays as the rival of concurrent ones. This decrease falls short, so that the set is still exhausted.
+        if self.used_set > 0 {
+            summed.add(Row { id: EditId::SUM, ..made(Role::UsedSet, home, Kind::Set, 0, self.used_set) });
+            summed.rows.push(decrease(Role::TakenBack, home, self.used_set + 1, Some(EditId::SUM)));
+        }
+        let served_set = self.served_set.map(|(at, taken)| (rows[at].0, taken));
+        if let Some((set, taken)) = served_set {
+            summed.add(made(Role::LargestSet, set.dot, Kind::Set, 0, set.amount));
+            summed.rows.extend((taken > 0).then(|| decrease(Role::Debt, set.dot, taken, None)));
+        }
+        // No exhausted decrease has seen the dot of a served increase.
+        let served = self.left.iter().map(|it| it.0).chain(served_set.map(|it| it.0.dot));
+        if let Some(dot) = served.min().filter(|_| self.advance > 0) {
+            summed.add(made(Role::Advance, dot, Kind::Add, 1, self.advance));
+            summed.advance =
+                Some((dot, self.advanced.iter().map(|at| (rows[*at].0.dot, rows[*at].0.part)).collect()));
+        }
+    }
+}
+
+/// The standing rows of the edits, in the order of their ids.
+struct ById<'r, 'a>(Vec<&'r Row<'a>>);
+
+impl<'r, 'a> ById<'r, 'a> {
+    fn of(rows: &'r [(Row<'a>, Fate)]) -> Self {
+        let standing = rows.iter().filter(|it| it.1 != Fate::Spent && it.0.id > EditId::SUM);
+        let mut rows = Vec::from_iter(standing.map(|it| &it.0));
+        rows.sort_by_key(|row| row.id);
+        Self(rows)
+    }
+
+    fn get(&self, id: EditId) -> impl Iterator<Item = &'r Row<'a>> {
+        self.0[self.0.partition_point(|row| row.id < id)..]
+            .iter()
+            .copied()
+            .take_while(move |row| row.id == id)
+    }
+}
+
+/// The flow of an item, but for the open decreases that have seen the whole seal. Those are like any that come later.
+struct Flows {
+    taking: Taking,
+    open: BTreeSet<usize>,
+    used_up: BTreeSet<usize>,
+    exhausted: BTreeSet<usize>,
+}
+
+impl Flows {
+    fn of(pile: Pile, rows: &[(Row, Fate)], by_id: &ById, sealed: &Seen, passed: &Seen) -> Self {
+        let decreases =
+            (0..rows.len()).filter(|at| rows[*at].0.kind == Kind::Decrease && rows[*at].1 != Fate::Spent);
+        let copies = |at: usize| {
+            let row = rows[at].0;
+            by_id.get(row.id).copied().filter(move |it| it.is_copy_of(&row)).chain([row])
+        };
+        // A replica that lacks what a decrease awaits may take another copy of it.
+        let is_open = |it: Row| !passed.has(it.dot) || it.binding.waits_beyond(passed) || waits(pile, &it);
+        let open = BTreeSet::from_iter(decreases.filter(|at| copies(*at).any(is_open)));
+        let is_late = |at: &usize| {
+            copies(*at).all(|it| !sealed.has(it.dot))
+                && copies(*at).any(|it| seal::has_seen_all(pile.cx, &it, sealed))
+        };
+        let late = BTreeSet::from_iter(open.iter().copied().filter(is_late));
+        let without = |left_out: &BTreeSet<usize>| {
+            let mut rows = rows.to_vec();
+            left_out.iter().for_each(|at| rows[*at].1 = Fate::Spent);
+            taking::take(pile.cx, &rows)
+        };
+        let taking = without(&late);
+        let used_up = if open == late { exhausted(&taking) } else { exhausted(&without(&open)) };
+        Self { exhausted: exhausted(&taking), taking, open, used_up }
+    }
+
+    fn state(&self, at: usize) -> State {
+        match (self.used_up.contains(&at), self.exhausted.contains(&at)) {
+            (true, _) => State::UsedUp,
+            (false, true) => State::Contested,
+            (false, false) => State::Served,
         }
     }
 }

@@ -5,11 +5,9 @@
 //!
 //! - [`order`] keeps each edit before those that have seen it, and [`mend`] repairs the batches that lack that order;
 //! - [`carry`] keeps a decrease through a checkout that lacks its increase, and [`loans`] gives it the sight of those that displaced it;
-//! - [`sum`] replaces the start of a replay, [`spared`] has what that leaves out, and [`sealed`] the edits that meet one;
-//! - [`increases`] shortens the decreases that a sum leaves.
+//! - [`sum`] replaces the start of a replay, [`spared`] has what that leaves out, and [`sealed`] the edits that meet one.
 
 pub(super) mod carry;
-pub(super) mod increases;
 pub(super) mod loans;
 mod mend;
 pub(super) mod order;

@@ -1,15 +1,15 @@
-//! Shortening the decreases of an item that has a [sum](crate::items::sum). Each needs to cover only the increases that still stand.
+//! Shortening the decreases of an item that has a [sum](super::sum). Each needs to cover only the increases that still stand.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::items::binding::NewBinding;
-use crate::items::count::Fate;
-use crate::items::row::{Age, Row};
+use super::binding::NewBinding;
+use super::count::Fate;
+use super::row::{Age, Row};
 use crate::spans::Spans;
 use crate::{Dot, EditId, Seen, Span};
 
 /// The agreed increases that a collection leaves standing.
-pub(in crate::items) struct Increases {
+pub(super) struct Increases {
     dots: BTreeSet<Dot>,
     by_id: BTreeMap<EditId, Dot>,
 }
@@ -20,12 +20,15 @@ impl Increases {
             || rows.iter().filter(|it| it.0.kind.is_increase() && it.1 != Fate::Spent).map(|it| &it.0);
         Self {
             dots: standing().map(|row| row.dot).collect(),
-            by_id: standing().map(|row| (row.id, row.dot)).collect(),
+            // Every replica must choose the same copy, in whatever order it has them.
+            by_id: BTreeSet::from_iter(standing().map(|row| (row.id, row.dot))).into_iter().collect(),
         }
     }
 
-    /// The sum's name stands for the increases that are gone. Those that are here take less room as spans than as names.
-    pub fn shorten(&self, &Row { id: own, age, binding, .. }: &Row, agreed: &Seen) -> NewBinding {
+    /// The sum's name, or the span of its `advance`, stands for the increases that are gone. Those that are here take less
+    /// room as spans than as names.
+    pub fn shorten(&self, row: &Row, advance: Option<Span>, agreed: &Seen) -> NewBinding {
+        let Row { id: own, age, binding, .. } = *row;
         let has_all = age == Age::Old && !binding.waits_beyond(agreed);
         let (mut names, mut spans) = (Vec::new(), Vec::from_iter(binding.spans()));
         for (at, id) in binding.names().enumerate() {
@@ -40,6 +43,9 @@ impl Increases {
         let mut needed = Spans::default();
         needed.extend(
             spans.into_iter().filter(|it| !agreed.has(it.last_dot()) || it.with_shadows().any(has_any)),
+        );
+        needed.extend(
+            advance.filter(|it| binding.saw().all(|dot| dot.origin != it.origin || dot.number < it.last)),
         );
         let seen = (binding.saw(), needed.iter());
         binding.with_all(seen, names.into_iter(), binding.awaits(), binding.order(), binding.notes())

@@ -1,0 +1,108 @@
+//! Which edits of a long item are sealed, so that a later collection can [sum](super::sum) them.
+//!
+//! A token that lacks a sealed edit can no longer take from the item. So an edit is sealed only once it has enough
+//! *followers*: edits that were made at a replica which had it. A token that lacks it lacks all of those too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::items::count::{Context, Fate};
+use crate::items::pile::Pile;
+use crate::items::row::{Kind, Row};
+use crate::items::sum::is_made;
+use crate::{Dot, Origin, Point, Seen, Span};
+
+/// Beyond so many times the edits that a cut leaves unsummed, the size of the item counts for more than old tokens do.
+const MAX_SPARED_SHARES: usize = 8;
+/// A seal stands for any older retired origins by the number of their retirement.
+const MAX_ELDERS: usize = 64;
+
+/// Whether the rows take from the item, though they have not seen all that is sealed.
+pub(in crate::items) fn is_cut_by(pile: Pile, rows: &[Row]) -> bool {
+    let takes = |row: &&Row| matches!(row.kind, Kind::Set | Kind::Remove) || row.amount < 0;
+    let sealed: Seen = pile.count(Point::Merged).seals().flat_map(|seal| seal.binding.saw()).collect();
+    rows.iter().find(takes).is_some_and(|row| !has_seen_all(pile.cx, row, &sealed))
+}
+
+pub(super) fn has_seen_all(cx: Context, row: &Row, sealed: &Seen) -> bool {
+    sealed.iter().all(|dot| cx.reach(row.binding, dot.origin) >= dot.number)
+}
+
+/// A seal beyond `sealed`, and the dot of an edit in it, if that is worth a sum. Only an item's first waits for twice `unsummed` edits.
+pub(super) fn widen(
+    pile: Pile,
+    rows: &[(Row, Fate)],
+    sealed: &Seen,
+    passed: &Seen,
+    unsummed: usize,
+) -> Option<(Dot, Seen)> {
+    let is_edit = |(row, fate): &&(Row, Fate)| {
+        matches!(fate, Fate::Counts | Fate::Idle) && row.kind.has_amount() && row.amount != 0 && !is_made(row)
+    };
+    let mut edits = Vec::from_iter(rows.iter().filter(is_edit).map(|it| &it.0));
+    if edits.len() <= if sealed.is_empty() { 2 * unsummed } else { unsummed } {
+        return None;
+    }
+    edits.sort_by_key(|row| (row.dot, row.part));
+    let (held_back, open): (Vec<&Row>, Vec<&Row>) = edits.iter().partition(|row| sealed.has(row.dot));
+    let open = Vec::from_iter(open.into_iter().map(|row| row.dot).filter(|dot| passed.has(*dot)));
+    let (followers, max_spared) = (Followers::of(pile.cx, &edits, unsummed), MAX_SPARED_SHARES * unsummed);
+    let mut enough = unsummed;
+    while open.iter().filter(|dot| !followers.has(**dot, enough)).count() > max_spared {
+        enough /= 2;
+    }
+    // A sealed decrease cannot be summed before the increases that it saw.
+    let in_the_way =
+        if held_back.len() > max_spared { seen_by(pile.cx, &held_back, &edits) } else { Seen::NONE };
+    let new = Vec::from_iter(open.into_iter().filter(|it| followers.has(*it, enough) || in_the_way.has(*it)));
+    if new.len() <= unsummed / 8 && !new.iter().any(|dot| in_the_way.has(*dot)) {
+        return None;
+    }
+    let mut wider = Seen::from_iter(sealed.iter().chain(new.iter().copied()));
+    let mut retirements = Vec::from_iter(wider.iter().filter_map(|dot| pile.cx.retired.retirement_of(dot)));
+    retirements.sort_unstable();
+    if let Some(&number) = retirements.iter().nth_back(MAX_ELDERS) {
+        wider.add(Dot { origin: Origin::RETIRED, number });
+    }
+    Some((new[0], wider))
+}
+
+/// The last dot of each origin that the row's vector or spans cover.
+fn last_seen<'a>(cx: Context<'a>, row: &Row<'a>) -> impl Iterator<Item = Dot> + use<'a> {
+    let elders = cx.retired.stood_for(row.binding.retirements());
+    row.binding.saw().filter(Dot::is_edit).chain(elders).chain(row.binding.spans().map(Span::last_dot))
+}
+
+/// A vector with all the `edits` that any of the rows has seen.
+fn seen_by(cx: Context, rows: &[&Row], edits: &[&Row]) -> Seen {
+    let names = BTreeSet::from_iter(rows.iter().flat_map(|row| row.binding.names()));
+    let named = edits.iter().filter(|row| names.contains(&row.id)).map(|row| row.dot);
+    rows.iter().flat_map(|row| last_seen(cx, row)).chain(named).collect()
+}
+
+/// For each origin, the last of its numbers that each of the item's newest edits follows, highest first.
+struct Followers(BTreeMap<Origin, Vec<u64>>);
+
+impl Followers {
+    /// `edits` are in the order of their dots. It counts up to `most` followers.
+    fn of(cx: Context, edits: &[&Row], most: usize) -> Self {
+        let mut followed = BTreeMap::<Origin, Vec<u64>>::new();
+        for run in edits.chunk_by(|a, b| a.dot.origin == b.dot.origin) {
+            let mut had = Seen::NONE;
+            for (at, row) in run.iter().enumerate() {
+                let was_there = |dot: &Dot| row.binding.awaits().all(|it| it.origin != dot.origin);
+                last_seen(cx, row).filter(was_there).for_each(|dot| _ = had.add(dot));
+                had.add(Dot { number: row.dot.number - 1, ..row.dot });
+                if run.len() - at <= most {
+                    had.iter().for_each(|dot| followed.entry(dot.origin).or_default().push(dot.number));
+                }
+            }
+        }
+        followed.values_mut().for_each(|numbers| numbers.sort_unstable_by(|a, b| b.cmp(a)));
+        Self(followed)
+    }
+
+    fn has(&self, dot: Dot, enough: usize) -> bool {
+        let nth = |at: usize| self.0.get(&dot.origin)?.get(at).copied();
+        enough == 0 || nth(enough - 1) >= Some(dot.number)
+    }
+}
