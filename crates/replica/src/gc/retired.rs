@@ -7,7 +7,8 @@
 //! On a disk that is being filled, that is nearly all of a peer's `have`, so it is kept as a
 //! [`baseline`](crate::replication::baseline) that all its objects share.
 //!
-//! So a retired dot is always covered by one of the two, whatever the peers have or lose.
+//! So a retired dot is always covered by one of the two, whatever the peers have or lose. But so is an edit that `have`
+//! counts by mistake. So the object's [own record](Object::has_retired) comes first, and those two count only where it cannot tell.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -93,10 +94,11 @@ impl<O: Object> Slot<O> {
 impl<O: Object> Visit<'_, O> {
     /// Whether the object has merged the dot, leaving aside what the shard's streams have counted.
     pub fn has_merged(&self, dot: Dot) -> bool {
-        self.slot.seen().has(dot) || self.unspoken().any(|dots| dots.has(dot))
+        let is_unspoken = || self.unspoken().any(|dots| dots.has(dot));
+        self.slot.seen().has(dot) || self.slot.object.has_retired(dot).unwrap_or_else(is_unspoken)
     }
 
-    /// The last of an origin's dots for which [`Self::has_merged`] holds.
+    /// The object lacks none of the origin's edits up to this number, leaving aside what the shard's streams have counted.
     pub fn merged_through(&self, origin: Origin) -> u64 {
         self.unspoken().map(|dots| dots.get(origin)).fold(self.slot.seen().get(origin), u64::max)
     }
@@ -115,6 +117,7 @@ impl<O: Object> Visit<'_, O> {
         }
         self.has_merged(dot)
             || self.slot.has_retired()
+                && self.slot.object.has_retired(dot).is_none()
                 && dot.number <= self.replica.merged_everywhere(dot.origin)
                 && !self.replica.damage.is_provisional(&self.slot.key)
     }
@@ -251,4 +254,39 @@ fn an_edit_that_has_turned_up_elsewhere_does_not_pass_for_retired() {
     assert!(rig.replica().is_refilling());
     rig.visit().on_news_of_losses();
     assert!(rig.replica().damage.is_provisional(&key()), "no refill would bring the edit");
+}
+
+/// Catches `trust-have-for-retired`.
+#[test]
+fn an_edit_that_the_shard_counts_by_mistake_does_not_pass_for_retired() {
+    use trellis_lattice::Point;
+    use trellis_mesh::NodeId;
+
+    use crate::rig::{ME, Rig, change_that_adds, edits};
+    let dot = |node, number| edits(NodeId(node), number).iter().next().unwrap();
+    let (retired, missed) = (dot(1, 1), [dot(1, 2), dot(2, 1)]);
+    for is_a_peers_mistake in [false, true] {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        rig.slot.object.apply(retired, &Seen::NONE, &[]).unwrap();
+        let (delta, _) = rig.visit().unagreed();
+        rig.slot.object.agree(&delta).unwrap();
+        rig.slot.object.retire(&edits(NodeId(1), 1), true);
+        let mut peers = rig.slot.object.clone();
+        peers.apply(missed[0], &Seen::NONE, &change_that_adds("milk")).unwrap();
+        peers.apply(missed[1], &Seen::NONE, &change_that_adds("eggs")).unwrap();
+
+        let counted = Seen::from_iter(missed);
+        match is_a_peers_mistake {
+            true => rig.slot.remember(&rig.shard.replica, &counted, &[]),
+            false => rig.replica().resume_streams(&counted),
+        }
+        assert!(rig.visit().has(retired));
+        assert_eq!(missed.map(|it| rig.visit().has(it)), [false; 2], "a claim would run without them");
+
+        let (delta, retired) = (rig.cx.bytes(|out| peers.unagreed(out)), rig.visit().retired());
+        rig.slot.object.merge(&delta, &retired).unwrap();
+        let [own, theirs] =
+            [&rig.slot.object, &peers].map(|it| rig.cx.bytes(|out| it.view(Point::Merged, out)));
+        assert_eq!(own, theirs, "no fetch would bring them");
+    }
 }

@@ -529,6 +529,7 @@ impl<O: Object> Visit<'_, O> {
         lineage_of(author.turn) < lineage_of(self.slot.head.turn)
             && author.seen.retirements() < self.slot.seen().retirements()
             && self.slot.seen().get(dot.origin) == 0
+            && self.slot.object.has_retired(dot) != Some(false)
     }
 
     /// The changes that this disk has, and that the object has yet to get back.
@@ -591,8 +592,11 @@ impl<O: Object> Visit<'_, O> {
     fn take_fetched_apart(&mut self) {
         let key = &self.slot.key;
         let Some(mut remains) = self.replica.checkpoints.salvage.objects.remove(key) else { return };
-        for fetched in remains.fetched.clone().iter().filter(|it| !self.has_all(&it.seen)) {
-            let author = Frontier { turn: fetched.turn, seen: fetched.seen.clone() };
+        for fetched in &remains.fetched.clone() {
+            let author = self.sender_of(fetched);
+            if self.has_all(&author.seen) {
+                continue;
+            }
             let changes =
                 self.delta_of(&fetched.body).and_then(|delta| changes_of_delta(&delta, &author.seen));
             for (dot, payload) in changes.iter().flatten().filter(|(dot, _)| author.seen.has(*dot)) {
@@ -600,6 +604,16 @@ impl<O: Object> Visit<'_, O> {
             }
         }
         self.replica.checkpoints.salvage.objects.insert(key.clone(), remains);
+    }
+
+    /// How far the sender's copy had come. An answer with a whole object also names the rest of its shard's edits.
+    fn sender_of(&self, fetched: &Fetched) -> Frontier {
+        let copy = match &fetched.body {
+            Body::Whole { object, beyond: None, .. } => O::decode(&self.slot.key, object).ok(),
+            _ => None,
+        };
+        let seen = copy.as_ref().map_or(&fetched.seen, |it| it.seen(Point::Merged));
+        Frontier { turn: fetched.turn, seen: seen.clone() }
     }
 
     fn delta_of(&self, body: &Body) -> Result<Vec<u8>, Malformed> {
@@ -652,7 +666,11 @@ impl<O: Object> Visit<'_, O> {
             return false;
         };
         let is_older = |seen: &Seen| seen.retirements() < self.slot.seen().retirements();
-        let is_unknown = |dot: Dot| self.slot.seen().get(dot.origin) == 0 && !self.has(dot);
+        let is_unknown = |dot: Dot| {
+            self.slot.seen().get(dot.origin) == 0
+                && !self.has(dot)
+                && self.slot.object.has_retired(dot).is_none()
+        };
         !self.replica.has_caught_up_for_salvage()
             && (remains.changes().any(|it| is_older(&it.author.seen) && is_unknown(it.dot))
                 || remains.fetched.iter().any(|it| is_older(&it.seen) && it.seen.iter().any(is_unknown)))
@@ -691,9 +709,9 @@ impl<O: Object> Visit<'_, O> {
 
     /// The same for a peer's answer. It fits as it would if it had only now come.
     fn rescue_fetched(&mut self, fetched: &Fetched) -> bool {
-        let (head, sender) = (&self.slot.head, Frontier { turn: fetched.turn, seen: fetched.seen.clone() });
+        let (head, sender) = (&self.slot.head, self.sender_of(fetched));
         let fits = match fetched.body {
-            _ if head.turn >= fetched.turn && self.has_all(&fetched.seen) => return true,
+            _ if head.turn >= fetched.turn && self.has_all(&sender.seen) => return true,
             // It would be merged as a whole. Its other edits wait one by one.
             _ if sender.seen.iter().any(|dot| dot.is_edit() && self.may_have_retired(dot, &sender)) => {
                 return true;
