@@ -120,7 +120,7 @@ impl Peers {
     }
 
     /// Says whether that is a change.
-    pub(crate) fn set_cost_of_leading(&mut self, node: NodeId, millis: u16) -> bool {
+    pub fn set_cost_of_leading(&mut self, node: NodeId, millis: u16) -> bool {
         let cost = Duration::from_millis(millis.into());
         std::mem::replace(&mut self.entry(node).cost_of_leading, cost) != cost
     }

@@ -286,7 +286,7 @@ impl Replica {
         // every poll, so the question is put again and again, and never grows old. No peer tells of lost outcomes,
         // and a source may get those back only once a majority has caught up and committed their entries.
         let is_harmed =
-            self.sources.get(source).is_some_and(|it| it.progress.damaged || it.progress.has_fragments);
+            self.sources.get(source).is_some_and(|it| it.progress.damaged || it.progress.has_fragments.any());
         let is_stuck = (is_harmed || self.holds_up_the_majority(cx))
             && cx.since(*began.max(moved)) > scaled(AILING_TIMEOUT);
         let would_do = |other: &NodeId| *other != source && (is_late || cx.health(*other) == Health::Well);

@@ -509,3 +509,25 @@ fn an_operation_does_not_run_without_edits_that_its_object_has_refused() {
     assert_eq!((rig.slot.head.turn, rig.slot.head.position, rig.cx.counters.entries_refused), (1, 0, 1));
     assert!(rig.shard.replica.damage.is_provisional(&entry.key));
 }
+
+#[test]
+fn a_replica_whose_rows_differ_from_an_entrys_says_so_and_takes_those_only_from_format_6() {
+    use crate::rig::{ME, Rig, change_that_adds, edits, key};
+    let [first, second] = [1, 2].map(|number| edits(ME, number).iter().next().unwrap().shadow());
+    for (is_of_format_6, prevailing) in [(false, Prevailing::Replica), (true, Prevailing::Entry)] {
+        let [mut leader, mut follower] = [(); 2].map(|()| Rig::new(crate::Tenant::founder(ME)));
+        leader.slot.object.apply(first, &Seen::NONE, &change_that_adds("milk")).unwrap();
+        let flags = Flags { is_of_format_6, ..Flags::default() };
+        for rig in [&mut leader, &mut follower] {
+            rig.slot.object.apply(second, &Seen::NONE, &change_that_adds("eggs")).unwrap();
+        }
+        let entry = Entry { delta: leader.visit().unagreed().0, flags, ..Entry::new(key(), 1) };
+        let [theirs, own] = [&mut leader, &mut follower].map(|rig| {
+            rig.visit().take_entry(&entry);
+            rig.cx.bytes(|out| rig.slot.object.view(Point::Agreed, out))
+        });
+        assert_eq!(own == theirs, is_of_format_6);
+        assert_eq!([&leader, &follower].map(|it| it.cx.counters.entries_differed), [0, 1]);
+        assert_eq!(follower.cx.notices.take_revisions()[0].cause, Cause::Differed(prevailing));
+    }
+}

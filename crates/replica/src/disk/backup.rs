@@ -350,7 +350,7 @@ impl Founding {
                     damage: Default::default(),
                     unsalvaged: Vec::new(),
                     fragments: Vec::new(),
-                    fragments_end: LogEnd::default(),
+                    fragments_end: Default::default(),
                     untidy: Vec::new(),
                     deadlines: std::mem::take(&mut self.deadlines),
                     losses: Default::default(),

@@ -526,3 +526,22 @@ impl Replica {
         }
     }
 }
+
+/// Catches `weigh-costs-after-a-failed-term`. Each of the two has an old cost for the other, and takes it for the better.
+#[test]
+fn replicas_that_disagree_on_costs_stand_in_one_order_after_a_term_without_a_leader() {
+    use trellis_mesh::NodeId;
+
+    use crate::rig::{ME, Rig};
+    let order = |best: u16, has_failed| {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        rig.replica().standing.rejoined = Seats::first(5);
+        for node in 0..5 {
+            rig.cx.peers.set_cost_of_leading(NodeId(node), if node == best { 100 } else { 900 });
+        }
+        rig.replica().group.raft_mut().become_follower(u64::from(has_failed), raft::INVALID_ID);
+        rig.shard.replica.candidates(&rig.cx)
+    };
+    assert_eq!([1, 2].map(|best| order(best, false)[0]), [Seat(1), Seat(2)]);
+    assert_eq!(order(1, true), order(2, true));
+}

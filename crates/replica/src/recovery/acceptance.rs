@@ -207,3 +207,16 @@ fn a_start_does_not_resume_an_acceptance_of_lost_entries_that_a_leader_has_since
     };
     assert_eq!([is_resumed(2, 2, 2), is_resumed(2, 3, 4), is_resumed(2, 4, 4)], [true, true, false]);
 }
+
+/// Catches `store-a-finished-acceptance`. A start would resume it, and the next leader would wait for every seat.
+#[test]
+fn a_checkpoint_stores_no_acceptance_that_has_done_its_work_since_the_last_tick() {
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    rig.replica().standing.rejoined = crate::Seats::first(5);
+    rig.replica().group.raft_mut().become_candidate();
+    rig.replica().group.raft_mut().become_leader();
+    rig.replica().fragments.accept_loss();
+    assert!(rig.shard.replica.acceptance_to_store(&rig.cx).is_some(), "the term has yet to be opened");
+    rig.replica().group.log_mut().era = rig.replica().group.term();
+    assert!(rig.shard.replica.acceptance_to_store(&rig.cx).is_none());
+}

@@ -122,7 +122,7 @@ impl Replica {
 
     fn own_earlier_log(&self, cx: &Context, seat: Seat, tenancy: Forerunner) -> Option<EarlierLog> {
         let (disk, past) = (self.standing.disk, &self.standing.past);
-        if disk.shows_harm() || self.fragments.has_own_hole() {
+        if disk.shows_harm() || self.fragments.own_hole().exists() {
             return None;
         }
         let has_the_log = [disk.tenancy_of_log(), past.log_of].contains(&Some(tenancy.since))

@@ -21,6 +21,7 @@ use raft::Storage;
 use serde::{Deserialize, Serialize};
 use trellis_mesh::{Lane, NodeId};
 
+use super::own_hole::OwnHole;
 use crate::claims::entry::{Command, Entry};
 use crate::disk::record::Record;
 use crate::host::context::Context;
@@ -75,7 +76,7 @@ impl Link {
         LogEnd { term: self.previous_term, index: self.at.index - 1 }
     }
 
-    fn is_possible(&self) -> bool {
+    pub(super) fn is_possible(&self) -> bool {
         let LogEnd { term, index } = self.at;
         (self.previous_term.max(1)..MAX_COUNT).contains(&term) && (1..MAX_COUNT).contains(&index)
     }
@@ -115,10 +116,10 @@ enum Acceptance {
 
 #[derive(Default)]
 pub struct Fragments {
-    /// In this order, each comes after the one that it names.
+    /// From any replica's log. In this order, each comes after the one that it names.
     links: BTreeMap<LogEnd, Link>,
-    /// This replica's log had come so far, whether that entry is among the links or not.
-    reached: LogEnd,
+    /// Its last entry may be among the links, or not.
+    own_hole: OwnHole,
     acceptance: Acceptance,
     next_ask: Option<Duration>,
     /// Who has answered in this round, and how many rounds all have answered since this log last grew.
@@ -134,25 +135,26 @@ pub struct Fragments {
 
 impl Fragments {
     pub fn is_empty(&self) -> bool {
-        self.links.is_empty() && self.reached.index == 0
+        self.links.is_empty() && !self.own_hole.exists()
     }
 
-    pub fn note_reached(&mut self, end: LogEnd) {
-        self.reached = self.reached.max(end);
+    pub fn note_own_hole(&mut self, hole: OwnHole) {
+        self.own_hole = self.own_hole.max(hole);
     }
 
-    pub fn reached(&self) -> LogEnd {
-        self.reached
+    pub fn own_hole(&self) -> OwnHole {
+        self.own_hole
     }
 
-    /// Whether this seat's log once came further than it does now. Links alone may be a peer's.
-    pub fn has_own_hole(&self) -> bool {
-        self.reached.index > 0
+    /// For a checkpoint, a note in the log or an heir. None of them may bring back a wait that an operator has ended.
+    pub fn own_hole_to_keep(&self) -> OwnHole {
+        if self.acceptance == Acceptance::InForce { OwnHole::default() } else { self.own_hole }
     }
 
-    /// Whether there are any, and no later entry is known to have been in a hole.
+    /// Whether the seat's log has a hole, and the links come as far as that log is known to have come.
     pub fn reach_the_end(&self) -> bool {
-        self.links.keys().next_back().is_some_and(|last| *last >= self.reached)
+        self.own_hole.exists()
+            && self.links.keys().next_back().is_some_and(|last| *last >= self.own_hole.end())
     }
 
     pub fn to_vec(&self) -> Vec<Link> {
@@ -165,7 +167,9 @@ impl Fragments {
 
     /// Some log has come this far, so a leader with less might lack a committed entry.
     pub fn end(&self) -> LogEnd {
-        self.unless_given_up(self.links.keys().next_back().copied().unwrap_or_default().max(self.reached))
+        self.unless_given_up(
+            self.links.keys().next_back().copied().unwrap_or_default().max(self.own_hole.end()),
+        )
     }
 
     /// For a peer's [`end`](Self::end) too. Its answer may be from before the acceptance, and is not asked for again.
@@ -227,8 +231,8 @@ impl Fragments {
         let committed = log.committed();
         self.links
             .retain(|at, _| at.term >= log.era && (at.term != committed.term || at.index > committed.index));
-        if log.end() >= self.reached {
-            self.reached = LogEnd::default();
+        if log.end() >= self.own_hole.end() {
+            self.own_hole = OwnHole::default();
         }
     }
 }
@@ -304,8 +308,16 @@ impl Replica {
         }
     }
 
+    /// Whether its fragments may all be of sound logs, as those that an heir pools for its last tenant are.
+    pub fn knows_of_no_hole(&self) -> bool {
+        !self.fragments.own_hole.exists()
+            && self.standing.disk.forgot.is_none()
+            && !self.sources.has_heard_of_damage
+    }
+
     pub(super) fn knows_of_fragments(&self) -> bool {
-        !self.fragments.is_empty() || self.sources.known.iter().any(|source| source.progress.has_fragments)
+        !self.fragments.is_empty()
+            || self.sources.known.iter().any(|source| source.progress.has_fragments.any())
     }
 
     /// A sound replica takes part too, since it may be the only one that has trimmed its log past a hole.
@@ -485,7 +497,7 @@ mod tests {
         use crate::rig::{ME, NEIGHBOUR, Rig, passed};
         let hopes = |rig: &mut Rig| {
             rig.replica().standing.rejoined = Seats::NONE;
-            rig.replica().fragments.note_reached(end(1, 9));
+            rig.replica().fragments.note_own_hole(OwnHole::through(end(1, 9)));
             rig.wait(TIME_TO_REFILL.as_secs() + 1);
             rig.shard.replica.tick_fragments(&mut rig.cx);
             rig.shard.replica.may_yet_regain_entries(&rig.cx)

@@ -44,6 +44,7 @@ pub mod object;
 pub mod old_disk;
 mod old_edits;
 pub mod outcomes;
+pub mod own_hole;
 pub mod readable;
 pub mod rejoin;
 mod remains;
@@ -457,6 +458,17 @@ impl Replica {
         if self.damage.is_accepted && !self.can_order(cx) && filled() >= self.majority() {
             self.damage.accepted_at = cx.now();
         }
+    }
+
+    /// Whether too few seats count for an election, as while they wait for `vouch`. A restarted peer applies none of its log
+    /// until then. So it shows no loss that this one is behind, and a report would send the operator to `accept-loss` for nothing.
+    ///
+    /// That is not so where only `accept-loss` can end the wait, since the report is what asks for it.
+    fn may_peers_yet_apply_their_logs(&self, cx: &Context) -> bool {
+        self.tenancy.seat.is_some()
+            && self.standing.rejoined.len() < self.majority()
+            && self.filled_peers(cx, |it| it.forgot_through == 0) > 0
+            && !(self.damage.is_accepted || self.awaits_acceptance(cx) || self.knows_of_fragments())
     }
 
     /// How many such peers are in reach, without those that must first copy the shard.

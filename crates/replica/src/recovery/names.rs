@@ -222,6 +222,11 @@ impl<O: Object> Shard<O> {
 
     pub(super) fn on_names(&mut self, cx: &mut Context, from: NodeId, case: Case, mut names: Names) {
         let replica = &mut self.replica;
+        let is_merely_behind =
+            from != cx.settings.node && names.coverage == Coverage::Behind && names.holes.is_empty();
+        if is_merely_behind && replica.may_peers_yet_apply_their_logs(cx) {
+            return;
+        }
         let is_current = replica.damage.is_current(case);
         let Some(search) = replica.damage.name_search.as_mut().filter(|_| is_current) else { return };
         let Some(asking) = search.asking.take_if(|it| it.node == from && it.from == names.from) else {

@@ -57,6 +57,11 @@ impl Testimony {
         self.short.is_some()
     }
 
+    /// Its row is whole, and its log may have the rest.
+    fn is_merely_behind(&self) -> bool {
+        self.is_sound() && self.coverage == Coverage::Behind && self.digest.frontier != Frontier::default()
+    }
+
     #[cfg(test)]
     pub fn from_behind(head: &Head, object: &impl Object) -> Self {
         let (digest, older_row) = (Digest::of(head, object), Seen::default());
@@ -353,6 +358,8 @@ impl<O: Object> Visit<'_, O> {
         let is_provisional = self.replica.damage.is_provisional(&self.slot.key);
         match (case, self.replica.tenancy.seat_of(from)) {
             (None, Some(_)) if !is_provisional => self.check_against(&testimony),
+            (Some(_), _)
+                if testimony.is_merely_behind() && self.replica.may_peers_yet_apply_their_logs(self.cx) => {}
             (Some(case), Some(seat)) if is_provisional && self.replica.damage.is_current(case) => {
                 self.provisional().testimonies[seat.index()] = Some(testimony);
                 self.advance_repair();

@@ -438,6 +438,7 @@ impl<O: Object> Shard<O> {
         let (others, in_reach) = (replica.tenancy.others(), replica.peers_in_reach(cx));
         let round_trip = replica.round_trip(cx, in_reach);
         let holes: Vec<Hole> = replica.damage.holes_of(Table::Outcomes).cloned().collect();
+        let may_be_in_logs = replica.may_peers_yet_apply_their_logs(cx);
         let search = &mut replica.damage.outcome_search;
         match search.stage {
             Stage::Idle if replica.damage.unexamined > 0 => {}
@@ -479,7 +480,7 @@ impl<O: Object> Shard<O> {
                     let wanted = RepairMessage::OutcomesWanted(case, search.batch().to_vec(), max_bytes);
                     return replica.send_repair(cx, replica.tenancy.node(seat), Lane::Bulk, wanted);
                 }
-                let has_heard_all = std::mem::take(&mut search.exhausted).covers(others);
+                let has_heard_all = std::mem::take(&mut search.exhausted).covers(others) && !may_be_in_logs;
                 // A peer may only just have begun to store them, so one round proves nothing.
                 let was_in_vain = std::mem::replace(&mut search.was_in_vain, has_heard_all);
                 (search.is_lost, search.passed) = (has_heard_all && was_in_vain, 0);

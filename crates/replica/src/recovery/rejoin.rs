@@ -381,7 +381,7 @@ impl Replica {
             self.write(cx, &Record::Lives(self.lives.all().to_vec()));
             self.standing.announced = true;
             self.standing.has_lost_a_leaders_entries = self.standing.disk.forgot.is_some()
-                && is_from_another_leader(self.fragments.end(), self.group.log().hard, me);
+                && is_from_another_leader(self.fragments.own_hole_to_keep().end(), self.group.log().hard, me);
             self.weigh_answers(cx);
         }
         if self.is_rejoined() {
@@ -423,7 +423,7 @@ impl Replica {
         }
         let is_inheriting = self.may_yet_inherit(cx, me);
         let forgotten = self.standing.disk.forgot.unwrap_or_default();
-        let mut progress = self.progress();
+        let mut progress = self.progress_for_peers(cx);
         let baseline = self.abbreviate_for(cx, from, Lane::Order, &mut progress.have);
         let has_hole = self.standing.disk.forgot.is_some();
         let answer = Rejoined {
@@ -665,7 +665,7 @@ impl Replica {
         let has_inherited = self.has_a_whole_inheritance() || self.has_all_of_earlier_tenants(cx);
         let is_whole = disk.founded
             || self.is_founder(cx)
-            || (self.has_entries() || has_inherited) && !self.fragments.has_own_hole();
+            || (self.has_entries() || has_inherited) && !self.fragments.own_hole().exists();
         disk.forgot.is_some() || self.is_outrun() || !is_whole
     }
 
@@ -682,7 +682,7 @@ impl Replica {
         let cannot_tell = !(disk.founded || self.is_founder(cx)) || disk.is_open_ended || self.is_outrun();
         disk.log_lost_through.max(match disk.forgot {
             _ if cannot_tell => LogEnd { term: latest_term, index: u64::MAX },
-            Some(committed) => committed.max(self.fragments.reached()),
+            Some(committed) => committed.max(self.fragments.own_hole().end()),
             None => LogEnd::default(),
         })
     }
@@ -709,10 +709,14 @@ impl Replica {
     /// the seat was founded on it or passed to it, and no life on another is known. Like any disk, it may still be an old snapshot.
     pub fn has_all_it_showed(&self, cx: &Context) -> bool {
         let Some(me) = self.tenancy.seat else { return false };
-        let is_heirs_disk = !cx.log_had_a_hole
-            && self.tenancy.tenant(me).succession.is_some_and(|it| it.heir.files == cx.run().files);
-        let began_here = self.is_founder(cx) || self.is_on_a_restores_disk(cx) || is_heirs_disk;
+        let began_here = self.is_founder(cx) || self.is_on_a_restores_disk(cx) || self.is_heirs_disk(cx);
         self.tenancy.is_first_run || began_here && self.is_on_its_first_disk(me)
+    }
+
+    /// Whether the seat was passed to this node's present files, and their log has no hole.
+    pub(super) fn is_heirs_disk(&self, cx: &Context) -> bool {
+        let succession = self.tenancy.seat.and_then(|me| self.tenancy.tenant(me).succession);
+        !cx.log_had_a_hole && succession.is_some_and(|it| it.heir.files == cx.run().files)
     }
 
     /// Disks that have all been emptied look just like new ones, and a shard begun on them would give every item a
@@ -982,6 +986,7 @@ impl Replica {
 mod tests {
     use super::*;
     use crate::Tenant;
+    use crate::replication::progress::HasFragments;
     use crate::rig::{ME, Rig, key};
 
     const LOST: LogEnd = LogEnd { term: 1, index: 9 };
@@ -1020,7 +1025,7 @@ mod tests {
         let mut rig = Rig::new(Tenant::founder(ME));
         rig.replica().standing.disk = DiskState { filled: true, ..DiskState::default() };
         assert!(!rig.replica().may_be_set_back());
-        rig.hear(NodeId(1), |it| it.has_fragments = true);
+        rig.hear(NodeId(1), |it| it.has_fragments = HasFragments::Yes);
         assert!(rig.replica().may_be_set_back());
     }
 
@@ -1106,7 +1111,7 @@ mod tests {
         assert_eq!(after_the_word(barred()), (false, true));
 
         let mut rig = barred();
-        rig.hear(NodeId(1), |it| it.has_fragments = true);
+        rig.hear(NodeId(1), |it| it.has_fragments = HasFragments::Yes);
         assert_eq!(after_the_word(rig), (false, false), "the entries may yet be pieced together");
     }
 }

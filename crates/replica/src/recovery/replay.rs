@@ -66,7 +66,7 @@ impl Replica {
             self.restore_remains(&key, remains)?;
         }
         self.fragments.extend(state.fragments);
-        self.fragments.note_reached(state.fragments_end);
+        self.fragments.note_own_hole(state.fragments_end);
         self.damage.restore(state.damage)?;
         self.damage.stored_acceptance = StoredAcceptance::restored(state.accepted, state.raft.era);
         self.damage.note_former_have(&state.former_have);

@@ -32,6 +32,7 @@ use crate::object::visit::Visit;
 use crate::raft::raft_log::{Hard, LogEnd};
 use crate::recovery::fragments::Link;
 use crate::recovery::lineage::lineage_of;
+use crate::recovery::own_hole::OwnHole;
 use crate::replica::{Replica, node_of};
 use crate::replication::progress::Source;
 use crate::replication::stream::Change;
@@ -190,7 +191,7 @@ impl Replica {
             cx.outbox.write(self.id, self.checkpoints.generation, &Record::Acknowledged(acknowledged));
         }
         if knows_its_log {
-            let end = self.group.log().end().max(self.fragments.end());
+            let end = self.group.log().end().max(self.fragments.own_hole_to_keep().end());
             cx.outbox.write(self.id, self.checkpoints.generation, &Record::Reached(end));
         }
     }
@@ -221,7 +222,7 @@ impl Replica {
     /// No hole before this record has hidden an entry beyond `end`.
     fn note_reached(&mut self, end: LogEnd) {
         if self.has_met_a_hole() {
-            self.fragments.note_reached(end);
+            self.fragments.note_own_hole(OwnHole::through(end));
             self.note_term(end.term);
         }
     }
@@ -321,9 +322,11 @@ impl Replica {
                     entries.iter().zip(indexes).map(|((term, _), index)| LogEnd { term: *term, index }),
                 );
                 terms.dedup_by_key(|began| began.term);
-                self.fragments.extend(Link::chain(after, entries));
+                let links = Vec::from_iter(Link::chain(after, entries));
+                let end = links.iter().filter(|it| it.is_possible()).map(Link::at).max().unwrap_or_default();
+                self.fragments.extend(links);
                 self.note_forgotten();
-                self.note_reached(self.fragments.end());
+                self.note_reached(end);
             }
             Record::Hard(hard) => {
                 let (log, terms) = (self.group.log(), &self.checkpoints.salvage.terms);
@@ -755,7 +758,9 @@ impl<O: Object> Visit<'_, O> {
         if is_awaited && self.replica.tenancy.seat.is_none() {
             self.hear_at_leisure(others, self.cx.now().saturating_sub(ASK_AGAIN));
         }
-        if !self.hear_from(others, since).covers(others) || is_awaited {
+        // A peer that has restarted since it answered may have another disk now, with edits that no shadow could bring later.
+        let asked_since = since.max(self.replica.standing.acked_before.1);
+        if !self.hear_from(others, asked_since).covers(others) || is_awaited {
             return false;
         }
         if !remains.changes.is_empty() && self.awaits_earlier_seats_shadows(others) {

@@ -25,6 +25,7 @@ use crate::message::Message;
 use crate::raft::group::raft_id;
 use crate::raft::raft_log::{Hard, LogEnd, RaftLog};
 use crate::recovery::fragments::Link;
+use crate::recovery::own_hole::OwnHole;
 use crate::replica::Replica;
 use crate::{MAX_COUNT, Seat};
 
@@ -46,10 +47,9 @@ pub struct Promises {
     bar: LogEnd,
     /// Without the entries that the old tenant's objects include. It may be the only log that can win.
     log: RaftLog,
-    /// Entries from behind holes in the old tenant's log. They may have no other copy.
+    /// Entries from behind holes, in the old tenant's log or its peers'. They may have no other copy.
     fragments: Vec<Link>,
-    /// How far its log had come, if holes have taken that entry too.
-    fragments_end: LogEnd,
+    fragments_end: OwnHole,
     /// The last of them is the last entry that its log ever had. Otherwise they do not tell how far the seat had come.
     has_last_entry: bool,
     /// A new life may have rejoined through the old tenant, and relies on this seat to refuse what its last life said.
@@ -70,7 +70,7 @@ impl Replica {
             bar: self.promised_log(),
             log,
             fragments: self.fragments.to_vec(),
-            fragments_end: self.fragments.end(),
+            fragments_end: self.fragments.own_hole_to_keep(),
             has_last_entry: self.fragments.reach_the_end() && !self.standing.disk.is_open_ended,
             lives: self.lives.all().to_vec(),
             last_rejoined: self.standing.disk.last_rejoined,
@@ -165,8 +165,9 @@ impl Replica {
         let is_the_seats_log = heir_of(log_of).is_some() && (log.end() >= bar || intact_of == log_of);
         if !is_the_seats_log {
             // What the last tenant has lost may be on no other disk, and then only the heir can tell the peers of it.
-            self.fragments.note_reached(fragments_end);
-            self.standing.has_lost_a_leaders_entries |= is_from_another_leader(fragments_end, log.hard, me);
+            self.fragments.note_own_hole(fragments_end);
+            self.standing.has_lost_a_leaders_entries |=
+                is_from_another_leader(fragments_end.end(), log.hard, me);
         }
         if heir_of(whole_of).is_some() && !self.standing.has_inherited {
             self.set_disk_state(cx, DiskState { inherited_bar: Some(bar), ..self.standing.disk });
@@ -333,7 +334,7 @@ mod tests {
         assert!(hand(&mut rig, NEIGHBOUR, SINCE, promises.clone()));
         let pooled = rig.replica().fragments.to_vec();
         assert_eq!(Vec::from_iter(pooled.iter().map(Link::at)), [promises.bar]);
-        assert!(rig.replica().progress().has_fragments);
+        assert!(rig.replica().progress().has_fragments.any());
     }
 
     #[test]

@@ -169,7 +169,8 @@ impl Replica {
     /// Such an edit may still come out of a peer's repair, in a row or an entry that no `have` counts. Once all those have ended, it is lost.
     /// So was the whole store that had it, and it may have been of any object.
     pub(super) fn note_orphans_in_gaps(&mut self, cx: &Context) {
-        let is_whole = |it: &Progress| it.accounted_for && !(it.damaged || it.refilling || it.has_fragments);
+        let is_whole =
+            |it: &Progress| it.accounted_for && !(it.damaged || it.refilling || it.has_fragments.any());
         let has_ended =
             |seat| self.sources.get(self.tenancy.node(seat)).is_some_and(|it| is_whole(&it.progress));
         let is_sure = !self.unspread.unfilled.is_empty()

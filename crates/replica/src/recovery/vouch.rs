@@ -107,6 +107,12 @@ impl Replica {
         self.is_refilling() && is_new && !has_counted_on_another_disk
     }
 
+    /// Whether the seat has passed to this very disk, which shows no harm. It may still not know what the seat has promised.
+    pub fn lacks_only_its_inheritance(&self, cx: &Context) -> bool {
+        let is_sound = !self.standing.disk.shows_harm() && !self.damage.exists();
+        is_sound && self.is_filling_a_new_seat() && self.is_heirs_disk(cx)
+    }
+
     /// Whether the shard was founded or restored with this disk, which restarted before it had its first entries.
     fn has_restarted_unfounded(&self) -> bool {
         self.awaits_restored_copy() && self.tenancy.seat.is_some_and(|me| self.lives.of(me).count > 1)

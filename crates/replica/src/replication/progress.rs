@@ -1,8 +1,10 @@
 //! Replicas tell each other how far they have come, until they agree. A quiet shard says nothing.
 
+use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_format::FORMAT_6;
 use trellis_lattice::{Dot, Seen};
 use trellis_mesh::{Lane, NodeId};
 
@@ -46,8 +48,7 @@ pub struct Progress {
     pub passed_edits: u64,
     /// Its log was damaged, and had the entries up to here as committed.
     pub forgot_through: u64,
-    /// It has Raft entries from behind a hole, which fit no log yet.
-    pub has_fragments: bool,
+    pub has_fragments: HasFragments,
     /// The digest of the [`losses`](crate::recovery::losses) that it knows.
     pub losses: u64,
     pub wants_reply: bool,
@@ -55,7 +56,30 @@ pub struct Progress {
 
 impl Progress {
     pub fn lacks_entries_it_had(&self) -> bool {
-        self.has_fragments || self.forgot_through > self.copied
+        self.has_fragments.any() || self.forgot_through > self.copied
+    }
+}
+
+/// Whether a replica has Raft entries that fit no log yet. The first two have the bytes of a `bool`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HasFragments {
+    No,
+    /// They may be from behind a hole.
+    Yes,
+    /// Since format 6. They are no sign of damage.
+    OfSoundLogs,
+}
+
+impl HasFragments {
+    pub fn any(self) -> bool {
+        self != Self::No
+    }
+}
+
+/// As the fixtures of the earlier formats have it.
+impl fmt::Debug for HasFragments {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        if *self == Self::OfSoundLogs { out.write_str("OfSoundLogs") } else { self.any().fmt(out) }
     }
 }
 
@@ -135,10 +159,19 @@ impl Replica {
             accounted_for: self.is_accounted_for() && !has_unstored_loss,
             passed_edits: self.stability.passed_edits(),
             forgot_through: self.forgot_through(),
-            has_fragments: !self.fragments.is_empty(),
+            has_fragments: if self.fragments.is_empty() { HasFragments::No } else { HasFragments::Yes },
             losses: self.losses.digest(),
             wants_reply: false,
         }
+    }
+
+    /// The same, with what only the cluster's format may let it say.
+    pub fn progress_for_peers(&self, cx: &Context) -> Progress {
+        let mut progress = self.progress();
+        if progress.has_fragments.any() && self.knows_of_no_hole() && cx.format() >= FORMAT_6 {
+            progress.has_fragments = HasFragments::OfSoundLogs;
+        }
+        progress
     }
 
     /// Whether `node` is known to be where this replica is.
@@ -189,7 +222,7 @@ impl Replica {
         self.compare_earlier_edits(cx);
         // A cold list makes strays of the edits behind it, for one turn. Left for after the report, they would void it.
         self.tick_strays(cx);
-        let mine = self.progress();
+        let mine = self.progress_for_peers(cx);
         for node in self.correspondents(cx) {
             let wants_reply = !self.agrees_with(node, &mine);
             if mine.losses != 0 && self.sources.get(node).is_none_or(|it| it.progress.losses != mine.losses) {
@@ -243,7 +276,8 @@ impl Replica {
         self.look_for_own_edits(cx, &progress);
         self.stability.note_passed_edits(progress.passed_edits);
         // A hole may have taken the record of a commit too, and then only the fragments tell.
-        self.sources.has_heard_of_damage |= progress.forgot_through > 0 || progress.has_fragments;
+        self.sources.has_heard_of_damage |=
+            progress.forgot_through > 0 || progress.has_fragments == HasFragments::Yes;
         let made = progress.resends_from.map_or(0, |oldest| progress.have.get(oldest.origin));
         let (heard, owed_reply) = (cx.now(), progress.wants_reply);
         let ahead = (!self.streams.has_received(&progress.have)).then(|| (progress.have.clone(), heard));
