@@ -1,6 +1,7 @@
 //! One story for each bug that the seeds have found. `journal/simulation.md` tells what was wrong.
 
 mod disks;
+mod forks;
 mod given_up;
 mod holes;
 mod ids;
@@ -8,6 +9,7 @@ mod logged_turns;
 mod logs;
 mod moving;
 mod ordering;
+mod others_harm;
 mod queues;
 mod spreading;
 mod transfers;

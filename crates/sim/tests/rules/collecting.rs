@@ -268,3 +268,20 @@ fn a_session_is_not_lost_while_a_job_merges_its_edits() {
     "
     ));
 }
+
+/// Catches `report-strays-that-have-come-home`: the stable point stands still, and all 4,000 edits are remembered.
+///
+/// A peer's edit of a cold list waits for the store, and the edits behind it in its stream are strays until then.
+#[test]
+fn the_stable_point_moves_though_cold_lists_are_loaded_all_the_time() {
+    tell(
+        "
+        with 12 lists
+        with 2 sessions
+        with a full cache
+        crawl 30 west central north south east
+        wait 30000
+        remembered west under 30000
+    ",
+    );
+}

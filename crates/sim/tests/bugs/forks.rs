@@ -1,0 +1,121 @@
+//! Equal version vectors that stood for different edits. `journal/what-an-entry-carries.md` tells what was wrong.
+
+use trellis_sim::tell;
+
+/// The `author` takes three adds that only the `witness` gets. Both lose the tea in a hole, and the author the milk too.
+/// The witness first runs on an old disk, and tells the author that it has nothing. The author then awaits only north's
+/// answer to make a shadow of the eggs, while the witness is back on its real disk with the eggs and the milk.
+fn with_two_salvagers(format: u8, [author, witness]: [&str; 2], unheard: &str, then: &str) {
+    tell(&format!(
+        "
+        with format {format}
+        with log holes
+        ann@west add rice 1        -> ok
+        ann@west claim rice        -> won 1
+        wait 1000
+        copy {witness}
+        drop Any from west central to north south east
+        bob@{author} add tea 1     -> ok
+        wait 100
+        bob@{author} add milk 1    -> ok
+        wait 100
+        bob@{author} add eggs 1    -> ok
+        wait 100
+        cat@{witness} add jam 1    -> ok
+        wait 100
+        crash west central
+        erase tea {witness}
+        erase tea,milk {author}
+        rollback {witness}
+        pass Any
+        hold Fetched from north to {author}
+        mend west central
+        wait 6000
+        drop Change Fetched {unheard} to {author}
+        hold Fetched from north to {author}
+        crash {witness}
+        rollforward {witness}
+        mend {witness}
+        wait 8000
+        deliver first Fetched from north to {author}
+        wait 100
+        drop Fetched from north to {author}
+        heal
+        {then}
+    "
+    ));
+}
+
+/// What would tell the author of the witness's restart.
+const NEW_INCARNATION: &str = "Rejoin Lives";
+
+/// Seed 150013968. Catches `agree-on-own-rows`: central records that the milk was absent, and gus wins it too.
+#[test]
+fn replicas_that_made_different_shadows_give_one_winner() {
+    let claims = "
+        fay@east claim milk     -> won 1
+        gus@central add milk 1  -> ok
+        gus@central claim milk  -> lost to fay | lost to fay, unheard west
+    ";
+    with_two_salvagers(6, ["central", "west"], NEW_INCARNATION, claims);
+}
+
+/// Catches `make-shadows-at-once`. In format 5 no entry would repair the difference.
+#[test]
+fn a_seat_makes_no_shadows_while_an_earlier_one_is_about_to() {
+    let claim = "given-up +milk \n settle \n fay@east claim milk -> absent";
+    with_two_salvagers(5, ["west", "central"], NEW_INCARNATION, claim);
+}
+
+/// Catches `make-shadows-on-an-ended-incarnations-answer`: the shadow of the eggs covers the milk, which is then lost.
+#[test]
+fn a_peer_that_has_restarted_is_asked_again_before_shadows_are_made() {
+    with_two_salvagers(6, ["west", "central"], "", "settle \n fay@east claim milk -> won 1");
+}
+
+/// The milk is whole on central's disk. But its shadow would have a lower number than that of the eggs, and passes for merged.
+#[test]
+#[should_panic(expected = "but it was: absent")]
+fn known_issue_an_edit_behind_a_hole_is_saved_though_its_disk_returns_after_a_later_one_was() {
+    with_two_salvagers(6, ["west", "central"], NEW_INCARNATION, "settle \n fay@east claim milk -> won 1");
+}
+
+/// Seed 150037858. Catches `take-another-incarnations-answer-for-the-listers`. In format 6 the list would notice that too.
+///
+/// East lists the tea from an old disk. Its real disk answers the fetch, and has a retirement in place of the tea.
+#[test]
+fn a_checkout_does_not_miss_an_edit_that_was_listed_by_another_disk_than_has_answered() {
+    for format in [5, 6] {
+        tell(&format!(
+            "
+            with format {format}
+            with tiny limits             # so that one ended incarnation is retired
+            ann@east add milk 1          -> ok
+            wait 1000
+            copy east
+            crash east
+            mend east
+            wait 3000
+            ann@west add jam 1           -> ok
+            wait 10000
+            crash east
+            rollback east
+            drop Raft Fetched Listed to east
+            drop Change from east
+            hold Fetch from east
+            hold Fetch to east
+            mend east
+            bob@east add tea 1           -> ok
+            await Fetch from west to east
+            crash east
+            drop List to east
+            rollforward east
+            mend east
+            wait 100
+            deliver Fetch from west to east
+            wait 300
+            bob@west checkout 0 session  -> session_unreachable
+        "
+        ));
+    }
+}
