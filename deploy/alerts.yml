@@ -124,13 +124,13 @@ groups:
           action: A read of its disk is probably stuck. Look in the kernel's log.
 
       - alert: TrellisReplicasDiffered
-        expr: increase(trellis_differences_repaired_total[1h]) + increase(trellis_contradictions_found_total[1h]) > 0
+        expr: increase(trellis_differences_repaired_total[1h]) + increase(trellis_contradictions_found_total[1h]) + increase(trellis_entries_differed_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "A comparison showed that {{ $labels.instance }} or a peer lacked something, and no checksum had failed."
+          summary: "A comparison showed that {{ $labels.instance }} or a peer lacked something, or had other edits than the log."
           action: >-
-            It repairs itself. Run `trellis status --verify`. Unless somebody has changed files in a data folder, keep
-            the logs and report it as a defect.
+            It repairs itself. Run `trellis status --verify`. Unless several logs had holes, or somebody has changed files
+            in a data folder, keep the logs and report it as a defect.
 
       - alert: TrellisNoRoomToMerge
         expr: increase(trellis_merges_without_room_total[30m]) > 0
