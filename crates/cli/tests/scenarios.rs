@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 
 const SMALL: &str = "--scale 0.0001 --seed 1 --warm-up 1 --node-setting shards=32 --json";
 
-const CORES_PER_RUN: usize = 10;
+const CORES_PER_RUN: usize = 4;
 
 static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

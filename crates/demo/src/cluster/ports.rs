@@ -11,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 use tokio::net::TcpSocket;
 
-const RANGE: Range<u16> = 12_000..32_000;
+/// The cases in `tests/cases` take those above, without asking.
+const RANGE: Range<u16> = 12_000..20_000;
 const BLOCK: u16 = 32;
 
 pub struct Ports {
