@@ -29,7 +29,7 @@ Otherwise the library makes an ordered read, and strikes it only if all regions 
 
 An edit that takes only a part of such a one gets `behind` while a region is unheard, until its caller settles the earlier call.
 The ordered read cannot know of a copy that is still on its way. If the later edit fails after the set was sent with `only_seen`, the set counts beside what it had not seen.
-`replays-07` and `replays-08` show those two, and are expected to fail.
+`replays-07` and `replays-08` show those two. [`await_after`](await-after.md) has since replaced this fix, and ended both.
 
 ## Why no library can end them
 

@@ -18,7 +18,7 @@ None was timed. They were settled by the histories that each option gets wrong.
 | `forbidden`, or `too_large` from a full list | stays, if it is sealed | Another process may send the text later. A plain call that is refused is never sent again. |
 
 For `too_large` the other choice was to strike it for the sake of a plain `remove`. The add would then come back when its text is sent again. A wait is the lesser harm, and removing other items ends it.
-A field that names an edit without making the node wait would serve both, and would need a change of the API.
+A field that names an edit without making the node wait would serve both, and would need a change of the API. [That came later](await-after.md), for `stale_token` and `token_too_old`.
 
 **The bound.** A limit on all of a session's unanswered edits would refuse importers that work today, so there is none. Only `after` has one. An increase leaves out earlier increases once it would pass that.
 

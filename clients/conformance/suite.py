@@ -756,6 +756,18 @@ class Conformance(Apps, Outages, Rehearsals):
         later.remove("milk")
         self.shows(later, {})
 
+    def test_an_edit_is_not_called_invalid_because_its_cluster_cannot_await_an_earlier_one(self):
+        gateway = self.gateway(["west"])
+        self.post("west", "add", item="milk", quantity=5)
+        ann = self.open_at(gateway.nodes, is_patient=True)
+        ann.add("tea", 1)
+        gateway.script("dropped")
+        self.unknown("stale_token", lambda: ann.set("milk", 2))
+        gateway.script("pass", "pass", "invalid")
+        ann.remove("milk")
+        self.assertEqual([it["verb"] for it in gateway.log()][:5], ["remove", "set", "remove", "remove", "set"])
+        self.shows(ann, {"tea": 1})
+
     def test_a_repeat_is_not_acknowledged_if_it_takes_nothing_because_its_session_has_seen_no_list(self):
         gateway = self.gateway(["west"])
         self.post("west", "add", item="milk", quantity=5)

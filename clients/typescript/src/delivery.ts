@@ -1,12 +1,12 @@
 // Getting a bound edit to a node that may lack the earlier ones which it names.
 
-import { QUEUED, lacksIds } from "./awaited.js";
-import { supersedes, takesFrom } from "./effects.js";
+import { lacksIds } from "./awaited.js";
+import { takesFrom } from "./effects.js";
 import { Failed, Oversize, type Code } from "./errors.js";
-import { needsOf, withoutMaybe } from "./parts.js";
+import { needsOf } from "./parts.js";
 import { NOTHING_SENT, type Past } from "./past.js";
-import { Call, type Cluster, type EditCall } from "./retry.js";
-import { limitedToSeen, type Sealed } from "./sealed.js";
+import type { Cluster, EditCall } from "./retry.js";
+import type { Sealed } from "./sealed.js";
 import type { Entry } from "./unanswered.js";
 import type { Answer } from "./wire.js";
 
@@ -18,10 +18,13 @@ export const startsAfresh = (code: Code): boolean => code === "stale_token" || c
 /** A node never takes an edit that it has refused so, and yet it would wait for it. It does not wait for an expired id. */
 export const isNeverTaken = (failure: Failed): boolean =>
   startsAfresh(failure.code) || ["invalid", "id_reused", "token_too_old"].includes(failure.code) || failure instanceof Oversize;
-/** These depend on what the replica has, so another may have taken a copy. */
-const isOfOneReplica = (refusal?: Failed): boolean => refusal?.code === "stale_token" || refusal?.code === "token_too_old";
+/** These depend on what the replica has, so another may have taken a copy, or take a late one. */
+const isOfOneReplica = ({ code }: Failed): boolean => code === "stale_token" || code === "token_too_old";
 
-const notAfter = (edit: Sealed, spent: ReadonlySet<string>): Sealed => ({ ...edit, after: edit.after?.filter((id) => !spent.has(id)) });
+function goingPast(edit: Sealed, spent: ReadonlySet<string>, awaits: boolean): Sealed {
+  const after = edit.after?.filter((id) => !spent.has(id));
+  return awaits && after?.length ? { ...edit, after, await_after: true } : { ...edit, after };
+}
 
 export function asFailure(error: unknown): Failed {
   if (error instanceof Failed) return error;
@@ -56,39 +59,21 @@ export class Delivery {
     this.past.log.unanswered.amend(call.edit);
   }
 
-  /** An id leaves an `after` only if that changes nothing in what the later edit takes. */
+  /** An id leaves an `after` only if that changes nothing in what the later edit takes. Else the node is to await it. */
   async #sendEarlier(earlier: readonly Entry[]): Promise<void> {
     const { call } = this;
     const [spent, edits] = [new Set<string>(), [...earlier, call].map(({ edit }) => edit)];
+    let awaits = false;
     for (const entry of earlier) {
       if (performance.now() >= call.until) break;
-      const copy = notAfter(entry.edit, spent);
+      const copy = goingPast(entry.edit, spent, awaits);
       const refusal = await this.#sendAside(entry, copy);
-      if (refusal && (await this.#isVoid(entry, copy, refusal, edits))) spent.add(copy.id);
+      if (!refusal) continue;
+      if (isOfOneReplica(refusal) && edits.some((it) => it.after?.includes(copy.id) && takesFrom(it, copy))) awaits = true;
+      // A node of format 4 waits for a carried call that has expired.
+      else if (isNeverTaken(refusal) || (refusal.code === "id_expired" && entry.isRefused && !copy.writer)) spent.add(copy.id);
     }
-    call.edit = notAfter(call.edit, spent);
-  }
-
-  async #isVoid(entry: Entry, copy: Sealed, refusal: Failed, edits: readonly Sealed[]): Promise<boolean> {
-    // A node of format 4 waits for a carried call that has expired.
-    if (!isOfOneReplica(refusal)) return isNeverTaken(refusal) || (refusal.code === "id_expired" && !!entry.isRefused && !copy.writer);
-    const takers = edits.filter((it) => it.after?.includes(copy.id) && takesFrom(it, copy));
-    if (takers.length === 0) return true;
-    if (takers.some((it) => supersedes(it, copy))) {
-      // This means the same as a copy that another replica has taken, and the later edit decides about what it leaves.
-      const forced = limitedToSeen({ ...notAfter(copy, new Set([QUEUED])), token: withoutMaybe(copy.token) });
-      if ((forced.token !== copy.token || !copy.only_seen || lacksIds(copy)) && !(await this.#sendAside(entry, forced))) return false;
-    }
-    return (await this.#hearsAll()) && isOfOneReplica(await this.#sendAside(entry, copy));
-  }
-
-  /** Whether the call's node now has every copy that any replica had taken. */
-  async #hearsAll(): Promise<boolean> {
-    const read = Object.assign(new Call(this.call.name, "read", this.call.until), { node: this.call.node });
-    const end = await this.cluster.send<Answer & { unheard?: string[] }>(read, `${this.path}?ordered=true`, undefined, "list").catch(asFailure);
-    if (end instanceof Failed || end.unheard?.length) return false;
-    this.call.node = read.node;
-    return true;
+    call.edit = goingPast(call.edit, spent, awaits);
   }
 
   async #sendAside(entry: Entry, copy: Sealed): Promise<Failed | undefined> {

@@ -14,6 +14,7 @@ import { isValid } from "./validity.js";
 
 /** A replay is sure to take so many of its session's own edits. */
 const MAX_OWN_SEEN = 256;
+const OVERTAKEN = "a later edit of the session has named this one, so it keeps its first token; read the list, and decide again under a new id";
 
 /** A sealed edit may get past these as it is, with another credential or once the list has room. */
 const mayBeTakenLater = (code: Code): boolean => code === "forbidden" || code === "too_large";
@@ -37,7 +38,7 @@ export class Editor {
   prepare(unbound: Sealed, isGiven: boolean): string {
     this.past.backlog.check(unbound);
     const { log, underWay } = this.past;
-    const [place, first] = [log.unanswered.nextPlace(), isGiven && this.cluster.firstCopies.get(unbound)];
+    const [place, first] = [log.unanswered.nextPlace(), isGiven && this.#firstCopy(unbound)];
     let calls = [...underWay].filter((call) => this.past.knowsOf(call) && mustFollow(unbound, call.edit) && isValid(call.edit));
     let [bound, knew] = [unbound, 0];
     if (first && isSameChange(first, unbound)) {
@@ -89,12 +90,12 @@ export class Editor {
         const late = queued && (await queued);
         if (late) {
           // It ends in Unknown, and its repeat must not take what the session sees later.
-          if (call.isGiven && !this.cluster.firstCopies.get(call.edit)) {
+          if (call.isGiven && !this.#firstCopy(call.edit)) {
             const token = this.#tokenOfReplay(call.edit, call.own) || call.own;
             const bound = this.#bound(call.edit, token, call.place, earlier.filter(({ id }) => log.answerTo(id)));
             this.cluster.firstCopies.remember(this.cluster.awaited.remember(bound, ahead));
           }
-          const first = call.isGiven && this.cluster.firstCopies.get(call.edit);
+          const first = call.isGiven && this.#firstCopy(call.edit);
           if (first && isSameChange(first, call.edit)) {
             call.handover = toText(this.#toStore(first));
             if (!log.get(call.id)) {
@@ -148,6 +149,7 @@ export class Editor {
     // An answer stands only for the tokens that its request carried.
     const sent = !isSealed || firstToken === call.own ? carried.sent : NOTHING_SENT;
     const { token } = await new Delivery(this.cluster, this.path, past, call).run().catch((failure: unknown) => {
+      if (failure instanceof Failed && failure.code === "stale_token" && past.log.overtaken(call.id)) failure = new Failed("token_too_old", OVERTAKEN);
       if (failure instanceof Failed) this.#noteFailure(call, knew, failure, isSealed);
       if (failure instanceof Failed && failure.code === "session_lost") past.lose(sent);
       if (failure instanceof Failed && failure.code === "stale_token") past.replays.noteRefusal(call.id);
@@ -191,7 +193,7 @@ export class Editor {
   /** The copy that a call has sent, or else the one that it would send now. */
   #sealedNow({ edit, place, isBound, isGiven, hasSeen }: EditCall, named: readonly EditCall[]): Sealed {
     if (isBound) return this.#toStore(hasSeen ? limitedToSeen(edit) : edit);
-    const first = isGiven && this.cluster.firstCopies.get(edit);
+    const first = isGiven && this.#firstCopy(edit);
     if (first) return this.#toStore(first);
     this.#seeRepeats(edit, isGiven);
     const limited = isGiven && this.#tokenOfReplay(edit, this.past.token);
@@ -239,12 +241,16 @@ export class Editor {
     }
   }
 
+  #firstCopy(repeat: Sealed): Sealed | undefined {
+    return this.cluster.firstCopies.get(repeat) ?? this.past.log.overtaken(repeat.id);
+  }
+
   /** Gives a repeat the terms of its first copy, if those are known. */
   #recall(call: EditCall): boolean {
-    const first = call.isGiven && this.cluster.firstCopies.get(call.edit);
+    const first = call.isGiven && this.#firstCopy(call.edit);
     if (!first) return false;
     if (!isSameChange(first, call.edit)) throw new Failed("id_reused", "this id belongs to another edit; use a new one");
-    if (lacksIds(this.cluster.awaited.withIds(first)) && this.past.replays.isDecidedAnew(call.id)) {
+    if (lacksIds(this.cluster.awaited.withIds(first)) && this.past.replays.isDecidedAnew(call.id) && !this.past.log.overtaken(call.id)) {
       this.cluster.firstCopies.forget(first);
       return false;
     }

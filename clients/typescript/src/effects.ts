@@ -25,5 +25,8 @@ export const undoesADecrease = (later: Change, earlier: Change): boolean => decr
 /** Then it need not see the earlier edit: a decrease ends with the adds beneath it. */
 export const onlyUndoesADecrease = (later: Change, earlier: Change): boolean => undoesADecrease(later, earlier) && !takesFrom(later, earlier);
 
-/** Whether it replaces every part that takes something. */
-export const supersedes = (later: Change, earlier: Change): boolean => partsOf(earlier).every((part) => takes(part) === "nothing" || isReplacedBy(later, part));
+/** Whether it replaces what the earlier edit puts in place of something. If each had seen the other, neither would stand. */
+export function overtakes(later: Change, earlier: Change): boolean {
+  const replaced = partsOf(earlier).flatMap((part) => (takes(part) === "all" ? [part.item] : []));
+  return additions(earlier).some((part) => replaced.includes(part.item) && isReplacedBy(later, part));
+}

@@ -1,6 +1,6 @@
 // The edits that a session may have to send again by itself.
 
-import { onlyUndoesADecrease } from "./effects.js";
+import { onlyUndoesADecrease, overtakes } from "./effects.js";
 import { runOf, seesNothing } from "./parts.js";
 import { isAbout, itemsOf, type Change, type Sealed } from "./sealed.js";
 import { Unanswered, type Entry } from "./unanswered.js";
@@ -120,6 +120,13 @@ export class Log {
     if (entry) entry.saw = saw;
   }
 
+  /** The unanswered edit with this id, if a later one has named it and replaces it. It must never get another token. */
+  overtaken(id: string): Sealed | undefined {
+    const first = this.unanswered.get(id)?.edit;
+    const isLater = ({ edit }: Entry) => edit.after?.includes(id) && overtakes(edit, first!);
+    return first && [...this.#agreed, ...this.#answered.values(), ...this.unanswered.standing].some(isLater) ? first : undefined;
+  }
+
   answerTo(id: string): string {
     return this.#answered.get(id)?.token ?? "";
   }
@@ -142,7 +149,7 @@ export class Log {
     return { answered: ordered.flatMap(({ edit }) => this.#answered.get(edit.id) ?? []), tokens: [...tokens] };
   }
 
-  /** An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name. */
+  /** An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name and do not await. */
   noteAgreed(answers: number): void {
     [this.#kept, this.wasResent] = [this.#keptSince(answers), false];
     if (this.#unknownUntil <= answers) this.#unknownUntil = 0;
@@ -150,7 +157,7 @@ export class Log {
       if (entry.number > answers) break;
       this.#answered.delete(id);
       this.#agreed.push(entry);
-      for (const named of entry.edit.after ?? []) this.unanswered.pop(named);
+      if (!entry.edit.await_after) for (const named of entry.edit.after ?? []) this.unanswered.pop(named);
     }
     this.#agreed = this.#agreed.slice(-MAX_AGREED);
   }

@@ -211,7 +211,9 @@ export class Cluster {
         if (call.kind === "edit" && (failure.code === "unknown" || failure.code === "disk_full")) node.health.noteEdit(true);
         if (call.hasEffect && !(failure instanceof Oversize)) call.noteDoubt(failure.code, cluster);
         if (failure.isCurable(yieldsOn)) throw failure;
-        await attempts.failed(failure);
+        // The cluster does not have format 6 yet.
+        if (failure.code === "invalid" && call.edit?.await_after) call.edit = { ...call.edit, await_after: undefined };
+        else await attempts.failed(failure);
       }
     }
   }

@@ -9,7 +9,7 @@ import type { Body } from "./wire.js";
 
 export type Part = { op: string; item?: string; quantity?: number; by?: number; amount?: number; field?: string; text?: string };
 export type Change = Part & { edits?: readonly Part[] };
-type Terms = { id: string; token: string; after?: readonly string[]; only_seen?: boolean; writer?: string; answered?: string };
+type Terms = { id: string; token: string; after?: readonly string[]; await_after?: boolean; only_seen?: boolean; writer?: string; answered?: string };
 
 /**
  * The body of the HTTP request, with `op` and the name of the `list` or `counter`.
@@ -52,8 +52,9 @@ export function isSameChange(one: Change, other: Change): boolean {
   return text(spelledOut(JSON.parse(text(one)))) === text(spelledOut(JSON.parse(text(other))));
 }
 
+/** `await_after` is no part of its meaning, and earlier releases refuse it. */
 export function toText(edit: Sealed): string {
-  const bytes = Array.from(new TextEncoder().encode(JSON.stringify(edit)), (byte) => String.fromCharCode(byte));
+  const bytes = Array.from(new TextEncoder().encode(JSON.stringify({ ...edit, await_after: undefined })), (byte) => String.fromCharCode(byte));
   return PREFIX + btoa(bytes.join("")).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
 }
 

@@ -35,6 +35,10 @@ export class Unanswered {
     return this.#entries.get(id);
   }
 
+  get standing(): Entry[] {
+    return [...this.#entries.values()].filter(({ isRefused }) => !isRefused);
+  }
+
   /** Those that a new edit must name, oldest first. */
   before(edit: Sealed, place: number): Entry[] {
     const places = new Map([...itemsOf(edit)].flatMap((item) => [...(this.#byItem.get(item) ?? [])]));

@@ -14,6 +14,7 @@ macro_rules! recast {
             number: $from.number,
             only_seen: $from.only_seen,
             after: $from.after,
+            await_after: $from.await_after,
             answered: $from.answered,
             $($own)*
         }

@@ -85,6 +85,14 @@ pub(crate) fn set_after(call: &mut Call, ids: Vec<String>) {
     with_list_edit!(call, edit => edit.after = ids, _ => {})
 }
 
+pub(crate) fn awaits_after(call: &Call) -> bool {
+    with_list_edit!(call, edit => edit.await_after, _ => false)
+}
+
+pub(crate) fn set_await_after(call: &mut Call, awaits: bool) {
+    with_list_edit!(call, edit => edit.await_after = awaits, _ => {})
+}
+
 pub(crate) fn set_answered(call: &mut Call, tokens: String) {
     with_list_edit!(call, edit => edit.answered = tokens, Call::CounterAdd(add) => add.answered = tokens, _ => {})
 }

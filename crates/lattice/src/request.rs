@@ -1,8 +1,9 @@
 //! An edit as a client asks for it.
 
 use std::borrow::Cow;
+use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{EditBytes, Token};
@@ -67,7 +68,7 @@ impl From<RequestId> for EditId {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct EditRequest {
     pub edit: EditBytes,
     /// Without one, `writer` and `number` name the edit.
@@ -81,6 +82,8 @@ pub struct EditRequest {
     pub only_seen: bool,
     /// Earlier edits of its session, which it has seen whether or not its token has.
     pub after: Vec<RequestId>,
+    /// From format 6 on. It is taken even if its replica lacks some of those, and takes its part of each when that comes.
+    pub await_after: bool,
     /// The token of its first answer, if a stranded session sends it again.
     pub answered: Option<Box<Token>>,
 }
@@ -99,5 +102,43 @@ impl EditRequest {
 
     pub fn edit_id(&self) -> EditId {
         self.id.map_or_else(|| EditId::of_number(self.writer.unwrap_or_default(), self.number), EditId::from)
+    }
+}
+
+/// `await_after` shares the byte of `only_seen`, so a request without it travels as in format 5.
+impl Serialize for EditRequest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { edit, id, is_first_copy, writer, number, only_seen, after, await_after, answered } = self;
+        let flags = u8::from(*only_seen) | u8::from(*await_after) << 1;
+        (edit, id, is_first_copy, writer, number, flags, after, answered).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for EditRequest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (edit, id, is_first_copy, writer, number, flags @ 0u8..4, after, answered) =
+            Deserialize::deserialize(deserializer)?
+        else {
+            return Err(de::Error::custom("an edit has an unknown flag"));
+        };
+        let (only_seen, await_after) = (flags & 1 != 0, flags & 2 != 0);
+        Ok(Self { edit, id, is_first_copy, writer, number, only_seen, after, await_after, answered })
+    }
+}
+
+/// The fixtures of earlier formats hold this text, so a later field shows only if it is set.
+impl fmt::Debug for EditRequest {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { edit, id, is_first_copy, writer, number, only_seen, after, await_after, answered } = self;
+        let mut out = out.debug_struct("EditRequest");
+        out.field("edit", edit).field("id", id).field("is_first_copy", is_first_copy);
+        out.field("writer", writer)
+            .field("number", number)
+            .field("only_seen", only_seen)
+            .field("after", after);
+        if *await_after {
+            out.field("await_after", await_after);
+        }
+        out.field("answered", answered).finish()
     }
 }

@@ -56,14 +56,15 @@ struct Envelope<'a> {
     number: u64,
     only_seen: bool,
     after: &'a [String],
+    await_after: bool,
     answered: &'a str,
 }
 
 macro_rules! envelope {
     ($request:ident) => {
-        envelope!($request, $request.only_seen, &$request.after)
+        envelope!($request, $request.only_seen, &$request.after, $request.await_after)
     };
-    ($request:ident, $only_seen:expr, $after:expr) => {
+    ($request:ident, $only_seen:expr, $after:expr, $await_after:expr) => {
         Envelope {
             id: &$request.id,
             token: &$request.token,
@@ -71,6 +72,7 @@ macro_rules! envelope {
             number: $request.number,
             only_seen: $only_seen,
             after: $after,
+            await_after: $await_after,
             answered: &$request.answered,
         }
     };
@@ -186,7 +188,7 @@ impl Rules<'_> {
             CounterAdd(add) => {
                 let edit = counter::Edit::Add(amount("amount", add.amount.unwrap_or(1), -MAX_AMOUNT)?);
                 let key = Key::new(counter::KIND, name("counter", &add.counter)?);
-                return self.edit(key, envelope!(add, false, &[]), edit.encode());
+                return self.edit(key, envelope!(add, false, &[], false), edit.encode());
             }
             CounterTake(take) => {
                 let operation = counter::Operation::Take(amount("amount", take.amount, 1)?.unsigned_abs());
@@ -226,7 +228,12 @@ impl Rules<'_> {
     }
 
     fn edit(&self, key: Key, envelope: Envelope, edit: EditBytes) -> Result<Call, Error> {
-        let Envelope { id, token, writer, number, only_seen, after, answered } = envelope;
+        let Envelope { id, token, writer, number, only_seen, after, await_after, answered } = envelope;
+        if await_after && self.format < trellis_format::FORMAT_6 {
+            return Err(invalid(
+                "`await_after` needs format 6; leave it out, or have an operator run `trellis finalise`",
+            ));
+        }
         if after.len() > MAX_AFTER {
             return Err(invalid(format!("give `after` at most {MAX_AFTER} ids, not {}", after.len())));
         }
@@ -244,6 +251,7 @@ impl Rules<'_> {
             number,
             only_seen,
             after: after.iter().map(|id| parse_id("each of `after`", id)).collect::<Result<_, _>>()?,
+            await_after,
             answered: answered.transpose().map_err(|bad| bad_token("token in `answered`", bad))?,
         };
         self.call(key, token, Action::Edit(request))
@@ -462,6 +470,11 @@ mod tests {
         ] {
             assert_eq!(refused.err(), Some(ErrorCode::Invalid));
         }
+    }
+
+    #[test]
+    fn await_after_is_invalid_before_format_6() {
+        assert_eq!(add(|add| add.await_after = true).err(), Some(ErrorCode::Invalid));
     }
 
     #[test]

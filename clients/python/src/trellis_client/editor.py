@@ -36,6 +36,7 @@ from .validity import is_valid
 MAX_OWN_SEEN = 256
 # A sealed edit may get past these as it is, with another credential or once the list has room.
 TAKEN_LATER = frozenset(["forbidden", "too_large"])
+OVERTAKEN = "a later edit of the session has named this one, so it keeps its first token; read the list, and decide again under a new id"
 
 
 class Editor:
@@ -50,7 +51,7 @@ class Editor:
         past.backlog.check(edit)
         place = past.log.unanswered.next_place()
         calls = [call for call in past.under_way.values() if past.knows_of(call) and _must_follow(edit, call.edit) and is_valid(call.edit)]
-        if is_given and (first := self._cluster.first_copies.get(edit)) and is_same_change(first, edit):
+        if is_given and (first := self._first_copy(edit)) and is_same_change(first, edit):
             sealed, knew, calls = {**edit, **first}, 0, [call for call in calls if call.id in first.get("after", [])]
             past.log.note_if_foreign(first)
             self._take_over_earlier(past, first)
@@ -124,11 +125,11 @@ class Editor:
             await wait_for(queued, call.edit, call.until)
         except Failed:
             # It ends in Unknown, and its repeat must not take what the session sees later.
-            if call.is_given and not self._cluster.first_copies.get(call.edit):
+            if call.is_given and not self._first_copy(call.edit):
                 token = self._token_of_replay(past, call.edit, call.own) or call.own
                 bound = self._bound(call.edit, token, call.place, [it.id for it in earlier if past.log.answer_to(it.id)])
                 self._cluster.first_copies.remember(self._cluster.awaited.remember(bound, queued))
-            if call.is_given and (first := self._cluster.first_copies.get(call.edit)) and is_same_change(first, call.edit):
+            if call.is_given and (first := self._first_copy(call.edit)) and is_same_change(first, call.edit):
                 call.handover = to_text(self._to_store(first))
                 if not past.log.get(call.id):
                     past.log.note_if_foreign(first, call.own)
@@ -166,6 +167,8 @@ class Editor:
             entry = Entry(edit, call.place, knew)
             await past.edit_answered(NOTHING_SENT if sees_less else sent, needs_of(token) if call.is_queued else token, entry, is_foreign)
         except Failed as failure:
+            if failure.code == "stale_token" and past.log.overtaken(call.id):
+                failure.code, failure.message = "token_too_old", OVERTAKEN
             self._note_failure(call, knew, failure, is_sealed)
             if failure.code == "session_lost":
                 past.lose(sent)
@@ -211,7 +214,7 @@ class Editor:
     def _sealed_now(self, past: Past, call: Call, named: list[Call]) -> Edit:
         """The copy that a call has sent, or else the one that it would send now."""
         edit, has_seen = call.edit, call.has_seen
-        if "token" not in edit and call.is_given and (first := self._cluster.first_copies.get(edit)):
+        if "token" not in edit and call.is_given and (first := self._first_copy(edit)):
             edit = first
         elif "token" not in edit:
             self._see_repeats(past, edit, call.is_given)
@@ -247,13 +250,17 @@ class Editor:
                     log.unanswered.unstored.add(id)
                 named += earlier.get("after", [])
 
+    def _first_copy(self, repeat: Edit) -> Edit | None:
+        return self._cluster.first_copies.get(repeat) or self._past.get().log.overtaken(repeat["id"])
+
     def _recall(self, call: Call) -> bool:
         """Gives a repeat the terms of its first copy, if those are known."""
-        if not (call.is_given and (first := self._cluster.first_copies.get(call.edit))):
+        if not (call.is_given and (first := self._first_copy(call.edit))):
             return False
         if not is_same_change(first, call.edit):
             raise Failed("id_reused", "this id belongs to another edit; use a new one")
-        if lacks_ids(self._cluster.awaited.with_ids(first)) and self._past.get().replays.is_decided_anew(call.id):
+        past = self._past.get()
+        if lacks_ids(self._cluster.awaited.with_ids(first)) and past.replays.is_decided_anew(call.id) and not past.log.overtaken(call.id):
             self._cluster.first_copies.forget(first)
             return False
         call.edit = limited_to_seen(first) if call.edit.get("only_seen") else first

@@ -37,6 +37,7 @@ def only_undoes_a_decrease(later: Edit, earlier: Edit) -> bool:
     return undoes_a_decrease(later, earlier) and not takes_from(later, earlier)
 
 
-def supersedes(later: Edit, earlier: Edit) -> bool:
-    """Whether it replaces every part that takes something."""
-    return all(any(replaces(removal, part) for removal in parts_of(later)) for part in parts_of(earlier) if takes(part) != "nothing")
+def overtakes(later: Edit, earlier: Edit) -> bool:
+    """Whether it replaces what the earlier edit puts in place of something. If each had seen the other, neither would stand."""
+    replaced = {part.get("item") for part in parts_of(earlier) if takes(part) == "all"}
+    return any(replaces(removal, part) for part in additions(earlier) if part.get("item") in replaced for removal in parts_of(later))

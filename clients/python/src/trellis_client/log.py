@@ -3,7 +3,7 @@
 from collections import OrderedDict, deque
 from dataclasses import replace
 
-from .effects import only_undoes_a_decrease
+from .effects import only_undoes_a_decrease, overtakes
 from .parts import run_of, sees_nothing
 from .sealed import Edit, items_of
 from .unanswered import Entry, Unanswered
@@ -116,6 +116,13 @@ class Log:
     def get(self, id: str) -> Entry | None:
         return self.unanswered.get(id) or self._answered.get(id)
 
+    def overtaken(self, id: str) -> Edit | None:
+        """The unanswered edit with this id, if a later one has named it and replaces it. It must never get another token."""
+        if not (first := self.unanswered.get(id)):
+            return None
+        later = (it.edit for it in [*self._agreed, *self._answered.values(), *self.unanswered.standing()])
+        return first.edit if any(id in it.get("after", []) and overtakes(it, first.edit) for it in later) else None
+
     def answer_to(self, id: str) -> str:
         return self._answered[id].token if id in self._answered else ""
 
@@ -128,13 +135,13 @@ class Log:
         return [it.token for it in self.seen_about(edit) if not only_undoes_a_decrease(edit, it.edit)]
 
     def note_agreed(self, answers: int) -> None:
-        """An ordered operation has seen the answers up to this number, so a majority has those edits and all they name."""
+        """An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name and do not await."""
         self._kept, self.was_resent = self._kept_since(answers), False
         if self._unknown_until <= answers:
             self._unknown_until = 0
         for agreed in [entry.edit for entry in self._answered.values() if entry.number <= answers]:
             self._agreed.append(self._answered.pop(agreed["id"]))
-            for id in agreed.get("after", []):
+            for id in [] if agreed.get("await_after") else agreed.get("after", []):
                 self.unanswered.pop(id)
 
     def clear(self) -> None:

@@ -147,15 +147,18 @@ class Cluster:
             call.node = node
             if call.doubt and call.doubt != identity.cluster:
                 raise replaced()
-            if body is not None and call.kind != "read":
-                body = {**body, **without(call.edit, NOT_IN_BODY), "id": call.id}
-            if body is not None and call.waits_until:
-                body = {**body, "wait_s": call.wait_left()}
+            copy = body if body is None or call.kind == "read" else {**body, **without(call.edit, NOT_IN_BODY), "id": call.id}
+            if copy is not None and call.waits_until:
+                copy = {**copy, "wait_s": call.wait_left()}
             try:
-                answer = await node.ask(path, body, expected, TimeLimit(attempts.timeout(), call.until), identity, attempts.stay())
+                answer = await node.ask(path, copy, expected, TimeLimit(attempts.timeout(), call.until), identity, attempts.stay())
             except Failed as failure:
                 if call.kind == "edit" and failure.code in ("unknown", "disk_full"):
                     node.health.note_edit(has_failed=True)
+                if failure.code == "invalid" and call.edit.get("await_after"):
+                    # The cluster does not have format 6 yet.
+                    call.edit = without(call.edit, ("await_after",))
+                    continue
                 if failure.is_curable(yields_on):
                     raise
                 if failure.code in DOUBTFUL and call.kind != "read":

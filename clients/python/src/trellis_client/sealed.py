@@ -61,7 +61,8 @@ def without(edit: Edit, names: tuple[str, ...]) -> Json:
 
 
 def to_text(edit: Edit) -> str:
-    kept = {name: value for name, value in edit.items() if value or name not in TERMS}
+    """`await_after` is no part of its meaning, and earlier releases refuse it."""
+    kept = {name: value for name, value in without(edit, ("await_after",)).items() if value or name not in TERMS}
     return PREFIX + base64.urlsafe_b64encode(json.dumps(kept, separators=(",", ":")).encode()).decode().rstrip("=")
 
 

@@ -59,6 +59,9 @@ class Unanswered:
     def get(self, id: str) -> Entry | None:
         return self._entries.get(id)
 
+    def standing(self) -> list[Entry]:
+        return [entry for entry in self._entries.values() if not entry.is_refused]
+
     def before(self, edit: Edit, place: int) -> list[Entry]:
         """Those that a new edit must name, oldest first."""
         places = {id: it for item in items_of(edit) for id, it in self._by_item.get(item, {}).items()}

@@ -2,16 +2,15 @@
 
 use std::time::Instant;
 
+use trellis_api::ErrorCode;
 use trellis_api::request::Call;
-use trellis_api::response::Answer;
-use trellis_api::{ErrorCode, ReadRequest};
 
-use super::awaited::{QUEUED, complete};
-use super::effects::{supersedes, takes_from};
+use super::awaited::complete;
+use super::effects::takes_from;
 use super::log::Entry;
 use super::validity::is_oversize;
 use crate::client::Ended;
-use crate::parts::{needs_of, without_maybe};
+use crate::parts::needs_of;
 use crate::terms::{Generation, Terms};
 use crate::{CallExt, Error, Sent, Session, call, retry};
 
@@ -38,97 +37,65 @@ pub(super) async fn deliver(session: &Session, mut edit: Call, mut terms: Terms)
     session.submit(terms, edit).await
 }
 
-/// An id leaves an `after` only if that changes nothing in what the later edit takes.
+/// An id leaves an `after` only if that changes nothing in what the later edit takes. Else the node is to await it.
 async fn deliver_earlier(session: &Session, edit: &mut Call, terms: &mut Terms) {
     let earlier = {
         let log = session.past.log();
         Vec::from_iter(log.needed_by(edit).iter().filter_map(|id| log.copy_of(id)))
     };
-    let mut void = Vec::new();
-    for (copy, doubt) in &earlier {
+    let (mut void, mut awaits) = (Vec::new(), false);
+    for (first, doubt) in &earlier {
         if Instant::now() >= terms.deadline {
             break;
         }
-        let mut aside = Aside { session, terms, doubt: *doubt, is_of_rescue: call::is_resent(edit) };
-        let mut copy = copy.clone();
-        strike(&mut copy, &void);
-        let Some(refusal) = aside.send(&copy).await else { continue };
-        let id = copy.id().unwrap_or_default().to_owned();
-        let later = earlier.iter().map(|it| &it.0).chain([&*edit]);
-        let takers =
-            Vec::from_iter(later.filter(|it| call::after(it).contains(&id) && takes_from(it, &copy)));
-        if aside.is_void(&copy, refusal, &takers).await {
+        let mut copy = first.clone();
+        go_past(&mut copy, &void, awaits);
+        let Some(refusal) = send_aside(session, copy, terms, *doubt, call::is_resent(edit)).await else {
+            continue;
+        };
+        let id = first.id().unwrap_or_default().to_owned();
+        let mut later = earlier.iter().map(|it| &it.0).chain([&*edit]);
+        // A node of format 4 waits for a carried call that has expired.
+        let has_expired = refusal == ErrorCode::IdExpired
+            && call::writer(first).is_empty()
+            && session.past.log().unanswered.get(&id).is_some_and(|it| it.is_refused);
+        if is_of_one_replica(refusal)
+            && later.any(|it| call::after(it).contains(&id) && takes_from(it, first))
+        {
+            awaits = true;
+        } else if is_never_taken(first, refusal) || has_expired {
             void.push(id);
         }
     }
-    strike(edit, &void);
+    go_past(edit, &void, awaits);
 }
 
-/// The requests for an earlier edit, on behalf of the call with these `terms`.
-struct Aside<'a> {
-    session: &'a Session,
-    terms: &'a mut Terms,
+/// Sends an earlier edit on behalf of the call with these `terms`. Gives the code of its failure.
+async fn send_aside(
+    session: &Session,
+    mut copy: Call,
+    terms: &mut Terms,
     doubt: Option<Generation>,
     is_of_rescue: bool,
+) -> Option<ErrorCode> {
+    let aside = Terms { yields_on: Some(ErrorCode::Behind), ..terms.aside(doubt) };
+    if let Err(error) = complete(session, &mut copy, aside.deadline).await {
+        return Some(error.code());
+    }
+    let ended = session.submit(aside, copy).await;
+    let answer = match ended.result {
+        Ok(answer) => answer,
+        Err(error) => return Some(error.last().code()),
+    };
+    terms.trail.link = ended.trail.link;
+    // In a rescue, its token would need what is out of reach.
+    if !is_of_rescue {
+        note_aside(session, ended.call, call::token_of(&answer)).await;
+    }
+    None
 }
 
-impl Aside<'_> {
-    /// Gives the code of its failure.
-    async fn send(&mut self, copy: &Call) -> Option<ErrorCode> {
-        let terms = Terms { yields_on: Some(ErrorCode::Behind), ..self.terms.aside(self.doubt) };
-        let mut copy = copy.clone();
-        if let Err(error) = complete(self.session, &mut copy, terms.deadline).await {
-            return Some(error.code());
-        }
-        let ended = self.session.submit(terms, copy).await;
-        let answer = match ended.result {
-            Ok(answer) => answer,
-            Err(error) => return Some(error.last().code()),
-        };
-        self.terms.trail.link = ended.trail.link;
-        // In a rescue, its token would need what is out of reach.
-        if !self.is_of_rescue {
-            note_aside(self.session, ended.call, call::token_of(&answer)).await;
-        }
-        None
-    }
-
-    /// `takers` are the later edits that would take something from it.
-    async fn is_void(&mut self, copy: &Call, refusal: ErrorCode, takers: &[&Call]) -> bool {
-        if refusal == ErrorCode::IdExpired && call::writer(copy).is_empty() {
-            // A node of format 4 waits for a carried call that has expired.
-            let log = self.session.past.log();
-            return log.unanswered.get(copy.id().unwrap_or_default()).is_some_and(|it| it.is_refused);
-        }
-        if !is_of_one_replica(refusal) || takers.is_empty() {
-            return is_never_taken(copy, refusal);
-        }
-        if takers.iter().any(|it| supersedes(it, copy)) {
-            // This means the same as a copy that another replica has taken, and the later edit decides about what it leaves.
-            let mut forced = copy.clone();
-            *forced.token_mut() = without_maybe(copy.token());
-            call::limit_to_seen(&mut forced);
-            strike(&mut forced, &[QUEUED.into()]);
-            if forced != *copy && self.send(&forced).await.is_none() {
-                return false;
-            }
-        }
-        self.hears_all().await && self.send(copy).await.is_some_and(is_of_one_replica)
-    }
-
-    /// Whether the call's node now has every copy that any replica had taken.
-    async fn hears_all(&mut self) -> bool {
-        let read = ReadRequest { list: self.session.list.to_string(), ordered: true, ..Default::default() };
-        let ended = self.session.submit(self.terms.aside(None), Call::Read(read)).await;
-        let has_heard = matches!(ended.result, Ok(Answer::Shown(it)) if it.unheard.is_empty());
-        if has_heard {
-            self.terms.trail.link = ended.trail.link;
-        }
-        has_heard
-    }
-}
-
-/// These depend on what the replica has, so another may have taken a copy.
+/// These depend on what the replica has, so another may have taken a copy, or take a late one.
 fn is_of_one_replica(refusal: ErrorCode) -> bool {
     matches!(refusal, ErrorCode::StaleToken | ErrorCode::TokenTooOld)
 }
@@ -152,9 +119,12 @@ async fn note_aside(session: &Session, edit: Call, token: &str) {
         .await;
 }
 
-fn strike(edit: &mut Call, void: &[String]) {
+fn go_past(edit: &mut Call, void: &[String], awaits: bool) {
     let after = call::after(edit).iter().filter(|id| !void.contains(id)).cloned().collect();
     call::set_after(edit, after);
+    if awaits && !call::after(edit).is_empty() {
+        call::set_await_after(edit, true);
+    }
 }
 
 /// Whether a node never takes an edit that it has refused so, and yet would wait for it. It does not wait for an

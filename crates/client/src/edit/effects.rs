@@ -52,7 +52,11 @@ pub(super) fn only_undoes_a_decrease(later: &Call, earlier: &Call) -> bool {
     undoes_a_decrease(later, earlier) && !takes_from(later, earlier)
 }
 
-/// Whether it replaces every part that takes something.
-pub(super) fn supersedes(later: &Call, earlier: &Call) -> bool {
-    parts(earlier).iter().all(|part| is_increase(part) || is_replaced_by(later, part))
+/// Whether it replaces what the earlier edit puts in place of something. If each had seen the other, neither would stand.
+pub(super) fn overtakes(later: &Call, earlier: &Call) -> bool {
+    let parts = parts(earlier);
+    let is_in_place_of_any = |part: &BatchEdit| {
+        parts.iter().any(|it| it.item == part.item && !is_increase(it) && !is_decrease(it))
+    };
+    parts.iter().any(|part| is_addition(part) && is_in_place_of_any(part) && is_replaced_by(later, part))
 }

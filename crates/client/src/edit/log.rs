@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trellis_api::request::Call;
 
-use super::effects::only_undoes_a_decrease;
+use super::effects::{only_undoes_a_decrease, overtakes};
 use super::unanswered::{Unanswered, UnansweredEdits};
 use super::under_way::UnderWay;
 use crate::parts::{run_of, sees_nothing};
@@ -154,6 +154,16 @@ impl Log {
         &mut self.copies.1
     }
 
+    /// The unanswered edit with this one's id, if a later one has named it and replaces it. It must never get another token.
+    pub fn overtaken(&self, repeat: &Call) -> Option<Arc<Call>> {
+        let first = &self.unanswered.get(repeat.id()?)?.entry;
+        let answered = self.agreed.iter().chain(&self.answered).map(|it| &it.entry);
+        let is_later = |it: &Entry| {
+            call::after(&it.edit).iter().any(|id| id == first.id()) && overtakes(&it.edit, &first.edit)
+        };
+        answered.chain(self.unanswered.standing()).any(is_later).then(|| first.edit.clone())
+    }
+
     pub fn answer_to(&self, id: &str) -> Option<&str> {
         self.answered(id).map(|it| &*it.token)
     }
@@ -250,14 +260,17 @@ impl Log {
         Some((Call::clone(&entry.edit), doubt))
     }
 
-    /// An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name.
+    /// An ordered operation has seen the answers up to this number, so a majority has those edits and all that they name
+    /// and do not await.
     pub fn note_agreed(&mut self, answers: u64) {
         self.kept.retain(|(number, _)| *number > answers);
         self.was_resent = false;
         self.unknown_until.take_if(|number| *number <= answers);
         for agreed in self.answered.drain(..self.answered.partition_point(|it| it.number <= answers)) {
             self.numbers.remove(agreed.entry.id());
-            for id in call::after(&agreed.entry.edit) {
+            for id in
+                call::after(&agreed.entry.edit).iter().filter(|_| !call::awaits_after(&agreed.entry.edit))
+            {
                 self.unanswered.remove(id);
             }
             self.agreed.push_back(agreed);

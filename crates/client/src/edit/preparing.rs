@@ -9,7 +9,7 @@ use trellis_api::{Error, ErrorCode};
 use super::first_copies::FirstCopy;
 use super::log::{Entry, Log};
 use super::sealed::Sealed;
-use super::sending::{bind, if_known, see_repeats, token_of_replay};
+use super::sending::{bind, first_copy, if_known, see_repeats, token_of_replay};
 use super::unanswered::Unanswered;
 use super::under_way::UnderWay;
 use super::validity::is_valid;
@@ -26,7 +26,7 @@ pub(crate) fn prepare(session: &Session, mut edit: Call) -> Result<String, Error
     // No call can end while this is held, so each is in the token, in the log or under way.
     let mut log = session.past.log();
     let (place, can_count) = (log.unanswered.next_place(), is_valid(&edit));
-    let (first, mut knew) = (session.client.first_copies().get(&edit), 0);
+    let (first, mut knew) = (first_copy(session, &log, &edit), 0);
     if let Some(first) = first.filter(|it| super::spelled_out(&it.edit) == super::spelled_out(&edit)) {
         let writer = call::writer(&edit).to_owned();
         edit = Call::clone(&first.edit);
@@ -118,7 +118,7 @@ pub(super) fn sealed_now(session: &Session, log: &Log, call: &UnderWay) -> Resul
     if call.is_bound() {
         return Ok(Some(edit));
     }
-    if let Some(first) = session.client.first_copies().get(&edit) {
+    if let Some(first) = first_copy(session, log, &edit) {
         return Ok(Some(Call::clone(&first.edit)));
     }
     if !bind_now(session, log, &mut edit, call.is_given, call.place)? && session.past.has_seen() {

@@ -145,7 +145,8 @@ fn sealed_edits_match_their_fixtures() {
         |bytes| {
             let Sealed { edit, cluster, .. } = parse(str::from_utf8(bytes).ok()?)?;
             Some(trellis_fixtures::Sample {
-                meaning: format!("{edit:?} for {cluster:?}"),
+                // No text has that field.
+                meaning: format!("{edit:?} for {cluster:?}").replace(" await_after: false,", ""),
                 encoded_again: to_text(&edit, &cluster).into(),
             })
         },

@@ -24,6 +24,8 @@ use crate::{CallExt, Error, Sent, Session};
 
 /// A replay is sure to take so many of its session's own edits.
 const MAX_OWN_SEEN: usize = 256;
+const OVERTAKEN: &str = "a later edit of the session has named this one, so it keeps its first token; \
+                         read the list, and decide again under a new id";
 
 pub(super) fn if_known(cluster: String) -> Option<Arc<str>> {
     (!cluster.is_empty()).then(|| cluster.into())
@@ -158,11 +160,11 @@ pub(crate) async fn perform(session: Session, mut edit: Call, kind: Kind) -> Res
                 let mut log = session.past.log();
                 let (answered, own) = (start.answered_since(&log), start.token);
                 let token = token_of_replay(&session, &log, &edit, &own).unwrap_or_else(|| own.clone());
-                let is_first = session.client.first_copies().get(&edit).is_none();
+                let is_first = first_copy(&session, &log, &edit).is_none();
                 if is_first && bind(&log, &mut edit, token, place, answered).is_ok() {
                     session.client.first_copies().remember_behind(edit.clone(), ends);
                 }
-                let first = session.client.first_copies().get(&edit);
+                let first = first_copy(&session, &log, &edit);
                 let first = first.filter(|it| super::spelled_out(&it.edit) == super::spelled_out(&edit));
                 if let Some(FirstCopy { edit, .. }) = &first
                     && !log.knows(edit.id().unwrap_or_default())
@@ -215,11 +217,19 @@ fn keep_if_named(session: &Session, log: &mut Log, call: &UnderWay, error: Error
     handing_over(session, error, session.token(), Some(first))
 }
 
+pub(super) fn first_copy(session: &Session, log: &Log, repeat: &Call) -> Option<FirstCopy> {
+    let remembered = session.client.first_copies().get(repeat);
+    remembered.or_else(|| Some(FirstCopy { edit: log.overtaken(repeat)?, cluster: None }))
+}
+
 fn recall(session: &Session, repeat: &Call) -> Option<FirstCopy> {
-    let mut first = session.client.first_copies().get(repeat)?;
+    let mut first = first_copy(session, &session.past.log(), repeat)?;
     awaited::fill_in(session, Arc::make_mut(&mut first.edit));
     let id = repeat.id()?;
-    if awaited::lacks_ids(&first.edit) && session.past.replays(|it| it.is_decided_anew(id)) {
+    if awaited::lacks_ids(&first.edit)
+        && session.past.replays(|it| it.is_decided_anew(id))
+        && session.past.log().overtaken(repeat).is_none()
+    {
         session.client.first_copies().forget(repeat);
         return None;
     }
@@ -315,7 +325,11 @@ async fn send(
                 .await;
             Ok(answer)
         }
-        Err(error) => {
+        Err(mut error) => {
+            let (Error::Refused(last) | Error::Unknown { last, .. }) = &mut error;
+            if last.code() == ErrorCode::StaleToken && session.past.log().overtaken(&edit).is_some() {
+                *last = trellis_api::Error::new(ErrorCode::TokenTooOld, OVERTAKEN);
+            }
             let (edit, code) = (Arc::new(edit), error.last().code());
             // A sealed edit may get past these as it is, with another credential or once the list has room.
             let is_turned_down = is_never_taken(&edit, code)

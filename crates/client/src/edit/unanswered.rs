@@ -49,6 +49,10 @@ impl UnansweredEdits {
         self.edits.get(self.by_id.get(id)?)
     }
 
+    pub fn standing(&self) -> impl Iterator<Item = &Entry> {
+        self.edits.values().filter(|it| !it.is_refused).map(|it| &it.entry)
+    }
+
     /// The ids that a new edit must name, oldest first.
     pub fn before(&self, edit: &Call, place: u64) -> Vec<String> {
         if self.edits.is_empty() {

@@ -295,6 +295,11 @@ impl<T> Pipeline<T> {
                 call::limit_to_seen(call);
             }
         }
+        // The cluster does not have format 6 yet.
+        if code == ErrorCode::Invalid && call::awaits_after(call) {
+            call::set_await_after(call, false);
+            return self.dispatch(key, now);
+        }
         if terms.deadline <= now || terms.yields_on.is_some_and(|code| retry::is_curable(&error, code)) {
             return self.fail_with(key, error);
         }

@@ -49,8 +49,8 @@ pub(super) struct Terms<'a> {
     /// The session's edits beyond `saw`.
     pub own: Option<&'a OwnEdits>,
 
-    /// Those in its `after` that only this replica would refuse.
-    pub unverified: Vec<EditId>,
+    /// Those in its `after` that may come at any later time.
+    pub awaited: Vec<EditId>,
 }
 
 /// What the parts on one item have seen.
@@ -149,8 +149,7 @@ impl Items {
             is_resent,
             is_repeat: false,
         };
-        let mut terms =
-            Terms { submission, id, age, batch, accepted, saw, clock, own, unverified: Vec::new() };
+        let mut terms = Terms { submission, id, age, batch, accepted, saw, clock, own, awaited: Vec::new() };
         terms.accepted.name = terms.row(0, &parts[0]).name(parts[0].item);
         Ok(terms)
     }
@@ -215,7 +214,7 @@ impl Items {
                 Some(_) => Role::Held,
                 None if !is_in_after && ahead.is_empty() || self.has_row_with(id) => continue,
                 None if !is_in_after => Role::Held,
-                None if terms.unverified.contains(&id) => Role::Awaited,
+                None if terms.awaited.contains(&id) => Role::Awaited,
                 None => Role::Followed,
             };
             of_takers.push((id, role));
@@ -229,7 +228,8 @@ impl Items {
             names.sort_by_key(|it| it.1);
             let [awaited, followed, held] = [Role::Awaited, Role::Followed, Role::Held]
                 .map(|last| names.partition_point(|it| it.1 <= last));
-            Order { awaited, followed, held, clock: if held > followed { token.clock } else { 0 } }
+            let last_day = if awaited > 0 { terms.submission.last_day_awaited() } else { 0 };
+            Order { awaited, followed, held, clock: if held > followed { token.clock } else { 0 }, last_day }
         });
         let is_named = |id| of_takers.iter().any(|it| it.0 == id);
         let spans = if takes { self.spans_of(terms, item, pile, takers, is_named) } else { Vec::new() };

@@ -1,6 +1,7 @@
 //! The objects, seen only through the `Object` trait.
 
 mod anything;
+mod awaited;
 mod carried;
 mod displaced;
 mod hostile;

@@ -67,7 +67,7 @@ macro_rules! read_edit {
     ($body:expr => $request:ident, $list:ident, $($field:ident: $type:ty $(= $convert:expr)?),*) => {{
         read_body!(
             $body => id, token, writer: Option<String>, number: Option<u64>, only_seen: Option<bool>,
-            after: Option<Vec<String>>, answered: Option<String>, $($field: $type),*
+            after: Option<Vec<String>>, await_after: Option<bool>, answered: Option<String>, $($field: $type),*
         );
         // `writer` makes an edit count once for 30 days, not a minute; no other gain was measured. Off, since the list
         // must remember each writer. Send it from a device that goes offline. See journal/late-copies-and-gaps.md.
@@ -76,9 +76,12 @@ macro_rules! read_edit {
         // than its sender expects. Send it with a repeat, and with an edit that waited offline. See
         // journal/bug-late-first-copy.md.
         let only_seen = only_seen.unwrap_or(false);
+        // `await_after` gets an edit past an earlier one that no node takes. Off, since `behind` is what tells a client to
+        // send that one, and the list keeps the name for a month. Send it after such a refusal. See journal/await-after.md.
+        let await_after = await_after.unwrap_or(false);
         let (after, answered) = (after.unwrap_or_default(), answered.unwrap_or_default());
         $($(let $field = $convert;)?)*
-        $request { $list, id, token, writer, number, only_seen, after, answered, $($field),* }
+        $request { $list, id, token, writer, number, only_seen, after, await_after, answered, $($field),* }
     }};
 }
 

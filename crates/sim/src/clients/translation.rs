@@ -69,6 +69,7 @@ fn edit_of(edit: &api::BatchRequest, new_id: impl FnOnce() -> RequestId) -> Edit
         number: edit.number,
         only_seen: edit.only_seen,
         after: edit.after.iter().map(|id| id_from(id)).collect(),
+        await_after: edit.await_after,
         answered: (!edit.answered.is_empty()).then(|| parse_tokens(&edit.answered).into()),
     }
 }

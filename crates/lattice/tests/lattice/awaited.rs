@@ -1,0 +1,110 @@
+//! Edits that say `await_after`, and the earlier ones that come late or never.
+
+use trellis_lattice::list::Edit;
+use trellis_lattice::{Cut, EditRequest, Rejected, Token};
+
+use crate::replica::{Entry, Replica, id, sealed};
+
+const REMOVE: Edit = Edit::Remove { item: "milk" };
+
+fn add(quantity: i64) -> Edit<'static> {
+    Edit::Add { item: "milk", quantity }
+}
+
+fn set(quantity: i64) -> Edit<'static> {
+    Edit::Set { item: "milk", quantity }
+}
+
+fn list(origin: u64) -> Replica {
+    Replica { is_of_format_6: true, ..Replica::list(origin) }
+}
+
+/// It names the edit with the serial 1.
+fn awaiting(serial: u64, edit: Edit) -> EditRequest {
+    EditRequest { after: vec![id(1, 1)], await_after: true, ..sealed(serial, &[edit]) }
+}
+
+/// Under the token of a read.
+fn send(list: &mut Replica, request: &EditRequest) -> Result<(), Rejected> {
+    let token = list.read(Token::default()).unwrap();
+    list.submit(request, &token).map(drop)
+}
+
+fn collect_on(list: &mut Replica, day: u32) {
+    let (seen, turn) = (list.have.clone(), list.turn);
+    let cut =
+        Cut { seen, turn, ids_before: u64::MAX, unsummed: Some(256), days: (day, day), ..Cut::default() };
+    list.take(&Entry { delta: list.delta(), cut: Some(cut), is_of_format_6: true, ..Entry::default() });
+    list.reload();
+}
+
+#[test]
+fn an_edit_takes_its_part_of_one_that_comes_up_to_a_month_later() {
+    let decrease = Edit::Change { item: "milk", by: -2 };
+    for (later, due) in [(REMOVE, 0), (set(2), 2), (decrease, 5), (add(1), 8)] {
+        let (mut west, mut east) = (list(1), list(2));
+        let later = awaiting(2, later);
+        let plain = EditRequest { await_after: false, ..later.clone() };
+        assert_eq!(send(&mut west, &plain), Err(Rejected::LacksEarlierEdit));
+        assert_eq!(send(&mut west, &later), Ok(()));
+        [0, 31].into_iter().for_each(|day| collect_on(&mut west, day));
+        send(&mut east, &sealed(1, &[set(7)])).unwrap();
+        west.merge(&east);
+        assert_eq!(west.shown().quantity("milk"), due);
+    }
+}
+
+#[test]
+fn an_awaited_edit_that_has_seen_its_replacement_takes_nothing() {
+    // The padding makes the pile a long one.
+    for padding in [0, 600] {
+        for (later, due) in [(set(9), 10), (REMOVE, 1)] {
+            for earlier in [&[set(2)][..], &[REMOVE, add(2)]] {
+                let mut west = list(1);
+                (0..padding).for_each(|_| _ = west.plain(add(1)));
+                send(&mut west, &awaiting(2, later)).unwrap();
+                west.plain(add(1));
+                send(&mut west, &EditRequest { only_seen: false, ..sealed(1, earlier) }).unwrap();
+                assert_eq!(west.shown().quantity("milk"), due, "{earlier:?}, then {later:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_awaited_edit_still_takes_what_its_first_token_saw() {
+    let mut west = list(1);
+    west.plain(add(5));
+    let first = west.read(Token::default()).unwrap();
+    west.submit(&awaiting(2, set(9)), &Token::default()).unwrap();
+    west.submit(&sealed(1, &[set(2)]), &first).unwrap();
+    assert_eq!(west.shown().quantity("milk"), 9);
+}
+
+#[test]
+fn a_list_awaits_only_so_many_edits_and_none_for_over_a_month() {
+    let mut west = list(1);
+    let naming = |serial: u64, edit| EditRequest {
+        after: Vec::from_iter((0..1000).map(|nth| id(1, 1000 * serial + nth))),
+        ..awaiting(serial, edit)
+    };
+    (2..6).for_each(|serial| assert_eq!(send(&mut west, &naming(serial, REMOVE)), Ok(())));
+    collect_on(&mut west, 31);
+    assert_eq!(send(&mut west, &naming(100, REMOVE)), Err(Rejected::LacksEarlierEdit));
+    assert_eq!(send(&mut west, &naming(101, add(1))), Ok(()), "an increase keeps no names");
+    collect_on(&mut west, 32);
+    west.plain(REMOVE);
+    collect_on(&mut west, 32);
+    assert!(west.bytes().len() < 300, "{} bytes", west.bytes().len());
+    assert_eq!(send(&mut west, &naming(200, REMOVE)), Ok(()));
+}
+
+#[test]
+fn await_after_survives_the_way_to_another_node() {
+    for (only_seen, await_after) in [(false, false), (false, true), (true, false), (true, true)] {
+        let bytes =
+            postcard::to_extend(&EditRequest { only_seen, await_after, ..awaiting(2, REMOVE) }, Vec::new());
+        let passed_on: EditRequest = postcard::from_bytes(&bytes.unwrap()).unwrap();
+        assert_eq!((passed_on.only_seen, passed_on.await_after), (only_seen, await_after));
+    }
+}
