@@ -14,5 +14,7 @@ A model attacking the fix found that each queued edit then stranded the sessions
 
 **Cost.** `forget` frees the session's calls, but not the view, which waits for a node that has its list. Tokens of format 4 have no parts, so there each queued edit needs another `forget`.
 
-**Open.** Only a list clears answered entries, so such an outbox fills up after 1,000 edits (`refix-10`). Before this fix, `forget` freed it. The fix stays, since erased items in a view are worse than a refusal.
-Folding answered entries into the stored list would end that. Later removals would then need one token that has seen them all.
+**Afterwards.** Only a list cleared answered entries, so such an outbox filled up after 1,000 edits (`refix-10`). Before this fix, `forget` freed it. The fix stayed, since erased items in a view are worse than a refusal.
+An idle outbox now folds each hundred answered entries into its stored list, and has a node join that list's token with the `made.` parts of their answers. Later removals then take just what the view shows (`libraries-44`).
+For that the store keeps every entry's answer, where it kept 16. Taking them from the session would have failed for a phone whose process is restarted every few edits.
+An entry whose result only a node can tell is not folded, nor are the later ones of its items. So 1,000 edits of such an item still fill the outbox.

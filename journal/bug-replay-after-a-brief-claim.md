@@ -26,5 +26,5 @@ A first copy that another session had made lacked the calls that it names. The n
 ## Cost
 
 If the handler's read did show the other's add, it is still refused: those are [the two histories](sealed-edits-in-libraries.md#what-no-library-can-tell-apart).
-Such an edit is sure only of its session's last 256 edits of the item, and is refused beyond those, as `refix-66:ADDS=300` shows.
+Such an edit was sure only of its session's last 256 edits of the item, and was refused beyond those (`refix-66:ADDS=300`). A resumed session now keeps 10,000, and has a node join all but the last 256. `prepare` cannot ask a node, so there the bound stays.
 The conformance table prepared under an id from before its session, and demanded the session's own token. It now draws that id afterwards, as it did for calls.

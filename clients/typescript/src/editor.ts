@@ -12,7 +12,7 @@ import { MAX_AFTER, isAbout, isSameChange, itemsOf, limitedToSeen, takes, toText
 import type { Entry } from "./unanswered.js";
 import { isValid } from "./validity.js";
 
-/** A replay is sure to take so many of its session's own edits. */
+/** A request has room for the tokens of so many of its session's own edits. */
 const MAX_OWN_SEEN = 256;
 const OVERTAKEN = "a later edit of the session has named this one, so it keeps its first token; read the list, and decide again under a new id";
 
@@ -32,6 +32,7 @@ export class Editor {
     readonly path: string,
     readonly past: Past,
     readonly tokenToSend: (call: Call) => Promise<Carried>,
+    readonly join: (tokens: string, until: number) => Promise<string>,
   ) {}
 
   /** Seals an edit with what the session has seen so far, and with its calls that are still under way. */
@@ -132,6 +133,8 @@ export class Editor {
     call.own = past.token;
     if (!isSealed) for (const entry of past.log.unanswered.before(call.edit, call.place).slice(0, -MAX_AFTER)) await this.#settle(call, entry);
     if (!isSealed) this.#seeRepeats(call.edit, call.isGiven);
+    const older = call.isGiven && !isSealed ? this.#olderOwn(call.edit) : [];
+    const joinedOlder = older.length > 0 ? await Promise.all(older.map((tokens) => this.join(tokens, call.until))) : [];
     let knew = isSealed ? 0 : past.log.answers;
     [call.hasSeen, call.own] = [past.hasSeen && !isSealed, past.token];
     const carried = await this.tokenToSend(call).catch((failure: unknown) => {
@@ -139,7 +142,7 @@ export class Editor {
       throw failure;
     });
     call.own = carried.token;
-    const limited = call.isGiven && !isSealed && this.#tokenOfReplay(call.edit, call.own);
+    const limited = call.isGiven && !isSealed && this.#tokenOfReplay(call.edit, call.own, joinedOlder);
     if (limited) [call.own, call.hasSeen] = [withoutMaybe(limited), false];
     const seesLess = call.isQueued || !!limited;
     if (seesLess) knew = 0;
@@ -167,12 +170,20 @@ export class Editor {
   }
 
   /** The token for an edit under the caller's id, if that may be a replay. */
-  #tokenOfReplay(edit: Sealed, latest: string): string {
+  #tokenOfReplay(edit: Sealed, latest: string, older: readonly string[] = []): string {
     const limit = takes(edit) !== "nothing" && this.past.replays.limit(edit.id, this.cluster.clock);
     if (!limit) return "";
     const own = this.past.log.answersAbout(edit);
-    const sure = [limit.sight, needsOf(latest), ...own.slice(-MAX_OWN_SEEN).map(editOf)];
+    const sure = [limit.sight, needsOf(latest), ...older, ...own.slice(-MAX_OWN_SEEN).map(editOf)];
     return joined([...sure, limit.isUnclear || own.length > MAX_OWN_SEEN ? maybeOf(latest) : ""]);
+  }
+
+  /** Tokens for the session's own edits that a replay has no room for, in parts for a node to join. */
+  #olderOwn(edit: Sealed): string[] {
+    if (takes(edit) === "nothing" || !this.past.replays.limit(edit.id, this.cluster.clock)) return [];
+    const [older, parts] = [this.past.log.answersAbout(edit).slice(0, -MAX_OWN_SEEN).map(editOf), [] as string[]];
+    while (older.length > 0) parts.push(joined(older.splice(0, MAX_OWN_SEEN)));
+    return parts;
   }
 
   /** For an unanswered edit that a new one has no room to name. */

@@ -3,6 +3,7 @@
 // Of all else that the outbox holds, the session has only the part of a token that says what it needs.
 
 import type { Pending } from "./backlog.js";
+import { Moment, type Clock } from "./clock.js";
 import { decreases } from "./effects.js";
 import type { Answered } from "./log.js";
 import { editOf, joined, needsOf, sightOf } from "./parts.js";
@@ -31,10 +32,13 @@ export class Handover {
   #forgotten: { times: number; needs: string };
   #isClosed = false;
   #writer = "";
+  /** When the outbox got the store's list and the last view's, with the number of the session's latest answer by then. */
+  readonly #arrivals = new Map<string, { moment: Moment; answers: number }>();
 
   constructor(
     readonly name: string,
     readonly past: Past,
+    readonly clock: Clock,
   ) {
     this.#forgotten = { times: past.timesForgotten, needs: "" };
   }
@@ -97,6 +101,22 @@ export class Handover {
     return takes(edit) === "nothing" ? [] : this.past.log.seenAbout(edit).filter((it) => it.edit.writer !== this.#writer);
   }
 
+  /** Those of the items that it decreases which the view's list cannot have, since they were made after that had come. */
+  callsSince(view: Queue, edit: Change): Answered[] {
+    const [lowered, arrival] = [new Set(decreases(edit).map(({ item }) => item!)), this.#arrivals.get(view.token)];
+    if (lowered.size === 0 || !arrival) return [];
+    return this.callsAbout(edit).filter((it) => it.number > arrival.answers && !this.clock.predates(it.edit.id, arrival.moment) && isAbout(it.edit, lowered));
+  }
+
+  /** Whether a list that comes now may or may not have one of the session's calls. */
+  racesACall(): boolean {
+    return this.past.unshown.hasMadeMore || [...this.past.underWay].some(({ isQueued }) => !isQueued);
+  }
+
+  isQueuedAfter({ number }: Entry, call: Answered): boolean {
+    return (this.#known.get(number)?.saw ?? 0) >= call.number;
+  }
+
   noteEntry(entry: Entry, holder: Queue): void {
     if (this.#known.has(entry.number)) return;
     const pending = this.past.backlog.add(entry.edit);
@@ -131,6 +151,8 @@ export class Handover {
 
   noteState(state: Queue): void {
     this.#writer = state.writer;
+    for (const token of this.#arrivals.keys()) if (token !== state.token && token !== this.#viewed.token) this.#arrivals.delete(token);
+    if (!this.#arrivals.has(state.token)) this.#arrivals.set(state.token, { moment: new Moment(), answers: this.past.log.answers });
     for (const [number, { holder }] of this.#known) if (holder.writer !== state.writer) this.#drop(number);
     const ids = new Map([...state.done, ...state.entries.map(({ number, id }) => [number, id] as const)]);
     const pending = new Set(state.pending.map(({ number }) => number));

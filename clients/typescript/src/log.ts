@@ -32,8 +32,9 @@ export class Log {
   readonly unanswered = new Unanswered();
   /** In the order of their answers, until a majority is known to have them. */
   readonly #answered = new Map<string, Answered>();
-  /** The latest that have left it since. */
+  /** The latest that have left it since. In a resumed session, a replay must take them however many they are. */
   #agreed: Answered[] = [];
+  readonly #maxAgreed: number;
   /**
    * Tokens for the edits that it cannot send again: the one that the session was opened with, and those of edits that
    * `#answered` had no room for. Resending must leave these covered.
@@ -44,6 +45,7 @@ export class Log {
   #copies = { under: "", tokens: new Map<string, string>() };
 
   constructor(resumed: string) {
+    this.#maxAgreed = resumed ? MAX_ANSWERED : MAX_AGREED;
     this.#kept = resumed ? [{ number: 1, token: resumed }] : [];
   }
 
@@ -159,7 +161,7 @@ export class Log {
       this.#agreed.push(entry);
       if (!entry.edit.await_after) for (const named of entry.edit.after ?? []) this.unanswered.pop(named);
     }
-    this.#agreed = this.#agreed.slice(-MAX_AGREED);
+    this.#agreed = this.#agreed.slice(-this.#maxAgreed);
   }
 
   clear(): void {

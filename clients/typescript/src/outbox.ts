@@ -4,6 +4,7 @@
 // memory only feeds the view and wakes the task.
 
 import { randomHex } from "./clock.js";
+import { asFailure } from "./delivery.js";
 import { Failed, Refused, Unknown, type RefusalCode } from "./errors.js";
 import { Handover } from "./handover.js";
 import { joined, sightOf } from "./parts.js";
@@ -56,7 +57,7 @@ export class Outbox {
 
   private constructor(name: string, carrier: Carrier, store: Store) {
     [this.#name, this.#carrier, this.#store] = [name, carrier, store];
-    this.#handover = new Handover(name, carrier.past);
+    this.#handover = new Handover(name, carrier.past, carrier.cluster.clock);
     this.#seen = new Seen(this.#handover);
   }
 
@@ -77,8 +78,9 @@ export class Outbox {
       checkShape(fields);
       const sight = this.#handover.sightBeyond(viewed);
       const saw = this.#carrier.past.log.answers;
-      const calls = this.#handover.callsAbout(fields).map(({ edit }) => edit);
-      const { queued } = await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight, calls), viewed);
+      const calls = sight ? this.#handover.callsAbout(fields).map(({ edit }) => edit) : [];
+      const lacksCalls = this.#handover.callsSince(viewed, fields).length > 0;
+      const { queued } = await this.#update((state) => state.push(fields, this.#seen.withOwn(viewed), sight, calls, lacksCalls), viewed);
       this.#handover.noteSaw(queued, saw);
       return queued;
     } catch (error) {
@@ -204,6 +206,7 @@ export class Outbox {
 
   async #follow(stop: AbortSignal): Promise<void> {
     const isReplaced = await this.#checkCluster();
+    await this.#fold(stop).catch(asFailure);
     const forgotten = this.#handover.forgotten(this.#state);
     await this.#showEachList(forgotten, stop).catch((error: unknown) => {
       const code = error instanceof Refused || error instanceof Failed ? error.code : undefined;
@@ -213,6 +216,15 @@ export class Outbox {
       else if (isForeign) this.#carrier.past.lose();
       throw error;
     });
+  }
+
+  /** No node can show a newer list while it has an edit that is out of reach, and the entries would fill the outbox. */
+  async #fold(stop: AbortSignal): Promise<void> {
+    for (let due = this.#state.toFold(); due && !stop.aborted; due = this.#state.toFold()) {
+      const { tokens } = due;
+      const join = await this.#carrier.join(tokens, performance.now() + this.#carrier.cluster.deadlineMs);
+      if (!stop.aborted) await this.#update((state) => state.fold(tokens, join));
+    }
   }
 
   async #showEachList(forgotten: string, stop: AbortSignal): Promise<void> {

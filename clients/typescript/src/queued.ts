@@ -5,15 +5,17 @@
 
 import { randomHex, unixMsOf, type Clock } from "./clock.js";
 import { NO_CLUSTER, canReplace, type KnownCluster } from "./discovery.js";
-import { takesFrom } from "./effects.js";
+import { decreases, takesFrom } from "./effects.js";
 import { Failed, type Code } from "./errors.js";
-import { joined } from "./parts.js";
+import { editOf, joined } from "./parts.js";
 import { MAX_AFTER, isAbout, itemsOf, limitedToSeen, partsOf, takes, type Change, type Part, type Sealed } from "./sealed.js";
-import { inOrder, toList, type JsonList, type List } from "./shapes.js";
+import { inOrder, toList, withContents, type JsonList, type List } from "./shapes.js";
 
 export const MAX_ENTRIES = MAX_AFTER;
 const MAX_FAILURES = 1000;
 const MAX_ANSWERS = 16;
+/** So many answered entries are folded into the list at a time, while no node shows a newer one. */
+const FOLDED_TOGETHER = 100;
 /** No node takes a writer's edit after this long. */
 const OWED_MS = 30 * 86_400_000;
 
@@ -83,7 +85,7 @@ export class Queue {
   former: Former[] = [];
   /** How often `session` has come from one that may have made edits besides these. */
   mixed = 0;
-  /** The latest, for a tab whose edit another has sent. */
+  /** Of the answered entries, or at least the latest, for a tab whose edit another has sent. */
   answers: [id: string, token: string][] = [];
   /** The text of the list that the unclear entries were queued on, with those of its entries that `shown` has replaced. */
   left = "";
@@ -142,17 +144,19 @@ export class Queue {
 
   /**
    * `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away.
-   * `calls` are the session's own answered edits of its items.
+   * `calls` are the session's answered edits of its items under `sight`. If it decreases some that the view lacks, only that session knows its result.
    */
-  push(edit: Change, seen: Queue, sight: string, calls: readonly Change[]): void {
+  push(edit: Change, seen: Queue, sight: string, calls: readonly Change[], lacksCalls: boolean): void {
     if (this.entries.length >= MAX_ENTRIES) throw new Failed("too_large", `the outbox holds ${MAX_ENTRIES} edits; wait until it has sent them`);
     if (this.failed.length >= MAX_FAILURES) throw new Failed("too_large", `the outbox holds ${MAX_FAILURES} failed edits; dismiss them`);
     const entry: Entry = { number: this.queued + 1, edit, token: this.token, after: [], cluster: this.cluster, id: "", isAnswered: false };
     if (sight && takes(edit) !== "nothing") entry.sight = sight;
-    entry.sawNothing = !takesAny(edit, seen.shown) && !(sight && calls.some((it) => takesFrom(edit, it)));
+    entry.sawNothing = !takesAny(edit, seen.shown) && !calls.some((it) => takesFrom(edit, it));
     const isAsSeen = () => about(edit, this.limited).length === 0 && looksAlike(look(seen.expected(), edit), look(this.expected(), edit));
     if (takes(edit) !== "nothing" && !isAsSeen()) this.#bind(entry, seen);
-    this.left = entry.isUnclear || this.unclear.length > 0 ? this.#toLeave(seen.withoutUnclear()) : "";
+    if (lacksCalls) entry.isUnclear = true;
+    const isOfSession = lacksCalls || seen.entries.some((it) => it.spared?.length && decreases(it.edit).length > 0);
+    this.left = (entry.isUnclear || this.unclear.length > 0) && !isOfSession ? this.#toLeave(seen.withoutUnclear()) : "";
     this.queued += 1;
     this.entries.push(entry);
   }
@@ -205,7 +209,7 @@ export class Queue {
   noteAnswer(id: string, token: string, session: string): void {
     for (const entry of this.#open(id)) {
       [entry.isAnswered, this.session] = [true, session];
-      this.answers = [...this.answers.slice(1 - MAX_ANSWERS), [id, token]];
+      this.answers = [...this.answers.slice(1 - Math.max(MAX_ANSWERS, this.entries.length)), [id, token]];
     }
   }
 
@@ -241,7 +245,29 @@ export class Queue {
     this.done = [...this.done, ...this.entries.map(({ number, id }): [number, string] => [number, id])].slice(-MAX_ENTRIES);
     const returned = this.#moveTo(cluster);
     [this.shown, this.token, this.session, this.entries, this.recalled, this.left] = [list, token, token, [], [], ""];
+    this.answers = this.answers.slice(-MAX_ANSWERS);
     if (returned) this.#queueAgain(returned);
+  }
+
+  /** Answered entries whose results are known, if there are enough, and the tokens that have seen `shown` with just those. */
+  toFold(): { folded: Entry[]; tokens: string } | undefined {
+    const [folded, held, answers] = [[] as Entry[], new Set<string>(), new Map(this.answers)];
+    const made = ({ id }: Entry) => editOf(answers.get(id) ?? "");
+    for (const entry of this.former.length > 0 || this.pending.length > 0 ? [] : this.entries) {
+      if (entry.isUnclear || entry.cluster.id !== this.cluster.id || !made(entry) || isAbout(entry.edit, held)) itemsOf(entry.edit).forEach((item) => held.add(item));
+      else if (folded.push(entry) === FOLDED_TOGETHER) return { folded, tokens: joined([this.token, ...folded.map(made)]) };
+    }
+    return undefined;
+  }
+
+  /** Makes room, with a node's join of those tokens, unless the store has got further since. */
+  fold(tokens: string, join: string): void {
+    const due = this.toFold();
+    if (due?.tokens !== tokens) return;
+    const held = notAmong(due.folded, this.entries);
+    for (const entry of held) entry.after.push(...notAmong(held, this.before(entry)).map(({ id }) => id));
+    this.done = [...this.done, ...due.folded.map(({ number, id }): [number, string] => [number, id])].slice(-MAX_ENTRIES);
+    [this.shown, this.token, this.entries, this.left] = [withContents(this.shown, this.with(due.folded).expected()), join, held, ""];
   }
 
   /** The list as it will be, if nobody else edits it. */

@@ -85,6 +85,12 @@ export function toList(list: JsonList): List {
   return { ...toContents(list), claimEnds: inOrder(Object.entries(list.claim_ends ?? {})), round: list.round, position: list.position };
 }
 
+/** Its claims stay as they are. */
+export function withContents(list: JsonList, { items, fields, itemFields }: Contents): JsonList {
+  const texts = Object.fromEntries(Array.from(itemFields, ([item, texts]) => [item, Object.fromEntries(texts)]));
+  return { ...list, items: Object.fromEntries(items), fields: Object.fromEntries(fields), item_fields: texts };
+}
+
 export function toOutcome({ receipt, quantities, ...outcome }: JsonOutcome): Outcome {
   return { ...outcome, ...(receipt && { receipt: toContents(receipt) }), ...(quantities && { quantities: inOrder(Object.entries(quantities)) }) };
 }

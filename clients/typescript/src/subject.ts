@@ -82,7 +82,7 @@ export abstract class Subject {
     this.#path = `/v1/${kind}s/${encodeURIComponent(name)}`;
     const parts = token.split(",");
     this.#past = new Past(parts.filter((part) => !this.#ownEdit(part)).join(","));
-    this.#editor = new Editor(cluster, this.#path, this.#past, (call) => this.#tokenToSend(call));
+    this.#editor = new Editor(cluster, this.#path, this.#past, (call) => this.#tokenToSend(call), (tokens, until) => this.#join(tokens, until));
     for (const edit of parts.flatMap((part) => this.#ownEdit(part) ?? [])) this.#editor.resume(edit);
   }
 

@@ -10,6 +10,11 @@ export class Unshown {
     this.#watched = { token, made: this.made };
   }
 
+  /** Than the last watched list is sure to have. */
+  get hasMadeMore(): boolean {
+    return this.#watched.made < this.made;
+  }
+
   /** Says whether the view of this list may lack some. */
   noteView(token: string): boolean {
     if (token === this.#watched.token) this.#shown = this.#watched.made;

@@ -65,6 +65,7 @@ impl Past {
     pub fn resume(&self, token: &str) {
         let (mut log, mut state) = (self.log(), self.state());
         log.note_resumed(token, "");
+        log.is_resumed |= !token.is_empty();
         log.may_have_edited = true;
         state.take(Sent::default(), token, false);
         state.replays.note_resumed(token);

@@ -13,6 +13,11 @@ impl Unshown {
         self.watched = (token.into(), made);
     }
 
+    /// Than the last watched list is sure to have.
+    pub fn has_made_more(&self) -> bool {
+        self.watched.1 < self.made
+    }
+
     /// Says whether the view of this list may lack some.
     pub fn note_view(&mut self, token: &str) -> bool {
         if token == self.watched.0 {

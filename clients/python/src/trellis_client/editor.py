@@ -32,7 +32,7 @@ from .sealed import (
 from .unanswered import Entry
 from .validity import is_valid
 
-# A replay is sure to take so many of its session's own edits.
+# A request has room for the tokens of so many of its session's own edits.
 MAX_OWN_SEEN = 256
 # A sealed edit may get past these as it is, with another credential or once the list has room.
 TAKEN_LATER = frozenset(["forbidden", "too_large"])
@@ -41,9 +41,14 @@ OVERTAKEN = "a later edit of the session has named this one, so it keeps its fir
 
 class Editor:
     def __init__(
-        self, cluster: Cluster, path: str, past: PerProcess[Past], token_to_send: Callable[[Call], Awaitable[tuple[str, int]]]
+        self,
+        cluster: Cluster,
+        path: str,
+        past: PerProcess[Past],
+        token_to_send: Callable[[Call], Awaitable[tuple[str, int]]],
+        join: Callable[[str, float], Awaitable[str]],
     ) -> None:
-        self._cluster, self._path, self._past, self._token_to_send = cluster, path, past, token_to_send
+        self._cluster, self._path, self._past, self._token_to_send, self._join = cluster, path, past, token_to_send, join
 
     def prepare(self, edit: Edit, is_given: bool) -> str:
         """Seals an edit with what the session has seen so far, and with its calls that are still under way."""
@@ -141,13 +146,14 @@ class Editor:
             if not is_sealed:
                 await self._make_room(past, call)
                 self._see_repeats(past, call.edit, call.is_given)
+            older = await self._join_older(past, call) if call.is_given and not is_sealed else ""
             knew = 0 if is_sealed else past.log.answers()
             call.has_seen = past.has_seen and not is_sealed
             call.own, mark = await self._token_to_send(call)
         except Failed:
             call.own, call.handover = past.token(), to_text(self._to_store(call.edit)) if is_sealed else ""
             raise
-        if limited := self._token_of_replay(past, call.edit, call.own) if call.is_given and not is_sealed else "":
+        if limited := self._token_of_replay(past, call.edit, call.own, older) if call.is_given and not is_sealed else "":
             call.own, call.has_seen = without_maybe(limited), False
         sees_less = call.is_queued or bool(limited)
         knew = 0 if sees_less else knew
@@ -185,13 +191,20 @@ class Editor:
         if takes(edit) != "nothing":
             past.see_repeats(past.replays.repeats_before(edit["id"] if is_given else "", self._cluster.clock))
 
-    def _token_of_replay(self, past: Past, edit: Edit, latest: str) -> str:
+    def _token_of_replay(self, past: Past, edit: Edit, latest: str, older: str = "") -> str:
         """The token for an edit under the caller's id, if that may be a replay."""
         if takes(edit) == "nothing" or not (limit := past.replays.limit(edit["id"], self._cluster.clock)):
             return ""
         own = [edit_of(answer) for answer in past.log.answers_about(edit)]
-        sure = joined([limit.sight, needs_of(latest), *own[-MAX_OWN_SEEN:]])
+        sure = joined([limit.sight, needs_of(latest), older, *own[-MAX_OWN_SEEN:]])
         return joined([sure, maybe_of(latest) if limit.is_unclear or len(own) > MAX_OWN_SEEN else ""])
+
+    async def _join_older(self, past: Past, call: Call) -> str:
+        """Tokens for the session's own edits that a replay has no room for."""
+        if takes(call.edit) == "nothing" or not past.replays.limit(call.id, self._cluster.clock):
+            return ""
+        older = [edit_of(answer) for answer in past.log.answers_about(call.edit)[:-MAX_OWN_SEEN]]
+        return joined([await self._join(joined(older[at : at + MAX_OWN_SEEN]), call.until) for at in range(0, len(older), MAX_OWN_SEEN)])
 
     async def _make_room(self, past: Past, call: Call) -> None:
         """Settles the oldest unanswered edits of a new edit's items, until it can name the rest."""

@@ -6,6 +6,7 @@ Of all else that the outbox holds, the session has only the part of a token that
 from dataclasses import dataclass, replace
 
 from .backlog import Pending
+from .clock import Clock, Moment
 from .effects import decreases
 from .parts import edit_of, joined, needs_of, sight_of
 from .past import NOTHING_SENT, Past
@@ -29,8 +30,10 @@ class Known:
 
 
 class Handover:
-    def __init__(self, name: str, past: Past) -> None:
-        self._name, self._past = name, past
+    def __init__(self, name: str, past: Past, clock: Clock) -> None:
+        self._name, self._past, self._clock = name, past, clock
+        # When the outbox got the store's list and the last view's, with the number of the session's latest answer by then.
+        self._arrivals: dict[str, tuple[Moment, int]] = {}
         self._viewed = Queue()
         self._known: dict[int, Known] = {}
         self._kept, self._times_forgotten = "", past.times_forgotten
@@ -87,6 +90,21 @@ class Handover:
         seen = self._past.log.seen_about(edit) if takes(edit) != "nothing" else []
         return [it for it in seen if it.edit.get("writer") != self._writer]
 
+    def calls_since(self, view: Queue, edit: Edit) -> list[Unanswered]:
+        """Those of the items that it decreases which the view's list cannot have, since they were made after that had come."""
+        if not (lowered := {part["item"] for part in decreases(edit)}) or view.token not in self._arrivals:
+            return []
+        moment, answers = self._arrivals[view.token]
+        later = (it for it in self.calls_about(edit) if it.number > answers and not self._clock.predates(it.edit["id"], moment))
+        return [it for it in later if items_of(it.edit) & lowered]
+
+    def races_a_call(self) -> bool:
+        """Whether a list that comes now may or may not have one of the session's calls."""
+        return self._past.unshown.has_made_more() or any(not call.is_queued for call in self._past.under_way.values())
+
+    def is_queued_after(self, entry: Entry, call: Unanswered) -> bool:
+        return entry.number in self._known and self._known[entry.number].saw >= call.number
+
     def note_entry(self, entry: Entry, state: Queue) -> None:
         if entry.number not in self._known:
             known = self._known[entry.number] = Known(entry, state, self._past.backlog.add(entry.edit))
@@ -115,6 +133,8 @@ class Handover:
 
     def note_state(self, state: Queue) -> None:
         self._writer = state.writer
+        self._arrivals = {token: it for token, it in self._arrivals.items() if token in (state.token, self._viewed.token)}
+        self._arrivals.setdefault(state.token, (Moment.now(), self._past.log.answers()))
         for number in [number for number, it in self._known.items() if it.holder.writer != state.writer]:
             self._drop(number)
         ids = dict(state.done) | {entry.number: entry.id for entry in state.entries}

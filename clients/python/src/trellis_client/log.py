@@ -21,8 +21,8 @@ class Log:
         self.unanswered = Unanswered()
         # In the order of their answers, until a majority is known to have them.
         self._answered: OrderedDict[str, Entry] = OrderedDict()
-        # The latest that have left it since.
-        self._agreed: deque[Entry] = deque(maxlen=MAX_AGREED)
+        # The latest that have left it since. In a resumed session, a replay must take them however many they are.
+        self._agreed: deque[Entry] = deque(maxlen=MAX_ANSWERED if resumed else MAX_AGREED)
         # Tokens for the edits that it cannot send again, by the number of their answers: the one that the session was
         # opened with, and those of edits that `_answered` had no room for. Resending must leave these covered.
         self._kept = {1: resumed} if resumed else {}

@@ -73,7 +73,7 @@ class AsyncOutbox:
 
     def __init__(self, name: str, carrier: Carrier, store: Store) -> None:
         self._name, self._carrier, self._store = name, carrier, store
-        self._handover = Handover(name, carrier.past)
+        self._handover = Handover(name, carrier.past, carrier.cluster.clock)
         self._state, self._text, self._seen = Queue(), "", Seen(self._handover)
         self._id, self._contact_until = secrets.token_hex(8), 0.0
         # The ids that the session may hold as unanswered.
@@ -98,8 +98,9 @@ class AsyncOutbox:
         saw = self._carrier.past.log.answers()
         try:
             check_shape(fields := spelled_out(one_or_batch(edit)))
-            calls = [it.edit for it in self._handover.calls_about(fields)]
-            number = (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed), sight, calls), viewed)).queued
+            calls = [it.edit for it in self._handover.calls_about(fields)] if sight else []
+            lacks_calls = bool(self._handover.calls_since(viewed, fields))
+            number = (await self._update(lambda state: state.push(fields, self._seen.with_own(viewed), sight, calls, lacks_calls), viewed)).queued
         except Failed as failure:
             raise Refused(failure.code, failure.message) from None
         self._handover.note_saw(number, saw)
@@ -247,6 +248,7 @@ class AsyncOutbox:
 
     async def _follow(self) -> None:
         is_replaced = await self._check_cluster()
+        await self._fold()
         forgotten = self._handover.forgotten(self._state)
         try:
             await self._show_each_list(forgotten)
@@ -258,6 +260,13 @@ class AsyncOutbox:
             elif is_foreign:
                 self._carrier.past.forget()
             raise
+
+    async def _fold(self) -> None:
+        """No node can show a newer list while it has an edit that is out of reach, and the entries would fill the outbox."""
+        with suppress(Failed):
+            while tokens := self._state.to_fold()[1]:
+                join = await self._carrier.join(tokens, time.monotonic() + self._carrier.cluster.deadline)
+                await self._update(partial(Queue.fold, tokens=tokens, join=join))
 
     async def _show_each_list(self, forgotten: str) -> None:
         also = forgotten and await self._carrier.join(forgotten, time.monotonic() + self._carrier.cluster.deadline)

@@ -11,15 +11,17 @@ from dataclasses import dataclass, field, replace
 
 from .clock import Clock, millis_of
 from .discovery import KnownCluster
-from .effects import takes_from
+from .effects import decreases, takes_from
 from .errors import Failed
-from .parts import joined
+from .parts import edit_of, joined
 from .sealed import MAX_AFTER, Edit, items_of, limited_to_seen, parts_of, takes
 from .wire import Json
 
 MAX_ENTRIES = MAX_AFTER
 MAX_FAILURES = 1000
 MAX_ANSWERS = 16
+# So many answered entries are folded into the list at a time, while no node shows a newer one.
+FOLDED_TOGETHER = 100
 # No node takes a writer's edit after this long.
 OWED_MILLIS = 30 * 86_400_000
 # Earlier releases may share the store, and refuse an unknown field anywhere but in `shown`. So newer fields go there.
@@ -94,7 +96,7 @@ class Queue:
     mixed: int = 0
     """How often `session` has come from one that may have made edits besides these."""
     answers: list[tuple[str, str]] = field(default_factory=list)
-    """The latest ids and tokens, for a process whose edit another has sent."""
+    """The ids and tokens of the answered entries, or at least the latest, for a process whose edit another has sent."""
     left: str = ""
     """The text of the list that the unclear entries were queued on, with those of its entries that `shown` has replaced."""
     reader: str = ""
@@ -155,20 +157,22 @@ class Queue:
         now, then = ({id for _, id in it.done} | {entry.id for entry in it.entries if entry.is_answered} for it in (self, earlier))
         return now - then
 
-    def push(self, edit: Json, seen: "Queue", sight: str, calls: list[Edit]) -> None:
+    def push(self, edit: Json, seen: "Queue", sight: str, calls: list[Edit], lacks_calls: bool) -> None:
         """`seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away.
 
-        `calls` are the session's own answered edits of its items.
+        `calls` are the session's answered edits of its items under `sight`. If it decreases some that the view lacks, only that session knows its result.
         """
         if len(self.entries) >= MAX_ENTRIES:
             raise Failed("too_large", f"the outbox holds {MAX_ENTRIES} edits; wait until it has sent them")
         if len(self.failed) >= MAX_FAILURES:
             raise Failed("too_large", f"the outbox holds {MAX_FAILURES} failed edits; dismiss them")
         entry = Entry(self.queued + 1, edit, self.token, [], self.cluster, sight=sight if takes(edit) != "nothing" else "")
-        entry.saw_nothing = not (_takes_any(edit, seen.shown) or (sight and any(takes_from(edit, it) for it in calls)))
+        entry.saw_nothing = not (_takes_any(edit, seen.shown) or any(takes_from(edit, it) for it in calls))
         if takes(edit) != "nothing" and (_about(edit, self.limited()) or _look(seen.expected(), edit) != _look(self.expected(), edit)):
             self._bind(entry, seen)
-        self.left = self._to_leave(seen.without_unclear()) if entry.is_unclear or self.unclear() else ""
+        entry.is_unclear |= lacks_calls
+        is_of_session = lacks_calls or any(it.spared and decreases(it.edit) for it in seen.entries)
+        self.left = self._to_leave(seen.without_unclear()) if (entry.is_unclear or self.unclear()) and not is_of_session else ""
         self.queued += 1
         self.entries.append(entry)
 
@@ -218,7 +222,7 @@ class Queue:
     def note_answer(self, id: str, token: str, session: str) -> None:
         for entry in self._open(id):
             entry.is_answered, self.session = True, session
-            self.answers = [*self.answers, (id, token)][-MAX_ANSWERS:]
+            self.answers = [*self.answers, (id, token)][-max(MAX_ANSWERS, len(self.entries)) :]
 
     def note_failure(self, id: str, code: str, message: str) -> None:
         for entry in self._open(id):
@@ -249,9 +253,34 @@ class Queue:
         self.done = [*self.done, *((entry.number, entry.id) for entry in self.entries)][-MAX_ENTRIES:]
         returned = self._move_to(cluster)
         self.shown, self.token, self.session, self.entries, self.recalled = event["list"], event["token"], event["token"], [], []
-        self.left = ""
+        self.left, self.answers = "", self.answers[-MAX_ANSWERS:]
         if returned:
             self._queue_again(returned)
+
+    def to_fold(self) -> tuple[list[Entry], str]:
+        """Answered entries whose results are known, if there are enough, and the tokens that have seen `shown` with just those."""
+        folded, answers = [], dict(self.answers)
+        held: set[str] = set()
+        for entry in [] if self.former or self.pending() else self.entries:
+            if entry.is_unclear or entry.cluster.id != self.cluster.id or not edit_of(answers.get(entry.id, "")) or held & items_of(entry.edit):
+                held |= items_of(entry.edit)
+            else:
+                folded.append(entry)
+            if len(folded) == FOLDED_TOGETHER:
+                return folded, joined([self.token, *(edit_of(answers[it.id]) for it in folded)])
+        return [], ""
+
+    def fold(self, tokens: str, join: str) -> None:
+        """Makes room, with a node's join of those tokens, unless the store has got further since."""
+        folded, due = self.to_fold()
+        if tokens != due:
+            return
+        ids = {it.number: it.id for it in folded}
+        held = [it for it in self.entries if it.number not in ids]
+        for entry in held:
+            entry.after += [it.id for it in self.before(entry) if it.number in ids]
+        self.done = [*self.done, *ids.items()][-MAX_ENTRIES:]
+        self.shown, self.token, self.entries, self.left = replace(self, entries=folded).expected(), join, held, ""
 
     def expected(self) -> Json:
         """The list as it will be, if nobody else edits it."""

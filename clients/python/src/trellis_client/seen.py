@@ -6,6 +6,7 @@ the older list until the entry is answered, and any other is shown the store's w
 
 from dataclasses import replace
 
+from .effects import decreases
 from .handover import Handover
 from .queued import MAX_ENTRIES, Entry, Queue
 
@@ -37,18 +38,33 @@ class Seen:
     def note_queued(self, state: Queue, viewed: Queue) -> None:
         """The last entry is the caller's."""
         self._handover.note_queued(entry := state.entries[-1], state)
+        own = self._as_known(entry.as_queued(), viewed)
         if kept := self._kept or (self.with_own(viewed) if entry.is_unclear else None):
-            self._kept = replace(kept, entries=[*kept.entries, entry.as_queued()], queued=entry.number)
-        self._own = [*self._since(viewed), entry.as_queued()]
+            self._kept = replace(kept, entries=[*kept.entries, own], queued=entry.number)
+        self._own = [*self._since(viewed), own]
         if len(self._own) >= MAX_ENTRIES:
             self._viewed = None
 
     def note_state(self, state: Queue) -> None:
-        """Whoever has seen a list has seen every state that looks the same."""
+        """Whoever has seen a list has seen every state that looks the same. But only the older list is known to lack a call that raced the newer."""
         self._handover.note_state(state)
         self._kept = self._kept.without_failed(state) if self._kept and self._kept.writer == state.writer and state.unclear() else None
-        if self._viewed and not state.limited() and self.with_own(self._viewed).expected() == state.expected():
+        if not self._viewed or state.limited() or (state.token != self._viewed.token and self._handover.races_a_call()):
+            return
+        if self.with_own(self._viewed).expected() == state.expected():
             self.view_of(state, self._lists_given)
+
+    def _as_known(self, entry: Entry, viewed: Queue) -> Entry:
+        """A decrease also takes from the session's calls that its view lacks. Its `spared` then has the difference that those make."""
+        if not (calls := self._handover.calls_since(viewed, entry.edit)):
+            return entry
+        seen = self.with_own(viewed)
+        steps = [replace(it, spared={}) if decreases(it.edit) else it for it in seen.entries]
+        for call in calls:
+            place = next((at for at, it in enumerate(steps) if self._handover.is_queued_after(it, call)), len(steps))
+            steps.insert(place, Entry(0, call.edit, "", [], seen.cluster))
+        known, shown = (replace(seen, entries=[*it, entry]).expected()["items"] for it in (steps, seen.entries))
+        return replace(entry, spared={it["item"]: known.get(it["item"], 0) - shown.get(it["item"], 0) for it in decreases(entry.edit)})
 
     def _since(self, viewed: Queue) -> list[Entry]:
         return [entry for entry in self._own if entry.number > viewed.queued]

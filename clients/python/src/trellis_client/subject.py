@@ -92,7 +92,7 @@ class Subject:
         return edit if edit and edit.get(self._kind) == self.name else None
 
     def _editor(self) -> Editor:
-        return Editor(self._cluster, self._path, self._past, self._token_to_send)
+        return Editor(self._cluster, self._path, self._past, self._token_to_send, self._join)
 
     async def _decide(self, verb: str, id: str | None, fields: Json) -> Json:
         with self._call("ordered", id, fields) as call:

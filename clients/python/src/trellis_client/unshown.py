@@ -10,6 +10,10 @@ class Unshown:
         """This list covers all the session's answers so far."""
         self._watched = token, self.made
 
+    def has_made_more(self) -> bool:
+        """Than the last watched list is sure to have."""
+        return self._watched[1] < self.made
+
     def note_view(self, token: str) -> bool:
         """Says whether the view of this list may lack some."""
         if token == self._watched[0]:

@@ -1,5 +1,7 @@
 //! What an edit does to an earlier one that it has seen.
 
+use std::collections::BTreeSet;
+
 use trellis_api::request::Call;
 use trellis_api::{BatchEdit, Op};
 
@@ -29,6 +31,12 @@ fn is_addition(part: &BatchEdit) -> bool {
 
 pub(crate) fn has_a_decrease(edit: &Call) -> bool {
     !matches!(edit, Call::CounterAdd(_)) && parts(edit).iter().any(is_decrease)
+}
+
+/// The items that these parts decrease, each once.
+pub(crate) fn lowered(parts: &[BatchEdit]) -> Vec<String> {
+    let items = BTreeSet::from_iter(parts.iter().filter(|it| is_decrease(it)).map(BatchEdit::item));
+    items.into_iter().map(String::from).collect()
 }
 
 pub(crate) fn has_an_addition(edit: &Call) -> bool {

@@ -27,6 +27,8 @@ pub(crate) struct Log {
     /// Besides what an outbox has queued.
     pub may_have_edited: bool,
     pub was_resent: bool,
+    /// It was opened with a token, so a replay must take its agreed edits however many they are.
+    pub is_resumed: bool,
     /// By the caller's wish.
     pub times_forgotten: u64,
     /// In the order of their answers, until a majority is known to have them.
@@ -275,7 +277,8 @@ impl Log {
             }
             self.agreed.push_back(agreed);
         }
-        self.agreed.drain(..self.agreed.len().saturating_sub(MAX_AGREED));
+        let most = if self.is_resumed { MAX_ANSWERED } else { MAX_AGREED };
+        self.agreed.drain(..self.agreed.len().saturating_sub(most));
     }
 
     pub fn clear(&mut self) {

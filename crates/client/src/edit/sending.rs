@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures_util::future::try_join_all;
 use trellis_api::ErrorCode;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
@@ -22,7 +23,7 @@ use crate::parts::{edit_of, joined, maybe_of, needs_of, without_maybe};
 use crate::terms::Terms;
 use crate::{CallExt, Error, Sent, Session};
 
-/// A replay is sure to take so many of its session's own edits.
+/// A request has room for the tokens of so many of its session's own edits.
 const MAX_OWN_SEEN: usize = 256;
 const OVERTAKEN: &str = "a later edit of the session has named this one, so it keeps its first token; \
                          read the list, and decide again under a new id";
@@ -85,6 +86,17 @@ pub(super) fn token_of_replay(session: &Session, log: &Log, edit: &Call, latest:
     let mut own = log.answers_about(edit).map(edit_of);
     let sure = joined([limit.sight, needs_of(latest)].into_iter().chain(own.by_ref().take(MAX_OWN_SEEN)));
     Some(if limit.is_unclear || own.next().is_some() { joined([sure, maybe_of(latest)]) } else { sure })
+}
+
+/// Tokens for the session's own edits that a replay has no room for.
+async fn join_older(session: &Session, edit: &Call, deadline: Instant) -> Result<String, Error> {
+    let id = edit.id().filter(|_| call::takes(edit) != Takes::Nothing);
+    if id.and_then(|id| session.past.replays(|it| it.limit(id, &session.client.clock))).is_none() {
+        return Ok(String::new());
+    }
+    let older = Vec::from_iter(session.past.log().answers_about(edit).skip(MAX_OWN_SEEN).map(edit_of));
+    let joins = older.chunks(MAX_OWN_SEEN).map(|part| session.join(joined(part.iter().cloned()), deadline));
+    try_join_all(joins).await.map(joined)
 }
 
 /// An edit that is already sealed comes with its cluster.
@@ -270,12 +282,17 @@ async fn send(
             make_room(session, &edit, &terms, place).await?;
             see_repeats(session, &edit, terms.is_given);
         }
+        let older = match terms.is_given && !is_sealed {
+            true => join_older(session, &edit, terms.deadline).await?,
+            false => String::new(),
+        };
         let knew = if is_sealed { 0 } else { session.past.log().answers() };
         let mut has_seen = !is_sealed && session.past.has_seen();
         let (mut own, sent) = session.token_to_send(terms.deadline).await?;
         let log = session.past.log();
         if !is_sealed {
             let limited = terms.is_given.then(|| token_of_replay(session, &log, &edit, &own)).flatten();
+            let limited = limited.map(|it| joined([it, older]));
             if let Some(limited) = &limited {
                 (own, has_seen, sees_less) = (without_maybe(limited), false, true);
             }

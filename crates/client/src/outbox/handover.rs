@@ -11,7 +11,8 @@ use trellis_api::request::Call;
 
 use super::queue::{Entry, Queue};
 use crate::backlog::Ticket;
-use crate::edit::effects::has_a_decrease;
+use crate::clock::Moment;
+use crate::edit::effects::{has_a_decrease, lowered};
 use crate::edit::log;
 use crate::edit::unanswered::{MAX_AFTER, Unanswered};
 use crate::parts::{edit_of, joined, needs_of, sight_of};
@@ -40,6 +41,8 @@ pub(super) struct Handover {
     /// With the session's `times_forgotten` by then.
     forgotten: (u64, String),
     writer: String,
+    /// When the outbox got the store's list and the last view's, with the number of the session's latest answer by then.
+    arrivals: HashMap<String, (Moment, u64)>,
 }
 
 impl Handover {
@@ -53,6 +56,7 @@ impl Handover {
             kept: String::new(),
             times_forgotten: 0,
             writer: String::new(),
+            arrivals: HashMap::new(),
         }
     }
 
@@ -131,6 +135,30 @@ impl Handover {
         log.seen_about(items).filter(|it| call::writer(&it.entry.edit) != self.writer).cloned().collect()
     }
 
+    /// Those of the items that they decrease which the view's list cannot have, since they were made after that had come.
+    pub fn calls_since(&self, view: &Queue, edits: &[BatchEdit]) -> Vec<log::Answered> {
+        let (lowered, clock) = (lowered(edits), &self.session.client.clock);
+        let Some((moment, answers)) = self.arrivals.get(&view.shown.token).filter(|_| !lowered.is_empty())
+        else {
+            return Vec::new();
+        };
+        let mut calls = self.calls_about(edits);
+        calls.retain(|it| {
+            it.number > *answers && !clock.predates(it.entry.id(), moment) && it.entry.is_about(&lowered)
+        });
+        calls
+    }
+
+    /// Whether a list that comes now may or may not have one of the session's calls.
+    pub fn races_a_call(&self) -> bool {
+        let is_under_way = self.session.past.log().under_way.values().any(|it| it.queued_as.is_none());
+        is_under_way || self.session.past.unshown(|it| it.has_made_more())
+    }
+
+    pub fn is_queued_after(&self, entry: &Entry, call: &log::Answered) -> bool {
+        self.known.get(&entry.number).is_some_and(|it| it.saw >= call.number)
+    }
+
     fn note_entry(&mut self, entry: &Entry, queue: &Arc<Queue>) {
         self.known.entry(entry.number).or_insert_with(|| Known {
             entry: entry.clone(),
@@ -176,6 +204,9 @@ impl Handover {
 
     pub fn note_state(&mut self, queue: &Arc<Queue>) {
         self.writer.clone_from(&queue.writer);
+        self.arrivals.retain(|token, _| [&queue.shown.token, &self.viewed.shown.token].contains(&token));
+        let answers = self.session.past.log().answers();
+        self.arrivals.entry(queue.shown.token.clone()).or_insert_with(|| (Moment::now(), answers));
         let stored = self.known.iter().filter(|(_, it)| it.holder.writer == queue.writer);
         let stored = HashSet::<u64>::from_iter(stored.map(|(number, _)| *number));
         self.drop_unless(|number| stored.contains(number));

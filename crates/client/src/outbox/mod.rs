@@ -117,10 +117,14 @@ impl Outbox {
         };
         let sight = lock(&self.shared.seen).handover.sight_beyond(&viewed);
         let (edits, shared, queued_on) = (Vec::from_iter(edits), self.shared.clone(), Some(viewed.clone()));
-        let calls = lock(&self.shared.seen).handover.calls_about(&edits);
+        let (calls, lacks_calls) = {
+            let handover = &lock(&self.shared.seen).handover;
+            let calls = if sight.is_empty() { Vec::new() } else { handover.calls_about(&edits) };
+            (calls, !handover.calls_since(&viewed, &edits).is_empty())
+        };
         let push = move |queue: &mut Queue| {
             let seen = lock(&shared.seen).with_own(&viewed);
-            queue.push(&edits, &seen, &sight, &calls).map_err(|error| match error.code() {
+            queue.push(&edits, &seen, &sight, &calls, lacks_calls).map_err(|error| match error.code() {
                 ErrorCode::TooLarge => io::Error::new(io::ErrorKind::QuotaExceeded, error),
                 _ => io::Error::new(io::ErrorKind::InvalidInput, error),
             })

@@ -13,14 +13,16 @@ use super::preview::{expected, is_contested, look, takes_any};
 use crate::call::{self, Takes};
 use crate::clock::{Clock, millis_of};
 use crate::discovery::KnownCluster;
-use crate::edit::effects::takes_from;
+use crate::edit::effects::{lowered, takes_from};
 use crate::edit::log::Answered;
 use crate::edit::unanswered::MAX_AFTER;
-use crate::parts::joined;
+use crate::parts::{edit_of, joined};
 
 pub(super) const MAX_ENTRIES: usize = MAX_AFTER;
 const MAX_FAILURES: usize = 1000;
 const MAX_ANSWERS: usize = 16;
+/// So many answered entries are folded into the list at a time, while no node shows a newer one.
+const FOLDED_TOGETHER: usize = 100;
 /// No node takes a writer's edit after this long.
 const OWED_MILLIS: u64 = 30 * 86_400_000;
 
@@ -70,6 +72,10 @@ struct Done {
 }
 
 impl Entry {
+    pub fn of(edits: &[BatchEdit]) -> Entry {
+        Entry { edits: edits.into(), ..Entry::default() }
+    }
+
     /// As it bears on its own view.
     pub fn as_queued(&self) -> Entry {
         Entry { spared: Vec::new(), is_unclear: false, ..self.clone() }
@@ -143,7 +149,7 @@ pub(super) struct Queue {
     /// How often `session` has come from one that may have made edits besides these.
     #[prost(uint64, tag = "13")]
     pub mixed: u64,
-    /// The latest ids and tokens, for a process whose edit another has sent. Ids rise.
+    /// The ids and tokens of the answered entries, or at least the latest, for a process whose edit another has sent. Ids rise.
     #[prost(btree_map = "string, string", tag = "14")]
     pub answers: BTreeMap<String, String>,
     /// The list that the unclear entries were queued on, with those of its entries that `shown` has replaced.
@@ -239,13 +245,15 @@ impl Queue {
     }
 
     /// `seen` is the state that the caller was last shown. That and `sight` alone say what the edit takes away.
-    /// `calls` are the session's own answered edits of its items.
+    /// `calls` are the session's answered edits of its items under `sight`. If it decreases some that the view lacks, only
+    /// that session knows its result.
     pub fn push(
         &mut self,
         edits: &[BatchEdit],
         seen: &Queue,
         sight: &str,
         calls: &[Answered],
+        lacks_calls: bool,
     ) -> Result<(), trellis_api::Error> {
         if self.entries.len() >= MAX_ENTRIES {
             let why = format!("the outbox holds {MAX_ENTRIES} edits; wait until it has sent them");
@@ -256,12 +264,11 @@ impl Queue {
             return Err(trellis_api::Error::new(ErrorCode::TooLarge, why));
         }
         let (number, token, cluster) = (self.queued + 1, self.shown.token.clone(), self.cluster.clone());
-        let mut entry = Entry { number, edits: edits.into(), token, cluster, ..Entry::default() };
+        let mut entry = Entry { number, token, cluster, ..Entry::of(edits) };
         if !entry.takes_nothing() {
             entry.sight = sight.into();
         }
-        let takes_from_a_call =
-            !sight.is_empty() && calls.iter().any(|it| takes_from(&entry.body(), &it.entry.edit));
+        let takes_from_a_call = calls.iter().any(|it| takes_from(&entry.body(), &it.entry.edit));
         entry.saw_nothing = !takes_any(edits, &seen.shown) && !takes_from_a_call;
         let is_limited = self.limited().any(|it| it.shares_an_item_with(edits));
         if !entry.takes_nothing()
@@ -269,7 +276,10 @@ impl Queue {
         {
             self.bind(&mut entry, seen)?;
         }
-        self.left = (entry.is_unclear || self.has_unclear())
+        entry.is_unclear |= lacks_calls;
+        let is_of_session = lacks_calls
+            || seen.entries.iter().any(|it| !it.spared.is_empty() && !lowered(&it.edits).is_empty());
+        self.left = ((entry.is_unclear || self.has_unclear()) && !is_of_session)
             .then(|| self.to_leave(&seen.without_unclear()))
             .flatten();
         self.queued = number;
@@ -443,9 +453,13 @@ impl Queue {
         if let Some(at) = self.open(id) {
             (self.entries[at].is_answered, self.session) = (true, session.into());
             self.answers.insert(id.into(), token.into());
-            if self.answers.len() > MAX_ANSWERS {
-                self.answers.pop_first();
-            }
+            self.trim_answers();
+        }
+    }
+
+    fn trim_answers(&mut self) {
+        while self.answers.len() > MAX_ANSWERS.max(self.entries.len()) {
+            self.answers.pop_first();
         }
     }
 
@@ -491,11 +505,52 @@ impl Queue {
         if self.is_idle_since(covered) && self.session == covered.session {
             let returned = self.move_to(cluster);
             (self.recalled, self.left) = Default::default();
-            self.done.extend(self.entries.drain(..).map(|Entry { number, id, .. }| Done { number, id }));
-            self.done.drain(..self.done.len().saturating_sub(MAX_ENTRIES));
+            let entries = std::mem::take(&mut self.entries);
+            self.note_done(entries);
             (self.shown, self.session) = (shown.clone(), shown.token.clone());
+            self.trim_answers();
             returned.into_iter().for_each(|it| self.queue_again(it));
         }
+    }
+
+    /// Answered entries whose results are known, if there are enough, and the tokens that have seen `shown` with just those.
+    pub fn to_fold(&self) -> Option<(Vec<Entry>, String)> {
+        if !self.former.is_empty() || self.pending().next().is_some() {
+            return None;
+        }
+        let made = |entry: &Entry| self.answers.get(&entry.id).map(|it| edit_of(it)).unwrap_or_default();
+        let mut held = BTreeSet::new();
+        let known = self.entries.iter().filter(|entry| {
+            let items = || entry.edits.iter().map(BatchEdit::item);
+            let is_held = entry.is_unclear
+                || entry.cluster.id != self.cluster.id
+                || made(entry).is_empty()
+                || items().any(|it| held.contains(it));
+            held.extend(items().filter(|_| is_held));
+            !is_held
+        });
+        let folded = Vec::from_iter(known.take(FOLDED_TOGETHER).cloned());
+        let tokens = joined([self.shown.token.clone()].into_iter().chain(folded.iter().map(made)));
+        (folded.len() == FOLDED_TOGETHER).then_some((folded, tokens))
+    }
+
+    /// Makes room, with a node's join of those tokens, unless the store has got further since.
+    pub fn fold(&mut self, tokens: &str, join: &str) {
+        let Some((folded, _)) = self.to_fold().filter(|it| it.1 == tokens) else { return };
+        let is_folded = |entry: &Entry| folded.binary_search_by_key(&entry.number, |it| it.number).is_ok();
+        let naming_folded = |entry: &Entry| {
+            let named = self.before(entry).filter(|it| is_folded(it)).map(|it| it.id.clone());
+            Entry { after: entry.after.iter().cloned().chain(named).collect(), ..entry.clone() }
+        };
+        self.entries = self.entries.iter().filter(|it| !is_folded(it)).map(naming_folded).collect();
+        (self.shown.list, self.shown.token, self.left) =
+            (Some(expected(&self.shown, &folded)), join.into(), None);
+        self.note_done(folded);
+    }
+
+    fn note_done(&mut self, entries: Vec<Entry>) {
+        self.done.extend(entries.into_iter().map(|Entry { number, id, .. }| Done { number, id }));
+        self.done.drain(..self.done.len().saturating_sub(MAX_ENTRIES));
     }
 
     /// Notes which entries each former cluster lacks. Gives this one's, if it is one.

@@ -5,8 +5,13 @@
 
 use std::sync::Arc;
 
+use trellis_api::Item;
+
 use super::handover::Handover;
+use super::preview::expected;
 use super::queue::{Entry, MAX_ENTRIES, Queue};
+use crate::edit::effects::lowered;
+use crate::edit::parts;
 
 pub(super) struct Seen {
     pub handover: Handover,
@@ -60,21 +65,46 @@ impl Seen {
         self.own.retain(|entry| entry.number > viewed.queued);
         if let Some(entry) = queue.entries.last() {
             self.handover.note_queued(entry, queue);
+            let own = self.as_known(entry.as_queued(), viewed);
             if self.kept.is_none() && entry.is_unclear {
                 self.kept = Some(self.with_own(viewed).into());
             }
             if let Some(kept) = self.kept.as_mut().map(Arc::make_mut) {
-                kept.entries.push(entry.as_queued());
+                kept.entries.push(own.clone());
                 kept.queued = entry.number;
             }
-            self.own.push(entry.as_queued());
+            self.own.push(own);
         }
         if self.own.len() >= MAX_ENTRIES {
             self.viewed = None;
         }
     }
 
-    /// Whoever has seen a list has seen every state that looks the same.
+    /// A decrease also takes from the session's calls that its view lacks. Its `spared` then has the difference that those make.
+    fn as_known(&self, mut entry: Entry, viewed: &Queue) -> Entry {
+        let calls = self.handover.calls_since(viewed, &entry.edits);
+        if calls.is_empty() {
+            return entry;
+        }
+        let Queue { shown, entries, .. } = self.with_own(viewed);
+        let mut steps = entries.clone();
+        steps.iter_mut().filter(|it| !lowered(&it.edits).is_empty()).for_each(|it| it.spared.clear());
+        for call in &calls {
+            let place = steps.iter().position(|it| self.handover.is_queued_after(it, call));
+            steps.insert(place.unwrap_or(steps.len()), Entry::of(&parts(&call.entry.edit)));
+        }
+        let [known, lacking] =
+            [steps, entries].map(|it| expected(&shown, &[it, vec![entry.clone()]].concat()).items);
+        let quantity =
+            |items: &[Item], name: &str| items.iter().find(|it| it.name == name).map_or(0, |it| it.quantity);
+        let difference =
+            |name: String| Item { quantity: quantity(&known, &name) - quantity(&lacking, &name), name };
+        entry.spared = lowered(&entry.edits).into_iter().map(difference).collect();
+        entry
+    }
+
+    /// Whoever has seen a list has seen every state that looks the same. But only the older list is known to lack a call
+    /// that raced the newer.
     pub fn note_state(&mut self, queue: &Arc<Queue>) {
         self.handover.note_state(queue);
         self.kept = self
@@ -82,7 +112,9 @@ impl Seen {
             .take()
             .filter(|it| it.writer == queue.writer && queue.has_unclear())
             .map(|it| it.without_failed(queue).into());
+        let is_newer = self.viewed.as_ref().is_some_and(|it| it.shown.token != queue.shown.token);
         if queue.limited().next().is_none()
+            && !(is_newer && self.handover.races_a_call())
             && self.viewed.as_ref().is_some_and(|viewed| self.with_own(viewed).expected() == queue.expected())
         {
             self.view_of(queue, self.lists_given);

@@ -98,6 +98,17 @@ async fn deliver(shared: &Shared, queue: &Queue, entry: &Entry) -> Result<(), Er
     }
 }
 
+/// No node can show a newer list while it has an edit that is out of reach, and the entries would fill the outbox.
+async fn fold(shared: &Arc<Shared>) -> Result<(), Problem> {
+    let session = &shared.session;
+    while let Some((_, tokens)) = shared.queue().to_fold()
+        && let Ok(join) = session.join(tokens.clone(), Instant::now() + session.client.deadline).await
+    {
+        shared.update(move |queue| queue.fold(&tokens, &join)).await?;
+    }
+    Ok(())
+}
+
 async fn follow_until_queued(shared: &Arc<Shared>, began: &Queue) -> Result<(), Problem> {
     let client = &shared.session.client;
     // It takes another cluster's list only once that has replaced its own.
@@ -109,6 +120,10 @@ async fn follow_until_queued(shared: &Arc<Shared>, began: &Queue) -> Result<(), 
         Err(error) if error.code() == ErrorCode::SessionLost => true,
         result => result.map(|()| false)?,
     };
+    tokio::select! {
+        folded = fold(shared) => folded?,
+        () = shared.until(|queue| !queue.is_idle_since(began)) => return Ok(()),
+    }
     let forgotten = shared.forgotten();
     let note_refusal = |error: &Error| {
         // A cluster with another secret cannot tell the old one's tokens from forged ones.
