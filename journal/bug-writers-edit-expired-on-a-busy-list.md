@@ -21,7 +21,8 @@ That moves the bound, and does not remove it. [The limit](remembering-ids.md#the
 
 ## Test
 
-`tests/cases/edits-34`, and `a_writers_edit_from_a_busy_time_is_taken_and_no_repeat_is`. `known_issue_a_writers_edit_is_taken_after_a_million_others` shows the rest.
+`tests/cases/edits-34`, and `a_writers_edit_from_a_busy_time_is_taken_and_no_repeat_is`. `a_writers_edit_behind_a_million_others_is_refused_and_never_acknowledged` shows the rest.
+That rest is an explicit refusal, and memory for ids must have a bound, so it is [stated as a limit](../docs/limits.md#how-long-a-writers-edit-can-wait). The conformance suite holds each library to reporting it.
 
 ## Cost
 

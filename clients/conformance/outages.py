@@ -92,6 +92,22 @@ class Outages:
         self.assertEqual(phone.view()["failed"], [])
         self.views(phone, {"milk": 2})
 
+    def test_a_writers_edit_whose_id_has_expired_is_never_reported_as_counted(self):
+        gateway = self.gateway(["west"])
+        self.post("west", "add", item="tea")
+        phone = self.phone(self.folder(), gateway.nodes)
+        self.views(phone, {"tea": 1})
+        prepared = phone.prepare(add("jam"), writer="ann's phone")
+        gateway.script("aged-id_expired…")
+        expired = phone.queue(add("milk"))
+        phone.flush()
+        self.unknown("id_expired", lambda: phone.send(prepared))
+        self.assertEqual(len({it["id"] for it in gateway.log() if it["verb"] in ("add", "batch")}), 2, "an id was drawn again")
+        self.assertEqual([(it["number"], it["code"]) for it in phone.view()["failed"]], [(expired, "id_expired")])
+        gateway.script()
+        self.views(phone, {"tea": 1})
+        self.shows(phone, {"tea": 1})
+
     def test_two_processes_share_an_outbox(self):
         folder, nodes = self.folder(), self.gateway(["west", "east"]).nodes
         phones = [self.phone(folder, [node]) for node in nodes]

@@ -145,13 +145,15 @@ fn a_writers_edit_from_a_busy_time_is_taken_and_no_repeat_is() {
 }
 
 #[test]
-#[should_panic(expected = "an edit that never counted")]
-fn known_issue_a_writers_edit_is_taken_after_a_million_others() {
-    assert_eq!(
-        send(&mut busy_list(1_060_000, None), &add(1001, Some(2))),
-        Ok(true),
-        "an edit that never counted"
-    );
+fn a_writers_edit_behind_a_million_others_is_refused_and_never_acknowledged() {
+    let mut list = busy_list(1_060_000, None);
+    for never_counted_or_repeat in [1001, 1002] {
+        assert!(matches!(
+            send(&mut list, &add(never_counted_or_repeat, Some(2))),
+            Err(Rejected::IdExpired(_))
+        ));
+    }
+    assert_eq!(send(&mut list, &add(2_000_001, Some(2))), Ok(true), "an id among the newest million");
 }
 
 #[test]
