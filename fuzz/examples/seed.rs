@@ -9,7 +9,7 @@ use prost::Message;
 use trellis_api::{Request, Requests};
 use trellis_fuzz::cluster::{Cluster, Machine, SHARD, UNIX_MILLIS};
 use trellis_fuzz::{door, story};
-use trellis_lattice::{EditRequest, Key};
+use trellis_lattice::{Dot, EditRequest, Epoch, Frontier, Key, Token};
 use trellis_map::Change;
 use trellis_mesh::{Mesh, NodeId, Now, Region, Settings};
 use trellis_replica::backup::{Item, export};
@@ -27,6 +27,18 @@ fn keep(target: &str, input: impl AsRef<[u8]>) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
     fs::create_dir_all(&folder).unwrap();
     fs::write(folder.join(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(input.as_ref()))), input).unwrap();
+}
+
+/// The story loses nothing, so none of its own tokens has an epoch.
+fn with_each_part_of_format_6(token: &Token) -> [Token; 4] {
+    let [mut after_a_loss, mut partly_spread, mut all_spread] = [(); 3].map(|()| token.clone());
+    let next = Frontier { turn: token.frontier.turn + 1, ..token.frontier.clone() };
+    after_a_loss.frontier.turn = 0;
+    after_a_loss.note_epoch(Epoch { of_shard: 1_800_000_000_000, of_object: 1 << 19 }, &next);
+    after_a_loss.cover(&next, 0);
+    partly_spread.note_spread(&next.seen.iter().map(|last| Dot { number: 1, ..last }).collect());
+    all_spread.note_spread(&next.seen);
+    [token.clone(), after_a_loss, partly_spread, all_spread]
 }
 
 fn main() {
@@ -65,12 +77,12 @@ fn main() {
     alone.run(20);
     for (_, answer) in &alone.answers {
         if let Answer::Edited { token } = answer {
-            let mut text = Vec::new();
-            door::seal().token(&Key::new('l', "home"), token).write_text(&mut text);
-            keep("token", text);
-            let mut content = Vec::new();
-            token.write(&mut content);
-            keep("token", content);
+            for token in with_each_part_of_format_6(token) {
+                keep("token", door::seal().token(&Key::new('l', "home"), &token).text());
+                let mut content = Vec::new();
+                token.write(&mut content);
+                keep("token", content);
+            }
         }
     }
     disk(&alone);

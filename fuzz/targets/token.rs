@@ -2,16 +2,22 @@
 
 #![no_main]
 
-use trellis_format::FORMAT_5;
+use trellis_format::FORMAT_6;
 use trellis_fuzz::door;
 use trellis_lattice::{Key, Token};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (seal, key) = (door::seal(), Key::new('l', "home"));
-    let _ = seal.open(&key, &String::from_utf8_lossy(input), FORMAT_5);
+    let _ = seal.open(&key, &String::from_utf8_lossy(input), FORMAT_6);
     if let Ok(token) = Token::read(input) {
         let text = seal.token(&key, &token).text();
-        let opened = seal.open(&key, &text, FORMAT_5).expect("the token is genuine");
+        let opened = seal.open(&key, &text, FORMAT_6).expect("the token is genuine");
         assert_eq!(opened, token);
+        // No part and no join may hide that a session has seen turns of an earlier epoch.
+        for prefix in ["", "needs.", "saw.", "made.", "run."].into_iter().filter(|_| token.is_extended() && token.frontier.turn > 0) {
+            let joined = seal.open(&key, &format!("{prefix}{text},{text}"), FORMAT_6).expect("both are genuine");
+            assert_eq!(joined.epoch(), token.epoch());
+        }
+        token.as_for_an_old_disk(|_| true);
     }
 });

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use trellis_client::api::{Member, Shard};
+use trellis_format::FORMAT_6;
 use trellis_node::{ClusterStatus, Loss, NodeStatus};
-use trellis_replica::ShardId;
+use trellis_replica::{MAX_ID_LEAD, ShardId};
 
 use crate::admin::Admin;
 use crate::target::Target;
@@ -14,10 +15,15 @@ use crate::target::Target;
 /// Nodes that reach each other share a new map sooner.
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(6);
 
+/// A node's own clock may be that far from the others' before their vote overrules it.
+const CLOCK_MARGIN: Duration = Duration::from_secs(1);
+
 const WHAT_IT_DOES: &str = "\
 A list whose every copy is damaged answers with an error until this is run. It then goes on from the best that any
 replica still has, which may be an older state or nothing. Items that had been claimed may be won again, and a claim
 that is sent again gets id_expired. If that is worse than going back in time everywhere, restore a backup instead.
+
+A lost claim's id may be up to a minute ahead, so for that long new claims may get id_expired too. The command waits that out.
 
 A list that has lost only some edits serves without them, but no backup counts as whole until this is run.
 
@@ -35,6 +41,9 @@ pub struct LossArgs {
     /// Do it. Without this, only say what is lost
     #[arg(long)]
     yes: bool,
+    /// Do not wait out the minute in which new claims may get id_expired
+    #[arg(long)]
+    no_wait: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -117,6 +126,15 @@ pub fn run(args: LossArgs) -> Result<()> {
         calls.into_iter().try_for_each(|call| call.join().expect("a request does not panic"))
     })?;
     say!("Accepted. `trellis status` shows when the damage is gone.");
+    let may_bar_ids = loss.is_some()
+        || statuses.iter().flatten().any(|it| it.damaged + it.forgetful + it.shards_to_give_up.len() > 0);
+    if may_bar_ids && cluster.format.required >= FORMAT_6 {
+        say!("For a minute, new claims on what was given up may get id_expired.");
+        if !args.no_wait {
+            remark!("waiting for that minute; it is safe to interrupt this");
+            std::thread::sleep(MAX_ID_LEAD + CLOCK_MARGIN);
+        }
+    }
     Ok(())
 }
 

@@ -33,7 +33,7 @@ pub use object::{Accepted, Cut, Garbage, Malformed, Object, Point, Prevailing, R
 pub use prefetch::{Purpose, prefetch};
 pub use request::{EditId, EditRequest, RequestId, Writer};
 pub use spans::Span;
-pub use token::{ItemKey, Recent, RecentEdits, Token};
+pub use token::{Epoch, ItemKey, Recent, RecentEdits, Token};
 pub use version::{Dot, Frontier, Origin, Seen};
 
 /// An edit as its object's type encodes it. Most fit inline.

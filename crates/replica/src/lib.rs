@@ -60,7 +60,7 @@ pub use host::long_objects::CopiedBytes;
 pub use host::notices::{Cause, Notice, Revision};
 pub use host::outbox::{BatchId, Output};
 pub use host::prefetch::PREFETCHED;
-pub use host::settings::{Limits, Settings};
+pub use host::settings::{Limits, MAX_ID_LEAD, Settings};
 pub use host::status::{Counters, ObjectStatus, ShardStatus, Status};
 pub use host::usage::Usage;
 pub use id_times::IdTimes;

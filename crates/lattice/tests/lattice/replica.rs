@@ -279,6 +279,7 @@ impl Replica {
         token.note_edit(accepted, self.made, &frontier, clock, || {
             self.object.unreplicated_edits(&self.everywhere)
         });
+        token.forget_unnamed(&self.everywhere);
         token.note_spread(&self.everywhere);
         travelled(&token)
     }

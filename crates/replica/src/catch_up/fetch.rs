@@ -24,7 +24,7 @@ use crate::message::Message;
 use crate::object::history::Kept;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
-use crate::recovery::lineage::lineage_of;
+use crate::recovery::lineage::{MAX_TURN, lineage_of};
 use crate::recovery::lost_sessions::SuccessorAnswers;
 use crate::replication::baseline::BaselineId;
 use crate::{Frontier, IdTimes, MAX_COUNT, Seat, Seats, wire};
@@ -153,7 +153,7 @@ impl Fetched {
     /// Whether a sound peer could have come so far. Counting on from any further could overflow.
     fn is_countable(&self) -> bool {
         let head = if let Body::Whole { head, .. } = &self.body { head } else { &Head::default() };
-        [self.index, head.turn, head.position].iter().all(|count| *count < MAX_COUNT)
+        self.index.max(head.position) < MAX_COUNT && head.turn < MAX_TURN
     }
 }
 
@@ -349,7 +349,9 @@ impl<O: Object> Visit<'_, O> {
         let salvaging = self.unmerged_for_peer(&fetch.frontier.seen);
         let is_unverified = !self.replica.standing.verified || self.replica.is_refilling();
         let (is_set_back, waiting_origins) = (self.replica.may_lack_lost_turns(), self.waiting_origins());
-        let has_pending = self.may_have_edits_in_a_job();
+        // An asker that has yet to hear of the shard's epoch must not call that lost.
+        let has_pending = self.may_have_edits_in_a_job()
+            || self.replica.losses.epoch() > 0 && self.replica.may_differ_in_epoch_from(to);
         let successors = self.replica.tenancy.successors().filter(|_| self.cx.format() >= FORMAT_5).collect();
         let caveats =
             Caveats { salvaging, is_set_back, is_unverified, waiting_origins, has_pending, successors };

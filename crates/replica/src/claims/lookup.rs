@@ -23,6 +23,7 @@ use trellis_mesh::Clock;
 use crate::object::history::Recorded;
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
+use crate::recovery::given_up::allowed_lead;
 use crate::replication::read::Wants;
 use crate::{Answer, Frontier, IdTimes, Outcome, Refusal, RequestId, Token, receipts};
 
@@ -141,18 +142,19 @@ impl<O: Object> Visit<'_, O> {
         let age = Duration::from_millis(self.latest_unix_millis().saturating_sub(millis));
         let may_be_withheld = is_old || self.cx.clock.unpassed_micros == 0 || age > expiry.life();
         match self.recorded(id) {
-            Recorded::No if is_old => Judgement::TooOld,
+            Recorded::No if is_old || self.may_be_of_a_lost_turn(id) && !self.is_ahead_of_a_lost_turn(id) => {
+                Judgement::TooOld
+            }
             Recorded::Yes(outcome) if self.has_lapsed(&outcome) => Judgement::TooOld,
             Recorded::Yes(outcome) if may_be_withheld => Judgement::MayBeWithheld(outcome),
             recorded => Judgement::Recorded(recorded),
         }
     }
 
-    /// Whether a new id is from too far ahead to run. Clocks that are in doubt may be behind, so they allow a day.
+    /// Whether a new id is from too far ahead to run.
     pub(super) fn is_too_far_ahead(&self, id: RequestId) -> bool {
-        let least = if self.cx.expiry.is_trusted() { Duration::ZERO } else { Duration::from_secs(24 * 3600) };
         let lead = Duration::from_millis(id.unix_millis().saturating_sub(self.latest_unix_millis()));
-        lead > self.cx.settings.limits.max_id_lead.max(least)
+        lead > allowed_lead(self.cx) || self.is_ahead_of_a_lost_turn(id)
     }
 
     /// The latest that it may be. This replica's own clock may be slow, and a bare majority's votes do not overrule it.
@@ -197,6 +199,7 @@ impl<O: Object> Visit<'_, O> {
                 let refusal = match receipts::round_of_alias(id) {
                     Some(round) if round < self.slot.object.round() => Refusal::ReceiptExpired,
                     Some(_) => Refusal::NoReceipt,
+                    None if self.is_ahead_of_a_lost_turn(id) => Refusal::IdAhead,
                     None => Refusal::NotFound,
                 };
                 self.refuse(caller, refusal)

@@ -130,7 +130,8 @@ impl<O: Object> Visit<'_, O> {
     /// A replica that has yet to learn of the token's epoch may hold turns that were given up.
     pub fn covers_session(&self, session: &Token) -> bool {
         self.can_show_all(&session.frontier)
-            && self.replica.is_in_epoch_of(self.cx, self.slot.head.turn, session)
+            && self.replica.is_in_epoch_of(self.slot.head.turn, session)
+            && !self.slot.object.has_skipped_retirement(&session.frontier.seen)
     }
 
     pub fn can_show_all(&self, frontier: &Frontier) -> bool {
@@ -202,7 +203,10 @@ impl<O: Object> Visit<'_, O> {
     /// Replaces a session's retired dots by the turn and the retirement that stand for them.
     pub fn shorten(&self, token: &mut Token) {
         let is_retired = |dot: Dot| !self.slot.seen().has(dot) && self.can_show(dot);
-        if self.slot.has_retired() && token.frontier.seen.iter().any(is_retired) {
+        if self.slot.has_retired()
+            && token.frontier.seen.iter().any(is_retired)
+            && !self.slot.object.has_skipped_retirement(&token.frontier.seen)
+        {
             let retirement = Dot { origin: Origin::RETIRED, number: self.slot.seen().retirements() };
             let retired = Frontier { turn: self.lasting_turn(), seen: Seen::from_iter([retirement]) };
             self.note_epoch(token, &retired);

@@ -78,7 +78,7 @@ impl Replica {
         self.damage.stored_acceptance.is_suspended = false;
         let now = self.accepted_millis(cx);
         if has_forgotten {
-            self.note_given_up(cx, Horizon::Ids, now);
+            self.note_turns_given_up(cx, now);
         }
         if has_forgotten || self.is_giving_up(cx) {
             self.note_given_up(cx, Horizon::Retirements, now);

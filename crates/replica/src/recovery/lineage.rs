@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use trellis_lattice::{Dot, Malformed, Object, Point, Seen, changes_of_delta};
 
+use super::epochs::next_lineage;
 use super::given_up::barred_lead_millis;
 use super::losses::Span;
 use crate::object::slot::Head;
@@ -22,9 +23,11 @@ use crate::{Frontier, IdTimes};
 
 /// At 500 turns a second, an object would take 70 years for so many.
 const TURNS_PER_LINEAGE: u64 = 1 << 40;
+/// No sound peer names a later one, and counting on from here cannot overflow.
+pub const MAX_TURN: u64 = u64::MAX - (TURNS_PER_LINEAGE << 15);
 
-/// How often the object had lost turns by this one. Only within a lineage does each turn follow from the last.
-pub fn lineage_of(turn: u64) -> u64 {
+/// It [rises](next_lineage) whenever the object loses turns. Only within a lineage does each turn follow from the last.
+pub const fn lineage_of(turn: u64) -> u64 {
     turn / TURNS_PER_LINEAGE
 }
 
@@ -52,8 +55,9 @@ impl<O: Object> Visit<'_, O> {
         let lost_by = self.replica.lost_by_millis(self.cx);
         let head = &mut self.slot.head;
         head.expired.join(&IdTimes::of(0..lost_by + barred_lead_millis(self.cx)));
-        head.turn = head.turn.max(lineage_of(named) * TURNS_PER_LINEAGE);
-        (head.turn, head.lineage_position) = (head.turn + TURNS_PER_LINEAGE, head.position);
+        let turn = head.turn.max(lineage_of(named) * TURNS_PER_LINEAGE);
+        head.turn = next_lineage(self.cx, lineage_of(turn)) * TURNS_PER_LINEAGE + turn % TURNS_PER_LINEAGE;
+        head.lineage_position = head.position;
         self.slot.changed = true;
         let (first_turn, at) = (head.turn, self.cx.now());
         let begun = Begun { first_turn, at, stored_by: self.replica.want_checkpoint(self.cx) };

@@ -127,6 +127,8 @@ const ANY_OBJECT: u64 = 0;
 pub enum Horizon {
     Ids = 0,
     Retirements = 1,
+    /// Only format 6 has it. See [`epochs`](super::epochs).
+    Epoch = 2,
 }
 
 impl LossDetails {
@@ -158,8 +160,8 @@ pub struct Losses {
     turned_up: BTreeSet<Key>,
     doubted: BTreeMap<Origin, Span>,
     is_empty: bool,
-    /// Every answer goes by it.
-    ids_horizon: u64,
+    /// [`Horizon::Epoch`] once more, since every answer goes by it.
+    epoch: u64,
     digest: u64,
 }
 
@@ -175,7 +177,7 @@ impl Losses {
             turned_up,
             doubted,
             is_empty: true,
-            ids_horizon: 0,
+            epoch: 0,
             digest: 0,
         }
     }
@@ -205,8 +207,8 @@ impl Losses {
     }
 
     #[inline]
-    pub fn ids_horizon(&self) -> u64 {
-        self.ids_horizon
+    pub fn epoch(&self) -> u64 {
+        self.epoch
     }
 
     pub fn horizon(&self, horizon: Horizon) -> u64 {
@@ -448,7 +450,7 @@ impl Losses {
 
     fn reindex(&mut self) {
         self.trim();
-        self.ids_horizon = self.horizon(Horizon::Ids);
+        self.epoch = self.horizon(Horizon::Epoch);
         let LossRecord { notes, orphans, outcomes_before } = &self.record;
         (self.by_key, self.turned_up) = Default::default();
         for (_, key, fate) in notes {

@@ -73,7 +73,7 @@ impl SuccessorAnswers {
 impl<O: Object> Visit<'_, O> {
     /// Looks for what the session has seen and this replica lacks. Gives the refusal once no peer has it.
     pub fn seek_session(&mut self, caller: &Caller, out_of_reach: Refusal) -> Option<Refusal> {
-        if self.is_of_an_earlier_epoch(&caller.token) {
+        if self.is_of_a_lost_history(&caller.token) {
             return Some(Refusal::SessionLost);
         }
         let missing: Vec<_> =
@@ -97,6 +97,11 @@ impl<O: Object> Visit<'_, O> {
             || self.replica.have_all_forgotten(self.cx)
         {
             return Some(out_of_reach);
+        }
+        if self.is_of_a_lost_epoch(&caller.token)
+            || self.lacks_retirement_before_loss(&caller.token.frontier.seen)
+        {
+            return Some(Refusal::SessionLost);
         }
         for Dot { origin, .. } in missing {
             // The seats must have answered after it was disowned, or its node may have handed over in between.

@@ -23,6 +23,7 @@
 //! Or all peers have answered, one of them has every entry, and so the edits that are still missing exist nowhere.
 //! Those go into the record of [`losses`]. If neither happens, no copy is left, and only an operator ends the wait
 //! ([`Replica::accept_loss`]). The object then takes its [`logged_turns`], and begins a new [`lineage`].
+//! Ids from before that are [`given_up`], and tokens are told by their [`epochs`].
 
 pub mod acceptance;
 pub mod acknowledged;
@@ -30,14 +31,16 @@ mod census;
 pub mod compare;
 pub mod earlier_edits;
 pub mod earlier_tenants;
+mod epochs;
 pub mod fragments;
-mod given_up;
+pub mod given_up;
 pub mod given_up_outcomes;
 pub mod lineage;
 mod log_copy;
 mod logged_outcomes;
 mod logged_turns;
 pub mod losses;
+mod lost_retirements;
 pub mod lost_sessions;
 pub mod names;
 pub mod object;

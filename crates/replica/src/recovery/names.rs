@@ -333,7 +333,7 @@ impl<O: Object> Shard<O> {
         {
             // Objects that nobody can name begin no lineage.
             let lost_by = self.replica.lost_by_millis(cx);
-            self.replica.note_given_up(cx, super::losses::Horizon::Ids, lost_by);
+            self.replica.note_turns_given_up(cx, lost_by);
         }
         let rest_of = |id| {
             if is_given_up { (id, (Vec::new(), false)) } else { (id, search.rest_of(id, has_heard_all)) }

@@ -91,11 +91,13 @@ impl<O: Object> Visit<'_, O> {
         if let Err(refusal) = self.may_take_edit() {
             return self.refuse(&caller, refusal);
         }
-        // Under such a token it could take what was added after the loss.
-        let is_lost = self.is_of_an_earlier_epoch(&caller.token)
-            || edit.request.answered.as_deref().is_some_and(|it| self.is_of_an_earlier_epoch(it));
-        if is_lost && self.slot.object.takes_away(&edit.request.edit) {
-            return self.refuse(&caller, Refusal::SessionLost);
+        match self.check_for_lost_history(&caller, &edit.request) {
+            Some(Ok(())) => {}
+            Some(Err(refusal)) => return self.refuse(&caller, refusal),
+            None if self.slot.busy().edits.len() < self.cx.settings.limits.waiters => {
+                return self.slot.busy().edits.push((caller, edit));
+            }
+            None => return self.refuse(&caller, Refusal::Overloaded),
         }
         self.extend_token(&mut caller.token);
         let before = self.slot.seen().get(self.replica.origin);

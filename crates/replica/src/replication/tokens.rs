@@ -1,6 +1,6 @@
 //! The tokens of answers. Each covers the request's.
 
-use trellis_format::FORMAT_5;
+use trellis_format::{FORMAT_5, FORMAT_6};
 use trellis_lattice::{Accepted, ItemKey, Object, RecentEdits, Span};
 
 use crate::object::task::Caller;
@@ -21,7 +21,7 @@ impl<O: Object> Visit<'_, O> {
         self.extend_token(&mut token);
         self.note_epoch(&mut token, frontier);
         token.show_items(items, frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
-        token.note_spread(self.replica.stability.everywhere());
+        self.note_spread(&mut token);
         token
     }
 
@@ -37,7 +37,7 @@ impl<O: Object> Visit<'_, O> {
         let sight = has_seen_more.then(|| token.clone().sight_only());
         token.show(frontier, clock.max(self.slot.object.clock()), &self.unreplicated_edits());
         sight.inspect(|it| token.join(it));
-        token.note_spread(self.replica.stability.everywhere());
+        self.note_spread(&mut token);
         token
     }
 
@@ -52,6 +52,10 @@ impl<O: Object> Visit<'_, O> {
         shown: Option<Token>,
     ) -> Token {
         let mut token = caller.token.clone();
+        if self.slot.object.has_skipped_retirement(&token.frontier.seen) {
+            // It must go on naming its lost retirement, and nothing can be read under it.
+            return token;
+        }
         self.note_epoch(&mut token, agreed);
         token.cover(agreed, clock.max(self.slot.object.clock()));
         if let Some(shown) = shown.filter(|_| self.cx.format() >= FORMAT_5) {
@@ -73,10 +77,15 @@ impl<O: Object> Visit<'_, O> {
             token.let_go_of_copies(answered);
             self.shorten(&mut token);
         }
-        let (frontier, clock) = (self.lasting_frontier(), self.slot.object.clock());
+        let (mut frontier, clock) = (self.lasting_frontier(), self.slot.object.clock());
+        if self.slot.object.has_skipped_retirement(&token.frontier.seen) {
+            // A later retirement would take the lost one's place, and the session would never be told.
+            frontier.seen.retain(|dot| dot.is_edit());
+        }
         self.note_epoch(&mut token, &frontier);
         token.note_edit(accepted, made, &frontier, clock, || self.unreplicated_edits());
-        token.note_spread(self.replica.stability.everywhere());
+        token.forget_unnamed(self.replica.stability.everywhere());
+        self.note_spread(&mut token);
         token
     }
 
@@ -85,12 +94,19 @@ impl<O: Object> Visit<'_, O> {
         self.note_epoch(&mut token, &frontier);
         token.refresh(&items, &frontier, self.slot.object.clock(), &self.unreplicated_edits());
         self.unsalvaged().for_each(|it| token.refresh_by_unmerged(&items, it.dot, it.payload));
+        self.note_spread(&mut token);
         token
     }
 
     pub(super) fn extend_token(&self, token: &mut Token) {
         if self.cx.format() >= FORMAT_5 {
             token.extend();
+        }
+    }
+
+    fn note_spread(&self, token: &mut Token) {
+        if self.cx.format() >= FORMAT_6 {
+            token.note_spread(self.replica.stability.everywhere());
         }
     }
 

@@ -1,0 +1,41 @@
+//! The edits that every replica has had.
+//!
+//! A token names the edits that some replica may lack, so that a removal under it also takes a second copy of them. It
+//! names none that all have had. But a replica whose disk is put back lacks those again, and may take such a copy. So from
+//! format 6 on the token says which they are, and a replica that lacks one treats them as [unnamed](super::unnamed).
+
+use super::{IdBound, Token};
+use crate::{Dot, Seen};
+
+impl Token {
+    /// Every replica has these edits, so none needs their names.
+    pub fn forget_unnamed(&mut self, everywhere: &Seen) {
+        if let Some(extension) = self.extension.as_mut().filter(|it| everywhere.covers(&it.unnamed.dots)) {
+            extension.unnamed = Default::default();
+        }
+    }
+
+    /// No node of format 5 reads the token after this.
+    pub fn note_spread(&mut self, everywhere: &Seen) {
+        if let Some(extension) = &mut self.extension {
+            extension.spread.join(everywhere);
+            extension.spread = extension.spread.meet(&self.frontier.seen);
+        }
+    }
+
+    /// None unless the replica lacks edits which every replica has had.
+    pub fn as_for_an_old_disk(&self, lacks: impl Fn(Dot) -> bool) -> Option<Self> {
+        let spread = &self.extension.as_ref()?.spread;
+        let mut lacked = spread.iter().filter(|dot| dot.is_edit() && lacks(*dot)).peekable();
+        lacked.peek()?;
+        let mut token = self.clone();
+        let extension = token.extension_mut();
+        for Dot { origin, number } in lacked {
+            // A part that needs nothing has no frontier.
+            let number = number.max(self.frontier.seen.get(origin));
+            extension.unnamed.add_all_through(Dot { origin, number });
+        }
+        extension.ids = IdBound::ANY;
+        Some(token)
+    }
+}

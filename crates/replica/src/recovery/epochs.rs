@@ -1,0 +1,169 @@
+//! Tokens from a history that an operator has given up.
+//!
+//! From format 6 on, every accepted loss of turns begins an [`Epoch`]: of one object if that begins a [lineage](super::lineage),
+//! and of the whole shard if the objects are not known. Under a token of an earlier epoch nothing is shown, ordered or taken away.
+//!
+//! Both parts of an epoch come from the clock. A count would go back in a second loss that takes every trace of the first.
+
+use trellis_format::FORMAT_6;
+use trellis_lattice::{Epoch, Object};
+
+use super::given_up::present_millis;
+use super::lineage::{MAX_TURN, lineage_of};
+use crate::host::context::Context;
+use crate::object::visit::Visit;
+use crate::replica::Replica;
+use crate::{Frontier, Token};
+
+/// Earlier formats count lineages from 1, and their tokens have no epoch.
+const FIRST_DATED_LINEAGE: u64 = 1 << 10;
+/// So many minutes are over 31 years. Whatever the clocks say, this leaves room to count on.
+const LAST_DATED_LINEAGE: u64 = lineage_of(MAX_TURN) - (1 << 15);
+/// The start of 2026.
+const FIRST_UNIX_MINUTE: u64 = 29_453_760;
+
+pub(super) fn begins_an_epoch(lineage: u64) -> bool {
+    lineage >= FIRST_DATED_LINEAGE
+}
+
+/// For an object that loses turns now, and of which no later lineage than `last` is known.
+pub(super) fn next_lineage(cx: &Context, last: u64) -> u64 {
+    let minutes = (present_millis(cx) / 60_000).saturating_sub(FIRST_UNIX_MINUTE);
+    let dated = (FIRST_DATED_LINEAGE + minutes).min(LAST_DATED_LINEAGE);
+    if cx.format() >= FORMAT_6 { dated.max(last + 1) } else { last + 1 }
+}
+
+impl Replica {
+    /// Of an object at this turn.
+    #[inline]
+    fn epoch_at(&self, turn: u64) -> Epoch {
+        let of_object = Some(lineage_of(turn)).filter(|it| begins_an_epoch(*it)).unwrap_or(0);
+        Epoch { of_shard: self.losses.epoch(), of_object }
+    }
+
+    #[inline]
+    pub fn is_in_epoch_of(&self, turn: u64, token: &Token) -> bool {
+        token.epoch().is_none_or(|it| it == self.epoch_at(turn))
+    }
+
+    /// Whether that node is not known to have the losses that this replica has, and so its epoch.
+    pub fn may_differ_in_epoch_from(&self, node: trellis_mesh::NodeId) -> bool {
+        self.sources.get(node).is_none_or(|it| it.progress.losses != self.losses.digest())
+    }
+}
+
+impl<O: Object> Visit<'_, O> {
+    /// Whether the token may have seen turns that were given up.
+    #[inline]
+    pub fn is_of_an_earlier_epoch(&self, token: &Token) -> bool {
+        let epoch = self.replica.epoch_at(self.slot.head.turn);
+        epoch > Epoch::FIRST && token.epoch().is_some_and(|it| it < epoch)
+    }
+
+    /// Once every peer has answered a fetch: whether a second loss has taken the token's epoch.
+    pub(super) fn is_of_a_lost_epoch(&self, token: &Token) -> bool {
+        let (replica, tenancy) = (&*self.replica, &self.replica.tenancy);
+        token.epoch().is_some_and(|it| it > replica.epoch_at(self.slot.head.turn))
+            && !tenancy.others().iter().any(|seat| replica.may_differ_in_epoch_from(tenancy.node(seat)))
+    }
+
+    /// Before the token covers this frontier.
+    #[inline]
+    pub fn note_epoch(&self, token: &mut Token, frontier: &Frontier) {
+        token.note_epoch(self.replica.epoch_at(frontier.turn), frontier);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_format::{FORMAT_5, Format};
+    use trellis_mesh::NodeId;
+
+    use super::*;
+    use crate::Tenant;
+    use crate::recovery::losses::Horizon;
+    use crate::rig::{ME, Rig};
+
+    const NOW_MICROS: u64 = 1_800_000_000_000_000;
+
+    fn rig(format: Format) -> Rig {
+        let mut rig = Rig::new(Tenant::founder(ME));
+        rig.cx.raise_format(format);
+        rig.cx.clock.wall_micros = NOW_MICROS;
+        rig
+    }
+
+    fn read(rig: &mut Rig, token: Token) -> Token {
+        let frontier = Frontier { turn: rig.slot.head.turn, ..Frontier::default() };
+        rig.visit().show_to(token, &frontier, 0)
+    }
+
+    #[test]
+    fn a_token_of_an_earlier_epoch_is_lost_whatever_it_is_joined_with() {
+        let rig = &mut rig(FORMAT_6);
+        let of_no_turn = read(rig, Token::default());
+        rig.slot.head.turn = 1;
+        let old = read(rig, Token::default());
+        rig.replica().losses.raise_horizon(Horizon::Epoch, 1000);
+        let new = read(rig, Token::default());
+        for (parts, is_lost) in [
+            ([&old, &old], true),
+            ([&old, &new], true),
+            ([&new, &old], true),
+            ([&new, &of_no_turn], false),
+            ([&of_no_turn, &new], false),
+        ] {
+            let (mut joined, mut bytes) = (parts[0].clone(), Vec::new());
+            joined.join(parts[1]);
+            joined.needs_only().write(&mut bytes);
+            assert_eq!(rig.visit().is_of_an_earlier_epoch(&Token::read(&bytes).unwrap()), is_lost);
+        }
+    }
+
+    #[test]
+    fn a_second_loss_that_takes_every_trace_of_the_first_begins_a_later_epoch() {
+        let (first, second) = (&mut rig(FORMAT_6), &mut rig(FORMAT_6));
+        first.visit().begin_lineage(0);
+        second.cx.clock.wall_micros += 60_000_000;
+        second.visit().begin_lineage(0);
+        assert!(second.visit().is_of_an_earlier_epoch(&read(first, Token::default())));
+    }
+
+    #[test]
+    fn lineages_rise_and_leave_room_whatever_the_clocks_say() {
+        let rig = &mut rig(FORMAT_6);
+        for micros in [0, NOW_MICROS, NOW_MICROS, 0, u64::MAX, u64::MAX] {
+            let before = lineage_of(rig.slot.head.turn);
+            rig.cx.clock.wall_micros = micros;
+            rig.visit().begin_lineage(0);
+            let after = lineage_of(rig.slot.head.turn);
+            assert!(after > before && begins_an_epoch(after) && rig.slot.head.turn < MAX_TURN);
+        }
+    }
+
+    #[test]
+    fn a_loss_in_format_5_begins_no_epoch_then_or_later() {
+        let rig = &mut rig(FORMAT_5);
+        rig.visit().begin_lineage(0);
+        rig.shard.replica.note_turns_given_up(&mut rig.cx, 1000);
+        assert_eq!((lineage_of(rig.slot.head.turn), rig.replica().losses.horizon(Horizon::Ids)), (1, 1000));
+        let token = read(rig, Token::default());
+        assert_eq!(token.epoch(), Some(Epoch::FIRST));
+        rig.cx.raise_format(FORMAT_6);
+        assert!(rig.visit().covers_session(&token));
+    }
+
+    #[test]
+    fn a_later_epoch_is_lost_only_once_every_peer_is_known_to_lack_it() {
+        let (earlier, rig) = (&mut rig(FORMAT_6), &mut rig(FORMAT_6));
+        (earlier.slot.head.turn, rig.slot.head.turn) = (1, 1);
+        earlier.replica().losses.raise_horizon(Horizon::Epoch, 1000);
+        let (token, digest) = (read(earlier, Token::default()), earlier.replica().losses.digest());
+        (1..4).for_each(|node| rig.hear(NodeId(node), |_| ()));
+        assert!(!rig.visit().covers_session(&token) && !rig.visit().is_of_a_lost_epoch(&token));
+        rig.hear(NodeId(4), |it| it.losses = digest);
+        assert!(!rig.visit().is_of_a_lost_epoch(&token));
+        rig.hear(NodeId(4), |_| ());
+        assert!(rig.visit().is_of_a_lost_epoch(&token));
+    }
+}
