@@ -10,6 +10,7 @@ import builds
 REGIONS = ["west", "central", "north", "south", "east"]
 TRELLIS = builds.trellis()
 MOST_NODES = 60
+BARRED_S = 61  # For so long after a loss, new ids may get `id_expired`.
 distances_ms = multiprocessing.Array("h", MOST_NODES, lock=False)  # By slot. A new connection is slower by the difference.
 longest_stall_s = multiprocessing.Value("d", lock=False)  # Of the proxy. To the nodes, that is a cut of every link.
 
@@ -165,10 +166,17 @@ class Node:
 
     def claim(self, name, shopper, item="milk", **fields): return self.decide(name, "claim", item=item, shopper=shopper, **fields)
 
+    def claim_once_ids_run(self, name, shopper, item="milk"):
+        """Draws new ids while a loss bars them. A restart that resumes an acceptance begins that minute anew."""
+        end = time.time() + BARRED_S + 15
+        while code(answer := self.claim(name, shopper, item, seconds=2)) and time.time() < end: pass
+        return answer
+
 
 class Rig:
     def __init__(self, folder, delay_ms, settings):
         self.folder, self.nodes, self.slots, self.cluster = folder, [], iter(range(MOST_NODES)), "shop"
+        self.ids_barred_until = 0
         self.base, self.sides = int(os.environ.get("PORT", 20000)), multiprocessing.Array("b", MOST_NODES, lock=False)
         self.settings = {"threads": 1, "shards": 16, "memory-mib": 128} | {k.replace("_", "-"): v for k, v in settings.items()}
         with open(f"{folder}/secret", "wb") as secret: secret.write(os.urandom(16).hex().encode())
@@ -209,7 +217,15 @@ class Rig:
         for node in self.nodes: self.sides[node.slot] = node in nodes
 
     def heal(self): self.cut()
-    def run(self, *words): return subprocess.run([TRELLIS, *words], capture_output=True, text=True, timeout=200)
+    def run(self, *words):
+        ended = subprocess.run([TRELLIS, *words], capture_output=True, text=True, timeout=200)
+        if "--no-wait" in words and "may get id_expired" in ended.stdout: self.ids_barred_until = time.time() + BARRED_S
+        return ended
+
+    def wait_out_barred_ids(self):
+        """What `accept-loss --no-wait` has left out."""
+        time.sleep(max(0, self.ids_barred_until - time.time()))
+
     def init(self, through): return self.run("init", "--nodes", through.grpc)  # A build without `init` founds by itself.
     def backup(self, through, name): return self.run("backup", f"{self.folder}/{name}", "--nodes", through.grpc)
     def restore(self, node, name): return self.run("restore", f"{self.folder}/{name}", *node.words())

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use trellis_replica::MAX_ID_LEAD;
 use trellis_replica::store::{Row, Store, Table};
 use trellis_storage::{FileDisk, ObjectStore, Sizes, StoreOptions};
 
@@ -35,6 +36,12 @@ fn fill(cluster: &Cluster, node: &str) {
 
 fn run(cluster: &Cluster, node: &str, line: &str) -> Ended {
     trellis(TempDir::new().unwrap().path(), &format!("{line} --nodes {}", cluster.grpc(node)))
+}
+
+/// The command waits until new ids run again.
+fn accept_loss(cluster: &Cluster, node: &str) -> Ended {
+    let (folder, nodes) = (TempDir::new().unwrap(), cluster.grpc(node).to_string());
+    Run::start(folder.path(), &["accept-loss", "--yes", "--nodes", &nodes]).allow(MAX_ID_LEAD).wait()
 }
 
 /// A backup makes the node that it copies from write its store.
@@ -143,7 +150,7 @@ fn a_node_that_is_cut_off_loses_nothing_to_a_flipped_bit_and_only_a_block_to_wor
     list(&cluster, lost[1]).post(WEST, "claim", claim(lost[1], "bob")).expect_error("behind");
     assert_eq!(list(&cluster, LISTS).items(WEST), json!({}));
 
-    run(&cluster, WEST, "accept-loss --yes").prints(0, "Accepted");
+    run(&cluster, WEST, "accept-loss --yes --no-wait").prints(0, "Accepted");
     wait_until_whole(&cluster);
     [EAST, WEST].into_iter().for_each(|node| assert_eq!(list(&cluster, lost[1]).items(node), json!({})));
     assert!(
@@ -201,7 +208,7 @@ fn a_list_with_no_copy_left_answers_with_an_error_until_the_loss_is_accepted() {
     cluster.restart(EAST);
     [WEST, EAST].into_iter().for_each(|node| assert_eq!(doomed.get(node, "").status, 503));
     assert_eq!(run(&cluster, WEST, "accept-loss").code, Some(1));
-    run(&cluster, WEST, "accept-loss --yes").prints(0, "Accepted");
+    accept_loss(&cluster, WEST).prints(0, "Accepted");
     wait_until_whole(&cluster);
     doomed.add(EAST, "tea", 1);
     assert_eq!(doomed.claim(EAST, "tea", "bob")["outcome"]["verdict"], "won");
@@ -291,7 +298,7 @@ fn stores_whose_logs_are_all_gone_make_no_second_winner_until_the_loss_is_accept
         }
     }
     run(&cluster, WEST, "status").prints(0, "trellis accept-loss");
-    run(&cluster, WEST, "accept-loss --yes").prints(0, "Accepted");
+    accept_loss(&cluster, WEST).prints(0, "Accepted");
     assert_eq!(list.claim(WEST, "tea", "bob")["outcome"]["verdict"], "won");
 }
 
@@ -316,7 +323,7 @@ fn a_majority_of_empty_disks_makes_no_second_winner_until_the_loss_is_accepted()
         assert!(!claim.is_ok(), "{claim:?}");
     }
     run(&cluster, absent[0], "status").prints(0, "trellis accept-loss");
-    run(&cluster, absent[0], "accept-loss --yes").prints(0, "Accepted");
+    accept_loss(&cluster, absent[0]).prints(0, "Accepted");
     assert_eq!(list.claim(absent[0], "milk", "bob")["outcome"]["verdict"], "won");
 }
 
@@ -370,7 +377,7 @@ fn rot_in_all_five_logs_makes_no_second_winner() {
         }
     }
     // If the claim is in no log that can be replayed, nothing is ordered until then.
-    assert_eq!(run(&cluster, WEST, "accept-loss --yes").code, Some(0));
+    assert_eq!(accept_loss(&cluster, WEST).code, Some(0));
     assert_eq!(list(&cluster, 0).claim(EAST, &item(0), "bob")["outcome"]["verdict"], "lost");
 }
 
@@ -476,7 +483,7 @@ fn accepting_the_loss_of_one_entry_costs_no_later_claim() {
     // A checkpoint may have saved the entry.
     let reply = list(&cluster, 0).post(EAST, "claim", claim(0, "bob"));
     assert!(!reply.is_ok() || reply["outcome"]["holder"] == shopper(0), "{reply:?}");
-    assert_eq!(run(&cluster, WEST, "accept-loss --yes").code, Some(0));
+    assert_eq!(accept_loss(&cluster, WEST).code, Some(0));
     for n in 1..3 {
         assert_eq!(list(&cluster, n).claim(EAST, &item(n), "bob")["outcome"]["holder"], shopper(n));
     }

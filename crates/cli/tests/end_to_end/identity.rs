@@ -17,6 +17,11 @@ use crate::imports::import;
 
 const WEST_2: &str = "west-2";
 
+/// What `accept-loss --no-wait` has left out.
+fn wait_out_barred_ids() {
+    std::thread::sleep(trellis_replica::MAX_ID_LEAD + Duration::from_secs(1));
+}
+
 pub fn three_regions() -> ClusterConfig {
     ClusterConfig { regions: ["west", "central", "east"].map(String::from).into(), ..Cluster::config() }
 }
@@ -215,7 +220,7 @@ fn a_folder_from_before_an_accepted_loss_of_most_regions_is_refused() {
     [WEST, CENTRAL].into_iter().for_each(|node| cluster.wipe_disk(node).unwrap());
     start_waiting(&cluster, &[WEST, CENTRAL]);
     eventually("every node knows of the loss", || {
-        trellis(cluster.dir(), &format!("accept-loss --yes --nodes {}", cluster.grpc(EAST)));
+        trellis(cluster.dir(), &format!("accept-loss --yes --no-wait --nodes {}", cluster.grpc(EAST)));
         let knows = |node| get(&cluster.url(node, "/v1/cluster"))["last_loss"].as_u64() > Some(0);
         when([WEST, CENTRAL, EAST].map(knows), |it| *it == [true; 3])
     });
@@ -257,7 +262,7 @@ fn return_after_an_accepted_loss(cluster: &Cluster) -> (Vec<List<'_>>, Vec<bool>
     eventually("only those are stuck", || when(status(WEST), |it| it.is_ok() && it["rejoining"] == 16));
     cluster.wait_until_takes_claims(CENTRAL).unwrap();
     eventually("every node knows of the loss", || {
-        trellis(cluster.dir(), &format!("accept-loss --yes --nodes {}", cluster.grpc(EAST)));
+        trellis(cluster.dir(), &format!("accept-loss --yes --no-wait --nodes {}", cluster.grpc(EAST)));
         let knows = |node: &&str| get(&cluster.url(node, "/v1/cluster"))["last_loss"].as_u64() > Some(0);
         when(cluster.running().iter().all(knows), |it| *it)
     });
@@ -267,6 +272,7 @@ fn return_after_an_accepted_loss(cluster: &Cluster) -> (Vec<List<'_>>, Vec<bool>
     cluster.restore_disk(WEST, "before").unwrap();
     cluster.restart(WEST);
     cluster.wait_until_ready().unwrap();
+    wait_out_barred_ids();
     let claim = json!({"item": "milk", "shopper": "ann", "sync": "all"});
     let kept =
         concurrently(&lists, |list| list.decide(EAST, "claim", claim.clone())["outcome"]["verdict"] == "won");
@@ -349,7 +355,8 @@ fn no_shard_is_given_up_until_the_folder_with_its_last_copy_has_noted_the_loss()
             when(get(&cluster.url(node, "/v1/status")), |it| it.is_ok() && it["forgetful"] == 32)
         });
     }
-    let accept = || trellis(cluster.dir(), &format!("accept-loss --yes --nodes {}", cluster.grpc(EAST)));
+    let accept =
+        || trellis(cluster.dir(), &format!("accept-loss --yes --no-wait --nodes {}", cluster.grpc(EAST)));
     accept().fails_in_one_line(1, "nothing is given up");
     cluster.kill(EAST).unwrap();
     fs::remove_dir(&draft).unwrap();
@@ -374,7 +381,8 @@ fn a_folder_that_noted_only_a_failed_accept_loss_is_void_after_the_next() {
             when(get(&cluster.url(node, "/v1/status")), |it| it.is_ok() && it["forgetful"] == 32)
         });
     }
-    let accept = || trellis(cluster.dir(), &format!("accept-loss --yes --nodes {}", cluster.grpc(WEST)));
+    let accept =
+        || trellis(cluster.dir(), &format!("accept-loss --yes --no-wait --nodes {}", cluster.grpc(WEST)));
     let draft = cluster.node(CENTRAL).unwrap().data.join("accepted.state.new");
     fs::create_dir(&draft).unwrap();
     for _ in 0..3 {
@@ -1007,12 +1015,13 @@ fn new_machines_take_the_place_of_most_regions_only_on_an_operators_word() {
     let rival = list.post(EAST, "claim", json!({"item": "milk", "shopper": "bob"}));
     assert!(!rival.is_ok(), "{rival:?}");
     eventually("the map has the new addresses", || {
-        trellis(cluster.dir(), &format!("accept-loss --yes --nodes {east}"));
+        trellis(cluster.dir(), &format!("accept-loss --yes --no-wait --nodes {east}"));
         let has_moved =
             |view: &Reply| (0..2).all(|at| view["members"][at]["peer"] == new[at].node.peer.to_string());
         when(get(&cluster.url(EAST, "/v1/cluster")), has_moved)
     });
     new.iter().for_each(|new| await_probe(new, "/readyz/ordered", true));
+    wait_out_barred_ids();
     assert_eq!(list.claim(EAST, "milk", "bob")["outcome"]["holder"], "ann");
     assert_eq!(list.claim(EAST, "tea", "bob")["outcome"]["verdict"], "won");
 }

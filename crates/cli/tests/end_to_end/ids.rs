@@ -114,14 +114,14 @@ fn an_id_too_old_to_judge_never_runs() {
 fn an_id_from_far_ahead_serves_an_edit_but_no_ordered_operation() {
     let cluster = Cluster::healthy();
     let list = cluster.list().session();
-    let hours_ahead = |hours: u64| {
-        let made = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() + Duration::from_secs(hours * 3600);
+    let ahead = |seconds: u64| {
+        let made = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() + Duration::from_secs(seconds);
         uuid::Builder::from_unix_timestamp_millis(made.as_millis() as u64, &[7; 10]).into_uuid().to_string()
     };
-    list.post(WEST, "add", json!({"item": "milk", "id": hours_ahead(48)})).expect_ok();
-    let claim = |hours| json!({"item": "milk", "shopper": "ann", "id": hours_ahead(hours)});
-    list.post_patiently(WEST, "claim", claim(48)).expect_error("invalid");
-    assert_eq!(list.decide(WEST, "claim", claim(1))["outcome"]["verdict"], "won");
+    list.post(WEST, "add", json!({"item": "milk", "id": ahead(48 * 3600)})).expect_ok();
+    let claim = |seconds| json!({"item": "milk", "shopper": "ann", "id": ahead(seconds)});
+    list.post_patiently(WEST, "claim", claim(120)).expect_error("invalid");
+    assert_eq!(list.decide(WEST, "claim", claim(55))["outcome"]["verdict"], "won");
 }
 
 #[test]

@@ -282,3 +282,16 @@ fn an_old_outcome_is_withheld_once_a_replica_that_may_lack_it_has_expired_its_id
         assert_eq!(matches!(rig.visit().judge_id_by_age(id), Judgement::TooOld), withholds);
     }
 }
+
+#[test]
+fn from_format_6_an_id_may_be_only_a_minute_ahead_even_of_clocks_in_doubt() {
+    use trellis_format::{FORMAT_5, FORMAT_6};
+
+    let mut rig = crate::rig::Rig::new(crate::Tenant::founder(crate::rig::ME));
+    assert!(!rig.cx.expiry.is_trusted());
+    for (format, most_s) in [(FORMAT_5, 24 * 3600), (FORMAT_6, 60u128)] {
+        rig.cx.raise_format(format);
+        let ids = [most_s, most_s + 1].map(|seconds| RequestId(((seconds * 1000) << 80).to_be_bytes()));
+        assert_eq!(ids.map(|id| rig.visit().is_too_far_ahead(id)), [false, true]);
+    }
+}

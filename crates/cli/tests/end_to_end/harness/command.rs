@@ -4,6 +4,7 @@ use std::io::read_to_string;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread::spawn;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -26,6 +27,15 @@ impl Run {
         let mut command = Command::new(BINARY);
         command.current_dir(folder).args(args).env_clear();
         Self(command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    /// For a command that prints little, and may take so much longer than any other.
+    pub fn allow(mut self, time: Duration) -> Self {
+        let deadline = Instant::now() + time;
+        while Instant::now() < deadline && self.0.try_wait().unwrap().is_none() {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        self
     }
 
     /// Reads its output meanwhile, since `receipts --cursor` waits until that is taken.
