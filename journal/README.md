@@ -125,6 +125,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [flooded-node-left-calls-unanswered](flooded-node-left-calls-unanswered.md) | A flooded node left calls unanswered: the audit had stopped one of its threads |
 | [limits-tried-again](limits-tried-again.md) | Trying to refute the limits again |
 | [parts-of-a-token](parts-of-a-token.md) | A library sends parts of tokens |
+| [epochs](epochs.md) | An accepted loss begins an epoch, and ids may be only a minute ahead |
 | [looser-checks](looser-checks.md) | Checks that are looser than on 757f6c95 |
 | [cost-of-format-5](cost-of-format-5.md) | What the fixes of format 5 cost |
 | [invariants-of-a-session](invariants-of-a-session.md) | What a library's session must keep true |
@@ -182,20 +183,16 @@ Each says what is left, and whether a fix for that has been tried.
 - [Queues of changes were bounded by a count, and a change can be a megabyte](bug-queues-counted-long-changes-as-one.md)
 - [Unread pipelines stopped other households on a gateway's connection](bug-unread-pipelines-stopped-a-gateway.md)
 - [A catch-up yielded to a slow machine for as long as the load lasted](bug-catch-up-yielded-for-ever.md)
-- [The repeat of a claim whose turn was given up ran again](bug-lost-claim-ran-again.md)
 - [A replica that restarts behind a cut refuses old ids](bug-restarted-replica-refuses-old-ids.md)
 - [A few hundred unread puts took a list's memory](bug-unread-puts-filled-a-list.md)
 - [A writer's edit expired within minutes on a busy list](bug-writers-edit-expired-on-a-busy-list.md)
 - [After an accepted loss, a list's new steps destroyed its whole receipts, and its erase missed them](bug-given-up-receipts.md)
 - [The repeat of a decrease that had no id took too little](bug-jumps-overtook-a-repeat.md)
-- [A token from before an accepted loss took later adds, or waited for ever](bug-token-from-a-lost-history.md)
 - [A step over a large backlog held up other lists](bug-checkout-of-a-backlog-held-up-others.md)
 - [A sudden cap passed for a cut](bug-sudden-cap-passed-for-a-cut.md)
 - [Collection filled narrow links, and starved other lists' claims](bug-collection-filled-narrow-links.md)
-- [A token of format 4 needed an edit that its session never read](bug-old-token-needed-an-unread-edit.md)
 - [The last release's libraries jammed on format 5's tokens](bug-older-libraries-jammed-on-longer-tokens.md)
 - [A second checkout during a heal loses a part of a decrease](bug-partly-displaced-decrease-was-spent.md)
-- [At an old disk, a repeated add shows beside the `set` that had seen it](bug-repeat-at-an-old-disk-escapes-a-set.md)
 - [An outbox dropped items that were added offline](bug-outbox-dropped-offline-items.md)
 - [A view lacked its session's add under a queued decrease](bug-view-lacked-its-sessions-add.md)
 
@@ -246,6 +243,10 @@ Many were bugs of [the designs that are gone](#designs-that-are-gone), and name 
 - [An offer waited for a candidate that had lost](bug-offer-waited-for-a-beaten-candidate.md)
 - [After a store was emptied, a remove took another tab's add](bug-numbers-collided-after-an-emptied-store.md)
 - [A list's next retirement hid a lost one](bug-next-retirement-hid-a-lost-one.md)
+- [A token from before an accepted loss took later adds, or waited for ever](bug-token-from-a-lost-history.md)
+- [A token of format 4 needed an edit that its session never read](bug-old-token-needed-an-unread-edit.md)
+- [At an old disk, a repeated add shows beside the `set` that had seen it](bug-repeat-at-an-old-disk-escapes-a-set.md)
+- [The repeat of a claim whose turn was given up ran again](bug-lost-claim-ran-again.md)
 - [A longer route closed the window](bug-longer-route-closed-the-window.md)
 - [Full links left claims in doubt](bug-full-links-left-claims-in-doubt.md)
 - [A `set` under an erase's token left another copy of an erased add](bug-erases-token-named-no-erased-edit.md)

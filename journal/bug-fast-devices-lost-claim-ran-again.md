@@ -19,8 +19,8 @@ A loss of most disks leaves no trace in any list. The same rule was built for al
 **A regression.** At first ids from ahead were expired too. Each then shut out the right ids of its millisecond, and past 64 the gaps between them: 34 of some 210 right claims expired. A model testing the fix found that.
 Such an id now gets `invalid`, which stores nothing. `afterfix-80` shows it.
 
-It stays a known issue. While the clocks are in doubt an id may be a day ahead, and that is not covered either.
+While the clocks are in doubt an id may be a day ahead, and that is not covered either. Format 6 [closes both](epochs.md#ids), by letting ids be only a minute ahead.
 
-**Tests.** `a_given_up_claim_of_a_fast_device_runs_again_neither_before_nor_after_its_time`, and `known_issue_a_given_up_claim_does_not_run_again_at_the_very_time_in_its_id`.
+**Tests.** `a_fast_devices_claim_that_was_given_up_in_format_5_runs_again_neither_before_nor_after_its_time`.
 
 **Cost.** For 90 minutes such a list refuses callers whose ids are over 10 s off, and a claim that took as long to get through. The simulator allows that answer for ids that were sent before the word, where it went by their dates.

@@ -10,7 +10,7 @@ Left open by [an earlier fix](bug-token-from-a-lost-history.md), whose author kn
 An add under such a token is still taken. Its answer keeps the lost number, or it would hide the loss from the session's next read.
 The answer to a repeated claim or a lookup at first did hide it, as a model testing the fix found (`retest-60`). It now returns such a token as it came.
 
-**Left.** A join of two tokens keeps only the greater number: `retest-60:HOW=join`. A node could refuse a request whose parts differ so, but an add must be taken, and its one token has no room for both numbers. Nothing was built.
+**Left.** A join of two tokens keeps only the greater number: `retest-60:HOW=join`. A node could refuse a request whose parts differ so, but an add must be taken, and its one token has no room for both numbers. From format 6 on, [an epoch](epochs.md) closes that.
 
 | Not built | Why |
 |---|---|

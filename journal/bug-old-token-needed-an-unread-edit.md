@@ -1,6 +1,6 @@
 # A token of format 4 needed an edit that its session never read
 
-The simulator found it: seed 140020764 on `7b1b53bb`, one of over 20,000. It is open.
+The simulator found it: seed 140020764 on `7b1b53bb`, one of over 20,000.
 
 ## How it showed
 
@@ -19,6 +19,11 @@ The refusal and the token were observed. The way to that token was read, and the
 `show` can limit each number in `others` to the list's, in one line. The seed is then clean, but it takes another course, so that shows nothing.
 It was not taken. Such tokens are also given out by the last release, which no change here reaches. And format 5 cannot tell one from a token that truly needs those edits.
 
+## Fix
+
+The guess that format 5 cannot tell was wrong: it can at the moment when it extends the token, since format 4 has no parts. `others` is cut down to `saw` there.
+At first only `Token::extend` did that. A join, an enclosure and an epoch extend a token too, so all now go through one function.
+
 ## Test
 
-`known_issue_a_token_of_format_4_needs_only_what_it_has_read`. Stories cannot begin in format 4.
+`a_token_of_format_4_needs_only_what_it_has_read`.

@@ -16,5 +16,5 @@ A lower number that no replica has reached is of the lost history, and gets `ses
 
 **Tests.** `runbook-02` and `runbook-03`.
 
-**Cost.** A replica that has agreed on edits and lacks a retirement from before a loss answers `behind` to a removal under a token that names it, until it has heard every peer. A model testing the fix showed that this lasted through any cut (`refix-20`), so a list that has taken a step since the loss now says `session_lost` by itself. Before that step it cannot: the retirement may have survived at a peer that is away, and `session_lost` would then be wrong. That wait is `known_issue_a_lost_retirement_is_known_for_lost_before_the_next_step`.
+**Cost.** A replica that has agreed on edits and lacks a retirement from before a loss answers `behind` to a removal under a token that names it, until it has heard every peer. A model testing the fix showed that this lasted through any cut (`refix-20`), so a list that has taken a step since the loss now says `session_lost` by itself. Before that step it cannot: the retirement may have survived at a peer that is away, and `session_lost` would then be wrong. From format 6 on, [an epoch](epochs.md) ends that wait.
 The list's next retirement at first [hid the loss again](bug-next-retirement-hid-a-lost-one.md).
