@@ -48,6 +48,8 @@ At first a day's lead was still allowed while the clocks were in doubt, which on
 So an operation can still run twice if the regions' clocks fall back between its run and the loss. [The faults page](../docs/faults.md#what-no-store-can-tell) has that.
 So can one whose id was over a minute ahead, if it ran before finalising and the loss comes after that, but before the time in its id.
 
+The first version barred the cluster's map too, which is a register in the same store. It then could not note the loss for a minute, and that note is what voids old folders. `members-16` and `runbook-07` showed it. Only nodes write the map, under ids of the present, so it is exempt.
+
 `accept-loss` sleeps for the minute. To ask the nodes would end it sooner for a list whose damage is old, but a lineage may begin 12 s after the command has returned.
 
 ## What the tests cost

@@ -84,7 +84,7 @@ def check_moving_on(edits, attempt):
     """Such a session has read nothing, so all that it needs is at the node that took its edits again."""
     if all("answered" in parent.body and parent.node == attempt.node and edits.had(attempt, parent.call) for parent in attempt.parents):
         edits.findings.count("stranded_moves_on")
-        if attempt.code in ("session_unreachable", "session_lost"):
+        if attempt.code == "session_unreachable" or attempt.code == "session_lost" and not attempt.predates_a_loss:
             edits.findings.fail("stranded_moves_on", attempt, f"{attempt}, though it had sent all its edits there again")
 
 

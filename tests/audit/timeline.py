@@ -6,6 +6,7 @@ from record import NEVER
 
 COPIED_WITHIN_S = 3  # Two running nodes that have had a link for this long are taken to have copied each other's new edits.
 REJOINED_WITHIN_S = 6  # A restarted node that has had enough others in reach for this long has to count again.
+TOLD_WITHIN_S = 10  # By then `accept-loss` has told every node, and they have told each other.
 BEARABLE_LOSS = 5  # In percent. A link that loses more may work, but nothing is demanded of it.
 CHANGES = {
     "member",
@@ -166,6 +167,14 @@ class Timeline:
 
     def between(self, start, end, *whats):
         return [event for event in self.of(*whats) if event["done"] >= start and event["at"] <= end]
+
+    def may_be_barred(self, drawn: float, answered: float) -> bool:
+        """Whether an id of that time is from before `accept-loss` had waited out its minute."""
+        return bool(self.between(drawn, answered, "accept-loss"))
+
+    def may_be_of_an_earlier_epoch(self, given: float, answered: float) -> bool:
+        """Whether a token of that time is from before all nodes had taken the word."""
+        return any(given < loss["at"] + TOLD_WITHIN_S and loss["at"] <= answered for loss in self.of("accept-loss"))
 
     def last_rest(self, time):
         return self.rests[max(0, bisect.bisect(self.rested, time) - 1)]

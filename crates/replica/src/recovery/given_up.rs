@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use trellis_format::{FORMAT_5, FORMAT_6};
-use trellis_lattice::Object;
+use trellis_lattice::{Object, register};
 
 use super::epochs::begins_an_epoch;
 use super::lineage::lineage_of;
@@ -37,7 +37,7 @@ pub fn allowed_lead(cx: &Context) -> Duration {
 }
 
 /// How far beyond a loss ids are barred. The simulator lifts the limit on their lead where most clocks are weeks behind.
-pub(super) fn barred_lead_millis(cx: &Context) -> u64 {
+fn barred_lead_millis(cx: &Context) -> u64 {
     let lead = if cx.format() >= FORMAT_6 { allowed_lead(cx).min(MAX_ID_LEAD) } else { Duration::ZERO };
     lead.as_millis() as u64
 }
@@ -76,6 +76,17 @@ impl Replica {
 }
 
 impl<O: Object> Visit<'_, O> {
+    /// Only nodes write the cluster's map, each time under a new id of the present. And it must note a loss at once.
+    fn may_have_ids_from_ahead(&self) -> bool {
+        self.slot.key.kind() != Some(register::KIND)
+    }
+
+    /// For an object that gives up turns now. An id from before this Unix millisecond may have run in those.
+    pub(super) fn lost_ids_before(&self) -> u64 {
+        let lead = if self.may_have_ids_from_ahead() { barred_lead_millis(self.cx) } else { 0 };
+        self.replica.lost_by_millis(self.cx) + lead
+    }
+
     /// If all clocks were ahead at the loss, right ids from before its time are still to come. They would all expire.
     pub(super) fn is_from_before_loss(&self, id: RequestId) -> bool {
         let (horizon, now) = (self.replica.losses.horizon(Horizon::Ids), present_millis(self.cx));
@@ -84,7 +95,8 @@ impl<O: Object> Visit<'_, O> {
         let lead = if has_epoch { MAX_ID_LEAD.as_millis() as u64 } else { barred_lead_millis(self.cx) };
         let is_loss_to_come = horizon > now + lead + PUNCTUAL_MILLIS;
         let is_new = is_loss_to_come && id.unix_millis().abs_diff(now) <= PUNCTUAL_MILLIS;
-        id.unix_millis() < horizon && !is_new
+        let unbarred_lead = if self.may_have_ids_from_ahead() { 0 } else { lead };
+        id.unix_millis() + unbarred_lead < horizon && !is_new
     }
 
     /// After a loss in format 4 or 5: whether an id that has no outcome may have run in a lost turn, though it is dated after the loss.
@@ -101,5 +113,23 @@ impl<O: Object> Visit<'_, O> {
     /// Whether such an id is from ahead. To expire it would also expire the right ids that are still to come from its time.
     pub fn is_ahead_of_a_lost_turn(&self, id: RequestId) -> bool {
         self.may_be_of_a_lost_turn(id) && id.unix_millis() > present_millis(self.cx)
+    }
+}
+
+#[test]
+fn a_loss_bars_the_new_ids_of_a_list_for_a_minute_and_none_of_the_map() {
+    use crate::rig::{ME, Rig};
+    const NOW_MILLIS: u64 = 1_800_000_000_000;
+    let id = |lead: u64| RequestId((u128::from(NOW_MILLIS + lead) << 80).to_be_bytes());
+    for (kind, is_barred) in [(trellis_lattice::list::KIND, true), (register::KIND, false)] {
+        let mut rig = Rig::new(crate::Tenant::founder(ME));
+        rig.cx.raise_format(FORMAT_6);
+        (rig.slot.key, rig.cx.clock.wall_micros) = (trellis_lattice::Key::new(kind, "it"), NOW_MILLIS * 1000);
+        rig.shard.replica.note_turns_given_up(&mut rig.cx, NOW_MILLIS);
+        rig.visit().begin_lineage(0);
+        for (lead, is_barred) in [(0, is_barred), (59_999, is_barred), (60_000, false)] {
+            assert_eq!(rig.visit().is_from_before_loss(id(lead)), is_barred);
+            assert_eq!(rig.slot.head.is_too_old(id(lead)), is_barred);
+        }
     }
 }

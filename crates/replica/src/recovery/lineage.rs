@@ -13,7 +13,6 @@ use std::time::Duration;
 use trellis_lattice::{Dot, Malformed, Object, Point, Seen, changes_of_delta};
 
 use super::epochs::next_lineage;
-use super::given_up::barred_lead_millis;
 use super::losses::Span;
 use crate::object::slot::Head;
 use crate::object::visit::Visit;
@@ -52,9 +51,9 @@ impl<O: Object> Visit<'_, O> {
     /// The row may be from before an earlier loss. What builds on a `named` turn of that loss's lineage must be old too.
     pub(super) fn begin_lineage(&mut self, named: u64) {
         // Nothing names the ids of the lost turns, so a repeat of any earlier id might run a second time.
-        let lost_by = self.replica.lost_by_millis(self.cx);
+        let lost_ids = IdTimes::of(0..self.lost_ids_before());
         let head = &mut self.slot.head;
-        head.expired.join(&IdTimes::of(0..lost_by + barred_lead_millis(self.cx)));
+        head.expired.join(&lost_ids);
         let turn = head.turn.max(lineage_of(named) * TURNS_PER_LINEAGE);
         head.turn = next_lineage(self.cx, lineage_of(turn)) * TURNS_PER_LINEAGE + turn % TURNS_PER_LINEAGE;
         head.lineage_position = head.position;
