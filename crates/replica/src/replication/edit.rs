@@ -184,7 +184,7 @@ impl<O: Object> Visit<'_, O> {
         }
         let token = request.sight(&caller.token);
         let token =
-            token.as_for_an_old_disk(|dot| !self.can_show(dot)).map_or(token, std::borrow::Cow::Owned);
+            token.as_for_an_old_disk(|dot| self.has_lost_spread(dot)).map_or(token, std::borrow::Cow::Owned);
         let seen = token.dots().chain(request.answered.iter().flat_map(|it| it.dots_seen_by_its_edit()));
         let ahead = Seen::from_iter(seen.filter(|dot| !self.can_show(*dot)).chain(hidden.iter()));
         let may_be_old = is_in_hole || !self.is_verified(caller) && self.slot.verified.is_none();

@@ -1,7 +1,7 @@
 //! The tokens of answers. Each covers the request's.
 
 use trellis_format::{FORMAT_5, FORMAT_6};
-use trellis_lattice::{Accepted, ItemKey, Object, RecentEdits, Span};
+use trellis_lattice::{Accepted, Dot, ItemKey, Object, RecentEdits, Span};
 
 use crate::object::task::Caller;
 use crate::object::visit::Visit;
@@ -102,6 +102,13 @@ impl<O: Object> Visit<'_, O> {
         if self.cx.format() >= FORMAT_5 {
             token.extend();
         }
+    }
+
+    /// Whether it lacks edits up to this dot, which every replica has had. The dot itself may be of another object in the shard.
+    pub(super) fn has_lost_spread(&self, dot: Dot) -> bool {
+        !self.can_show(dot)
+            && (dot.number > self.replica.merged_everywhere(dot.origin)
+                || self.replica.damage.is_provisional(&self.slot.key))
     }
 
     fn note_spread(&self, token: &mut Token) {
