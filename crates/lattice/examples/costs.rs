@@ -51,7 +51,7 @@ fn accept(list: &mut AnyObject, origin: u64, request: &EditRequest) -> Change {
         ahead: &Seen::NONE,
         hidden: &Default::default(),
         unsalvaged: &[],
-        is_of_format_6: false,
+        is_of_format_6: true,
         lacks_object: false,
         unix_millis: 0,
         old_ids_before: 0,

@@ -265,6 +265,9 @@ impl Entry {
         let is_agreed = agrees(&self.delta);
         let refused = self.offered_edits.iter().filter(|delta| is_agreed && !agrees(delta)).count();
         let has_mended = self.flags.mends && object.mend(self.turn);
+        if self.flags.is_of_format_6 {
+            object.use_format_6();
+        }
         let cut = self.cut.as_ref().filter(|_| is_agreed);
         cut.inspect(|cut| object.collect(self.turn, cut));
         let retirements = object.seen(Point::Merged).retirements();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use trellis_format::FORMAT_6;
 use trellis_lattice::{Accepted, Dot, Object, Origin, Rejected, Seen, Span, Submission, id_of_change};
 use trellis_mesh::Lane;
 
@@ -196,7 +197,7 @@ impl<O: Object> Visit<'_, O> {
             ahead: &ahead,
             hidden: &hidden,
             unsalvaged: &unsalvaged,
-            is_of_format_6: false,
+            is_of_format_6: self.cx.format() >= FORMAT_6,
             lacks_object: *lacks_object && !is_in_hole,
             unix_millis: now / 1000,
             old_ids_before: self.old_ids_before(now),

@@ -173,6 +173,7 @@ impl World {
             max_standing_edits: Some((2 * shape.limits().unsummed_edits).into()),
             zero_us: machine::FIRST_UNIX_MICROS,
             may_write_format_4: shape.has(crate::feature::Feature::Upgrade),
+            decreases_take_only_seen: shape.first_format() >= trellis_format::FORMAT_6,
             ..Setup::default()
         };
         Self {
