@@ -1,6 +1,6 @@
 # The repeat of a decrease that had no id took too little
 
-Status: fixed while the nodes' clocks are right. Found by reading [the fix before](bug-repeat-moved-an-edit-that-had-no-id.md).
+Status: fixed while the nodes' clocks are right, and for any clock by [the flow](decreases-as-a-flow.md) of format 6. Found by reading [the fix before](bug-repeat-moved-an-edit-that-had-no-id.md).
 
 **How it showed.** Milk 5 and a decrease by 3 came to 5, once the decrease was repeated on the other side of a cut.
 
@@ -11,7 +11,7 @@ Each jump there added a quarter of a second, and went up to any id's time, also 
 
 **Test.** `the_repeat_of_a_decrease_that_had_no_id_takes_as_much_whatever_ids_came_before`.
 
-**What stays.** A jump under a clock that is ahead leaves the list's places ahead (`known_issue_the_repeat_of_a_decrease`). None of these was built:
+**What stays in format 5.** A jump under a clock that is ahead leaves the list's places ahead (`limit_a_decrease_of_format_5`). None of these was built:
 
 | Way | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 # An earlier decrease took an add at a refilling node
 
-Status: fixed from format 5 on. Found by a model testing the core.
+Status: fixed from format 5 on, and for any clock by [the flow](decreases-as-a-flow.md) of format 6. Found by a model testing the core.
 
 **How it showed.** Two shoppers had both taken the last milk. A refilling node then acknowledged an add of milk, which never showed.
 
@@ -11,7 +11,7 @@ To wait for the list would slow every add there, and do nothing behind a cut. A 
 
 **Test.** `tests/cases/replica-01`.
 
-**What stays.** `known_issue_an_add_at_an_empty_disk` shows the list whose places are ahead. An empty disk behind a cut knows nothing of them, so for any place that it picks there is a history with a decrease above. These were weighed, and none was built:
+**What stays in format 5.** `limit_a_decrease_of_format_5` shows the list whose places are ahead. An empty disk behind a cut knows nothing of them, so for any place that it picks there is a history with a decrease above. These were weighed, and none was built:
 
 | Way | Why not |
 |---|---|
