@@ -12,7 +12,7 @@ use trellis_lattice::{Cut, Dot, EditRequest, MAX_AMOUNT, Object, Point, RequestI
 
 use crate::oracle::{Op, Part};
 use crate::replica::{Entry, FORMATS, Replica, Sent, id};
-use crate::search::{Formats, in_all_formats, seeds};
+use crate::search::{Formats, in_all_formats, or_panic, seeds};
 use crate::seen::Known;
 use crate::world::{Met, Verdict, encode, plain_result};
 
@@ -477,7 +477,7 @@ fn search(formats: Formats, histories: u64, ends_rounds: bool) {
     let try_seed = |seed| {
         let mut history = History::new(seed, formats);
         history.habits.ends_rounds = ends_rounds;
-        if let Err(why) = history.run() {
+        if let Err(why) = or_panic(|| history.run()) {
             failures.lock().unwrap().push([vec![format!("seed {seed}: {why}")], history.told].concat());
         }
         let mut met = met.lock().unwrap();

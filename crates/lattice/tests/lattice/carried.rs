@@ -268,8 +268,14 @@ fn rounds_during_a_cut(new_list: NewList, seed: u64, erases: bool) -> Result<(),
     if left == [due; 2] { Ok(()) } else { Err(format!("seed {seed} leaves {left:?}, not {due}: {told:?}")) }
 }
 
-pub fn search(history: impl Fn(u64) -> Result<(), String>) {
-    let mut failures = Vec::from_iter(seeds(10_000).filter_map(|it| history(it).err()));
+pub fn search(history: impl Fn(u64) -> Result<(), String> + Sync) {
+    const THREADS: usize = 4;
+    let fail =
+        |first| Vec::from_iter(seeds(10_000).skip(first).step_by(THREADS).filter_map(|it| history(it).err()));
+    let mut failures = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREADS).map(|first| scope.spawn(move || fail(first))));
+        Vec::from_iter(threads.into_iter().flat_map(|it| it.join().unwrap()))
+    });
     failures.sort_by_key(String::len);
     assert!(failures.is_empty(), "{} fail: {:#?}", failures.len(), &failures[..failures.len().min(8)]);
 }

@@ -17,6 +17,7 @@ mod search;
 mod seen;
 mod shapes;
 mod stories;
+mod sums;
 mod tokens;
 mod verdicts;
 mod work;

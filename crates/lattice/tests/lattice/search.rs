@@ -1,5 +1,6 @@
 //! Random histories, and all the small ones. `HISTORIES=1000000` tries more.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
 use rand::prelude::*;
@@ -199,8 +200,13 @@ fn unread_runs(seed: u64) -> (World, Vec<Step>) {
 
 fn run(world: &World, steps: &[Step]) -> Result<Met, String> {
     let mut world = world.clone();
-    steps.iter().try_for_each(|step| world.step(step))?;
-    world.finish().map(|()| world.met)
+    or_panic(|| steps.iter().try_for_each(|step| world.step(step)).and_then(|()| world.finish()))?;
+    Ok(world.met)
+}
+
+/// Makes a failed assertion a failure like any other, whose report has the seed and the history.
+pub fn or_panic(run: impl FnOnce() -> Verdict) -> Verdict {
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err("it panics".into()))
 }
 
 /// Drops steps for as long as the history still fails.
@@ -218,6 +224,9 @@ fn shrink(world: &World, mut steps: Vec<Step>) -> Vec<Step> {
     };
     for _ in 0..4 {
         for at in (0..steps.len()).rev() {
+            if matches!(steps[at], Step::Finalise { .. }) {
+                continue;
+            }
             steps = Some(without(&steps, at)).filter(|it| run(world, it).is_err()).unwrap_or(steps);
         }
     }

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::items::count::{Context, Fate};
 use crate::items::pile::Pile;
-use crate::items::row::{Kind, Row};
+use crate::items::row::{Age, Kind, Row};
 use crate::items::sum::is_made;
-use crate::{Dot, Origin, Point, Seen, Span};
+use crate::{Dot, EditId, Origin, Point, Seen, Span};
 
 /// Beyond so many times the edits that a cut leaves unsummed, the size of the item counts for more than old tokens do.
 const MAX_SPARED_SHARES: usize = 8;
@@ -35,15 +35,15 @@ pub(super) fn widen(
     passed: &Seen,
     unsummed: usize,
 ) -> Option<(Dot, Seen)> {
-    let is_edit = |(row, fate): &&(Row, Fate)| {
-        matches!(fate, Fate::Counts | Fate::Idle) && row.kind.has_amount() && row.amount != 0 && !is_made(row)
-    };
+    let is_edit =
+        |(row, fate): &&(Row, Fate)| *fate == Fate::Counts && row.kind.has_amount() && !is_made(row);
     let mut edits = Vec::from_iter(rows.iter().filter(is_edit).map(|it| &it.0));
     if edits.len() <= if sealed.is_empty() { 2 * unsummed } else { unsummed } {
         return None;
     }
     edits.sort_by_key(|row| (row.dot, row.part));
     let (held_back, open): (Vec<&Row>, Vec<&Row>) = edits.iter().partition(|row| sealed.has(row.dot));
+    let passed = without_own_removals(pile.cx, rows, &edits, passed);
     let open = Vec::from_iter(open.into_iter().map(|row| row.dot).filter(|dot| passed.has(*dot)));
     let (followers, max_spared) = (Followers::of(pile.cx, &edits, unsummed), MAX_SPARED_SHARES * unsummed);
     let mut enough = unsummed;
@@ -64,6 +64,28 @@ pub(super) fn widen(
         wider.add(Dot { origin: Origin::RETIRED, number });
     }
     Some((new[0], wider))
+}
+
+/// Stops before each edit whose own removal covers its dot, as a repeat under a newer token does, or may yet be resent so.
+/// That spares the edit by its id, and would take a sum's row at the same dot. A collection ends this once the removal is old.
+fn without_own_removals(cx: Context, rows: &[(Row, Fate)], edits: &[&Row], passed: &Seen) -> Seen {
+    let mut removals = BTreeMap::<EditId, Vec<&Row>>::new();
+    for (row, _) in rows.iter().filter(|it| matches!(it.0.kind, Kind::Set | Kind::Remove)) {
+        removals.entry(row.id).or_default().extend((!row.binding.is_empty()).then_some(row));
+    }
+    let is_at_risk = |edit: &&&Row| {
+        let may_cover = |by: &&Row| {
+            cx.covers(by.binding, &Row { id: EditId::NONE, ..***edit })
+                || by.age != Age::Old && by.binding.waits_beyond(passed)
+        };
+        removals.get(&edit.id).is_some_and(|it| it.iter().any(may_cover))
+    };
+    let at_risk = Vec::from_iter(edits.iter().filter(is_at_risk).map(|row| row.dot));
+    let before_first = |last: Dot| {
+        let first = at_risk.iter().find(|it| it.origin == last.origin);
+        first.map_or(last, |it| last.min(Dot { number: it.number - 1, ..last }))
+    };
+    passed.iter().map(before_first).collect()
 }
 
 /// The last dot of each origin that the row's vector or spans cover.

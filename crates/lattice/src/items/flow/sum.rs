@@ -11,11 +11,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::carry::{exhausted, is_kept};
+use super::carry::exhausted;
 use super::seal;
 use super::taking::{self, Taking};
 use crate::items::binding::{NewBinding, Order};
-use crate::items::carry::waits;
+use crate::items::carry::{is_carried, waits};
 use crate::items::count::Fate;
 use crate::items::pile::Pile;
 use crate::items::row::{Kind, Row};
@@ -33,7 +33,7 @@ pub(in crate::items) fn step(
     passed: &Seen,
 ) -> Summed {
     let standing = || rows.iter().filter(|it| it.1 != Fate::Spent).map(|it| &it.0);
-    let kept = standing().filter(|row| is_kept(row)).map(|row| row.dot).collect();
+    let kept = standing().filter(|row| is_carried(row)).map(|row| row.dot).collect();
     let mut summed = Summed { kept, ..Summed::default() };
     let Some(unsummed) = cut.unsummed else { return summed };
     let seals = || standing().filter(|row| row.kind == Kind::Seal);
