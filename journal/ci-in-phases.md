@@ -36,3 +36,46 @@ Only the first phase is short of cores. The gains below are modelled from that r
 
 That makes about 23 minutes, so **the target of 20 is missed**. True lengths for the other cases gained nothing in the model: 266 s against 254.
 What is left is waiting, and only more clusters at once would shorten it. That was not tried, since it might fail more tests by timing.
+
+## From 35 minutes
+
+More cases, and two more old builds, had brought CI to 35 minutes. The cases took 920 s of that, by a model of the runner.
+Half of their costs were a guess of 0.5 cores, and the runner's own figure missed every node that its script had not waited for.
+
+So the runner now samples all the processes of a case. These figures are from a machine whose every core was busy with other builds, so the CPU is on the high side.
+
+| Suite | Seconds, one after another | Cores on average | In its busiest 5 s |
+|---|---|---|---|
+| 581 cases | 13,500 | 0.39 | about twice its average, and seldom over 2 |
+| 18 calm cases | 1,230 | 1.0 | 2.0 at most |
+| Seven of the scenarios, optimised, on three cores | 370 | 0.5 to 1.4 | 1.9 at most |
+| 53 of the 271 end-to-end tests, on three cores | 300 | 0.37 | 1.2 |
+
+Only the largest cases take 1 to 2 GiB, so memory is no limit. Ports are: 63 cases fit below the range of outgoing connections.
+
+The cases ran 16 at a time, the calm ones too, at a load average of 130 to 310. One failed for it, `memory-02`, which demands a rate of edits.
+That is the evidence that searches on idle cores harm no ordinary case, and that the disk bears eight calm ones.
+
+| Change | Gain, modelled |
+|---|---|
+| The cases run by their measured costs, up to 60 at once and up to half the cores. None overtakes, and those under 30 s start in any order | 653 s to about 470 |
+| The scenarios and the crates' tests run beside them, confined to 12 cores. A scenario is given 4 cores, where it had 10 | about 370 s |
+| Eight calm cases at once. The longest takes 158 s, so more would gain nothing | 319 s to 162 |
+| The seeds and the tests without clocks take idle cores until the calm phase | about 110 s |
+| Nine end-to-end clusters, and a lane each for the console and the example | about 90 s. It pays for the minute that `accept-loss` now waits |
+| The old builds begin while the tools are installed, and rustc keeps nothing for a next time | not modelled. An old build takes over 12 minutes of CPU |
+
+That adds up to 19 or 20 minutes. **It is a model: the phases had not been run together when this was written.**
+
+| Not chosen | Why |
+|---|---|
+| The end-to-end tests beside the cases | Linux schedules each session as a group. Each case is a session, and all the other suites share one, so those would be the first to starve |
+| Every suite on cores of its own | At the cores that each asks for, they need more than 32 |
+| The old builds beside the cases | They write gigabytes to the disk that the nodes sync |
+| The nodes' folders in memory | A sync would take no time, which changes what the cases test |
+
+**A wrong guess:** that `nice` or `chrt -i` protects the cases. Priorities count only within a session. What protects them is that a session of 32 busy threads weighs no more than one case.
+
+**Ports.** `trellis bench` and the end-to-end tests drew free ports from 12,000 to 32,000, and the cases take theirs from 20,000 without asking. The two ranges no longer meet.
+
+**The fast check.** `scripts/check` builds in three ways. `--fast` builds only the `sweep` profile, and only the test targets that are named.

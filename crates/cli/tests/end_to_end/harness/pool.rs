@@ -6,7 +6,7 @@ use std::sync::{Condvar, Mutex};
 
 use trellis_demo::LocalCluster;
 
-const CORES_PER_TWO_CLUSTERS: usize = 9;
+const CORES_PER_TWO_CLUSTERS: usize = 7;
 
 struct Pool {
     seated: usize,
