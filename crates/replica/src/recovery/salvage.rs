@@ -819,6 +819,24 @@ mod tests {
     use crate::catch_up::fetch::Echo;
     use crate::rig::{ME, Rig, edits, key};
 
+    /// Catches `make-shadows-before-logged-turns`. A peer that had taken the turn would merge the edit under its own dot, and
+    /// so make other shadows than this replica.
+    #[test]
+    fn a_turn_that_is_logged_after_an_accepted_loss_is_awaited_before_shadows_are_made() {
+        use crate::claims::entry::{Command, Entry};
+        let mut rig = Rig::new(Tenant::founder(ME));
+        rig.replica().standing.rejoined = Seats::first(5);
+        rig.replica().group.raft_mut().become_candidate();
+        rig.replica().group.raft_mut().become_leader();
+        rig.replica().group.log_mut().era = 1;
+        rig.replica().fragments.accept_loss();
+        rig.shard.replica.drop_recovered_fragments(&rig.cx);
+        assert!(!rig.visit().may_yet_get_turns());
+        let command = wire::encode(&Command::take(Entry::new(key(), 1)));
+        rig.replica().group.log_mut().append(1, [(1, command.into())]).unwrap();
+        assert!(rig.visit().may_yet_get_turns());
+    }
+
     #[test]
     fn a_log_that_was_all_hole_is_not_gone_once_a_later_run_has_made_a_checkpoint() {
         for (next_record, is_founded) in [(Some(4), true), (Some(5), false), (None, false)] {

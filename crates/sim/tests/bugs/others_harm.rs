@@ -104,11 +104,13 @@ fn a_sound_disk_takes_a_word_though_a_peer_has_lost_a_list() {
 
 /// Catches `report-a-loss-before-the-peers-rejoin`.
 ///
-/// West has lost a row with the claim. The others have an older row and the claim's entry, which they cannot apply until
+/// West has lost a row with the claim, or its outcome. The others have an older row and the claim's entry, which they cannot apply until
 /// they have had a word.
 #[test]
 fn no_list_is_called_lost_while_the_peers_that_have_it_await_a_word() {
-    for text in ["milk", "annie"] {
+    // After the release, only outcomes have her name.
+    let cases = [("milk", "", "lost to annie"), ("annie", "annie@west release milk -> released", "won 1")];
+    for (text, release, verdict) in cases {
         let nothing_is_lost = "wait 1000 \n expect west not lost \n";
         let (before, after) = (nothing_is_lost.repeat(30), nothing_is_lost.repeat(15));
         tell(&format!(
@@ -120,18 +122,19 @@ fn no_list_is_called_lost_while_the_peers_that_have_it_await_a_word() {
             checkpoint central north south east
             drop Raft.Heartbeat Confirmed
             annie@west claim milk  -> won 1
+            {release}
             checkpoint west
             crash west central north south east
             rot-rows {text} west
             wipe east
             heal
             wait 2000
-            bob@west read          -> behind
+            annie@west again       # it finds the hole
             {before}
             expect central vouchable
             vouch central north south
             {after}
-            bob@west claim milk    -> lost to annie
+            bob@west claim milk    -> {verdict}
         "
         ));
     }
