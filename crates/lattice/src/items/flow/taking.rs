@@ -119,8 +119,8 @@ fn effect_at_once(cx: Context, rows: &[Row], fates: &[Fate]) -> Option<Effect> {
     if fates.contains(&Fate::Duplicate) || counting().filter(|row| row.kind == Kind::Set).nth(1).is_some() {
         return None;
     }
-    let increases = counting().filter(|row| row.kind.is_increase());
-    let mut lots = SmallVec::<[(&Row, i64); 32]>::from_iter(increases.map(|row| (row, row.amount)));
+    let mut lots = SmallVec::<[(&Row, i64); 32]>::new();
+    counting().filter(|row| row.kind.is_increase()).for_each(|row| lots.push((row, row.amount)));
     let decreases = || counting().filter(|row| row.kind == Kind::Decrease);
     let sees = |by: &Row, lot: &Row| cx.covers(by.binding, lot) && !is_later_part(lot, by);
     let mut take = 0i64;

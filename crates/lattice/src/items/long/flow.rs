@@ -89,7 +89,7 @@ impl Tally {
                     flow.network.remove_taker(&mut changes, key_of(&entry));
                     flow.network.remove_lot(&mut changes, key_of(&entry));
                 }
-                (Kind::Add, Some(now)) => flow.follow_add(&mut changes, source, now),
+                (Kind::Add, Some(now)) => flow.follow_add(&mut changes, self, source, now),
                 (Kind::Decrease, Some(now)) => flow.follow_decrease(&mut changes, self, source, now),
                 _ => {}
             }
@@ -143,7 +143,7 @@ impl Flow {
         size_of::<Self>() + self.network.heap_bytes() + self.sets.heap_bytes()
     }
 
-    fn follow_add(&mut self, changes: &mut Changes, source: Source, add: Standing) {
+    fn follow_add(&mut self, changes: &mut Changes, tally: &Tally, source: Source, add: Standing) {
         let key = key_of(&add);
         if self.network.has_lot(key) {
             return;
@@ -157,7 +157,7 @@ impl Flow {
         let is_beside_a_decrease = || source.rows_at(add.dot).any(|it| it.kind == Kind::Decrease);
         if add.dot.origin.is_shadow()
             || source.cx.retired.has(add.dot)
-            || add.has_duplicate && row.is_some() && is_beside_a_decrease()
+            || row.is_some_and(|it| tally.dots_of(it.id).nth(1).is_some()) && is_beside_a_decrease()
         {
             changes.widen_all();
         }
