@@ -1,6 +1,6 @@
 //! Edits that say `await_after`, and the earlier ones that come late or never.
 
-use trellis_lattice::list::Edit;
+use trellis_lattice::list::{Edit, Operation};
 use trellis_lattice::{Cut, EditRequest, Rejected, Token};
 
 use crate::replica::{Entry, Replica, id, sealed};
@@ -13,10 +13,6 @@ fn add(quantity: i64) -> Edit<'static> {
 
 fn set(quantity: i64) -> Edit<'static> {
     Edit::Set { item: "milk", quantity }
-}
-
-fn list(origin: u64) -> Replica {
-    Replica { is_of_format_6: true, ..Replica::list(origin) }
 }
 
 /// It names the edit with the serial 1.
@@ -34,7 +30,7 @@ fn collect_on(list: &mut Replica, day: u32) {
     let (seen, turn) = (list.have.clone(), list.turn);
     let cut =
         Cut { seen, turn, ids_before: u64::MAX, unsummed: Some(256), days: (day, day), ..Cut::default() };
-    list.take(&Entry { delta: list.delta(), cut: Some(cut), is_of_format_6: true, ..Entry::default() });
+    list.take(&Entry { cut: Some(cut), ..list.entry() });
     list.reload();
 }
 
@@ -42,7 +38,7 @@ fn collect_on(list: &mut Replica, day: u32) {
 fn an_edit_takes_its_part_of_one_that_comes_up_to_a_month_later() {
     let decrease = Edit::Change { item: "milk", by: -2 };
     for (later, due) in [(REMOVE, 0), (set(2), 2), (decrease, 5), (add(1), 8)] {
-        let (mut west, mut east) = (list(1), list(2));
+        let (mut west, mut east) = (Replica::list_of_format_6(1), Replica::list_of_format_6(2));
         let later = awaiting(2, later);
         let plain = EditRequest { await_after: false, ..later.clone() };
         assert_eq!(send(&mut west, &plain), Err(Rejected::LacksEarlierEdit));
@@ -55,12 +51,31 @@ fn an_edit_takes_its_part_of_one_that_comes_up_to_a_month_later() {
 }
 
 #[test]
+fn an_edit_goes_on_awaiting_through_a_sum_a_checkout_and_an_erase() {
+    let decrease = Edit::Change { item: "milk", by: -2 };
+    for ending in [None, Some(Operation::Checkout { shopper: "bob", round: 0 }), Some(Operation::Erase)] {
+        for (later, left_of_seven) in [(REMOVE, 0), (set(2), 0), (decrease, 5)] {
+            let (mut west, mut east) = (Replica::list_of_format_6(1), Replica::list_of_format_6(2));
+            send(&mut west, &awaiting(2, later)).unwrap();
+            (0..1500).for_each(|_| _ = west.plain(add(1)));
+            (0..3).for_each(|_| collect_on(&mut west, 0));
+            west.take(&Entry { operation: ending.map(Operation::encode), ..west.entry() });
+            (0..3).for_each(|_| collect_on(&mut west, 0));
+            let due = west.shown().quantity("milk") + left_of_seven;
+            send(&mut east, &sealed(1, &[add(7)])).unwrap();
+            west.merge(&east);
+            assert_eq!(west.shown().quantity("milk"), due, "{later:?}, then {ending:?}");
+        }
+    }
+}
+
+#[test]
 fn an_awaited_edit_that_has_seen_its_replacement_takes_nothing() {
     // The padding makes the pile a long one.
     for padding in [0, 600] {
         for (later, due) in [(set(9), 10), (REMOVE, 1)] {
             for earlier in [&[set(2)][..], &[REMOVE, add(2)]] {
-                let mut west = list(1);
+                let mut west = Replica::list_of_format_6(1);
                 (0..padding).for_each(|_| _ = west.plain(add(1)));
                 send(&mut west, &awaiting(2, later)).unwrap();
                 west.plain(add(1));
@@ -73,7 +88,7 @@ fn an_awaited_edit_that_has_seen_its_replacement_takes_nothing() {
 
 #[test]
 fn an_awaited_edit_still_takes_what_its_first_token_saw() {
-    let mut west = list(1);
+    let mut west = Replica::list_of_format_6(1);
     west.plain(add(5));
     let first = west.read(Token::default()).unwrap();
     west.submit(&awaiting(2, set(9)), &Token::default()).unwrap();
@@ -83,7 +98,7 @@ fn an_awaited_edit_still_takes_what_its_first_token_saw() {
 
 #[test]
 fn a_list_awaits_only_so_many_edits_and_none_for_over_a_month() {
-    let mut west = list(1);
+    let mut west = Replica::list_of_format_6(1);
     let naming = |serial: u64, edit| EditRequest {
         after: Vec::from_iter((0..1000).map(|nth| id(1, 1000 * serial + nth))),
         ..awaiting(serial, edit)
