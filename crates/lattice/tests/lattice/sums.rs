@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 
 use rand::prelude::*;
 use trellis_lattice::list::{Edit, Operation};
-use trellis_lattice::{Cut, EditRequest, Object, Origin, Point, Rejected, Seen, Token};
+use trellis_lattice::{Cut, EditRequest, Object, Origin, Point, Rejected, RequestId, Seen, Token};
 
 use crate::carried::{change, search, send};
 use crate::replica::{Entry, Replica, Sent, sealed};
 use crate::search::or_panic;
 
+const MAX_SESSIONS: usize = 4;
 const REMOVE: Edit = Edit::Remove { item: "milk" };
 
 /// Two replicas and the twin take the same entries. A third replica is away, and its adds reach them one by one.
@@ -29,6 +30,8 @@ struct History {
     /// Of a hundred edits.
     sets: u32,
     bias: i64,
+    /// Sessions know the late adds only by their ids. No round ends, since an edit awaits an id until a collection passes that.
+    awaited: Option<Vec<Vec<RequestId>>>,
     told: Vec<String>,
 }
 
@@ -41,12 +44,13 @@ impl History {
             away: Replica::list_of_format_6(4),
             late: VecDeque::new(),
             unsent: Vec::new(),
-            tokens: vec![Token::default(); rng.random_range(1..5)],
+            tokens: vec![Token::default(); rng.random_range(1..=MAX_SESSIONS)],
             requests: Vec::new(),
             stable: Seen::NONE,
             unsummed: rng.random_range(0..4),
             sets: *[0, 3, 15].choose(&mut rng).unwrap(),
             bias: rng.random_range(-1..=1),
+            awaited: (seed % 4 == 3).then(|| vec![Vec::new(); MAX_SESSIONS]),
             told: Vec::new(),
             rng,
         }
@@ -65,7 +69,7 @@ impl History {
                 4 => self.collect()?,
                 5 => self.meet(1),
                 6 => self.meet(0),
-                7 => self.end_round()?,
+                7 if self.awaited.is_none() => self.end_round()?,
                 _ => {
                     self.told.push(format!("{at} restarts"));
                     self.replicas[at].origin = Origin(100 + self.told.len() as u64);
@@ -93,7 +97,9 @@ impl History {
         let edits =
             Vec::from_iter((0..*[1, 1, 1, 3].choose(&mut self.rng).unwrap()).map(|_| self.draw_edit()));
         self.told.push(format!("{session} makes request {}: {edits:?}", self.requests.len()));
-        self.requests.push((sealed(self.requests.len() as u64 + 1, &edits), session));
+        let after = self.awaited.as_ref().map(|it| it[session].clone()).unwrap_or_default();
+        let request = sealed(self.requests.len() as u64 + 1, &edits);
+        self.requests.push((EditRequest { await_after: !after.is_empty(), after, ..request }, session));
         self.submit(self.requests.len() - 1, at);
     }
 
@@ -123,7 +129,14 @@ impl History {
         let by = self.rng.random_range(1..5);
         self.told.push(format!("{session} adds {by} at the replica that is away"));
         let request = change(1000 + self.told.len() as u64, by);
-        self.late.extend(send(&mut self.away, &request, &mut self.tokens[session]));
+        let token = match &mut self.awaited {
+            Some(awaited) => {
+                awaited[session].extend(request.id);
+                &mut Token::default()
+            }
+            None => &mut self.tokens[session],
+        };
+        self.late.extend(send(&mut self.away, &request, token));
     }
 
     /// A session that has made a late add cannot read, but its caller may join another's token to its own.
