@@ -10,6 +10,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [protocol](protocol.md) | Where Trellis departs from the paper: two points instead of a freeze, and entries that name their turn |
 | [edits-that-carry-their-meaning](edits-that-carry-their-meaning.md) | Fixing what an edit takes in its request. It replaces the rules of `lattice`, `edit-names` and `late-copies-and-gaps` |
 | [decreases-as-a-flow](decreases-as-a-flow.md) | A decrease takes only from what it saw: the rule, long items, and the change from the old rule |
+| [sums-and-checkouts-in-a-flow](sums-and-checkouts-in-a-flow.md) | What a checkout leaves of a flow, what a sum makes of it, which edits are sealed, and the oracle for all that |
 | [order-of-edits](order-of-edits.md) | Keeping each edit before those that saw it, whichever copies a replica has |
 | [consensus](consensus.md) | The `raft` crate, without ticks and without changes of configuration |
 | [claims-without-holds](claims-without-holds.md) | Tentative Raft entries. They replace the holds of `one-round-trip` |
@@ -193,7 +194,6 @@ Each says what is left, and whether a fix for that has been tried.
 - [A sudden cap passed for a cut](bug-sudden-cap-passed-for-a-cut.md)
 - [Collection filled narrow links, and starved other lists' claims](bug-collection-filled-narrow-links.md)
 - [The last release's libraries jammed on format 5's tokens](bug-older-libraries-jammed-on-longer-tokens.md)
-- [A second checkout during a heal loses a part of a decrease](bug-partly-displaced-decrease-was-spent.md)
 - [An outbox dropped items that were added offline](bug-outbox-dropped-offline-items.md)
 - [A view lacked its session's add under a queued decrease](bug-view-lacked-its-sessions-add.md)
 
@@ -229,6 +229,7 @@ Each says what is left, and whether a fix for that has been tried.
 
 Many were bugs of [the designs that are gone](#designs-that-are-gone), and name code and tests that went with those.
 
+- [A second checkout during a heal loses a part of a decrease](bug-partly-displaced-decrease-was-spent.md)
 - [The repeat of a call that timed out behind the outbox missed the queued edit](bug-waiting-call-missed-the-queued-edit.md)
 - [Two imports missed a repeat that both folders had collected](bug-two-imports-missed-a-repeat.md)
 - [A token did not read back as it was read](bug-token-read-back-without-its-filter.md)

@@ -1,6 +1,6 @@
 # A second checkout during a heal loses a part of a decrease
 
-Status: open. The last release loses the whole rest at the first checkout. Found by a new search, which followed a lead: 35 of 900 histories had differed from a twin with no checkout.
+Status: fixed in format 6, whose checkout [keeps the exhausted group](sums-and-checkouts-in-a-flow.md). Format 4 loses the whole rest at the first checkout. Found by a new search, which followed a lead: 35 of 900 histories had differed from a twin with no checkout.
 
 **How it showed.** Sessions added behind cuts and decreased at the majority, each by no more than it had added. Their adds came one by one, with checkouts between. In 72 of 10,000 histories the receipts and the rest came to too much.
 
@@ -15,6 +15,6 @@ Once its own adds had come it waited no more, so the next checkout spent it, tho
 | The same, but it borrows only once its rest is no more than others have cost it | 121 of 30,000 still failed: the others' add can come first, and be bought |
 | Two rows, one for what it is owed and one for the rest | Not built. It should be exact. A row's part is one byte, with room for only one carried row for each part of a batch |
 
-**Test.** `known_issue_changes_add_up_though_their_adds_come_over_many_rounds`. The earlier search ended its cut all at once.
+**Test.** `changes_add_up_though_their_adds_come_over_many_rounds`. The earlier search ended its cut all at once.
 
 **What the lead leaves.** Its 900 histories were not kept, so they were not run again. A twin may rightly differ where a decrease is larger than what it saw: there it may take a concurrent add, and here it dies with the checkout.

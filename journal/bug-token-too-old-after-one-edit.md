@@ -1,6 +1,6 @@
 # `token_too_old` for a token that lacked one edit
 
-Status: fixed for decreases, and from format 5 on for `remove` and `set` while there is room.
+Status: fixed for decreases, and in format 5 for `remove` and `set` while there is room. Format 6 [seals by followers](sums-and-checkouts-in-a-flow.md#what-is-sealed), which closes the rest.
 
 ## Who found it
 
@@ -36,11 +36,11 @@ A seal now spares each origin's last 256 edits, the newest first (`items/spared.
 The spared rows keep their places. The sum has the difference between the whole replay and theirs, which may be negative. That is exact, since no removal can take a spared row and leave the sum.
 At first the sum went after the spared decreases, which then took from adds that came late or lay beside an import. The search of imports found that, once it collected in format 5. An *advance* now goes before them.
 
-So beside one other origin, a token may lack 255 adds, or about 128 mixed changes. More origins share that room. It is less than is promised (`known_issue_a_removal_that_lacks_200`).
+So beside one other origin, a token may lack 255 adds, or about 128 mixed changes. More origins share that room. It is less than is promised (`a_removal_that_lacks_255_changes_is_taken` passes only in format 6).
 Without the bound, an item that four regions change would keep about 30 KB, where the scenario `tombstones` allows 16. If some rows said what their replica had, connected origins would need none of the room.
 
 Every restart makes an origin, and each took an equal share. After 16 restarts a token that lacked ten adds was refused, as a model that read the repairs found (`refix-86`).
-That is open. We let a retired origin's rows come last for the room, if a decrease had seen them which 256 edits of its own origin follow. The case passed.
+That stayed open in format 5. We let a retired origin's rows come last for the room, if a decrease had seen them which 256 edits of its own origin follow. The case passed.
 But a session may have seen its own adds behind a cut, which no reader had. A model that tested the fix got a new refusal so (`retest-31`), and it was undone.
 With one share for all such rows together, `refix-86` failed again. A row would have to say what its replica had, and not only its session.
 
