@@ -42,7 +42,7 @@ What is left is waiting, and only more clusters at once would shorten it. That w
 More cases, and two more old builds, had brought CI to 35 minutes. The cases took 920 s of that, by a model of the runner.
 Half of their costs were a guess of 0.5 cores, and the runner's own figure missed every node that its script had not waited for.
 
-So the runner now samples all the processes of a case. These figures are from a machine whose every core was busy with other builds, so the CPU is on the high side.
+So the runner now samples all the processes of a case. These figures are from a machine whose every core was busy with other builds, so the averages are on the high side, and the bursts on the low.
 
 | Suite | Seconds, one after another | Cores on average | In its busiest 5 s |
 |---|---|---|---|
@@ -54,7 +54,8 @@ So the runner now samples all the processes of a case. These figures are from a 
 Only the largest cases take 1 to 2 GiB, so memory is no limit. Ports are: 63 cases fit below the range of outgoing connections.
 
 The cases ran 16 at a time, the calm ones too, at a load average of 130 to 310. One failed for it, `memory-02`, which demands a rate of edits.
-That is the evidence that searches on idle cores harm no ordinary case, and that the disk bears eight calm ones.
+In a second run `users-04` did too: its 24 nodes got under two cores, and never formed a cluster. It is now a calm case.
+The rest bore it. That is the evidence that searches on idle cores harm no ordinary case, and that the disk bears eight calm ones.
 
 | Change | Gain, modelled |
 |---|---|
@@ -79,3 +80,4 @@ That adds up to 19 or 20 minutes. **It is a model: the phases had not been run t
 **Ports.** `trellis bench` and the end-to-end tests drew free ports from 12,000 to 32,000, and the cases take theirs from 20,000 without asking. The two ranges no longer meet.
 
 **The fast check.** `scripts/check` builds in three ways. `--fast` builds only the `sweep` profile, and only the test targets that are named.
+After a change to a constant in `replica`, 18 stories and the seeds took 56 s on three cores of that busy machine.
