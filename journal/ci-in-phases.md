@@ -51,6 +51,7 @@ So the runner now samples all the processes of a case. These figures are from a 
 | Seven of the scenarios, optimised, on three cores | 370 | 0.5 to 1.4 | 1.9 at most |
 | 53 of the 271 end-to-end tests, on three cores | 300 | 0.37 | 1.2 |
 
+A case that takes all it can got at most about two cores there, where a quiet machine had given some five. So the calm cases, and those near that ceiling, kept their earlier cost if it was higher.
 Only the largest cases take 1 to 2 GiB, so memory is no limit. Ports are: 63 cases fit below the range of outgoing connections.
 
 The cases ran 16 at a time, the calm ones too, at a load average of 130 to 310. One failed for it, `memory-02`, which demands a rate of edits.
@@ -59,14 +60,14 @@ The rest bore it. That is the evidence that searches on idle cores harm no ordin
 
 | Change | Gain, modelled |
 |---|---|
-| The cases run by their measured costs, up to 60 at once and up to half the cores. None overtakes, and those under 30 s start in any order | 653 s to about 470 |
+| The cases run by their measured costs, up to 60 at once and up to half the cores. None overtakes, and those under 30 s start in any order | 653 s to about 510 |
 | The scenarios and the crates' tests run beside them, confined to 12 cores. A scenario is given 4 cores, where it had 10 | about 370 s |
-| Eight calm cases at once. The longest takes 158 s, so more would gain nothing | 319 s to 162 |
+| Up to eight calm cases at once. The longest takes 158 s | 319 s to 193 |
 | The seeds and the tests without clocks take idle cores until the calm phase | about 110 s |
 | Nine end-to-end clusters, and a lane each for the console and the example | about 90 s. It pays for the minute that `accept-loss` now waits |
 | The old builds begin while the tools are installed, and rustc keeps nothing for a next time | not modelled. An old build takes over 12 minutes of CPU |
 
-That adds up to 19 or 20 minutes. **It is a model: the phases had not been run together when this was written.**
+That adds up to 20 or 21 minutes. **It is a model: the phases had not been run together when this was written.**
 
 | Not chosen | Why |
 |---|---|
