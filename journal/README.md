@@ -23,6 +23,7 @@ Start with [protocol](protocol.md), [edits-that-carry-their-meaning](edits-that-
 | [jammed-lanes](jammed-lanes.md) | Measuring the queue in each lane, since asking again kept a full link full |
 | [expiry](expiry.md) | Forgetting outcomes by running time, ending an id by an ordered step, and finding one in two reads |
 | [receipts-and-deadlines](receipts-and-deadlines.md) | Receipts as outcomes that last a day, claims that the leader ends, and the listing |
+| [receipts-after-a-loss](receipts-after-a-loss.md) | Going on after the outcomes that outlive their list, and telling a repeat by its stamp |
 | [durable-reads](durable-reads.md) | Why a read waits until a peer's edit is on this disk too |
 | [quiet-claims](quiet-claims.md) | What made the bytes of a claim vary, on a list with a long past |
 | [succession](succession.md) | Passing a seat's promises on in a move, and counting a replaced node until it has handed over |

@@ -11,6 +11,6 @@ Skipping positions, as turns are skipped, would have been simpler. But a positio
 
 **Cost.** One scan in each checkpoint, for each changed list that has ever lost turns, or whose shard has accepted a loss in the last two days.
 
-**Left.** A replica that is refilled later, and a backup, lack those receipts. The list's rounds begin again too, so the feed's reader must tell a repeat by its `stamp`.
+**Left.** A replica that is refilled later, and a backup, lack those receipts. The list's rounds begin again too, so the feed's reader must tell a repeat by its `stamp`. Format 6 [skips positions after all](receipts-after-a-loss.md).
 
 **Test.** `runbook-04`, `runbook-05`.

@@ -16,9 +16,8 @@ export interface FeedOptions {
 
 export interface FedReceipt {
   list: string;
-  /** With the list's name, it tells a repeat. */
   round: number;
-  /** Left out if the list has been erased since. */
+  /** Left out if the list has been erased since. Its `stamp`, with the list's name, tells a repeat. */
   checkout?: Checkout;
 }
 

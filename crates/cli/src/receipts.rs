@@ -20,6 +20,7 @@ use crate::verbs::json;
 const WAIT_SECONDS: u32 = 20;
 
 #[derive(clap::Args)]
+#[command(after_help = "A receipt may come more than once. Its list and its outcome's stamp tell a repeat.")]
 pub struct ReceiptsArgs {
     /// Go on from the cursor in this file, and keep it up to date [default: start at the oldest receipt]
     #[arg(long, value_name = "FILE")]

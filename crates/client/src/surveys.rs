@@ -32,6 +32,7 @@ impl Client {
 
     /// The next receipts of all lists: each at least once, and in order for each list. Leave the cursor empty at first.
     /// Store each page's once its receipts have been dealt with, and go on from that, in any process.
+    /// The list and the outcome's `stamp` tell a repeat.
     pub async fn receipts(&self, request: &FeedRequest) -> Result<Feed, Error> {
         self.receipts_via(&Route::Nearest, request).await
     }

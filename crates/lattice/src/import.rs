@@ -31,6 +31,8 @@ pub struct Kinship {
     pub has_their_steps: bool,
     /// The other copy is known to have taken every step of the live object.
     pub they_have_own_steps: bool,
+    /// The live object has given up turns since the two parted, and may have skipped their rounds.
+    pub has_lost_turns: bool,
     pub erases: Erases,
     pub migration: Migration,
     /// Every replica can take in what the other copy remembers of old ids. Those of format 4 cannot.

@@ -22,6 +22,11 @@ impl RequestId {
         self
     }
 
+    /// For an outcome that only fills a position. It is no UUIDv7, so no client can name it.
+    pub fn of_nobody(unix_millis: u64, position: u64) -> Self {
+        Self((u128::from(unix_millis) << 80 | u128::from(position)).to_be_bytes())
+    }
+
     pub(crate) fn is_made_by_a_node(self) -> bool {
         self.0.ends_with(&Self::NODES_MARK)
     }

@@ -13,9 +13,8 @@ from .wire import Json
 class FedReceipt:
     list: str
     round: int
-    """With the list's name, it tells a repeat."""
     checkout: Checkout | None
-    """`None` if the list has been erased since."""
+    """`None` if the list has been erased since. Its `stamp`, with the list's name, tells a repeat."""
 
 
 @dataclass(frozen=True)

@@ -277,11 +277,14 @@ impl Ordered for Round {
             Some(_) => Claimed::OnlyThere,
         };
         // The live round may have risen by the list's own checkouts, which are not the other's.
-        let shared_round = if kinship.they_have_own_steps { live.round } else { 0 };
+        let shared_round =
+            if kinship.they_have_own_steps && !kinship.has_lost_turns { live.round } else { 0 };
         let mut lacked =
             own.items.lacked_of_list(&other.items, kinship, old.round > shared_round, is_claimed);
+        // After a loss, the live round may have risen with no end to its claims.
+        let claims_round = if kinship.has_lost_turns { 0 } else { live.round };
         if !kinship.has_their_steps
-            && (old.round > live.round || old.round == live.round && kinship.may_have_released)
+            && (old.round > claims_round || old.round == claims_round && kinship.may_have_released)
         {
             let mut claims = Vec::new();
             live.claims.write(&mut claims);
@@ -302,6 +305,10 @@ impl Ordered for Round {
 
     fn round(&self) -> u64 {
         self.round
+    }
+
+    fn skip_to_round(&mut self, round: u64) {
+        self.round = self.round.max(round);
     }
 
     fn set_time(&mut self, unix_micros: u64) {

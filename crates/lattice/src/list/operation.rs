@@ -174,6 +174,23 @@ impl<'a> Outcome<'a> {
         Reader(rest).number().ok()
     }
 
+    /// The round in which it was taken, unless an erase has left nothing of it.
+    pub fn round_of(bytes: &[u8]) -> Option<u64> {
+        Reader(bytes.get(1..)?).number().ok()
+    }
+
+    pub fn ends_its_round(bytes: &[u8]) -> bool {
+        matches!(
+            bytes.first(),
+            Some(&(tag::CHECKOUT_WON | tag::MIGRATED_CHECKOUT_WON | tag::REDACTED_RECEIPT | tag::ERASED))
+        )
+    }
+
+    /// Whether it shows that all earlier outcomes are erased.
+    pub fn shows_an_erase(bytes: &[u8]) -> bool {
+        Self::is_redacted(bytes) || bytes.first() == Some(&tag::ERASED)
+    }
+
     /// What a later erase leaves of an outcome. It cannot be decoded, but a receipt still has its round.
     pub fn redacted(bytes: &[u8]) -> Vec<u8> {
         let Some(round) = Self::round_bought(bytes) else { return vec![tag::REDACTED] };

@@ -426,10 +426,10 @@ impl<O: Object> Visit<'_, O> {
         self.record(operation.id, Fingerprint::of(step), operation.time, operation.named_unheard(), bytes)
     }
 
-    /// Each position has an outcome, even if no client is to get it. This id is no UUIDv7, so none can name it.
+    /// Each position has an outcome, even if no client is to get it.
     pub fn record_for_nobody(&mut self, unix_millis: u64) {
-        let id = u128::from(unix_millis) << 80 | u128::from(self.slot.head.position);
-        self.record(RequestId(id.to_be_bytes()), Fingerprint::of(&[]), 0, Seats::NONE, Bytes::new());
+        let id = RequestId::of_nobody(unix_millis, self.slot.head.position);
+        self.record(id, Fingerprint::of(&[]), 0, Seats::NONE, Bytes::new());
     }
 
     /// Gives the step that has just been taken its position and its stamp.

@@ -120,6 +120,7 @@ impl Relation {
             has_their_turns,
             has_their_steps,
             they_have_own_steps,
+            has_lost_turns: lineage_of(own.turn) > lineage_of(theirs.turn),
             erases: Erases {
                 theirs: if has_their_steps || is_erase_shared { 0 } else { theirs.erased },
                 own: own.erased,

@@ -123,9 +123,9 @@ mod tests {
     #[test]
     fn a_second_loss_that_takes_every_trace_of_the_first_begins_a_later_epoch() {
         let (first, second) = (&mut rig(FORMAT_6), &mut rig(FORMAT_6));
-        first.visit().begin_lineage(0);
+        first.visit().begin_lineage(0, 0);
         second.cx.clock.wall_micros += 60_000_000;
-        second.visit().begin_lineage(0);
+        second.visit().begin_lineage(0, 0);
         assert!(second.visit().is_of_an_earlier_epoch(&read(first, Token::default())));
     }
 
@@ -135,7 +135,7 @@ mod tests {
         for micros in [0, NOW_MICROS, NOW_MICROS, 0, u64::MAX, u64::MAX] {
             let before = lineage_of(rig.slot.head.turn);
             rig.cx.clock.wall_micros = micros;
-            rig.visit().begin_lineage(0);
+            rig.visit().begin_lineage(0, 0);
             let after = lineage_of(rig.slot.head.turn);
             assert!(after > before && begins_an_epoch(after) && rig.slot.head.turn < MAX_TURN);
         }
@@ -144,7 +144,7 @@ mod tests {
     #[test]
     fn a_loss_in_format_5_begins_no_epoch_then_or_later() {
         let rig = &mut rig(FORMAT_5);
-        rig.visit().begin_lineage(0);
+        rig.visit().begin_lineage(0, 0);
         rig.shard.replica.note_turns_given_up(&mut rig.cx, 1000);
         assert_eq!((lineage_of(rig.slot.head.turn), rig.replica().losses.horizon(Horizon::Ids)), (1, 1000));
         let token = read(rig, Token::default());

@@ -126,7 +126,7 @@ fn a_loss_bars_the_new_ids_of_a_list_for_a_minute_and_none_of_the_map() {
         rig.cx.raise_format(FORMAT_6);
         (rig.slot.key, rig.cx.clock.wall_micros) = (trellis_lattice::Key::new(kind, "it"), NOW_MILLIS * 1000);
         rig.shard.replica.note_turns_given_up(&mut rig.cx, NOW_MILLIS);
-        rig.visit().begin_lineage(0);
+        rig.visit().begin_lineage(0, 0);
         for (lead, is_barred) in [(0, is_barred), (59_999, is_barred), (60_000, false)] {
             assert_eq!(rig.visit().is_from_before_loss(id(lead)), is_barred);
             assert_eq!(rig.slot.head.is_too_old(id(lead)), is_barred);

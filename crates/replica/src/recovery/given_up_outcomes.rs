@@ -1,6 +1,6 @@
-//! The outcomes of given-up turns that are still whole in the store.
+//! The outcomes of given-up turns that are still whole in the store, and that their object has not [passed over](super::outliving).
 //!
-//! Their positions are used again, by a new [lineage](super::lineage) or by an object that was lost whole.
+//! So it is after a loss in format 5, and if no replica could tell that the object had lost turns. Their positions are used again.
 //! But the feed may have yet to give the receipts among them, and an
 //! erase must reach their text though its own position is lower. So each checkpoint of such an object first looks after them.
 
@@ -45,6 +45,8 @@ pub struct GivenUpOutcomes {
     erased: u64,
     /// Of the erase, if its outcome is not stored yet.
     erase_stamp: Option<u64>,
+    /// The positions and stamps of the outcomes that it stores.
+    written: Vec<(u64, u64)>,
 }
 
 impl GivenUpOutcomes {
@@ -56,6 +58,7 @@ impl GivenUpOutcomes {
             position: head.position,
             erased: head.erased,
             erase_stamp: erase.map(|it| it.outcome.stamp),
+            written: history.recent.iter().map(|it| (it.outcome.position, it.outcome.stamp)).collect(),
         }
     }
 
@@ -77,7 +80,9 @@ impl GivenUpOutcomes {
                 if Some(kept.outcome.stamp) < erase_stamp && kept.outcome.redact_before(u64::MAX) {
                     rows.extend(outcome_rows(shard, key, &kept).next());
                 }
-                if kept.outcome.position <= self.position && kept.outcome.alias(key).is_some() {
+                let is_kept =
+                    self.written.binary_search(&(kept.outcome.position, kept.outcome.stamp)).is_ok();
+                if kept.outcome.position <= self.position && !is_kept && kept.outcome.alias(key).is_some() {
                     kept.outcome.position += (1 + kept.index % MAX_MULTIPLE) * ASIDE;
                     // Only the feed is to find it there.
                     let mut moved = outcome_rows(shard, key, &kept);

@@ -49,14 +49,15 @@ impl<O: Object> Visit<'_, O> {
     /// One replica does this for all, once it has heard them.
     ///
     /// The row may be from before an earlier loss. What builds on a `named` turn of that loss's lineage must be old too.
-    pub(super) fn begin_lineage(&mut self, named: u64) {
+    /// A peer's outcomes after the position `parted_at` may be of the lost turns.
+    pub(super) fn begin_lineage(&mut self, named: u64, parted_at: u64) {
         // Nothing names the ids of the lost turns, so a repeat of any earlier id might run a second time.
         let lost_ids = IdTimes::of(0..self.lost_ids_before());
         let head = &mut self.slot.head;
         head.expired.join(&lost_ids);
         let turn = head.turn.max(lineage_of(named) * TURNS_PER_LINEAGE);
         head.turn = next_lineage(self.cx, lineage_of(turn)) * TURNS_PER_LINEAGE + turn % TURNS_PER_LINEAGE;
-        head.lineage_position = head.position;
+        head.lineage_position = parted_at;
         self.slot.changed = true;
         let (first_turn, at) = (head.turn, self.cx.now());
         let begun = Begun { first_turn, at, stored_by: self.replica.want_checkpoint(self.cx) };
@@ -182,7 +183,7 @@ mod tests {
             (rig.replica().standing.disk.filled, rig.replica().standing.verified) = (true, true);
             rig.replica().standing.rejoined = crate::Seats::first(5);
             rig.slot.head.turn = turn;
-            rig.visit().begin_lineage(0);
+            rig.visit().begin_lineage(0, 0);
             rig
         };
         // It took two turns from holds, which had ended by the time that it was back from a crash.

@@ -21,6 +21,7 @@ use trellis_mesh::{Lane, NodeId};
 use super::log_copy::{LogCopy, never_committed};
 use super::logged_outcomes::{FindLogged, Ids};
 use super::object::Provisional;
+use super::outliving::Outliving;
 use super::{Case, RepairMessage, RepairWork, Retry};
 use crate::claims::entry::{Entry, Operation};
 use crate::disk::job::object_key;
@@ -164,6 +165,8 @@ struct Restoration {
     unanswerable: Vec<u64>,
     /// With only those of their operations.
     never_committed: Vec<Entry>,
+    /// The stamp of the last erase among them, or 0.
+    erased_at: u64,
 }
 
 impl Restoration {
@@ -175,7 +178,9 @@ impl Restoration {
 
 impl<O: Object> Visit<'_, O> {
     /// Only just before a new lineage. Some of them may never be committed, so no copy that follows Raft may have them.
-    pub(super) fn take_logged_turns(&mut self) {
+    ///
+    /// Gives the last position up to which the object has the outcomes that it had before the loss.
+    pub(super) fn take_logged_turns(&mut self, mut outliving: Outliving) -> u64 {
         let (logged, key) = (&self.replica.damage.logged_turns, &self.slot.key);
         let mut entries = logged.objects.as_ref().and_then(|all| all.get(key)).cloned().unwrap_or_default();
         let outcomes = logged.outcomes.get(key).cloned().unwrap_or_default();
@@ -225,15 +230,20 @@ impl<O: Object> Visit<'_, O> {
             }
             restoration.never_committed.extend((!entry.operations.is_empty()).then_some(entry));
         }
-        let Restoration { unanswerable, never_committed, .. } = restoration.unwrap_or_default();
+        let Restoration { unanswerable, never_committed, erased_at, .. } = restoration.unwrap_or_default();
+        // No reader of the feed has passed this index, so none misses a receipt that is restored.
+        let (parted_at, unread) = (self.slot.head.position, self.replica.copied() + 1);
+        self.index_outcomes(unread);
+        outliving.note_erase(erased_at);
+        self.pass_over(outliving, unread);
         // No step may change the object without a position. These come last, so that the stored outcomes keep theirs.
         for millis in unanswerable {
             self.slot.head.expired.join(&IdTimes::of(millis..millis + 1));
             self.record_for_nobody(millis);
         }
         never_committed.iter().for_each(|entry| self.run_afresh(entry));
-        // No reader of the feed has passed this index, so none misses a receipt that is restored.
-        self.index_outcomes(self.replica.copied() + 1);
+        self.index_outcomes(unread);
+        parted_at
     }
 
     fn agree_on_edits_of(&mut self, entry: &Entry) -> bool {
@@ -293,6 +303,7 @@ impl<O: Object> Visit<'_, O> {
             None => restoration.unanswerable.push(millis),
         }
         if trellis_lattice::is_erasure(&self.slot.key, step) {
+            restoration.erased_at = stamp;
             self.note_erase(self.slot.head.position + u64::from(!restoration.unanswerable.is_empty()));
         }
     }
@@ -312,7 +323,7 @@ fn a_withdrawal_whose_turn_another_entry_has_taken_cancels_no_claim() {
     let overwritten = Entry { turn: 2, awaits: Seats::NONE, withdraws: Some(1), ..claim.clone() };
     let entries = vec![claim, Entry { delta, ..entry(2) }, overwritten];
     rig.replica().damage.logged_turns.objects = Some([(key(), entries)].into());
-    rig.visit().take_logged_turns();
+    rig.visit().take_logged_turns(Outliving::default());
     assert_eq!((rig.slot.head.turn, rig.slot.head.position), (2, 1));
 }
 
@@ -334,7 +345,7 @@ fn a_withdrawal_that_may_have_been_overwritten_gives_its_claim_no_new_outcome() 
         let logged = &mut rig.replica().damage.logged_turns;
         logged.objects = Some([(key(), vec![claim, withdrawal])].into());
         logged.doubtful_withdrawals.extend(is_doubtful.then(|| (key(), 2)));
-        rig.visit().take_logged_turns();
+        rig.visit().take_logged_turns(Outliving::default());
         let has_verdict = rig.slot.history.recent.iter().any(|it| !it.outcome.bytes.is_empty());
         assert_eq!((has_verdict, rig.slot.head.is_too_old(id)), (!is_doubtful, is_doubtful));
     }

@@ -22,8 +22,8 @@
 //! Each repair ends in one of two ways. A peer that has not lost the same rows has come as far as this replica had.
 //! Or all peers have answered, one of them has every entry, and so the edits that are still missing exist nowhere.
 //! Those go into the record of [`losses`]. If neither happens, no copy is left, and only an operator ends the wait
-//! ([`Replica::accept_loss`]). The object then takes its [`logged_turns`], and begins a new [`lineage`].
-//! Ids from before that are [`given_up`], and tokens are told by their [`epochs`].
+//! ([`Replica::accept_loss`]). The object then takes its [`logged_turns`], passes over its [`outliving`] outcomes, and begins a
+//! new [`lineage`]. Ids from before that are [`given_up`], and tokens are told by their [`epochs`].
 
 pub mod acceptance;
 pub mod acknowledged;
@@ -47,6 +47,7 @@ pub mod object;
 pub mod old_disk;
 mod old_edits;
 pub mod outcomes;
+mod outliving;
 pub mod own_hole;
 pub mod readable;
 pub mod rejoin;
@@ -79,6 +80,7 @@ use self::losses::{LossDetails, LossRecord};
 use self::names::{NameSearch, Names, NamesWanted};
 use self::object::{Provisional, Testimony};
 use self::outcomes::{OutcomeSearch, Positions, Supplied};
+use self::outliving::{FindOutliving, Outliving};
 use self::remains::Remains;
 use crate::catch_up::history::Unsendable;
 use crate::catch_up::listing::Mark;
@@ -148,6 +150,9 @@ pub enum RepairMessage {
     LoggedOutcomes(Case, Vec<(Key, Outcome)>),
     /// From format 5 on, it answers a fetch that a lost outcome holds up.
     Unsendable(Key, Unsendable),
+    /// From format 6 on. It asks for the object's outcomes after this position.
+    OutlivingWanted(Case, Key, u64),
+    Outliving(Case, Key, u64, Outliving),
 }
 
 impl RepairMessage {
@@ -174,6 +179,7 @@ pub enum RepairWork {
     FindMissing(outcomes::FindMissing),
     Supply(outcomes::Supply),
     FindLogged(FindLogged),
+    FindOutliving(FindOutliving),
     Sweep(sweep::Scan),
     StoreOutcomes(outcomes::Restore),
     Summarize(compare::Summarize),
@@ -188,6 +194,7 @@ pub enum RepairResult {
     Supplied(NodeId, Case, Supplied),
     OutcomesStored(Case, u64),
     LoggedOutcomes(NodeId, Case, Vec<(Key, Outcome)>),
+    Outliving(NodeId, Case, Key, u64, Outliving),
     Swept(u64, Vec<Key>),
     Summarized(Page),
     Compared(NodeId, Differences),
@@ -223,6 +230,7 @@ impl RepairWork {
             Self::FindMissing(search) => search.run(remains)?,
             Self::Supply(supply) => supply.run(remains)?,
             Self::FindLogged(search) => search.run(store, shard)?,
+            Self::FindOutliving(search) => search.run(store, shard)?,
             Self::Sweep(scan) => scan.run(remains)?,
             Self::StoreOutcomes(restore) => restore.run(remains)?,
             Self::Summarize(summarize) => RepairResult::Summarized(summarize.run(remains)?),
@@ -822,6 +830,12 @@ impl<O: Object> Shard<O> {
                 self.replica.run_repair(cx, RepairWork::FindLogged(FindLogged { to: from, case, ids }))
             }
             RepairMessage::LoggedOutcomes(case, found) => self.replica.on_logged_outcomes(from, case, found),
+            RepairMessage::OutlivingWanted(case, key, after) => {
+                self.find_outliving(cx, from, case, key, after)
+            }
+            RepairMessage::Outliving(case, key, after, found) => {
+                self.on_outliving(cx, from, (case, key, after), found)
+            }
             RepairMessage::Unsendable(key, row) => {
                 _ = self.visit(cx, &key, |visit| visit.on_unsendable(from, row))
             }
@@ -867,6 +881,17 @@ impl<O: Object> Shard<O> {
             }
             RepairResult::LoggedOutcomes(to, case, found) => {
                 self.replica.send_repair(cx, to, Lane::Bulk, RepairMessage::LoggedOutcomes(case, found));
+            }
+            RepairResult::Outliving(to, case, key, after, found) if to == cx.settings.node => {
+                self.on_outliving(cx, to, (case, key, after), found)
+            }
+            RepairResult::Outliving(to, case, key, after, found) => {
+                self.replica.send_repair(
+                    cx,
+                    to,
+                    Lane::Bulk,
+                    RepairMessage::Outliving(case, key, after, found),
+                );
             }
             RepairResult::Summarized(page) => self.replica.send_summaries(cx, page),
             RepairResult::Compared(to, differences) => self.replica.report_differences(cx, to, differences),

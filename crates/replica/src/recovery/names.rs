@@ -7,10 +7,12 @@
 use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
+use trellis_format::FORMAT_6;
 use trellis_lattice::{Dot, Key, Object};
 use trellis_mesh::{Lane, NodeId};
 
 use super::losses::Span;
+use super::outliving::rowless_owners;
 use super::remains::Remains;
 use super::{Case, Coverage, RepairMessage, RepairResult, RepairWork, Retry, next_seat};
 use crate::Seats;
@@ -48,12 +50,17 @@ pub struct Scan {
     case: Case,
     within: Vec<Hole>,
     max_names: usize,
+    /// It also names the objects of which only outcomes are left.
+    reads_outcomes: bool,
     names: Names,
 }
 
 impl Scan {
     pub fn run<S: Store>(self, remains: &mut Remains<S>) -> Result<RepairResult, S::Error> {
-        let Self { to, case, within, max_names, mut names } = self;
+        let Self { to, case, within, max_names, reads_outcomes, mut names } = self;
+        if reads_outcomes {
+            names.keys.extend(rowless_owners(remains.store(), remains.shard(), &within)?);
+        }
         let (shard, Range { start: from, end }) = (remains.shard(), remains.keys(&names.from, None));
         let start = within.iter().map(|hole| &hole.keys.start).min().map_or(&from, |first| first.max(&from));
         let end = within.iter().map(|hole| &hole.keys.end).max().map_or(&end, |last| last.min(&end));
@@ -215,9 +222,15 @@ impl<O: Object> Shard<O> {
         let in_memory = cached.map(|slot| &slot.key).chain(rowless).filter(|_| from.is_empty());
         let keys = in_memory.filter(is_within).cloned().collect();
         let (coverage, server) = (replica.coverage(&replica.mark(), &mark), replica.origin);
+        // Only a hole of its own can have taken a row and left the outcomes.
+        let is_shared = |own: &Hole| within.iter().any(|hole| hole.meet(own).is_some());
+        let reads_outcomes = cx.format() >= FORMAT_6
+            && from.is_empty()
+            && replica.damage.holes_of(Table::Objects).any(is_shared);
         let names = Names { from, next: None, keys, holes: Vec::new(), coverage, server };
         let max_names = cx.settings.limits.listed_objects;
-        replica.run_repair(cx, RepairWork::Names(Scan { to, case, within, max_names, names }));
+        replica
+            .run_repair(cx, RepairWork::Names(Scan { to, case, within, max_names, reads_outcomes, names }));
     }
 
     pub(super) fn on_names(&mut self, cx: &mut Context, from: NodeId, case: Case, mut names: Names) {

@@ -15,6 +15,7 @@ use trellis_mesh::{Health, Lane, NodeId};
 
 use super::lineage::lineage_of;
 use super::losses::Span;
+use super::outliving::Search;
 use super::{Case, Coverage, Damage, RepairMessage, Retry};
 use crate::catch_up::fetch::{Caveats, Fetched};
 use crate::claims::entry::Entry;
@@ -103,6 +104,7 @@ pub struct Provisional {
     /// Those that waited there before a restart. Only an accepted loss needs them, since a peer's copy would have their turns.
     earlier_entries: Vec<Entry>,
     waiting: Vec<(Duration, Task)>,
+    pub(super) outliving: Option<Search>,
 }
 
 impl Provisional {
@@ -201,7 +203,7 @@ impl Replica {
 }
 
 impl<O: Object> Visit<'_, O> {
-    fn provisional(&mut self) -> &mut Provisional {
+    pub(super) fn provisional(&mut self) -> &mut Provisional {
         self.replica.damage.objects.get_mut(&self.slot.key).expect("only a provisional object is repaired")
     }
 
@@ -407,6 +409,7 @@ impl<O: Object> Visit<'_, O> {
                 Finding::GivenUp if !self.has_peer_begun_lineage() && self.leaves_lineage_to_a_peer() => {
                     self.ask_for_testimonies()
                 }
+                Finding::GivenUp if !self.has_peer_begun_lineage() && !self.has_found_outliving() => {}
                 Finding::GivenUp => {
                     self.give_up_lost_turns();
                     return self.finish_repair();
@@ -522,16 +525,23 @@ impl<O: Object> Visit<'_, O> {
         (own.is_disputed, own.is_usable, own.is_intact) = (false, false, false);
     }
 
-    fn ask_for_testimonies(&mut self) {
-        let (key, in_reach) = (self.slot.key.clone(), self.replica.peers_in_reach(self.cx));
-        let round_trip = self.replica.round_trip(self.cx, in_reach);
-        let Some((case, mark)) = self.replica.damage.case.clone() else { return };
-        let own = self.replica.damage.objects.get_mut(&key).expect("it is being repaired");
-        if own.retry.is_due(self.cx) {
+    /// Whether it is time to ask the peers again, or the question `is_new`. If so, the next time is put off.
+    pub(super) fn takes_turn_to_ask(&mut self, is_new: bool) -> bool {
+        let round_trip = self.replica.round_trip(self.cx, self.replica.peers_in_reach(self.cx));
+        let own = self.replica.damage.objects.get_mut(&self.slot.key).expect("it is being repaired");
+        let is_due = is_new || own.retry.is_due(self.cx);
+        if is_due {
             own.retry.hurry_if(self.replica.damage.is_accepted);
             own.retry.note_asked(self.cx, round_trip);
-            for seat in in_reach.iter() {
-                let inspect = RepairMessage::Inspect(case, key.clone(), mark.clone());
+        }
+        is_due
+    }
+
+    fn ask_for_testimonies(&mut self) {
+        let Some((case, mark)) = self.replica.damage.case.clone() else { return };
+        if self.takes_turn_to_ask(false) {
+            for seat in self.replica.peers_in_reach(self.cx).iter() {
+                let inspect = RepairMessage::Inspect(case, self.slot.key.clone(), mark.clone());
                 self.replica.send_repair(self.cx, self.replica.tenancy.node(seat), Lane::Order, inspect);
             }
         }
@@ -610,9 +620,10 @@ impl<O: Object> Visit<'_, O> {
     /// Goes on from the best that any replica has left.
     fn give_up_lost_turns(&mut self) {
         if !self.has_peer_begun_lineage() {
-            self.take_logged_turns();
+            let outliving = self.take_outliving();
+            let parted_at = self.take_logged_turns(outliving);
             let named = self.last_named_turn();
-            self.begin_lineage(named);
+            self.begin_lineage(named, parted_at);
         }
     }
 
