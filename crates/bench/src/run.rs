@@ -290,9 +290,9 @@ fn wind_down(scene: &Scene, measured: &mut Measured) {
         note_crashes(&mut measured.violations);
     }
     // A call in doubt may yet take effect.
-    let scenario = &scene.plan.scenario;
-    let had_faults = !scenario.faults.is_empty() || scenario.random_faults.is_some();
-    if had_faults || measured.tally.errors.contains_key(trellis_api::ErrorCode::Unknown.name()) {
+    if scene.plan.scenario.has_faults()
+        || measured.tally.errors.contains_key(trellis_api::ErrorCode::Unknown.name())
+    {
         std::thread::sleep(LONGEST_DOUBT);
     }
 }

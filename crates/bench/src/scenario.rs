@@ -16,7 +16,7 @@ use crate::feed::Feed;
 use crate::population::Region;
 
 /// A ledger keeps a set of regions in one byte.
-const MOST_REGIONS: usize = 8;
+pub const MOST_REGIONS: usize = 8;
 const FEWEST_LISTS: u32 = 1000;
 const MOST_BASES: usize = 8;
 
@@ -235,6 +235,15 @@ impl Scenario {
         let factor = f64::from(duration_s) / f64::from(self.duration_s);
         self.times().for_each(|time| *time *= factor);
         Self { duration_s, ..self }
+    }
+
+    pub fn has_faults(&self) -> bool {
+        !self.faults.is_empty() || self.random_faults.is_some()
+    }
+
+    /// A shopper who reaches only its own region has nowhere to go.
+    pub fn can_rescue(&self) -> bool {
+        self.has_faults() && !self.sessions.stay_in_region
     }
 
     pub fn can_move_shards(&self) -> bool {

@@ -10,6 +10,7 @@ use trellis_demo::LocalCluster;
 use trellis_format::FORMAT_6;
 use trellis_security::Http;
 
+use crate::faults::Absences;
 use crate::ledger::Decreases;
 use crate::nodes::{self, Status};
 use crate::plan::{Plan, Timing};
@@ -27,6 +28,7 @@ pub struct Scene<'a> {
     pub http: Http,
     pub decreases: Decreases,
     pub handovers: Handovers,
+    pub absences: Absences,
     /// What has been measured since the last line was printed.
     pub fresh: Mutex<Tally>,
 }
@@ -51,6 +53,7 @@ impl<'a> Scene<'a> {
             http,
             decreases: if is_all_new { Decreases::TakeOnlySeen } else { Decreases::MayTakeUnseen },
             handovers: Handovers::default(),
+            absences: Absences::default(),
             fresh: Mutex::default(),
         })
     }
@@ -63,10 +66,7 @@ impl<'a> Scene<'a> {
     /// Whether nothing at all is done to the cluster. Only of one that the benchmark started can that be known.
     pub fn is_healthy(&self) -> bool {
         let scenario = &self.plan.scenario;
-        self.cluster.is_some()
-            && scenario.faults.is_empty()
-            && scenario.random_faults.is_none()
-            && scenario.cluster.bandwidth_mbit.is_none()
+        self.cluster.is_some() && !scenario.has_faults() && scenario.cluster.bandwidth_mbit.is_none()
     }
 
     pub fn seconds_now(&self) -> f64 {

@@ -3,6 +3,7 @@
 //! Both work through a `Saboteur`, which tells the history what it did. Only a cluster that the benchmark
 //! started can be reached that way. With any other, someone else does the damage, and the benchmark announces it.
 
+mod absences;
 mod cuts;
 mod links;
 mod machines;
@@ -20,6 +21,7 @@ use crate::nodes::{self, Status};
 use crate::plan::{join, sleep_until};
 use crate::report::Violations;
 use crate::scene::Scene;
+pub use absences::{Absence, Absences, Cause};
 pub use links::BadLinks;
 pub use members::FULLEST;
 pub use random::RandomFaults;
@@ -60,7 +62,7 @@ pub fn mend(scene: &Scene) -> Result<()> {
             cluster.founders().iter().try_for_each(|node| cluster.wait_until_live(&node.name))?;
             cluster.wait_until_at_rest()?;
         }
-    } else if !scene.plan.scenario.faults.is_empty() || scene.plan.scenario.random_faults.is_some() {
+    } else if scene.plan.scenario.has_faults() {
         eprintln!("-- due: end all faults");
     }
     nodes::wait_for(&scene.http, &scene.map.members, scene.patience(), Status::is_whole)

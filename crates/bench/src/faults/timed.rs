@@ -240,6 +240,7 @@ pub(super) fn inflict(scene: &Scene, saboteur: Option<&Saboteur>) -> Result<Vec<
             *name = nodes::leader(&scene.http, scene.map, &cast::hot_list_name(scene), scene.patience())?;
         }
         sleep_until(scene.at(*at_s));
+        scene.absences.note(&scene.map.members, fault, Instant::now());
         match saboteur {
             Some(saboteur) => {
                 *at_s = scene.seconds_now();

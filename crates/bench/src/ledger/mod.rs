@@ -404,6 +404,15 @@ impl Ledger {
         }
     }
 
+    /// The session sends its edits again in another region. There the new copies bring along only what the session had
+    /// seen, and not all that the first replica had.
+    pub fn resends_edits_of(&mut self, session: u32) {
+        self.strayed = true;
+        for item in self.items.iter_mut().filter(|item| item.writer == session && item.has_leftovers) {
+            item.writer = NOBODY;
+        }
+    }
+
     /// The call got no answer. Unless it is `in_doubt` it was refused, and must never show.
     pub fn failed(&mut self, ticket: &Ticket, in_doubt: bool) {
         self.checkouts_under_way -= u32::from(matches!(ticket.intent, Intent::Checkout { .. }));

@@ -74,6 +74,16 @@ impl Trace {
         successors(get(ledger.last_traced), move |(number, call)| get(number - call.gap as usize))
     }
 
+    /// The ledger's answered edits, newest first: when, where and by which session.
+    pub fn edits_of(&self, ledger: &Ledger) -> impl Iterator<Item = (Duration, Source, u32)> {
+        self.calls_of(ledger).filter_map(|(_, call)| match call.ending {
+            Ending::Edited(source, _) => {
+                Some((Duration::from_millis(call.ended_ms.into()), source, call.session))
+            }
+            _ => None,
+        })
+    }
+
     /// The answer that is objected to, what the ledger has of the item, and the item's calls.
     pub(super) fn tell(&self, ledger: &Ledger, serial: u32, ticket: &Ticket, heard: Heard) -> String {
         let answer = match heard {

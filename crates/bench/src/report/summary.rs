@@ -43,6 +43,12 @@ pub struct Summary {
     pub claims_unheard_share: f64,
     /// Failures by their code, the warm-up included.
     pub errors: BTreeMap<String, u64>,
+    /// The same in two parts: those that the promises demand, given the faults, and the rest.
+    pub demanded_failures: BTreeMap<String, u64>,
+    pub other_failures: BTreeMap<String, u64>,
+    /// Calls that got `session_unreachable`, and those of them that were answered after a rescue.
+    pub stranded_calls: u64,
+    pub rescued_calls: u64,
     pub repeated_calls: u64,
     pub checked: Checked,
     pub generator: Generator,
@@ -100,7 +106,7 @@ pub struct Moment {
     /// The calls of the scenario's cast.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub groups: BTreeMap<String, Figures>,
-    /// Like `ops.claim`, but without the refusals with `session_unreachable` and, in a backlog, the cut-off region.
+    /// Like `ops.claim`, but without the demanded refusals with `session_unreachable` and, in a backlog, the cut-off region.
     pub claims_in_reach: Figures,
     pub most_memory_mib: u64,
     pub edits_behind: u64,
@@ -169,6 +175,13 @@ impl Summary {
             claims_by_region: by_region.collect(),
             claims_won_share: ratio(total.claims_won, claims),
             claims_unheard_share: ratio(total.claims_with_unheard, claims),
+            other_failures: (tally.errors.iter())
+                .map(|(code, count)| (code.clone(), count - tally.demanded.get(code).unwrap_or(&0)))
+                .filter(|(_, count)| *count > 0)
+                .collect(),
+            demanded_failures: tally.demanded,
+            stranded_calls: total.rescues,
+            rescued_calls: total.rescued,
             repeated_calls: total.repeated,
             checked: Checked {
                 exact_share: ratio(measured.items_exact, measured.items_due),

@@ -5,8 +5,8 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trellis_api::Verdict;
 use trellis_api::response::Answer;
-use trellis_api::{ErrorCode, Verdict};
 
 use super::Waits;
 use crate::population::Region;
@@ -34,6 +34,9 @@ pub struct Tally {
     pub seconds: BTreeMap<u32, Second>,
     /// Failures by their code, those of the warm-up included.
     pub errors: BTreeMap<String, u64>,
+    /// Of those, the ones that the promises demand, given the faults.
+    #[serde(default)]
+    pub demanded: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,7 +45,7 @@ pub struct Second {
     /// By the region of the shopper.
     pub claims: BTreeMap<Region, Waits>,
     pub edits: BTreeMap<Region, Waits>,
-    /// Of the failed `claims`, those refused with `session_unreachable`.
+    /// Of the failed `claims`, those for which the promises demand `session_unreachable`.
     pub unreachable: BTreeMap<Region, u64>,
     /// By the regions, as bits, in which the list shares its node with the hot list.
     pub claims_by_overlap: BTreeMap<u8, Waits>,
@@ -77,6 +80,14 @@ pub struct Second {
     pub items_read: u64,
     /// Calls that were answered after an attempt in doubt.
     pub repeated: u64,
+    /// Failures of any kind that the promises demand.
+    #[serde(default)]
+    pub demanded: u64,
+    /// Calls whose session was stranded, and those of them that were then answered.
+    #[serde(default)]
+    pub rescues: u64,
+    #[serde(default)]
+    pub rescued: u64,
 }
 
 impl Second {
@@ -84,7 +95,7 @@ impl Second {
         &self.ops[op as usize]
     }
 
-    /// Of shoppers in these regions, given as bits, and without the refusals with `session_unreachable`.
+    /// Of shoppers in these regions, given as bits, and without the demanded refusals with `session_unreachable`.
     pub fn claims_in(&self, regions: u8) -> Waits {
         let mut waits = Waits::sum(of_regions(&self.claims, regions));
         waits.failed -= of_regions(&self.unreachable, regions).sum::<u64>();
@@ -125,6 +136,9 @@ impl Second {
         self.claims_with_unheard += other.claims_with_unheard;
         self.items_read += other.items_read;
         self.repeated += other.repeated;
+        self.demanded += other.demanded;
+        self.rescues += other.rescues;
+        self.rescued += other.rescued;
     }
 }
 
@@ -178,19 +192,22 @@ impl Tally {
         let second = self.second(planned);
         second.ops[op as usize].fail();
         match (op, region) {
-            (Op::Claim, Some(region)) => {
-                second.claims.entry(region).or_default().fail();
-                *second.unreachable.entry(region).or_default() +=
-                    u64::from(code == ErrorCode::SessionUnreachable.name());
-            }
+            (Op::Claim, Some(region)) => second.claims.entry(region).or_default().fail(),
             (Op::Edit, Some(region)) => second.edits.entry(region).or_default().fail(),
             _ => {}
         }
     }
 
+    /// Of a call that has been counted as failed.
+    pub fn note_demanded(&mut self, planned: Duration, code: &str) {
+        *self.demanded.entry(code.to_owned()).or_default() += 1;
+        self.second(planned).demanded += 1;
+    }
+
     pub fn merge(&mut self, other: Self) {
         other.seconds.iter().for_each(|(at, second)| self.seconds.entry(*at).or_default().merge(second));
-        other.errors.into_iter().for_each(|(code, count)| *self.errors.entry(code).or_default() += count);
+        merge_by_key(&mut self.errors, &other.errors, |ours, theirs| *ours += theirs);
+        merge_by_key(&mut self.demanded, &other.demanded, |ours, theirs| *ours += theirs);
     }
 
     pub fn hand_to(&mut self, shared: &Mutex<Self>) {

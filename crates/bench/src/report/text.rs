@@ -72,9 +72,17 @@ impl Display for Summary {
                 "servers      {per_op:.1} µs of CPU an operation, {cores:.2} cores, {megabytes:.2} MB/s between regions"
             )?;
         }
-        if !self.errors.is_empty() {
-            let errors: Vec<_> = self.errors.iter().map(|(code, count)| format!("{count} {code}")).collect();
-            writeln!(f, "failures     {}, the warm-up included", errors.join(", "))?;
+        for (failures, which) in [
+            (&self.demanded_failures, "that the faults demand"),
+            (&self.other_failures, "with no such excuse"),
+        ] {
+            let counts: Vec<_> = failures.iter().map(|(code, count)| format!("{count} {code}")).collect();
+            if !counts.is_empty() {
+                writeln!(f, "failures     {} {which}, the warm-up included", counts.join(", "))?;
+            }
+        }
+        if self.stranded_calls > 0 {
+            writeln!(f, "rescues      {} of {} stranded calls", self.rescued_calls, self.stranded_calls)?;
         }
         let (late, busiest) = (generator.late_p99_ms, generator.busiest_thread * 100.0);
         writeln!(

@@ -3,11 +3,12 @@
 use std::time::Instant;
 
 use foldhash::{HashMap, HashMapExt};
-use trellis_api::ErrorCode;
 use trellis_api::response::Answer;
+use trellis_api::{ErrorCode, Member};
 use trellis_client::{CallExt, Error, Finished};
 
 use super::UnderWay;
+use super::demanded::Taken;
 use super::sources::{Credited, Sources};
 use crate::feed::Receipt;
 use crate::ledger::{Checks, Decreases, Ending, Heard, Intent, Ledger, Manner, Ticket, Trace};
@@ -16,6 +17,9 @@ use crate::population::{Population, Side};
 use crate::scene::Scene;
 use crate::seats::Handovers;
 use crate::threads::Thread;
+
+/// Each failure on a hot list would otherwise hold up the thread.
+const MAX_EDITS_LOOKED_AT: usize = 4096;
 
 pub struct Books {
     pub thread: Thread,
@@ -64,6 +68,16 @@ impl Books {
 
     pub fn ledger(&mut self, index: u32) -> &mut Ledger {
         &mut self.ledgers[index as usize]
+    }
+
+    /// The latest edits of this call's ledger that any of these nodes has answered.
+    pub(super) fn taken<'a>(&self, call: &UnderWay, nodes: &[&'a Member]) -> Vec<Taken<'a>> {
+        let edits = self.checks.trace.edits_of(&self.ledgers[call.ledger as usize]).take(MAX_EDITS_LOOKED_AT);
+        let taken = edits.filter_map(|(at, source, session)| {
+            let by = nodes.iter().find(|node| self.sources.is_from(source, node))?;
+            Some(Taken { by, at: self.start + at, is_own: session == call.ticket.session })
+        });
+        taken.collect()
     }
 
     /// Takes back what rested on nodes that have turned out to be passing calls on.

@@ -5,11 +5,15 @@
 //! measured too, to tell the two apart.
 
 mod books;
+mod demanded;
+mod diary;
 mod messages;
 mod openings;
 mod races;
+mod rescue;
 mod shoppers;
 mod sources;
+mod stranded;
 
 use std::time::{Duration, Instant};
 
@@ -18,10 +22,11 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 use rustix::time::{ClockId, clock_gettime};
+use slab::Slab;
 use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{ErrorCode, Verdict, shard_of};
-use trellis_client::{CallExt, Error, Finished, Pipeline, Route, Sent, Submission};
+use trellis_client::{CallExt, Finished, Pipeline, Route, Sent, Submission};
 
 use crate::ledger::{Intent, Ticket};
 use crate::plan::{CALL_DEADLINE, Plan, sleep_until};
@@ -35,6 +40,7 @@ use messages::Messages;
 use races::Races;
 pub use races::{RaceResult, judge_races};
 use shoppers::Shoppers;
+use stranded::{Stage, Stranded};
 
 /// A thread that is behind still reads its answers after this many calls.
 const CALLS_PER_TURN: usize = 256;
@@ -55,7 +61,9 @@ enum Caller {
     Race { number: u32, step: races::Step },
 }
 
+#[derive(Clone, Copy)]
 struct UnderWay {
+    stage: Stage,
     planned: Duration,
     ledger: u32,
     ticket: Ticket,
@@ -97,6 +105,7 @@ impl Arrivals<'_> {
 }
 
 struct Traffic<'a> {
+    scene: &'a Scene<'a>,
     plan: &'a Plan,
     start: Instant,
     /// Like all times here, since `start`.
@@ -110,6 +119,8 @@ struct Traffic<'a> {
     overlaps: Vec<u8>,
     shoppers: Shoppers<'a>,
     races: Races<'a>,
+    can_rescue: bool,
+    stranded: Slab<Stranded>,
     books: Books,
     messages: Messages,
     tally: Tally,
@@ -135,6 +146,9 @@ pub async fn drive(scene: &Scene<'_>, thread: Thread) -> Result<Driven> {
     let (start, end) = (timing.start, timing.end - timing.start);
     let shoppers = Shoppers::new(plan, thread, rng);
     let traffic = Traffic {
+        scene,
+        can_rescue: plan.scenario.can_rescue(),
+        stranded: Slab::new(),
         plan,
         start,
         end,
@@ -149,11 +163,12 @@ pub async fn drive(scene: &Scene<'_>, thread: Thread) -> Result<Driven> {
         messages: Messages::new(scene, plan.wires.connections_of_each(thread.part.of)),
         tally: Tally::default(),
     };
-    Ok(traffic.run(scene).await)
+    Ok(traffic.run().await)
 }
 
 impl Traffic<'_> {
-    async fn run(mut self, scene: &Scene<'_>) -> Driven {
+    async fn run(mut self) -> Driven {
+        let scene = self.scene;
         let cpu_before = thread_cpu();
         let (mut finished, mut cpu_reported) = (Vec::new(), cpu_before);
         let mut next_report = Duration::from_secs(1);
@@ -232,44 +247,68 @@ impl Traffic<'_> {
             second.messages += u64::from(self.messages.add(region, call.list()));
             let route = self.routes[usize::from(region)].clone();
             let session = self.session_prefix | u64::from(ticket.session);
-            self.pipeline
-                .submit(Submission { call, route, session }, UnderWay { planned, ledger, ticket, caller });
+            let submit = if self.can_rescue { Pipeline::submit_until_stranded } else { Pipeline::submit };
+            let context = UnderWay { stage: Stage::First, planned, ledger, ticket, caller };
+            submit(&mut self.pipeline, Submission { call, route, session }, context);
         }
     }
 
     fn settle(&mut self, finished: Finished<UnderWay>, now: Duration) {
+        let Some(finished) = self.see_through(finished) else { return };
         self.books.enter(self.plan, &finished, self.start + now);
-        let Finished {
-            context: UnderWay { planned, ledger, ticket, caller }, call, result, repeated, ..
-        } = finished;
-        let (op, region) = (op_of(ticket.intent), self.books.ledger(ledger).side.region);
-        match &result {
-            Ok(answer) => {
-                self.tally.answer(op, region, planned, now.saturating_sub(planned), answer, repeated)
-            }
-            Err(error) => self.tally.fail(op, Some(region), planned, error.code().name()),
-        }
-        if let (Op::Claim, Err(Error::Unknown { last, .. })) = (op, &result)
-            && last.code() == ErrorCode::SessionUnreachable
-        {
-            self.tally.second(planned).count(UNKNOWN_THEN_UNREACHABLE, 1);
-        }
-        let is_unreachable =
-            result.as_ref().is_err_and(|error| error.code() == ErrorCode::SessionUnreachable);
-        if op == Op::Claim && !self.overlaps.is_empty() && !is_unreachable {
-            let overlap = self.overlaps[shard_of(call.list(), self.overlaps.len() as u32) as usize];
-            let waits = self.tally.second(planned).claims_by_overlap.entry(overlap).or_default();
-            if result.is_ok() { waits.record(now.saturating_sub(planned)) } else { waits.fail() }
-        }
-        match (caller, result) {
-            (Caller::Session { slot, sent }, Ok(answer)) => {
-                self.shoppers.answered(slot, sent, &ticket, &call, answer, repeated)
-            }
+        self.count(&finished, now);
+        let UnderWay { ticket, caller, .. } = finished.context;
+        match (caller, &finished.result) {
+            (Caller::Session { slot, sent }, Ok(_)) => self.shoppers.answered(slot, sent, finished, now),
             (Caller::Session { slot, .. }, Err(error)) if error.code() == ErrorCode::SessionLost => {
                 self.shoppers.lost(slot, &ticket);
             }
             (Caller::Session { .. }, Err(_)) => {}
-            (Caller::Race { number, step }, result) => self.races.ended(number, step, result.ok(), now),
+            (Caller::Race { number, step }, _) => {
+                self.races.ended(number, step, finished.call, finished.result.ok(), now)
+            }
+        }
+    }
+
+    fn count(&mut self, finished: &Finished<UnderWay>, now: Duration) {
+        let Finished {
+            context: context @ UnderWay { planned, ledger, ticket, stage, .. },
+            call,
+            result,
+            repeated,
+            ..
+        } = finished;
+        let (planned, wait) = (*planned, now.saturating_sub(*planned));
+        let (op, region) = (op_of(ticket.intent), self.books.ledger(*ledger).side.region);
+        let mut is_left_out = false;
+        match result {
+            Ok(answer) => {
+                self.tally.answer(op, region, planned, wait, answer, *repeated);
+                if let Stage::Repeat { .. } = stage {
+                    self.tally.second(planned).rescued += 1;
+                }
+            }
+            Err(error) => {
+                self.tally.fail(op, Some(region), planned, error.code().name());
+                if self.is_demanded(context, error, now) {
+                    self.tally.note_demanded(planned, error.code().name());
+                    is_left_out = op == Op::Claim && error.code() == ErrorCode::SessionUnreachable;
+                }
+                let second = self.tally.second(planned);
+                if is_left_out {
+                    *second.unreachable.entry(region).or_default() += 1;
+                } else if op == Op::Claim
+                    && error.code() == ErrorCode::Unknown
+                    && error.last().code() == ErrorCode::SessionUnreachable
+                {
+                    second.count(UNKNOWN_THEN_UNREACHABLE, 1);
+                }
+            }
+        }
+        if op == Op::Claim && !self.overlaps.is_empty() && !is_left_out {
+            let overlap = self.overlaps[shard_of(call.list(), self.overlaps.len() as u32) as usize];
+            let waits = self.tally.second(planned).claims_by_overlap.entry(overlap).or_default();
+            if result.is_ok() { waits.record(wait) } else { waits.fail() }
         }
     }
 }

@@ -18,6 +18,7 @@ use trellis_api::request::Call;
 use trellis_api::response::Answer;
 use trellis_api::{AddRequest, ClaimRequest, RemoveRequest, Verdict};
 
+use super::rescue::Answered;
 use super::{Books, Caller, Draft};
 use crate::ledger::{Intent, NOBODY, Past, SERIAL_BITS_PER_RUN};
 use crate::names::{self, Owner};
@@ -55,9 +56,15 @@ pub struct RaceResult {
 
 struct Host {
     household: u32,
-    token: String,
+    add: Option<Answered>,
     round_of_add: u64,
     claimed_after_add: bool,
+}
+
+impl Host {
+    fn token(&self) -> String {
+        self.add.as_ref().map(|add| add.token.clone()).unwrap_or_default()
+    }
 }
 
 pub struct Races<'a> {
@@ -144,19 +151,15 @@ impl<'a> Races<'a> {
         let sync = self.plan.scenario.mix.sync();
         let (intent, call) = match step {
             Step::Add => {
-                let host = Host {
-                    household,
-                    token: String::new(),
-                    round_of_add: ledger.round,
-                    claimed_after_add: false,
-                };
+                let host =
+                    Host { household, add: None, round_of_add: ledger.round, claimed_after_add: false };
                 self.hosts.insert(number, host);
                 (Intent::RaceEdit, Call::Add(AddRequest { list, item, ..Default::default() }))
             }
             Step::Claim => {
                 let host = self.hosts.get_mut(&number)?;
-                host.claimed_after_add = !host.token.is_empty();
-                let (token, shopper) = (host.token.clone(), HOST.into());
+                host.claimed_after_add = host.add.is_some();
+                let (token, shopper) = (host.token(), HOST.into());
                 (
                     Intent::RaceClaim,
                     Call::Claim(ClaimRequest { list, item, token, shopper, sync, ..Default::default() }),
@@ -167,7 +170,7 @@ impl<'a> Races<'a> {
                 Call::Claim(ClaimRequest { list, item, shopper: RIVAL.into(), sync, ..Default::default() }),
             ),
             Step::Remove => {
-                let token = self.hosts.remove(&number)?.token;
+                let token = self.hosts.remove(&number)?.token();
                 (Intent::RaceEdit, Call::Remove(RemoveRequest { list, item, token, ..Default::default() }))
             }
         };
@@ -179,13 +182,24 @@ impl<'a> Races<'a> {
         })
     }
 
-    pub fn ended(&mut self, race: u32, step: Step, answer: Option<Answer>, now: Duration) {
+    pub(super) fn edits_to_resend(&self, race: u32, step: Step) -> Vec<Answered> {
+        self.hosts
+            .get(&race)
+            .filter(|_| step == Step::Claim)
+            .and_then(|host| host.add.clone())
+            .into_iter()
+            .collect()
+    }
+
+    pub fn ended(&mut self, race: u32, step: Step, call: Call, answer: Option<Answer>, now: Duration) {
         let host = self.hosts.get_mut(&race).filter(|_| step != Step::RivalClaim);
         if let Some(host) = host.as_ref().filter(|_| step == Step::Claim) {
             self.agenda.push(Reverse((now + REMOVE_AFTER, race, Step::Remove, host.household)));
         }
         match (answer, host) {
-            (Some(Answer::Edited(edited)), Some(host)) => host.token = edited.token,
+            (Some(Answer::Edited(edited)), Some(host)) => {
+                host.add = Some(Answered { edit: call, token: edited.token })
+            }
             (Some(Answer::Decided(decided)), host) => {
                 self.results.extend(decided.outcome.map(|outcome| RaceResult {
                     race,

@@ -15,10 +15,12 @@ use trellis_api::{
     AddRequest, ChangeRequest, CheckoutRequest, ClaimRequest, ReadRequest, ReleaseRequest, RemoveRequest,
     SetRequest, Verdict,
 };
-use trellis_client::{CallExt, Sent, Tokens};
+use trellis_client::{CallExt, Finished, Sent, Tokens};
 
+use super::diary::Diary;
 use super::openings::Openings;
-use super::{Books, Caller, Draft, verdict_of};
+use super::rescue::Answered;
+use super::{Books, Caller, Draft, UnderWay, verdict_of};
 use crate::ledger::{Intent, Ledger, NO_ITEM, NOBODY, Past, Ticket};
 use crate::names;
 use crate::plan::Plan;
@@ -38,6 +40,7 @@ struct Session {
     ends: Duration,
     tokens: Tokens,
     past: Past,
+    diary: Option<Box<Diary>>,
 }
 
 /// Something that a session did a moment ago.
@@ -209,15 +212,12 @@ impl<'a> Shoppers<'a> {
         (session.number == recent.session).then_some(session.ledger)
     }
 
-    pub fn answered(
-        &mut self,
-        slot: u32,
-        sent: Sent,
-        ticket: &Ticket,
-        call: &Call,
-        answer: Answer,
-        repeated: bool,
-    ) {
+    pub(super) fn answered(&mut self, slot: u32, sent: Sent, finished: Finished<UnderWay>, now: Duration) {
+        let Finished { context: UnderWay { ticket, .. }, call, result: Ok(answer), repeated, node, .. } =
+            finished
+        else {
+            return;
+        };
         let session = &mut self.sessions[slot as usize];
         if session.number != ticket.session {
             return;
@@ -241,8 +241,34 @@ impl<'a> Shoppers<'a> {
             Answer::Decided(decided) => (decided.token, decided.outcome.map(|outcome| outcome.position)),
             _ => return,
         };
+        if self.plan.scenario.has_faults() {
+            let diary = session.diary.get_or_insert_default();
+            self.plan
+                .region_of(node.as_deref())
+                .into_iter()
+                .for_each(|region| diary.note_answer(region, now));
+            if call.is_edit() && self.plan.scenario.can_rescue() {
+                diary.note_edit(session.tokens.send().1, Answered { edit: call, token: token.clone() });
+            } else if call.is_ordered() && !repeated {
+                diary.note_agreed(sent);
+            }
+        }
         session.tokens.answered(sent, token);
         session.past.note(position.unwrap_or_default(), repeated);
+    }
+
+    /// `None` if the session has ended since, or has had no answer.
+    fn diary(&self, slot: u32, ticket: &Ticket) -> Option<&Diary> {
+        let session = &self.sessions[slot as usize];
+        session.diary.as_deref().filter(|_| session.number == ticket.session)
+    }
+
+    pub(super) fn edits_to_resend(&self, slot: u32, sent: Sent, ticket: &Ticket) -> Vec<Answered> {
+        self.diary(slot, ticket).map(|diary| diary.edits_before(sent)).unwrap_or_default()
+    }
+
+    pub(super) fn last_answers(&self, slot: u32, ticket: &Ticket) -> &[Option<Duration>] {
+        self.diary(slot, ticket).map_or(&[], |diary| &diary.last_answers)
     }
 
     /// The session's token names edits that are gone for good, so its shopper starts afresh.

@@ -59,6 +59,10 @@ impl Sources {
         self.nodes.get(name).copied().unwrap_or_else(|| *self.nodes.entry(name.into()).or_insert(next))
     }
 
+    pub fn is_from(&self, source: Source, member: &Member) -> bool {
+        self.nodes.get(&member.name) == Some(&source.node_and_regions().0)
+    }
+
     /// The seat and the source of an answer that this node has just given.
     pub fn of(&mut self, plan: &Plan, list: &str, member: &Member, now: Instant) -> (Seat, Source) {
         let seat = Seat { shard: shard_of(list, self.shards) as usize, node: self.node(&member.name) };

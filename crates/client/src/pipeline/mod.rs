@@ -174,6 +174,25 @@ impl<T> Pipeline<T> {
         self.submit_on(terms, submission, context, now);
     }
 
+    /// For an owner that rescues its own sessions: `session_unreachable` ends the call at once, even one in doubt.
+    #[doc(hidden)]
+    pub fn submit_until_stranded(&mut self, submission: Submission, context: T) {
+        let now = Instant::now();
+        let terms = Terms::new(&submission.call, now + self.options.deadline);
+        self.submit_on(
+            Terms { yields_on: Some(ErrorCode::SessionUnreachable), ..terms },
+            submission,
+            context,
+            now,
+        );
+    }
+
+    /// The node that has found such a call stranded.
+    #[doc(hidden)]
+    pub fn last_node_of(&self, finished: &Finished<T>) -> Option<&Member> {
+        Some(&self.router.links[finished.trail.link?].member)
+    }
+
     pub(crate) fn submit_on(&mut self, terms: Terms, mut submission: Submission, context: T, now: Instant) {
         terms.name(&mut submission.call, &self.clock);
         let (admitted, is_late) = (self.admit(&submission), terms.deadline <= now);

@@ -1,7 +1,7 @@
 //! The waits on both sides of a long cut: before it, during it, and while its backlog is merged.
 
 use super::{Found, Run, STRUCK_AHEAD_S, WINDOW_S, ratio};
-use crate::report::Second;
+use crate::report::{ENDLESS_MS, Second};
 
 /// The cut-off region's claims must be refused from this age of the cut, and succeed this long after the heal.
 const NOTICED_S: f64 = 3.0;
@@ -19,7 +19,16 @@ pub(super) fn figures(run: &Run) -> Found {
     };
     let (own_edits, own_claims) = (|it: &Second| it.edits_in(away), |it: &Second| it.claims_in(away));
     let buffered = run.waits(outage.cut_s..outage.heal_s, own_edits);
+    let usually_remembered = run
+        .seconds(-f64::from(run.0.run.warm_up_s)..outage.cut_s)
+        .map(|it| it.remembered_bytes)
+        .max()
+        .unwrap_or(0);
+    let is_uncollected = |second: &Second| second.remembered_bytes > 2 * usually_remembered;
+    let after_heal = Vec::from_iter(run.seconds(outage.heal_s..run.end_s()).map(is_uncollected));
+    let collected_s = after_heal.iter().rposition(|it| *it).map_or(0, |last| last + 1);
     Some(vec![
+        ("collected_s", if collected_s < after_heal.len() { collected_s as f64 } else { ENDLESS_MS }),
         ("backlog_edits", buffered.answered() as f64),
         ("cut_edits_failed", buffered.failed as f64),
         ("cut_edit_p99_ratio", ratio(buffered.quantile_ms(0.99), run.p99(before.clone(), own_edits))),

@@ -1,5 +1,5 @@
-//! How claims fared from each fault to the next. Refusals with `session_unreachable` are counted apart: they
-//! are the promised answer to a session whose last edits are on the failed node.
+//! How claims fared from each fault to the next. Refusals with `session_unreachable` are counted apart if they
+//! are the promised answer: the session has seen another's edit that only the failed node has.
 
 use serde::Serialize;
 
@@ -27,6 +27,9 @@ pub struct Stretch {
     pub server_cores: f64,
     pub wan_bytes_per_s: f64,
     pub failed_edits_and_reads: u64,
+    /// Failed calls of all kinds, in two parts: those that the promises demand, and the rest.
+    pub demanded_failures: u64,
+    pub other_failures: u64,
     pub claims: u64,
     pub unheard: u64,
     pub failed: u64,
@@ -44,7 +47,11 @@ pub fn stretches(measured: &Measured) -> Vec<Stretch> {
             ratio(run.seconds(settled.clone()).map(part).sum(), run.seconds(settled.clone()).count() as f64)
         };
         let local_failures = |second: &Second| second.op(Op::Edit).failed + second.op(Op::Read).failed;
+        let failures = run.seconds(span.clone()).flat_map(|second| &second.ops).map(|waits| waits.failed);
+        let demanded_failures = run.seconds(span.clone()).map(|second| second.demanded).sum();
         Stretch {
+            demanded_failures,
+            other_failures: failures.sum::<u64>() - demanded_failures,
             fault: fault.describe(),
             from_s: span.start,
             until_s: span.end,
