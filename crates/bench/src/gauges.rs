@@ -31,7 +31,7 @@ impl Counter {
 
 fn follow(scene: &Scene, member: &Member) {
     let (mut due, mut last_heard) = (scene.timing.start, None);
-    let [mut cpu, mut sent, mut loads] = [Counter(None); 3];
+    let [mut cpu, mut sent, mut loads, mut logged, mut stored] = [Counter(None); 5];
     while due < scene.timing.end {
         sleep_until(due);
         if let Ok(metrics) = Metrics::of(&scene.http, member) {
@@ -41,6 +41,8 @@ fn follow(scene: &Scene, member: &Member) {
                 second.wan_bytes +=
                     sent.rise_to(metrics.bytes_abroad("trellis_peer_sent_bytes_total", &member.region));
                 second.cold_loads += loads.rise_to(value("trellis_cache_misses_total"));
+                second.log_bytes += logged.rise_to(value("trellis_log_written_bytes_total"));
+                second.store_bytes += stored.rise_to(value("trellis_store_written_bytes_total"));
                 second.remembered_bytes += value("trellis_remembered_bytes") as u64;
                 second.most_memory = second.most_memory.max(value("process_resident_memory_bytes") as u64);
                 second.edits_behind += value("trellis_edits_behind") as u64;

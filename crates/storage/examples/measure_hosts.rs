@@ -1,9 +1,10 @@
 //! Measures the CPU of five hosts and their stores under the peak's mix, in one thread and on a simulated clock.
 //!
-//!     cargo run --release -p trellis-storage --example measure_hosts -- FOLDER [SCALE] [SECONDS] [SHARDS] [CACHE_MIB]
+//!     cargo run --release -p trellis-storage --example measure_hosts -- FOLDER [SCALE] [SECONDS] [SHARDS] [CACHE_MIB] [BEAT_MS]
 //!
 //! The scale is that of `peak-few-lists`. There are no sockets, tokens are not sealed, and no log is written. The
 //! second half of the run is measured. Collection begins after 70 seconds. At the end one node starts again.
+//! `scripts/profile instructions` counts what `Cluster::iterate` does within `Cluster::run_measured`.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
+use trellis_format::Formats;
 use trellis_lattice::list::{self, Edit, Operation};
 use trellis_lattice::{AnyObject, Key};
 use trellis_mesh::{Clock, Health, Lane, Link, NodeId, Peers};
@@ -24,7 +26,6 @@ use trellis_storage::{DataFolder, Identity, ObjectStore, StoreOptions};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const BEAT: Duration = Duration::from_millis(2);
 const ONE_WAY: Duration = Duration::from_millis(50);
 const EPOCH_MICROS: u64 = 1_800_000_000_000_000;
 const SHARES: [f64; 5] = [0.30, 0.25, 0.20, 0.15, 0.10];
@@ -37,14 +38,16 @@ fn main() -> anyhow::Result<()> {
     let path = arguments.get(1).ok_or_else(|| anyhow::anyhow!("name a new folder"))?;
     let (scale, seconds) = (number(2, 0.05)?, number(3, 160.0)?);
     let (shards, cache_mib) = (number(4, 1024.0)? as u32, number(5, 4096.0)? as usize);
+    let beat = Duration::from_millis(number(6, 2.0)? as u64);
 
     let nodes = (0..5).map(|node| Node::start(Path::new(path), node, shards, cache_mib << 20));
     let mut cluster = Cluster {
         nodes: nodes.collect::<anyhow::Result<_>>()?,
         now: Duration::ZERO,
+        beat,
         tally: Tally::default(),
     };
-    let mut shoppers = Shoppers::new(scale, shards);
+    let mut shoppers = Shoppers::new(scale, shards, beat);
     cluster.run(8.0, &mut shoppers, |_, _| Vec::new())?;
     cluster.run(10.0, &mut shoppers, Shoppers::fill_lists)?;
     cluster.run(seconds / 2.0, &mut shoppers, Shoppers::shop)?;
@@ -57,7 +60,7 @@ fn main() -> anyhow::Result<()> {
     cluster.tally = Tally::default();
     let (before, stored_before) = counters(&cluster);
     eprintln!("measuring");
-    cluster.run(seconds / 2.0, &mut shoppers, Shoppers::shop)?;
+    cluster.run_measured(seconds / 2.0, &mut shoppers)?;
     let (after, stored) = counters(&cluster);
 
     cluster.nodes[0].time_a_start(cluster.now)?;
@@ -160,6 +163,7 @@ impl Node {
 }
 
 fn place(host: &mut Host<AnyObject>, shards: u32) {
+    host.raise_format(Formats::SUPPORTED.newest);
     let tenants = Vec::from_iter((0..5).map(|node| Tenant::founder(NodeId(node))));
     (0..shards).for_each(|shard| host.place(ShardId(shard), &tenants));
 }
@@ -189,18 +193,25 @@ fn cpu_time() -> Duration {
 struct Cluster {
     nodes: Vec<Node>,
     now: Duration,
+    beat: Duration,
     tally: Tally,
 }
 
 impl Cluster {
+    #[inline(never)]
+    fn run_measured(&mut self, seconds: f64, shoppers: &mut Shoppers) -> anyhow::Result<()> {
+        // Were it the last thing done, the call would be a jump, and callgrind would see no return from here.
+        std::hint::black_box(self.run(seconds, shoppers, Shoppers::shop))
+    }
+
     fn run(
         &mut self,
         seconds: f64,
         shoppers: &mut Shoppers,
         requests: fn(&mut Shoppers, usize) -> Vec<Request>,
     ) -> anyhow::Result<()> {
-        for _ in 0..(seconds / BEAT.as_secs_f64()) as u64 {
-            self.now += BEAT;
+        for _ in 0..(seconds / self.beat.as_secs_f64()) as u64 {
+            self.now += self.beat;
             shoppers.unix_millis = clock(self.now).wall_micros / 1000;
             for region in 0..self.nodes.len() {
                 self.iterate(region, requests(shoppers, region))?;
@@ -210,6 +221,7 @@ impl Cluster {
         Ok(())
     }
 
+    #[inline(never)]
     fn iterate(&mut self, region: usize, requests: Vec<Request>) -> anyhow::Result<()> {
         let Node { host, store, output, frames, finished, log, .. } = &mut self.nodes[region];
         let mut began = cpu_time();
@@ -287,6 +299,7 @@ struct Session {
 
 struct Shoppers {
     scale: f64,
+    beat: Duration,
     shards: u32,
     lists: u32,
     filled: [u32; 5],
@@ -296,10 +309,10 @@ struct Shoppers {
 }
 
 impl Shoppers {
-    fn new(scale: f64, shards: u32) -> Self {
+    fn new(scale: f64, shards: u32, beat: Duration) -> Self {
         let (filled, sessions) = Default::default();
         let (lists, random) = ((4e6 * scale) as u32, SmallRng::seed_from_u64(1));
-        let mut shoppers = Self { scale, shards, lists, filled, sessions, unix_millis: 0, random };
+        let mut shoppers = Self { scale, beat, shards, lists, filled, sessions, unix_millis: 0, random };
         for (region, share) in SHARES.into_iter().enumerate() {
             let sessions = (0..(2e6 * scale * share) as usize).map(|_| shoppers.begin_session(region));
             shoppers.sessions[region] = sessions.collect();
@@ -339,8 +352,8 @@ impl Shoppers {
     fn fill_lists(&mut self, region: usize) -> Vec<Request> {
         let names = Vec::from_iter((0..ITEMS).map(|item| format!("item-{item}")));
         let adds = Vec::from_iter(names.iter().map(|item| Edit::Add { item, quantity: 2 }));
-        let numbers =
-            self.filled[region]..(self.filled[region] + self.lists / 20_000 + 1).min(self.lists / 5);
+        let in_a_beat = self.lists * self.beat.as_millis() as u32 / 40_000 + 1;
+        let numbers = self.filled[region]..(self.filled[region] + in_a_beat).min(self.lists / 5);
         self.filled[region] = numbers.end;
         let fill = |number| {
             let edit = self.edit(&adds);
@@ -350,7 +363,7 @@ impl Shoppers {
     }
 
     fn shop(&mut self, region: usize) -> Vec<Request> {
-        let expected = 1_220_000.0 * self.scale * SHARES[region] * BEAT.as_secs_f64();
+        let expected = 1_220_000.0 * self.scale * SHARES[region] * self.beat.as_secs_f64();
         (0..(expected + self.random.random::<f64>()) as usize).map(|_| self.next_request(region)).collect()
     }
 

@@ -62,6 +62,10 @@ pub struct Second {
     pub cpu_seconds: f64,
     #[serde(default)]
     pub wan_bytes: f64,
+    #[serde(default)]
+    pub log_bytes: f64,
+    #[serde(default)]
+    pub store_bytes: f64,
     /// Lists that a node looked for in its store.
     #[serde(default)]
     pub cold_loads: f64,
@@ -127,6 +131,8 @@ impl Second {
         self.cpu_seconds += other.cpu_seconds;
         self.wan_bytes += other.wan_bytes;
         self.remembered_bytes += other.remembered_bytes;
+        self.log_bytes += other.log_bytes;
+        self.store_bytes += other.store_bytes;
         self.cold_loads += other.cold_loads;
         self.generator_cpu_seconds += other.generator_cpu_seconds;
         self.messages += other.messages;

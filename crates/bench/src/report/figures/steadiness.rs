@@ -12,11 +12,11 @@ pub(super) fn figures(run: &Run) -> Found {
     let seconds = || run.seconds(0.0..run.end_s());
     let calls: u64 = seconds().flat_map(|second| &second.ops).map(|waits| waits.answered()).sum();
     let remembered = || seconds().map(|second| second.remembered_bytes as f64);
+    let per_op = |part: fn(&Second) -> f64| ratio(seconds().map(part).sum(), calls as f64);
     Some(vec![
-        (
-            "cold_loads_per_100_ops",
-            ratio(100.0 * seconds().map(|it| it.cold_loads).sum::<f64>(), calls as f64),
-        ),
+        ("cold_loads_per_100_ops", 100.0 * per_op(|second| second.cold_loads)),
+        ("log_bytes_per_op", per_op(|second| second.log_bytes)),
+        ("store_bytes_per_op", per_op(|second| second.store_bytes)),
         ("remembered_bytes_at_start", remembered().next()?),
         ("remembered_bytes_at_end", remembered().last()?),
     ])
